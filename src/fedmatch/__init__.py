@@ -1,0 +1,1 @@
+"""Federated matching of single cells between a protein site and an RNA site."""

@@ -1,0 +1,28 @@
+"""Named arrays and their canonical encoding, shared by messages and checkpoints."""
+
+from typing import Any, Literal
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+Array = NDArray[Any]
+Arrays = dict[str, Array]
+
+_DataType = Literal["|b1", "|i1", "|u1", "<i2", "<u2", "<i4", "<u4", "<i8", "<f2", "<f4", "<f8"]
+_DECODER = msgspec.msgpack.Decoder(dict[str, tuple[_DataType, tuple[int, ...], memoryview]])
+
+
+def encode_arrays(arrays: Arrays) -> bytes:
+    """Encode `arrays`; equal names, data types, shapes and values give equal bytes."""
+    return msgspec.msgpack.encode(
+        {name: (array.dtype.str, array.shape, array.tobytes()) for name, array in sorted(arrays.items())}
+    )
+
+
+def decode_arrays(data: bytes) -> Arrays:
+    """Decode the output of `encode_arrays` into aligned, writable, C-ordered arrays."""
+    return {
+        name: np.frombuffer(buffer, data_type).reshape(shape).copy()
+        for name, (data_type, shape, buffer) in _DECODER.decode(data).items()
+    }

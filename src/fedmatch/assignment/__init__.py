@@ -1,0 +1,1 @@
+"""The certified assignment solver: arrays in, arrays out."""

@@ -1,0 +1,1 @@
+"""Source readers, preparation and the prepared dataset format."""

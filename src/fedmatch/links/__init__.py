@@ -1,0 +1,1 @@
+"""Links between protein markers and genes."""

@@ -1,0 +1,1 @@
+"""The matching method: arrays in, arrays out."""

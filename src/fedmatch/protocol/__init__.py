@@ -1,0 +1,1 @@
+"""Messages, run records and the round protocol. No module of this package performs I/O."""

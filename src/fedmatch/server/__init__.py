@@ -1,0 +1,1 @@
+"""The server process: ledger, scheduling and the researcher API."""

@@ -1,0 +1,1 @@
+"""The shard process: assignment solves and scans."""

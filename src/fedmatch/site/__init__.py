@@ -1,0 +1,1 @@
+"""The site process and the steward's operations on its directory."""
