@@ -1,0 +1,15 @@
+import os
+from pathlib import Path
+
+import pytest
+
+SHARED_DATA_DIRECTORY = Path(__file__).absolute().parents[2] / "shared" / "data"
+
+
+@pytest.fixture(scope="session")
+def shared_data():
+    """Return the directory of public test data, which is kept beside the repository."""
+    if not SHARED_DATA_DIRECTORY.is_dir():
+        report = pytest.fail if os.environ.get("CI") == "true" else pytest.skip
+        report(f"the public test data directory {SHARED_DATA_DIRECTORY} does not exist")
+    return SHARED_DATA_DIRECTORY
