@@ -1,0 +1,32 @@
+"""The options of `prepare_dataset`."""
+
+import msgspec
+
+from fedmatch.datasets.sources.base import SourceOptions
+from fedmatch.datasets.sources.scale import ValueScale
+from fedmatch.errors import InputError
+from fedmatch.protocol.spec import Side
+
+MIN_METACELL_COUNT = 20
+
+
+class PrepareOptions(msgspec.Struct, frozen=True):
+    side: Side
+    metacell_count: int = 60_000
+    """Upper limit; the floors on cells and donors can lower the actual count."""
+    min_metacell_size: int = 10
+    min_metacell_donors: int = 1
+    donor_column: str | None = None
+    value_scale: ValueScale | None = None
+    """None infers the scale from the values."""
+    extra_genes: tuple[str, ...] = ()
+    """Genes to keep linkable in addition to those of the built-in link table."""
+    source: SourceOptions = SourceOptions()
+
+    def __post_init__(self) -> None:
+        minima = {"metacell_count": MIN_METACELL_COUNT, "min_metacell_size": 2, "min_metacell_donors": 1}
+        for name, minimum in minima.items():
+            if getattr(self, name) < minimum:
+                raise InputError(f"{name} must be at least {minimum}, got {getattr(self, name)}")
+        if self.min_metacell_donors > 1 and self.donor_column is None:
+            raise InputError(f"min_metacell_donors={self.min_metacell_donors} requires donor_column")

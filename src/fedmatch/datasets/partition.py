@@ -1,0 +1,147 @@
+"""The partition of cells into meta-cells by recursive 2-means."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from fedmatch.arrays import Array
+from fedmatch.datasets.workers import Workers
+from fedmatch.numerics import compile_kernel
+
+_MAX_FIT_CELLS = 2048
+_ITERATION_COUNT = 6
+_PARALLEL_DEPTH = 6
+
+
+class Partition(NamedTuple):
+    """Meta-cell `i` holds the cells `order[offsets[i]:offsets[i + 1]]`. Adjacent meta-cells tend to be similar."""
+
+    order: Array  # int32[cell]
+    offsets: Array  # int64[metacell + 1]
+
+    def get_metacells(self, cell_count: int) -> Array:
+        """Return the int32 meta-cell of each of `cell_count` input rows; -1 for rows that are not in `order`."""
+        metacells = np.full(cell_count, -1, np.int32)
+        metacells[self.order] = np.repeat(np.arange(len(self.offsets) - 1, dtype=np.int32), np.diff(self.offsets))
+        return metacells
+
+
+@compile_kernel
+def _project_point(point: Array, direction: Array) -> int:
+    total = 0
+    for column in range(len(point)):
+        total += point[column] * direction[column]
+    return total
+
+
+@compile_kernel
+def _fit_hyperplane(points: Array, cells: Array, direction: Array, sums: Array) -> float:
+    """Write the normal of a 2-means boundary of `cells` to `direction`, and return its threshold."""
+    width, stride = points.shape[1], len(cells) // _MAX_FIT_CELLS + 1
+    for column in range(width):
+        direction[column] = (points[cells[0], column] >> 1) - (points[cells[-1], column] >> 1)
+    threshold = 0.0
+    for index in range(0, len(cells), stride):
+        threshold += _project_point(points[cells[index]], direction)
+    threshold /= (len(cells) + stride - 1) // stride
+    for _ in range(_ITERATION_COUNT):
+        for column in range(width):
+            sums[0, column] = sums[1, column] = 0
+        lower_count = upper_count = 0
+        for index in range(0, len(cells), stride):
+            point = points[cells[index]]
+            is_upper = int(_project_point(point, direction) > threshold)
+            upper_count += is_upper
+            lower_count += 1 - is_upper
+            for column in range(width):
+                sums[is_upper, column] += point[column]
+        if lower_count == 0 or upper_count == 0:
+            break
+        threshold = 0.0
+        for column in range(width):
+            lower, upper = sums[0, column] / lower_count, sums[1, column] / upper_count
+            direction[column] = np.rint((upper - lower) * 0.49)
+            threshold += direction[column] * (upper + lower) / 2
+    return threshold
+
+
+@compile_kernel
+def _select_smallest(keys: Array, cells: Array, count: int) -> None:
+    """Permute `keys` and `cells` alike so that the `count` smallest keys come first (Hoare's quickselect)."""
+    low, high = 0, len(keys) - 1
+    while low < high:
+        pivot, left, right = keys[count], low, high
+        while left <= right:
+            while keys[left] < pivot:
+                left += 1
+            while keys[right] > pivot:
+                right -= 1
+            if left <= right:
+                keys[left], keys[right] = keys[right], keys[left]
+                cells[left], cells[right] = cells[right], cells[left]
+                left, right = left + 1, right - 1
+        if right < count:
+            low = left
+        if count < left:
+            high = right
+
+
+@compile_kernel
+def _split_nodes(points: Array, partition: Partition, nodes: Array, min_size: int, keys: Array, splits: Array) -> None:
+    """Split each range of meta-cells in `nodes` in two, and write the first meta-cell of its upper part to `splits`."""
+    direction, sums = np.empty(points.shape[1], np.int16), np.empty((2, points.shape[1]), np.int64)
+    for node in range(len(nodes)):
+        first, last = nodes[node, 0], nodes[node, 1]
+        start, stop = partition.offsets[first], partition.offsets[last]
+        cells, node_keys, count = partition.order[start:stop], keys[start:stop], last - first
+        threshold = _fit_hyperplane(points, cells, direction, sums)
+        lower_size = 0
+        for index in range(len(cells)):
+            node_keys[index] = _project_point(points[cells[index]], direction)
+            lower_size += node_keys[index] <= threshold
+        if lower_size == 0 or lower_size == len(cells):
+            lower_size = len(cells) // 2
+        lower_count = min(max(int(count * lower_size / len(cells) + 0.5), 1), count - 1)
+        lower_size = min(max(lower_size, lower_count * min_size), len(cells) - (count - lower_count) * min_size)
+        _select_smallest(node_keys, cells, lower_size)
+        splits[node] = first + lower_count
+        partition.offsets[first + lower_count] = start + lower_size
+
+
+def partition_cells(points: Array, cells: Array, metacell_count: int, min_size: int, workers: Workers) -> Partition:
+    """Partition the rows `cells` of the int16 `points` into `metacell_count` groups of at least `min_size`."""
+    partition = Partition(cells.astype(np.int32), np.zeros(metacell_count + 1, np.int64))
+    partition.offsets[-1] = len(cells)
+    keys = np.empty(len(cells), np.int64)
+
+    def split_level(nodes: Array) -> Array:
+        splits = np.empty(len(nodes), np.int64)
+        _split_nodes(points, partition, nodes, min_size, keys, splits)
+        children = np.stack([nodes[:, 0], splits, splits, nodes[:, 1]], axis=1).reshape(-1, 2)
+        return children[children[:, 1] - children[:, 0] > 1]
+
+    def split_recursively(nodes: Array) -> None:
+        while len(nodes):
+            nodes = split_level(nodes)
+
+    nodes = np.array([[0, metacell_count]])
+    for _ in range(_PARALLEL_DEPTH):
+        nodes = np.concatenate([nodes[:0], *workers.map_items(split_level, list(nodes[:, None]))])
+    workers.run_items(split_recursively, list(nodes[:, None]), "Partitioning")
+    return partition
+
+
+@compile_kernel
+def _sum_members(points: Array, partition: Partition, sums: Array) -> None:
+    for metacell in range(len(sums)):
+        for index in range(partition.offsets[metacell], partition.offsets[metacell + 1]):
+            for column in range(points.shape[1]):
+                sums[metacell, column] += points[partition.order[index], column]
+
+
+def compute_centroids(points: Array, partition: Partition) -> Array:
+    """Return the float64 mean of the int16 `points` of each meta-cell."""
+    sums = np.zeros((len(partition.offsets) - 1, points.shape[1]))
+    _sum_members(points, partition, sums)
+    sums /= np.diff(partition.offsets)[:, None]
+    return sums

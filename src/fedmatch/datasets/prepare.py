@@ -1,0 +1,194 @@
+"""Dataset preparation: three streaming passes from a source file to meta-cells."""
+
+import hmac
+import shutil
+import tempfile
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pyarrow.compute as pc
+
+from fedmatch.arrays import Array
+from fedmatch.datasets.blocks import Block
+from fedmatch.datasets.components import fit_projection, project_cells
+from fedmatch.datasets.donors import count_donors, merge_metacells, read_donors
+from fedmatch.datasets.graph import find_neighbors
+from fedmatch.datasets.normalization import Normalization, fit_normalization, read_normalized_blocks
+from fedmatch.datasets.options import MIN_METACELL_COUNT, PrepareOptions
+from fedmatch.datasets.partition import Partition, compute_centroids, partition_cells
+from fedmatch.datasets.prepared import Description, PreparedDataset, load_dataset, write_array, write_manifest
+from fedmatch.datasets.scan import encode_cell_names, scan_source
+from fedmatch.datasets.sources.base import CellSource
+from fedmatch.datasets.sources.formats import open_source
+from fedmatch.datasets.sources.scale import infer_value_scale
+from fedmatch.datasets.workers import Workers
+from fedmatch.errors import InputError
+from fedmatch.files import create_directory, sync_path
+from fedmatch.links.resolve import select_linkable_genes
+from fedmatch.numerics import compile_kernel
+
+NEIGHBOR_COUNT = 15
+
+
+def prepare_dataset(
+    source_path: Path,
+    output_directory: Path,
+    options: PrepareOptions,
+    *,
+    thread_count: int,
+    report_progress: Callable[[str, float], None] | None = None,
+) -> PreparedDataset:
+    """Prepare `source_path`. `output_directory` must not exist; it appears atomically and durably, or not at all."""
+    if output_directory.exists():
+        raise InputError(f"the output directory {output_directory} already exists")
+    with open_source(source_path, options.side, options.source) as source:
+        create_directory(output_directory.parent)
+        directory = Path(tempfile.mkdtemp(".tmp", f".{output_directory.name}.", output_directory.parent))
+        try:
+            description, secret = _write_arrays(source, directory, options, Workers(thread_count, report_progress))
+            write_manifest(directory, description, secret, source_path, options)
+            directory.rename(output_directory)
+        finally:
+            shutil.rmtree(directory, ignore_errors=True)
+    sync_path(output_directory.parent)
+    return load_dataset(output_directory)
+
+
+def verify_source(dataset: PreparedDataset, source: CellSource, *, thread_count: int = 1) -> None:
+    """Raise InputError unless `source` has the feature names, cell names and values that `dataset` was made from."""
+    if source.cell_count != dataset.cell_count or not hmac.compare_digest(
+        scan_source(source, source.read_cell_names(), dataset.value_scale, Workers(thread_count)).content_hash,
+        dataset.secret,
+    ):
+        raise InputError(f"the source differs from the content that dataset {dataset.digest} was prepared from")
+
+
+def read_normalized_features(
+    dataset: PreparedDataset, source: CellSource, feature_indices: Array, *, thread_count: int = 1
+) -> Iterator[tuple[slice, Block]]:
+    """Yield each range of input rows with the values of the distinct `feature_indices`, normalised as in `dataset`."""
+    is_identity = dataset.value_scale in ("log", "scaled")
+    normalization = Normalization(is_identity, np.array(dataset.size_weights), np.array(dataset.feature_factors))
+    return read_normalized_blocks(source, normalization, feature_indices, Workers(thread_count))
+
+
+def _check_cell_count(cell_count: int, kind: str, options: PrepareOptions) -> None:
+    required_count = MIN_METACELL_COUNT * options.min_metacell_size
+    if cell_count < required_count:
+        raise InputError(
+            f"too few cells: the source has {cell_count} {kind}, but {MIN_METACELL_COUNT} meta-cells of "
+            f"min_metacell_size={options.min_metacell_size} require {required_count}"
+        )
+
+
+def _read_cell_names(source: CellSource) -> Any:
+    names = source.read_cell_names()
+    if names.null_count:
+        raise InputError(f"{names.null_count} cells have no name")
+    counts = pc.value_counts(names)
+    if len(counts) < len(names):
+        duplicates = counts.field("values").filter(pc.greater(counts.field("counts"), 1))
+        raise InputError(f"duplicate cell names: {len(duplicates)} occur repeatedly, such as {duplicates[0].as_py()!r}")
+    return names
+
+
+def _get_linkable_indices(source: CellSource, options: PrepareOptions) -> Array:
+    if options.side == "protein":
+        return np.arange(len(source.feature_names))
+    linkable = set(select_linkable_genes(source.feature_names, options.extra_genes))
+    return np.flatnonzero([name in linkable for name in source.feature_names])
+
+
+def _build_metacells(
+    components: Array, cells: Array, donors: Array | None, options: PrepareOptions, workers: Workers
+) -> Partition:
+    metacell_count = min(options.metacell_count, len(cells) // options.min_metacell_size)
+    partition = partition_cells(components, cells, metacell_count, options.min_metacell_size, workers)
+    if donors is not None and options.min_metacell_donors > 1:
+        partition = merge_metacells(partition, donors, options.min_metacell_donors)
+        if len(partition.offsets) - 1 < MIN_METACELL_COUNT:
+            raise InputError(
+                f"too few donors: column {options.donor_column!r} has {donors.max() + 1}, and fewer than "
+                f"{MIN_METACELL_COUNT} meta-cells reach min_metacell_donors={options.min_metacell_donors}"
+            )
+    return partition
+
+
+@compile_kernel
+def _add_to_metacells(block: Block, metacells: Array, sums: Array) -> None:
+    for row in range(len(metacells)):
+        for entry in range(block.offsets[row], block.offsets[row + 1]):
+            sums[block.features[entry], metacells[row]] += block.values[entry]
+
+
+def _average_features(
+    source: CellSource, normalization: Normalization, feature_indices: Array, partition: Partition, workers: Workers
+) -> Array:
+    metacells, sizes = partition.get_metacells(source.cell_count), np.diff(partition.offsets)
+    sums = np.zeros((len(feature_indices), len(sizes)), np.float32)
+    for rows, block in read_normalized_blocks(source, normalization, feature_indices, workers):
+        _add_to_metacells(block, metacells[rows], sums)
+    sums /= sizes.astype(np.float32)
+    return sums
+
+
+def _write_arrays(
+    source: CellSource, directory: Path, options: PrepareOptions, workers: Workers
+) -> tuple[Description, bytes]:
+    """Write every array of the dataset to `directory`; return its description and its secret."""
+    checksums = {}
+
+    def store_arrays(**arrays: Array) -> None:
+        checksums.update({name: write_array(directory, name, array) for name, array in arrays.items()})
+
+    feature_count = len(source.feature_names)
+    if source.cell_count == 0 or feature_count == 0:
+        raise InputError(f"the matrix is empty: it has {source.cell_count} cells and {feature_count} features")
+    _check_cell_count(source.cell_count, "cells", options)
+    linkable_indices = _get_linkable_indices(source, options)
+    donors = None if options.donor_column is None else read_donors(source, options.donor_column)
+    cell_names = _read_cell_names(source)
+    name_offsets, name_bytes = encode_cell_names(cell_names)
+    store_arrays(cell_name_offsets=name_offsets, cell_name_bytes=name_bytes)
+    if (coordinates := source.read_coordinates()) is not None:
+        store_arrays(coordinates=coordinates)
+
+    value_scale = options.value_scale or infer_value_scale(source)
+    secret, is_empty, sample = scan_source(source, cell_names, value_scale, workers)
+    cells, empty_cells = np.flatnonzero(~is_empty), np.flatnonzero(is_empty)
+    if len(cells) == 0:
+        raise InputError("the matrix is empty: every value is zero")
+    _check_cell_count(len(cells), "cells with a nonzero value", options)
+    normalization = fit_normalization(sample, feature_count, options.side, value_scale)
+    projection = fit_projection(sample, normalization, linkable_indices, value_scale == "scaled", workers)
+    del sample, cell_names, name_offsets, name_bytes
+
+    components = project_cells(source, normalization, projection, workers)
+    partition = _build_metacells(components, cells, donors, options, workers)
+    centroids = (compute_centroids(components, partition) * projection.scale).astype(np.float32)
+    # Empty cells are appended to the last meta-cell. They count towards no floor and no mean.
+    cell_order = np.concatenate([partition.order, empty_cells], dtype=np.int32)
+    store_arrays(
+        cell_order=cell_order,
+        cell_components=components[cell_order],
+        component_scales=np.full(components.shape[1], projection.scale, np.float32),
+        metacell_offsets=np.append(partition.offsets[:-1], source.cell_count),
+        metacell_components=centroids,
+        size_weights=normalization.size_weights,
+        feature_factors=normalization.feature_factors,
+    )
+    del components
+    store_arrays(neighbors=find_neighbors(centroids, NEIGHBOR_COUNT, workers))
+    store_arrays(linkable_values=_average_features(source, normalization, linkable_indices, partition, workers))
+    description = Description(
+        side=options.side,
+        value_scale=value_scale,
+        empty_cell_count=len(empty_cells),
+        min_metacell_size=int(np.diff(partition.offsets).min()),
+        min_metacell_donors=0 if donors is None else int(count_donors(partition, donors).min()),
+        linkable_features=tuple(source.feature_names[index] for index in linkable_indices),
+        checksums=checksums,
+    )
+    return description, secret
