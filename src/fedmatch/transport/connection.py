@@ -1,0 +1,274 @@
+"""Symmetric remote procedure calls over one WebSocket."""
+
+import asyncio
+import functools
+import logging
+import time
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
+from typing import Annotated, Any
+
+import msgspec
+from aiohttp import ClientWebSocketResponse, WebSocketError, WSMsgType, web
+
+from fedmatch.errors import UnavailableError
+from fedmatch.transport.credentials import Credentials
+from fedmatch.transport.framing import (
+    CHUNK_BYTES,
+    Envelope,
+    FrameAssembler,
+    FrameKind,
+    FrameQueue,
+    ProtocolError,
+)
+from fedmatch.transport.tls import get_peer_certificate
+
+logger = logging.getLogger(__name__)
+
+Handler = Callable[["Connection", Any], Awaitable[Any]]
+
+_CREDENTIALS_REFRESH_SECONDS = 1.0
+_HEARTBEAT = Envelope(FrameKind.HEARTBEAT, 0, b"")
+_ENCODER = msgspec.msgpack.Encoder()
+_ERROR_DECODER = msgspec.msgpack.Decoder(Annotated[str, msgspec.Meta(pattern=r"^\w{1,200}\Z")])
+_get_decoder = functools.cache(msgspec.msgpack.Decoder)
+# The event loop references tasks weakly, and handlers outlive their connection.
+_running_handlers: set[asyncio.Task[None]] = set()
+
+
+class ConnectionClosedError(UnavailableError):
+    """The connection ended before the reply arrived. The peer may or may not have handled the call."""
+
+
+class RemoteError(UnavailableError):
+    """The peer's handler raised an exception, of which only the type's name is transmitted."""
+
+    def __init__(self, type_name: str) -> None:
+        super().__init__(type_name)
+        self.type_name = type_name
+
+
+@dataclass(frozen=True)
+class LinkOptions:
+    """The messages that one end of a connection accepts, and its limits."""
+
+    message_type: Any
+    """The union of the tagged structs accepted from the peer, replies included. A reply may also be None."""
+    max_message_bytes: int
+    heartbeat_seconds: float = 0.5
+    timeout_seconds: float = 3.0
+    """The peer's silence after which the connection closes; also the timeout of a dial."""
+    max_handler_count: int = 4096
+    max_buffered_bytes: int = 512 << 20
+    """The limit of the messages held by running handlers, and separately of the unsent messages."""
+
+
+class Connection:
+    """One end of an authenticated link. `serve` must be running for replies and heartbeats to be read.
+
+    Messages of at most CHUNK_BYTES arrive in order and may overtake larger ones, which also keep their order.
+    All methods must be called on the event loop's thread.
+    """
+
+    def __init__(
+        self,
+        websocket: web.WebSocketResponse | ClientWebSocketResponse,
+        transport: asyncio.Transport,
+        credentials: Credentials,
+        options: LinkOptions,
+    ) -> None:
+        self._peer_certificate = get_peer_certificate(transport.get_extra_info("ssl_object"))
+        self.peer = self._peer_certificate.identity
+        self.close_reason: str | None = None
+        self._websocket = websocket
+        self._transport = transport
+        self._credentials = credentials
+        self._options = options
+        self._message_decoder = _get_decoder(options.message_type)
+        self._reply_decoder = _get_decoder(options.message_type | None)
+        self._loop = asyncio.get_running_loop()
+        self._last_call_id = 0
+        self._pending_calls: dict[int, asyncio.Future[Any]] = {}
+        self._handler_count = 0
+        self._handler_bytes = 0
+        self._handler_finished = asyncio.Event()
+        self._frame_queue = FrameQueue()
+        self._frame_queued = asyncio.Event()
+        self._closed = asyncio.Event()
+        self._send_time = self._receive_time = time.monotonic()
+        self._tasks = [self._loop.create_task(self._write_frames())]
+        self._schedule_check(self._send_time, options.heartbeat_seconds)
+
+    @property
+    def is_closed(self) -> bool:
+        return self.close_reason is not None
+
+    @property
+    def silence_seconds(self) -> float:
+        """The time since the peer's last frame, excluding any time in which this process's timers were overdue."""
+        now = time.monotonic()
+        return max(0.0, (now if self.is_closed else min(now, self._check_time)) - self._receive_time)
+
+    async def call(self, message: Any) -> Any:
+        """Send `message` and return the reply; raise RemoteError or ConnectionClosedError if there is none."""
+        call_id = self._last_call_id = self._last_call_id + 1
+        self._send_envelope(Envelope(FrameKind.CALL, call_id, _ENCODER.encode(message)))
+        if self.is_closed:
+            raise self._create_closed_error()
+        reply = self._pending_calls[call_id] = self._loop.create_future()
+        try:
+            return await reply
+        finally:
+            del self._pending_calls[call_id]
+
+    def notify(self, message: Any) -> None:
+        """Send `message` without a reply. It is discarded if the connection is closed."""
+        self._send_envelope(Envelope(FrameKind.NOTIFICATION, 0, _ENCODER.encode(message)))
+
+    async def serve(self, handle: Handler) -> None:
+        """Run `handle` in one task per incoming message, started in arrival order, until the connection closes.
+
+        Cancellation closes the connection. Closing does not cancel running handlers.
+        """
+        if not self.is_closed:
+            self._tasks.append(self._loop.create_task(self._read_frames(handle)))
+        try:
+            await self._closed.wait()
+        finally:
+            self.close()
+
+    def close(self, reason: str = "closed by this node", log_level: int = logging.DEBUG) -> None:
+        """Close at once, without waiting for the peer. Unsent messages are discarded and pending calls fail."""
+        if self.is_closed:
+            return
+        self.close_reason = reason
+        logger.log(log_level, "the connection to %s closed: %s", self.peer, reason)
+        self._check_timer.cancel()
+        self._transport.abort()
+        self._frame_queue = FrameQueue()
+        for task in self._tasks:
+            task.cancel()
+        for reply in self._pending_calls.values():
+            if not reply.done():
+                reply.set_exception(self._create_closed_error())
+        self._closed.set()
+
+    def _create_closed_error(self) -> ConnectionClosedError:
+        return ConnectionClosedError(f"the connection to {self.peer} closed: {self.close_reason}")
+
+    def _send_envelope(self, envelope: Envelope) -> None:
+        if self._frame_queue.byte_count > self._options.max_buffered_bytes:
+            self.close(f"unsent messages exceed max_buffered_bytes={self._options.max_buffered_bytes}", logging.WARNING)
+        if not self.is_closed:
+            self._frame_queue.push_envelope(envelope)
+            self._frame_queued.set()
+
+    async def _write_frames(self) -> None:
+        unyielded_bytes = 0
+        try:
+            while True:
+                await self._frame_queued.wait()
+                self._frame_queued.clear()
+                while self._frame_queue.byte_count:
+                    frame = self._frame_queue.pop_frame()
+                    self._send_time = time.monotonic()
+                    await self._websocket.send_bytes(frame)
+                    # send_bytes suspends only when the socket is full, so a fast peer would starve other tasks.
+                    unyielded_bytes += len(frame)
+                    if unyielded_bytes >= CHUNK_BYTES:
+                        unyielded_bytes = 0
+                        await asyncio.sleep(0)
+        except (OSError, RuntimeError):  # uvloop raises RuntimeError for a write to a closed transport.
+            self.close("the link was lost", logging.INFO)
+
+    async def _read_frames(self, handle: Handler) -> None:
+        assembler = FrameAssembler(self._options.max_message_bytes)
+        try:
+            while (frame := await self._websocket.receive()).type is WSMsgType.BINARY:
+                self._receive_time = time.monotonic()
+                if envelope := assembler.add_frame(frame.data):
+                    self._dispatch_envelope(envelope, handle)
+                # Backpressure. If no handler finishes, the timeout closes the connection, so it cannot deadlock.
+                while self._is_saturated():
+                    self._handler_finished.clear()
+                    await self._handler_finished.wait()
+                del frame, envelope  # An idle connection must not retain its last message.
+            if frame.type in (WSMsgType.TEXT, WSMsgType.PING, WSMsgType.PONG) or isinstance(frame.data, WebSocketError):
+                raise ProtocolError("a WebSocket frame is oversized, malformed or not binary")
+        except ProtocolError as error:
+            self.close(str(error), logging.WARNING)
+        finally:
+            self.close("the link was lost", logging.INFO)
+
+    def _is_saturated(self) -> bool:
+        options = self._options
+        return self._handler_count >= options.max_handler_count or self._handler_bytes >= options.max_buffered_bytes
+
+    def _dispatch_envelope(self, envelope: Envelope, handle: Handler) -> None:
+        kind, call_id, payload = envelope
+        if kind in (FrameKind.CALL, FrameKind.NOTIFICATION):
+            message = _decode_payload(self._message_decoder, payload)
+            self._handler_count += 1
+            self._handler_bytes += len(payload)
+            reply_id = call_id if kind == FrameKind.CALL else None
+            task = self._loop.create_task(self._run_handler(handle, message, reply_id, len(payload)))
+            _running_handlers.add(task)
+            task.add_done_callback(_running_handlers.discard)
+        elif kind != FrameKind.HEARTBEAT:
+            if not 0 < call_id <= self._last_call_id:
+                raise ProtocolError("a reply refers to a call that was never made")
+            result = _decode_payload(self._reply_decoder if kind == FrameKind.REPLY else _ERROR_DECODER, payload)
+            reply = self._pending_calls.get(call_id)
+            if reply is None or reply.done():
+                return  # The call was cancelled.
+            if kind == FrameKind.REPLY:
+                reply.set_result(result)
+            else:
+                reply.set_exception(RemoteError(result))
+
+    async def _run_handler(self, handle: Handler, message: Any, call_id: int | None, byte_count: int) -> None:
+        try:
+            reply = await handle(self, message)
+            if call_id is not None:
+                self._send_envelope(Envelope(FrameKind.REPLY, call_id, _ENCODER.encode(reply)))
+        except (Exception, asyncio.CancelledError) as error:
+            # A handler that awaits a cancelled task gets CancelledError; its caller must not wait for ever.
+            if call_id is not None:
+                self._send_envelope(Envelope(FrameKind.ERROR, call_id, _ENCODER.encode(type(error).__name__)))
+            if isinstance(error, asyncio.CancelledError):
+                raise
+            logger.exception("the handler of %s from %s failed", type(message).__name__, self.peer)
+        finally:
+            self._handler_count -= 1
+            self._handler_bytes -= byte_count
+            self._handler_finished.set()
+
+    def _schedule_check(self, now: float, delay_seconds: float) -> None:
+        self._check_time = now + delay_seconds
+        self._check_timer = self._loop.call_later(delay_seconds, self._check_link)
+
+    def _check_link(self) -> None:
+        """Enforce the timeout and the validity of the peer's certificate, and send a heartbeat if the link is idle."""
+        now = time.monotonic()
+        options = self._options
+        # The timer is late by the time for which this process was stopped or starved, which is not the peer's silence.
+        self._receive_time = now - self.silence_seconds
+        idle_seconds = now - self._send_time
+        if idle_seconds > options.heartbeat_seconds / 2:
+            idle_seconds = 0.0
+            if not self._frame_queue.byte_count:
+                self._send_envelope(_HEARTBEAT)
+        self._schedule_check(now, options.heartbeat_seconds - idle_seconds)
+        self._credentials.refresh_files(_CREDENTIALS_REFRESH_SECONDS)
+        if rejection := self._credentials.find_rejection(self._peer_certificate):
+            self.close(rejection, logging.WARNING)
+        elif now - self._receive_time > options.timeout_seconds:
+            cause = "the handlers were at their limit" if self._is_saturated() else "the peer was silent"
+            self.close(f"{cause} for timeout_seconds={options.timeout_seconds}", logging.WARNING)
+
+
+def _decode_payload(decoder: msgspec.msgpack.Decoder[Any], payload: bytes | memoryview) -> Any:
+    try:
+        return decoder.decode(payload)
+    except Exception as error:  # A struct's __post_init__ can raise any type, and msgspec's messages quote the input.
+        raise ProtocolError(f"a message is malformed or of an unexpected type ({type(error).__name__})") from None

@@ -1,0 +1,230 @@
+"""Listening for connections and dialling them."""
+
+import asyncio
+import logging
+import random
+import socket
+import ssl
+import weakref
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from contextlib import asynccontextmanager
+from pathlib import Path
+from typing import Any
+
+import aiohttp
+from aiohttp import web
+from aiohttp.http import HttpProcessingError
+
+from fedmatch.errors import UnavailableError
+from fedmatch.transport.config import ServerAddress
+from fedmatch.transport.connection import Connection, LinkOptions
+from fedmatch.transport.credentials import Credentials, load_credentials
+from fedmatch.transport.framing import CHUNK_BYTES, MAX_FRAME_BYTES, SUBPROTOCOL
+from fedmatch.transport.https import create_dial_error
+from fedmatch.transport.identity import Identity, Role
+from fedmatch.transport.proxy import select_proxy
+from fedmatch.transport.tls import get_peer_certificate, verify_peer
+
+logger = logging.getLogger(__name__)
+
+_LISTEN_BACKLOG = 2048
+_SHUTDOWN_TIMEOUT_SECONDS = 0.1
+_MIN_BACKOFF_SECONDS = 0.05
+_MAX_BACKOFF_SECONDS = 2.0
+# aiohttp refuses a message whose size equals max_msg_size. Without autoclose and autoping the reader never writes.
+_WEBSOCKET_OPTIONS: dict[str, Any] = {
+    "protocols": (SUBPROTOCOL,),
+    "max_msg_size": MAX_FRAME_BYTES + 1,
+    "compress": False,
+    "autoclose": False,
+    "autoping": False,
+}
+_CREDENTIALS_KEY = web.AppKey("credentials", Credentials)
+_CONNECTIONS_KEY = web.AppKey("connections", weakref.WeakSet[Connection])
+
+
+class AcceptedConnection(Connection):
+    """A connection that a request handler accepted. The handler returns `response` after `serve`."""
+
+    response: web.WebSocketResponse
+
+
+class Listener:
+    """A listening socket and its connections."""
+
+    def __init__(self, runner: web.AppRunner) -> None:
+        self._runner = runner
+        self.port: int = runner.addresses[0][1]
+
+    async def close(self) -> None:
+        """Stop listening and close every connection without waiting for its peer."""
+        for connection in list(self._runner.app[_CONNECTIONS_KEY]):
+            connection.close()
+        await self._runner.cleanup()
+
+
+async def start_listener(directory: Path, application: web.Application, host: str, port: int) -> Listener:
+    """Serve `application` over mutual TLS as the node in `directory`; port 0 selects a free port."""
+    credentials = application[_CREDENTIALS_KEY] = load_credentials(directory)
+    application[_CONNECTIONS_KEY] = weakref.WeakSet()
+
+    def select_context(ssl_object: ssl.SSLObject | ssl.SSLSocket, _name: str | None, _context: ssl.SSLContext) -> None:
+        credentials.refresh_files()
+        ssl_object.context = credentials.server_context
+
+    # OpenSSL calls this at the start of every handshake, with or without a server name.
+    context = credentials.server_context
+    context.sni_callback = select_context
+    logger.addFilter(_redact_malformed_request)
+    runner = web.AppRunner(application, access_log=None, logger=logger, shutdown_timeout=_SHUTDOWN_TIMEOUT_SECONDS)
+    await runner.setup()
+    try:
+        await web.TCPSite(runner, host, port, ssl_context=context, backlog=_LISTEN_BACKLOG).start()
+    except OSError as error:
+        await runner.cleanup()
+        raise UnavailableError(f"cannot listen on {host}:{port}: {error.strerror}") from error
+    return Listener(runner)
+
+
+def _redact_malformed_request(record: logging.LogRecord) -> bool:
+    """Remove aiohttp's parser error from `record`, because it quotes the request."""
+    if record.exc_info and isinstance(record.exc_info[1], HttpProcessingError):
+        record.msg, record.args, record.exc_info = "refused a malformed HTTP request", (), None
+    return True
+
+
+def get_request_identity(request: web.Request, *roles: Role) -> Identity:
+    """Return the sender of `request`; raise HTTP 403 if it is revoked, expired or not in `roles` (default: any)."""
+    ssl_object = request.get_extra_info("ssl_object")
+    if ssl_object is None:
+        raise web.HTTPForbidden(text="the connection has closed")
+    certificate = get_peer_certificate(ssl_object)
+    credentials = request.config_dict[_CREDENTIALS_KEY]
+    credentials.refresh_files()
+    rejection = credentials.find_rejection(certificate)
+    if roles and certificate.identity.role not in roles:
+        rejection = f"{certificate.identity} must have the role {' or '.join(roles)}"
+    if rejection:
+        logger.warning("refused a request: %s", rejection)
+        raise web.HTTPForbidden(text=rejection)
+    return certificate.identity
+
+
+async def accept(request: web.Request, options: LinkOptions, *roles: Role) -> AcceptedConnection:
+    """Upgrade `request` to a connection after the checks of `get_request_identity`."""
+    get_request_identity(request, *roles)
+    # Checked before aiohttp does, which would log the peer's header and accept the connection.
+    if request.headers.get(aiohttp.hdrs.SEC_WEBSOCKET_PROTOCOL) != SUBPROTOCOL:
+        raise web.HTTPUpgradeRequired(text=f"this node supports only the WebSocket subprotocol {SUBPROTOCOL}")
+    response = web.WebSocketResponse(**_WEBSOCKET_OPTIONS)
+    await response.prepare(request)
+    transport = request.transport
+    if transport is None or transport.is_closing():
+        raise web.HTTPBadRequest(text="the connection has closed")
+    _limit_unsent_bytes(transport)
+    connection = AcceptedConnection(response, transport, request.config_dict[_CREDENTIALS_KEY], options)
+    connection.response = response
+    request.config_dict[_CONNECTIONS_KEY].add(connection)
+    return connection
+
+
+def _limit_unsent_bytes(transport: asyncio.Transport) -> None:
+    """Keep the backlog in the frame queue, where small messages can overtake it, rather than in the kernel."""
+    transport.get_extra_info("socket").setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, CHUNK_BYTES)
+
+
+class _VerifyingConnector(aiohttp.TCPConnector):
+    """Verifies the peer's identity between the TLS handshake and the HTTP request, and retains the transport."""
+
+    transport: asyncio.Transport
+
+    def __init__(self, context: ssl.SSLContext, expected: Identity) -> None:
+        super().__init__(ssl=context)
+        self._expected = expected
+
+    async def connect(self, *args: Any, **kwargs: Any) -> aiohttp.connector.Connection:
+        connection = await super().connect(*args, **kwargs)
+        try:
+            if connection.transport is None or connection.transport.is_closing():
+                raise ConnectionResetError("Connection reset by peer")
+            self.transport = connection.transport
+            verify_peer(self.transport.get_extra_info("ssl_object"), self._expected)
+            _limit_unsent_bytes(self.transport)
+        except Exception:
+            connection.close()
+            raise
+        return connection
+
+
+@asynccontextmanager
+async def dial(
+    directory: Path, url: str, expected: Identity, options: LinkOptions, proxy: str | None = None
+) -> AsyncIterator[Connection]:
+    """Connect to the node `expected` at `url`; raise UnavailableError on failure or after `options.timeout_seconds`."""
+    credentials = load_credentials(directory)
+    tunnel = select_proxy(url, proxy)
+    connector = _VerifyingConnector(credentials.client_context, expected)
+    async with aiohttp.ClientSession(connector=connector) as session:
+        try:
+            async with asyncio.timeout(options.timeout_seconds):
+                websocket = await session.ws_connect(
+                    url,
+                    proxy=f"http://{tunnel.address}" if tunnel else None,
+                    proxy_headers=tunnel.headers if tunnel else None,
+                    **_WEBSOCKET_OPTIONS,
+                )
+            if websocket.protocol != SUBPROTOCOL:
+                raise UnavailableError(f"the peer does not support the WebSocket subprotocol {SUBPROTOCOL}")
+            if connector.transport.is_closing():
+                raise ConnectionResetError("Connection reset by peer")
+        except aiohttp.ServerDisconnectedError as error:
+            raise create_dial_error(expected, url, ConnectionResetError("Connection reset by peer")) from error
+        except (OSError, aiohttp.ClientError, UnavailableError) as error:
+            raise create_dial_error(expected, url, error) from error
+        connection = Connection(websocket, connector.transport, credentials, options)
+        try:
+            yield connection
+        finally:
+            connection.close()
+
+
+async def maintain_connection(
+    directory: Path,
+    servers: Sequence[ServerAddress],
+    path: str,
+    options: LinkOptions,
+    on_connection: Callable[[Connection], Awaitable[None]],
+    proxy: str | None = None,
+) -> None:
+    """Until cancelled: dial the first of `servers` that answers, await `on_connection`, and redial with backoff."""
+    loop = asyncio.get_running_loop()
+    backoff_seconds = _MIN_BACKOFF_SECONDS
+    logged_errors: dict[str, str] = {}
+    while True:
+        for server in servers:
+            url = server.url.rstrip("/") + path
+            try:
+                async with dial(directory, url, Identity(server.name, "server"), options, proxy) as connection:
+                    logger.info("connected to %s", connection.peer)
+                    logged_errors.pop(server.name, None)
+                    start_time = loop.time()
+                    await _run_callback(on_connection, connection)
+            except UnavailableError as error:
+                if logged_errors.get(server.name) != str(error):
+                    logged_errors[server.name] = str(error)
+                    logger.warning("%s", error)
+                continue
+            if loop.time() - start_time > _MAX_BACKOFF_SECONDS:
+                backoff_seconds = _MIN_BACKOFF_SECONDS
+            break
+        await asyncio.sleep(random.uniform(backoff_seconds / 2, backoff_seconds))
+        backoff_seconds = min(2 * backoff_seconds, _MAX_BACKOFF_SECONDS)
+
+
+async def _run_callback(on_connection: Callable[[Connection], Awaitable[None]], connection: Connection) -> None:
+    try:
+        await on_connection(connection)
+    except UnavailableError as error:
+        logger.info("%s", error)
+    except Exception:
+        logger.exception("on_connection failed for %s", connection.peer)

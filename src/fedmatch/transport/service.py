@@ -1,0 +1,97 @@
+"""The runtime that every long-running process shares: event loop, logs, signals and metrics."""
+
+import asyncio
+import json
+import logging
+import signal
+from collections.abc import Coroutine
+from contextlib import closing, suppress
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+from typing import Any
+
+import prometheus_client
+import uvloop
+
+from fedmatch.errors import InputError, UnavailableError
+from fedmatch.transport.certificates import read_certificate
+from fedmatch.transport.config import NodeConfig, load_node_config
+from fedmatch.transport.identity import CERTIFICATE_FILE, Identity
+from fedmatch.transport.signatures import read_identity
+
+logger = logging.getLogger(__name__)
+
+_EXPIRY_WARNING_PERIOD = timedelta(days=30)
+_EXPIRY_CHECK_SECONDS = 3600
+_STANDARD_RECORD_FIELDS = {*vars(logging.makeLogRecord({})), "message"}
+_CERTIFICATE_EXPIRY = prometheus_client.Gauge(
+    "fedmatch_certificate_expiry_timestamp_seconds", "Unix time at which this node's certificate expires."
+)
+
+
+class JsonFormatter(logging.Formatter):
+    """Formats a record, with its `extra` fields, as one line of JSON."""
+
+    def __init__(self, identity: Identity) -> None:
+        super().__init__()
+        self._identity = identity
+
+    def format(self, record: logging.LogRecord) -> str:
+        fields = {
+            "time": datetime.fromtimestamp(record.created, UTC).isoformat(timespec="milliseconds"),
+            "level": record.levelname.lower(),
+            "node": self._identity.name,
+            "role": self._identity.role,
+            "logger": record.name,
+            "message": record.getMessage(),
+        }
+        fields.update((name, value) for name, value in vars(record).items() if name not in _STANDARD_RECORD_FIELDS)
+        if record.exc_info:
+            fields["exception"] = self.formatException(record.exc_info)
+        return json.dumps(fields, default=str)
+
+
+def run_service(directory: Path, main: Coroutine[Any, Any, None]) -> None:
+    """Run `main` as the node in `directory` until it ends, or until SIGTERM or SIGINT cancels it."""
+    with closing(main):
+        handler = logging.StreamHandler()
+        handler.setFormatter(JsonFormatter(read_identity(directory)))
+        logging.basicConfig(level=logging.INFO, handlers=[handler], force=True)
+        logging.captureWarnings(True)
+        _start_metrics_server(load_node_config(directory))
+        uvloop.run(_run_until_signal(directory, main))
+
+
+def _start_metrics_server(config: NodeConfig) -> None:
+    if config.metrics_port is None:
+        return
+    try:
+        server, _ = prometheus_client.start_http_server(config.metrics_port, config.metrics_host)
+    except OSError as error:
+        address = f"{config.metrics_host}:{config.metrics_port}"
+        raise UnavailableError(f"cannot serve metrics on {address}: {error.strerror}") from error
+    logger.info("serving metrics", extra={"metrics_port": server.server_port})
+
+
+async def _run_until_signal(directory: Path, main: Coroutine[Any, Any, None]) -> None:
+    expiry_task = asyncio.create_task(_monitor_expiry(directory))
+    main_task = asyncio.create_task(main)
+    for signal_number in (signal.SIGTERM, signal.SIGINT):
+        asyncio.get_running_loop().add_signal_handler(signal_number, main_task.cancel)
+    with suppress(asyncio.CancelledError):
+        await main_task
+    expiry_task.cancel()
+    logger.info("stopped")
+
+
+async def _monitor_expiry(directory: Path) -> None:
+    while True:
+        try:
+            expiry_time = read_certificate(directory / CERTIFICATE_FILE).not_valid_after_utc
+        except InputError as error:
+            logger.error("%s", error)
+        else:
+            _CERTIFICATE_EXPIRY.set(expiry_time.timestamp())
+            if expiry_time - datetime.now(UTC) < _EXPIRY_WARNING_PERIOD:
+                logger.warning("this node's certificate is valid until %s; run `fedmatch certs renew`", expiry_time)
+        await asyncio.sleep(_EXPIRY_CHECK_SECONDS)

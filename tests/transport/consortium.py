@@ -1,0 +1,116 @@
+"""A CA, its nodes and a loopback listener for the transport tests."""
+
+import asyncio
+import functools
+from contextlib import asynccontextmanager
+
+import msgspec
+import uvloop
+from aiohttp import web
+
+from fedmatch.transport.authority import create_authority, issue_node
+from fedmatch.transport.config import ServerAddress
+from fedmatch.transport.connection import LinkOptions
+from fedmatch.transport.endpoints import accept, dial, get_request_identity, start_listener
+from fedmatch.transport.https import post_request
+from fedmatch.transport.identity import Identity
+from fedmatch.transport.tls import create_client_context
+
+TEST_TIMEOUT_SECONDS = 60
+SERVER = Identity("server-1", "server")
+
+
+class Echo(msgspec.Struct, tag=True):
+    index: int
+    data: bytes = b""
+
+
+class Unexpected(msgspec.Struct, tag=True):
+    text: str
+
+
+OPTIONS = LinkOptions(Echo, max_message_bytes=64 << 20, heartbeat_seconds=0.05, timeout_seconds=30)
+
+
+def run_async(test):
+    """Run the coroutine function `test` on uvloop; fail instead of hanging."""
+
+    @functools.wraps(test)
+    def run_test(*args, **kwargs):
+        uvloop.run(asyncio.wait_for(test(*args, **kwargs), TEST_TIMEOUT_SECONDS))
+
+    return run_test
+
+
+async def wait_until(predicate):
+    while not predicate():
+        await asyncio.sleep(0.01)
+
+
+async def echo_message(connection, message):
+    return message
+
+
+class Consortium:
+    """One CA with a server, a site and a researcher. The server accepts sites at /link and researchers at /post."""
+
+    def __init__(self, directory):
+        self.directory = directory
+        self.authority = directory / "authority"
+        create_authority(self.authority)
+        self.server = self.add_node(*SERVER)
+        self.site = self.add_node("site-1", "site")
+        self.researcher = self.add_node("researcher-1", "researcher")
+        self.connections = []
+        self.request_count = 0
+        self.port = 0
+
+    def add_node(self, name, role, **options):
+        issue_node(self.authority, self.directory / name, name, role, **options)
+        return self.directory / name
+
+    @property
+    def address(self):
+        return ServerAddress(SERVER.name, f"https://127.0.0.1:{self.port}")
+
+    @asynccontextmanager
+    async def listen(self, handle=echo_message, options=OPTIONS, directory=None):
+        async def serve_link(request):
+            self.request_count += 1
+            connection = await accept(request, options, "site")
+            self.connections.append(connection)
+            await connection.serve(handle)
+            return connection.response
+
+        async def serve_post(request):
+            self.request_count += 1
+            identity = get_request_identity(request, "researcher")
+            return web.Response(body=identity.name.encode() + await request.read())
+
+        application = web.Application()
+        application.add_routes([web.get("/link", serve_link), web.post("/post", serve_post)])
+        listener = await start_listener(directory or self.server, application, "127.0.0.1", self.port)
+        self.port = listener.port
+        try:
+            yield listener
+        finally:
+            await listener.close()
+
+    @asynccontextmanager
+    async def connect(self, directory=None, *, handle=echo_message, options=OPTIONS, url=None, proxy=None):
+        url = (url or self.address.url) + "/link"
+        async with dial(directory or self.site, url, SERVER, options, proxy) as connection:
+            serve_task = asyncio.create_task(connection.serve(handle))
+            yield connection
+        await serve_task
+
+    async def post(self, body=b"", *, context=None, url=None, proxy=None, timeout_seconds=30):
+        context = context or create_client_context(self.researcher)
+        address = ServerAddress(SERVER.name, url or self.address.url)
+        return await asyncio.to_thread(
+            post_request, context, address, "/post", body, timeout_seconds=timeout_seconds, proxy=proxy
+        )
+
+    async def assert_serving(self, **options):
+        async with self.connect(**options) as connection:
+            assert await connection.call(Echo(1)) == Echo(1)
