@@ -1,0 +1,46 @@
+"""Descriptions of synthetic sites. A description determines the site's data."""
+
+from typing import Literal, get_args
+
+import msgspec
+
+from fedmatch.errors import InputError
+from fedmatch.protocol.spec import SIDES, Side
+
+Scenario = Literal["balanced", "shifted", "site-only", "weak", "unequal"]
+SCENARIOS: tuple[str, ...] = get_args(Scenario)
+MAX_CELL_COUNT = 10_000_000
+_UNEQUAL_SIZE_RATIO = 10
+
+
+class SyntheticSite(msgspec.Struct, frozen=True):
+    """One site. Sites with equal `biology_seed` and `scenario` can be matched with each other."""
+
+    side: Side
+    cell_count: int
+    seed: int
+    """Selects the donors, the cells and the measurement noise."""
+    biology_seed: int
+    """Selects the type proportions, gene programs, link strengths and noise levels."""
+    scenario: str = "balanced"
+    site_index: int = 0
+    """The two sides of index 0 measure one cohort. With any other index, each side has a cohort of its own."""
+
+    def __post_init__(self) -> None:
+        if self.side not in SIDES:
+            raise InputError(f"unknown side {self.side!r}; expected one of {', '.join(SIDES)}")
+        if self.scenario not in SCENARIOS:
+            raise InputError(f"unknown scenario {self.scenario!r}; expected one of {', '.join(SCENARIOS)}")
+        if not 1 <= self.cell_count <= MAX_CELL_COUNT:
+            raise InputError(
+                f"the {self.side} site would have {self.cell_count:,} cells; expected 1 to {MAX_CELL_COUNT:,}"
+            )
+
+
+def describe_pair(cell_count: int, seed: int, scenario: str) -> tuple[SyntheticSite, SyntheticSite]:
+    """Return the protein site and the RNA site that `fedmatch simulate` writes."""
+    rna_cell_count = cell_count // _UNEQUAL_SIZE_RATIO if scenario == "unequal" else cell_count
+    return (
+        SyntheticSite("protein", cell_count, seed, seed, scenario),
+        SyntheticSite("rna", rna_cell_count, seed, seed, scenario),
+    )
