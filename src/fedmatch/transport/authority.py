@@ -25,6 +25,7 @@ from fedmatch.transport.certificates import (
     read_crl,
     read_pem,
     read_private_key,
+    read_signing_request,
 )
 from fedmatch.transport.identity import (
     CA_FILE,
@@ -78,7 +79,7 @@ def sign_request(
 ) -> x509.Certificate:
     """Certify the key in `request_path` as `name` and `role`, whatever the request proposes, and write a bundle."""
     identity = parse_identity(name, role)
-    request = read_pem(request_path, x509.load_pem_x509_csr, "a signing request")
+    request = read_signing_request(request_path)
     public_key = get_public_key(request)
     if not request.is_signature_valid:
         raise InputError(f"the signature of the signing request {request_path} is invalid")

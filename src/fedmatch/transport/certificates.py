@@ -1,12 +1,13 @@
 """Reading of keys, certificates and revocation lists."""
 
+import hashlib
 from collections.abc import Callable
 from pathlib import Path
 from typing import TypeVar
 
 from cryptography import x509
 from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
-from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 from cryptography.x509.oid import NameOID
 
@@ -28,6 +29,10 @@ def read_pem(path: Path, parse: Callable[[bytes], T], description: str) -> T:
 
 def read_certificate(path: Path) -> x509.Certificate:
     return read_pem(path, x509.load_pem_x509_certificate, "a certificate")
+
+
+def read_signing_request(path: Path) -> x509.CertificateSigningRequest:
+    return read_pem(path, x509.load_pem_x509_csr, "a signing request")
 
 
 def read_private_key(path: Path) -> Ed25519PrivateKey:
@@ -59,9 +64,7 @@ def get_identity(document: x509.Certificate | x509.CertificateSigningRequest) ->
 
 def compute_key_fingerprint(document: x509.Certificate | x509.CertificateSigningRequest) -> str:
     """Return the SHA-256 digest of the public key, which two parties compare over a separate channel."""
-    digest = hashes.Hash(hashes.SHA256())
-    digest.update(get_public_key(document).public_bytes_raw())
-    return digest.finalize().hex()
+    return hashlib.sha256(get_public_key(document).public_bytes_raw()).hexdigest()
 
 
 def is_issued_by(certificate: x509.Certificate, ca_certificate: x509.Certificate) -> bool:

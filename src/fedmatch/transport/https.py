@@ -49,7 +49,7 @@ def post_request(
 
 def create_dial_error(expected: Identity, url: str, error: Exception) -> UnavailableError:
     """Return the error that reports why the node `expected` at `url` gave no response."""
-    message = f"cannot reach {expected} at {url}: {str(error) or type(error).__name__}"
+    message = f"cannot reach {expected} at {url}: {'timed out' if isinstance(error, TimeoutError) else error}"
     # In TLS 1.3 the client's handshake ends before its certificate is verified, and asyncio sends no alert.
     if isinstance(error, ConnectionResetError | BrokenPipeError | ssl.SSLEOFError):
         message += " (the peer stopped, or refused this node's certificate as expired, revoked or foreign)"

@@ -1,0 +1,62 @@
+import asyncio
+import time
+from dataclasses import replace
+from types import SimpleNamespace
+
+import pytest
+
+from fedmatch.errors import UnavailableError
+from fedmatch.transport.connection import ConnectionClosedError
+from tests.transport.consortium import OPTIONS, Echo, run_async, wait_until
+from tests.transport.tunnel import start_tunnel
+
+SHORT_TIMEOUT = replace(OPTIONS, timeout_seconds=1.0)
+
+
+@run_async
+async def test_heartbeats_keep_an_idle_connection_open(consortium):
+    async with consortium.listen(options=SHORT_TIMEOUT), consortium.connect() as connection:
+        await asyncio.sleep(1.5)
+        assert await connection.call(Echo(0)) == Echo(0)
+
+
+@run_async
+async def test_partition_closes_the_connection_despite_a_full_socket(consortium):
+    async with (
+        consortium.listen(options=SHORT_TIMEOUT),
+        start_tunnel(consortium.port) as tunnel,
+        consortium.connect(proxy=tunnel.url) as connection,
+    ):
+        tunnel.forwarding.clear()
+        (accepted,) = consortium.connections
+        connection.notify(Echo(0, bytes(30_000_000)))
+        with pytest.raises(ConnectionClosedError, match="the peer was silent"):
+            await accepted.call(Echo(0, bytes(30_000_000)))
+        assert accepted.silence_seconds > SHORT_TIMEOUT.timeout_seconds
+
+
+@run_async
+async def test_dial_and_post_time_out_on_an_unresponsive_peer(consortium):
+    async with consortium.listen(), start_tunnel(consortium.port) as tunnel:
+        tunnel.forwarding.clear()
+        with pytest.raises(UnavailableError, match="timed out"):
+            await consortium.assert_serving(options=replace(OPTIONS, timeout_seconds=0.1), proxy=tunnel.url)
+        with pytest.raises(UnavailableError, match="timed out"):
+            await consortium.post(proxy=tunnel.url, timeout_seconds=0.1)
+
+
+@run_async
+async def test_own_suspension_does_not_count_as_the_peers_silence(consortium, monkeypatch):
+    async with (
+        consortium.listen(),
+        start_tunnel(consortium.port) as tunnel,
+        consortium.connect(proxy=tunnel.url) as connection,
+    ):
+        tunnel.forwarding.clear()
+        # A process that resumes after SIGSTOP sees the clock jump before it reads any frame.
+        clock = SimpleNamespace(monotonic=lambda: time.monotonic() + 3600)
+        monkeypatch.setattr("fedmatch.transport.connection.time", clock)
+        assert connection.silence_seconds < OPTIONS.timeout_seconds
+        await wait_until(lambda: connection.silence_seconds > 4 * OPTIONS.heartbeat_seconds)
+        tunnel.forwarding.set()
+        assert await connection.call(Echo(0)) == Echo(0)
