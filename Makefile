@@ -1,0 +1,53 @@
+PYTHON ?= python3
+BIN := .venv/bin
+INSTALLED := .venv/.installed
+WARMED := .venv/.warmed
+# Tests start their own multi-process clusters, so more than 8 workers only add contention.
+TEST_WORKERS ?= $(shell nproc 2>/dev/null || echo auto)
+MAX_TEST_WORKERS ?= 8
+
+.PHONY: setup test lint demo bench bench-scale accuracy faults lock
+
+setup: $(WARMED)
+
+$(INSTALLED): requirements.txt pyproject.toml
+	@$(PYTHON) -c 'import sys; sys.version_info >= (3, 11) or sys.exit("fedmatch needs Python 3.11 or later; set PYTHON")'
+	$(PYTHON) -m venv .venv
+	$(BIN)/python -m pip install --quiet --disable-pip-version-check --requirement requirements.txt --editable '.[dev]'
+	touch $@
+
+# Compile the numba kernels once, so that concurrent processes do not each compile them.
+$(WARMED): $(INSTALLED) $(shell find src -name '*.py')
+	$(BIN)/python -m fedmatch.cluster.warm_up
+	touch $@
+
+# loadfile keeps a file's tests on one worker, so that its module-scoped fixtures are built once.
+test: setup
+	OPENBLAS_NUM_THREADS=1 $(BIN)/python -m pytest --numprocesses $(TEST_WORKERS) --maxprocesses $(MAX_TEST_WORKERS) \
+		--dist loadfile $(ARGS)
+
+lint: $(INSTALLED)
+	$(BIN)/ruff check .
+	$(BIN)/ruff format --check .
+	$(BIN)/mypy
+	$(BIN)/lint-imports
+
+demo: setup
+	@$(BIN)/python -m benchmarks.demo $(ARGS)
+
+bench: setup
+	@$(BIN)/python -m benchmarks.burst $(ARGS)
+
+bench-scale: setup
+	@$(BIN)/python -m benchmarks.scale $(ARGS)
+
+accuracy: setup
+	@$(BIN)/python -m benchmarks.accuracy $(ARGS)
+
+faults: setup
+	@$(BIN)/python -m tests.faults $(ARGS)
+
+# Pins new dependencies of pyproject.toml and keeps the existing pins; ARGS=--upgrade refreshes them all. Needs uv.
+lock:
+	uv pip compile pyproject.toml --extra dev --universal --python-version 3.11 --fork-strategy fewest --no-annotate \
+		--custom-compile-command 'make lock' --quiet --output-file requirements.txt $(ARGS)
