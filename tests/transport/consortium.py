@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import gc
 from contextlib import asynccontextmanager
 
 import msgspec
@@ -33,11 +34,16 @@ OPTIONS = LinkOptions(Echo, max_message_bytes=64 << 20, heartbeat_seconds=0.05, 
 
 
 def run_async(test):
-    """Run the coroutine function `test` on uvloop; fail instead of hanging."""
+    """Run the coroutine function `test` on uvloop; fail on a hang, a leaked connection or an unretrieved exception."""
 
     @functools.wraps(test)
     def run_test(*args, **kwargs):
-        uvloop.run(asyncio.wait_for(test(*args, **kwargs), TEST_TIMEOUT_SECONDS))
+        loop_errors = []
+        with asyncio.Runner(loop_factory=uvloop.new_event_loop) as runner:
+            runner.get_loop().set_exception_handler(lambda loop, context: loop_errors.append(context))
+            runner.run(asyncio.wait_for(test(*args, **kwargs), TEST_TIMEOUT_SECONDS))
+            gc.collect()
+        assert not loop_errors
 
     return run_test
 

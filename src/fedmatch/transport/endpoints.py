@@ -7,7 +7,7 @@ import socket
 import ssl
 import weakref
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, closing
 from pathlib import Path
 from typing import Any
 
@@ -173,19 +173,21 @@ async def dial(
                     proxy_headers=tunnel.headers if tunnel else None,
                     **_WEBSOCKET_OPTIONS,
                 )
-            if websocket.protocol != SUBPROTOCOL:
-                raise UnavailableError(f"the peer does not support the WebSocket subprotocol {SUBPROTOCOL}")
-            if connector.transport.is_closing():
-                raise ConnectionResetError("Connection reset by peer")
         except aiohttp.ServerDisconnectedError as error:
             raise create_dial_error(expected, url, ConnectionResetError("Connection reset by peer")) from error
         except (OSError, aiohttp.ClientError, UnavailableError) as error:
             raise create_dial_error(expected, url, error) from error
-        connection = Connection(websocket, connector.transport, credentials, options)
         try:
-            yield connection
+            if websocket.protocol != SUBPROTOCOL:
+                raise UnavailableError(f"{expected} does not support the WebSocket subprotocol {SUBPROTOCOL}")
+            if connector.transport.is_closing():
+                raise create_dial_error(expected, url, ConnectionResetError("Connection reset by peer"))
+            with closing(Connection(websocket, connector.transport, credentials, options)) as connection:
+                yield connection
         finally:
-            connection.close()
+            # After the abort, close() releases aiohttp's resources without a closing handshake.
+            connector.transport.abort()
+            await websocket.close()
 
 
 async def maintain_connection(
