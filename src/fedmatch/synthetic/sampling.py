@@ -16,6 +16,7 @@ TABLE_SIZE = 4096
 """Entries in the gene table of one program; `_sample_transcripts` takes 12 random bits for each transcript."""
 
 _INCREMENT = np.uint64(0x9E3779B97F4A7C15)
+_MULTIPLIER = np.uint64(6364136223846793005)  # Knuth's 64-bit linear congruential generator
 _MAX_POISSON_RATE = 600.0
 
 
@@ -88,14 +89,16 @@ def _sample_transcripts(
         state = _mix_bits(key + np.uint64(row_ids[row]) * _INCREMENT)
         for program in range(len(gene_tables)):
             for _ in range(program_counts[row, program]):
-                state += _INCREMENT
-                gene_counts[gene_tables[program, _mix_bits(state) >> np.uint64(52)]] += 1
+                state = state * _MULTIPLIER + _INCREMENT
+                gene_counts[gene_tables[program, state >> np.uint64(52)]] += 1
+        start = end
         for gene in range(len(gene_counts)):
-            count = gene_counts[gene]
-            gene_counts[gene] = 0
-            values[end] = min(count, 255)
             indices[end] = gene
-            end += np.uint64(count > 0)
+            end += np.uint64(gene_counts[gene] > 0)
+        for entry in range(start, end):
+            values[entry] = min(gene_counts[np.uint32(indices[entry])], 255)
+        for gene in range(len(gene_counts)):
+            gene_counts[gene] = 0
         offsets[row + 1] = end
 
 
@@ -136,7 +139,7 @@ class RandomStream:
         capacity = int(program_counts.sum(dtype=np.int64)) + 1
         values, indices = np.empty(capacity, np.uint8), np.empty(capacity, np.int32)
         offsets = np.zeros(len(row_ids) + 1, np.int64)
-        gene_counts = np.zeros(gene_count, np.int32)
+        gene_counts = np.zeros(gene_count, np.uint16)
         _sample_transcripts(
             self._compute_key(), row_ids, program_counts, gene_tables, gene_counts, values, indices, offsets
         )
