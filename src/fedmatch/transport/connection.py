@@ -97,7 +97,7 @@ class Connection:
         self._closed = asyncio.Event()
         self._send_time = self._receive_time = time.monotonic()
         self._tasks = [self._loop.create_task(self._write_frames())]
-        self._schedule_check(self._send_time, options.heartbeat_seconds)
+        self._schedule_check(self._send_time)
 
     @property
     def is_closed(self) -> bool:
@@ -243,9 +243,11 @@ class Connection:
             self._handler_bytes -= byte_count
             self._handler_finished.set()
 
-    def _schedule_check(self, now: float, delay_seconds: float) -> None:
-        self._check_time = now + delay_seconds
-        self._check_timer = self._loop.call_later(delay_seconds, self._check_link)
+    def _schedule_check(self, now: float) -> None:
+        # All connections check at the same multiples of the interval, so that they share one wake-up of the process.
+        interval_seconds = self._options.heartbeat_seconds
+        self._check_time = (round(now / interval_seconds) + 1) * interval_seconds
+        self._check_timer = self._loop.call_later(self._check_time - now, self._check_link)
 
     def _check_link(self) -> None:
         """Enforce the timeout and the validity of the peer's certificate, and send a heartbeat if the link is idle."""
@@ -253,12 +255,9 @@ class Connection:
         options = self._options
         # The timer is late by the time for which this process was stopped or starved, which is not the peer's silence.
         self._receive_time = now - self.silence_seconds
-        idle_seconds = now - self._send_time
-        if idle_seconds > options.heartbeat_seconds / 2:
-            idle_seconds = 0.0
-            if not self._frame_queue.byte_count:
-                self._send_envelope(_HEARTBEAT)
-        self._schedule_check(now, options.heartbeat_seconds - idle_seconds)
+        self._schedule_check(now)
+        if now - self._send_time > options.heartbeat_seconds / 2 and not self._frame_queue.byte_count:
+            self._send_envelope(_HEARTBEAT)
         self._credentials.refresh_files(_CREDENTIALS_REFRESH_SECONDS)
         if rejection := self._credentials.find_rejection(self._peer_certificate):
             self.close(rejection, logging.WARNING)
