@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from abc import ABC, abstractmethod
 from contextlib import ExitStack
-from typing import TYPE_CHECKING, Self
+from typing import TYPE_CHECKING, Literal, Self
 
 import msgspec
 
@@ -16,9 +16,20 @@ if TYPE_CHECKING:
     from fedmatch.arrays import Array
 
 
+ValueScale = Literal["counts", "intensities", "log", "scaled"]
+Compartment = Literal["cell", "nucleus", "cytoplasm", "membrane"]
+
+
 class SourceOptions(msgspec.Struct, frozen=True):
     layer: str | None = None
-    """The h5ad layer to read instead of X."""
+    """The h5ad layer to read instead of X; "raw" selects raw.X."""
+    compartment: Compartment | None = None
+    """The compartment to read from a table that has several. By default the first available, in the order above."""
+    decimal_mark: Literal[".", ","] | None = None
+    id_column: str | None = None
+    drop_features: tuple[str, ...] = ()
+    keep_features: tuple[str, ...] = ()
+    """Columns to read as features although their names suggest a control channel or an annotation."""
 
 
 class CellSource(ABC):
@@ -29,6 +40,8 @@ class CellSource(ABC):
     cell_count: int
     column_names: tuple[str, ...]
     """Per-cell annotations that `read_column` accepts."""
+    declared_scale: ValueScale | None = None
+    """The scale that the format itself specifies."""
 
     def __init__(self) -> None:
         self.resources = ExitStack()

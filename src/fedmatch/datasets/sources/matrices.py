@@ -1,0 +1,167 @@
+"""Thread-safe row access to matrices in HDF5 files and in temporary files."""
+
+import os
+import tempfile
+import zlib
+from collections.abc import Iterable, Iterator
+from contextlib import ExitStack
+from typing import NamedTuple, Protocol
+
+import h5py
+import numpy as np
+from scipy.sparse import coo_array, csc_array, csr_array
+
+from fedmatch.arrays import Array
+
+SEGMENT_ENTRY_COUNT = 2**23
+"""The number of entries that are held in memory while a sparse matrix is rewritten by rows."""
+
+
+class Matrix(Protocol):
+    row_count: int
+
+    def read_rows(self, start: int, stop: int) -> Array | csr_array: ...
+
+
+def _read_slice(dataset: h5py.Dataset, start: int, stop: int) -> Array:
+    """Return `dataset[start:stop]` of a vector.
+
+    h5py holds a global lock while it decompresses, so gzip chunks are inflated here, in the calling thread.
+    """
+    properties = dataset.id.get_create_plist()
+    filters = [properties.get_filter(index)[0] for index in range(properties.get_nfilters())]
+    if start == stop or filters not in ([h5py.h5z.FILTER_DEFLATE], [h5py.h5z.FILTER_SHUFFLE, h5py.h5z.FILTER_DEFLATE]):
+        return dataset[start:stop]
+    (chunk_size,), dtype = dataset.chunks, dataset.dtype
+    parts = []
+    for offset in range(start - start % chunk_size, stop, chunk_size):
+        skipped_filters, compressed = dataset.id.read_direct_chunk((offset,))
+        if skipped_filters:
+            return dataset[start:stop]
+        chunk = np.frombuffer(zlib.decompress(compressed, bufsize=chunk_size * dtype.itemsize), np.uint8)
+        if h5py.h5z.FILTER_SHUFFLE in filters:
+            chunk = np.stack(list(chunk.reshape(dtype.itemsize, -1)), axis=1).ravel()
+        parts.append(chunk.view(dtype)[max(start - offset, 0) : stop - offset])
+    return np.concatenate(parts)
+
+
+class Hdf5DenseMatrix:
+    def __init__(self, dataset: h5py.Dataset) -> None:
+        self._dataset = dataset
+        self.row_count = len(dataset)
+
+    def read_rows(self, start: int, stop: int) -> Array:
+        return self._dataset[start:stop].astype(np.float32, copy=False)
+
+
+class Hdf5CsrMatrix:
+    """The datasets data, indices and indptr of `group`."""
+
+    def __init__(self, group: h5py.Group, column_count: int) -> None:
+        self._values, self._indices = group["data"], group["indices"]
+        self.offsets = group["indptr"][:].astype(np.int64)
+        self.row_count, self.column_count = len(self.offsets) - 1, column_count
+        entry_count = min(len(self._values), len(self._indices))
+        if np.any(np.diff(self.offsets, prepend=0, append=entry_count) < 0):
+            raise ValueError("indptr of the sparse matrix is corrupt")
+
+    def read_rows(self, start: int, stop: int) -> csr_array:
+        offsets = self.offsets[start : stop + 1]
+        values = _read_slice(self._values, offsets[0], offsets[-1]).astype(np.float32, copy=False)
+        indices = _read_slice(self._indices, offsets[0], offsets[-1])
+        # Neither scipy nor the numba kernels check indices.
+        if len(indices) and not 0 <= indices.min() <= indices.max() < self.column_count:
+            raise ValueError(f"the sparse matrix has an index outside 0 to {self.column_count - 1}")
+        arrays = values, indices.astype(np.int32, copy=False), (offsets - offsets[0]).astype(np.int32)
+        return csr_array(arrays, shape=(len(offsets) - 1, self.column_count))
+
+
+class _StoredArray(NamedTuple):
+    position: int
+    dtype: np.dtype
+
+
+class _TemporaryArrays:
+    """Vectors in an unnamed temporary file, which disappears even if the process is killed."""
+
+    def __init__(self, resources: ExitStack) -> None:
+        self._file = resources.enter_context(tempfile.TemporaryFile())  # noqa: SIM115
+
+    def append(self, array: Array) -> _StoredArray:
+        position = self._file.tell()
+        self._file.write(np.ascontiguousarray(array).data)
+        self._file.flush()
+        return _StoredArray(position, array.dtype)
+
+    def read(self, stored: _StoredArray, start: int, stop: int) -> Array:
+        array = np.empty(stop - start, stored.dtype)
+        position = stored.position + int(start) * array.itemsize
+        if os.preadv(self._file.fileno(), [array.data], position) != array.nbytes:
+            raise OSError(f"short read of {array.nbytes} bytes from the temporary file")
+        return array
+
+
+class TemporaryDenseMatrix:
+    """Consecutive `blocks` of rows, stored in a temporary file."""
+
+    def __init__(self, blocks: Iterable[Array], column_count: int, resources: ExitStack) -> None:
+        self._arrays, self._column_count = _TemporaryArrays(resources), column_count
+        self.row_count = 0
+        for block in blocks:
+            self._arrays.append(block.astype(np.float32, copy=False).ravel())
+            self.row_count += len(block)
+
+    def read_rows(self, start: int, stop: int) -> Array:
+        stored = _StoredArray(0, np.dtype(np.float32))
+        values = self._arrays.read(stored, start * self._column_count, stop * self._column_count)
+        return values.reshape(stop - start, self._column_count)
+
+
+class _Segment(NamedTuple):
+    rows: range
+    offsets: _StoredArray
+    indices: _StoredArray
+    values: _StoredArray
+
+
+class TemporarySparseMatrix:
+    """The sum of sparse `parts`, each stored by rows in a temporary file. Reading merges their slices."""
+
+    def __init__(self, parts: Iterable[coo_array], shape: tuple[int, int], resources: ExitStack) -> None:
+        self._arrays = _TemporaryArrays(resources)
+        self.row_count, self._column_count = shape
+        self._segments = [self._store_segment(part) for part in parts if part.nnz]
+
+    def _store_segment(self, part: coo_array) -> _Segment:
+        rows, matrix = range(part.row.min(), part.row.max() + 1), part.tocsr()
+        arrays = matrix.indptr[rows.start : rows.stop + 1], matrix.indices.astype(np.int32, copy=False), matrix.data
+        return _Segment(rows, *(self._arrays.append(array) for array in arrays))
+
+    def read_rows(self, start: int, stop: int) -> csr_array:
+        entries = [(np.empty(0, np.float32), np.empty(0, np.int32), np.empty(0, np.int32))]
+        for segment in self._segments:
+            first, last = max(start, segment.rows.start), min(stop, segment.rows.stop)
+            if first < last:
+                offsets = self._arrays.read(segment.offsets, first - segment.rows.start, last - segment.rows.start + 1)
+                rows = np.repeat(np.arange(first - start, last - start, dtype=np.int32), np.diff(offsets))
+                values = self._arrays.read(segment.values, offsets[0], offsets[-1])
+                entries.append((values, rows, self._arrays.read(segment.indices, offsets[0], offsets[-1])))
+        values, rows, columns = map(np.concatenate, zip(*entries, strict=True))
+        return csr_array((values, (rows, columns)), shape=(stop - start, self._column_count))
+
+
+def transpose_matrix(matrix: Hdf5CsrMatrix, resources: ExitStack) -> TemporarySparseMatrix:
+    """Return the transpose of `matrix`, computed out of core."""
+    shape = matrix.column_count, matrix.row_count
+
+    def read_parts() -> Iterator[coo_array]:
+        start = 0
+        while start < matrix.row_count:
+            limit = matrix.offsets[start] + SEGMENT_ENTRY_COUNT
+            stop = max(start + 1, int(np.searchsorted(matrix.offsets, limit, side="right")) - 1)
+            rows = matrix.read_rows(start, stop)
+            offsets = np.pad(rows.indptr, (start, matrix.row_count - stop), mode="edge")
+            yield csc_array((rows.data, rows.indices, offsets), shape=shape).tocoo(copy=False)
+            start = stop
+
+    return TemporarySparseMatrix(read_parts(), shape, resources)

@@ -1,0 +1,78 @@
+"""Layout of CSV and TSV files, shared by cell tables and links files. Standard library only."""
+
+import csv
+import gzip
+import re
+import statistics
+import zlib
+from collections.abc import Collection, Generator
+from contextlib import closing
+from itertools import islice
+from pathlib import Path
+from typing import NamedTuple
+
+from fedmatch.errors import InputError
+
+_DELIMITERS = ",\t;|"
+_SAMPLE_ROW_COUNT = 200
+_NUMBER = re.compile(r"[-+]?(\d+[.,]?\d*|[.,]\d+)([eE][-+]?\d+)?")
+
+
+class Row(NamedTuple):
+    line_number: int
+    """The last line that the row occupies, counting from 1."""
+    fields: list[str]
+
+
+class Layout(NamedTuple):
+    delimiter: str
+    header: Row
+    sample: list[Row]
+    """The first data rows."""
+
+
+def read_rows(path: Path, delimiter: str) -> Generator[Row]:
+    """Yield the non-empty rows of the UTF-8 file `path`, which may be gzipped, with whitespace stripped from fields."""
+    open_file = gzip.open if path.suffix.lower() == ".gz" else open
+    try:
+        with open_file(path, "rt", encoding="utf-8-sig", newline="") as file:
+            reader = csv.reader(file, delimiter=delimiter, skipinitialspace=True)
+            for record in reader:
+                fields = [field.strip() for field in record]
+                if any(fields):
+                    yield Row(reader.line_num, fields)
+    except UnicodeDecodeError as error:
+        raise InputError(f"{path} is not UTF-8 text; save it as 'CSV UTF-8'") from error
+    except (OSError, EOFError, zlib.error, csv.Error) as error:
+        raise InputError(f"cannot read {path}: {error}") from error
+
+
+def is_number(field: str) -> bool:
+    return _NUMBER.fullmatch(field) is not None
+
+
+def _find_header(path: Path, delimiter: str, required_columns: Collection[str]) -> Layout | None:
+    with closing(read_rows(path, delimiter)) as all_rows:
+        rows = list(islice(all_rows, _SAMPLE_ROW_COUNT))
+    if not rows:
+        raise InputError(f"{path} is empty")
+    field_count = statistics.median_high(len(row.fields) for row in rows)
+    for index, row in enumerate(rows):
+        names = [field.lower() for field in row.fields if field]
+        # A title or a comment fills few of the table's columns.
+        if set(names).issuperset(required_columns) and (required_columns or len(names) > max(1, field_count / 2)):
+            return Layout(delimiter, row, rows[index + 1 :]) if required_columns or field_count > 1 else None
+    return None
+
+
+def detect_layout(path: Path, required_columns: Collection[str] = ()) -> Layout:
+    """Find the delimiter and the header row of `path`, skipping title rows.
+
+    If the lower-case `required_columns` are given, the header is the first row that contains all of them.
+    """
+    layouts = [layout for delimiter in _DELIMITERS if (layout := _find_header(path, delimiter, required_columns))]
+    if not layouts:
+        columns = f"the columns {' and '.join(required_columns)}" if required_columns else "column names"
+        raise InputError(f"{path} has no header row with {columns}, separated by commas, tabs, semicolons or '|'")
+    # Decimal commas make data rows look comma-separated, but never the header above them.
+    return min(layouts, key=lambda layout: (layout.header.line_number, -len(layout.header.fields)))
