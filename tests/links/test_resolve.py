@@ -1,0 +1,90 @@
+import gzip
+
+import anndata
+import pytest
+
+from fedmatch.errors import InputError
+from fedmatch.links.resolve import read_links, resolve_links, select_linkable_genes
+from fedmatch.protocol.spec import Link
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "protein,gene\nCD3,CD3D\nCD3,CD3E\nPD1,PDCD1\n",
+        "\ufeffProtein;Gene\r\nCD3;CD3D\r\n;\r\nCD3;CD3E\r\n\r\nPD1;PDCD1",
+        "Panel 2, January\n\ngene\tprotein\tnote\nCD3D\tCD3\t\nCD3E\tCD3\ta, b\nPDCD1\tPD1\t\n",
+        'sep=,\nprotein, gene\n# T cells\n"CD3", "CD3D, CD3E"\n PD1 , PDCD1,\n',
+    ],
+)
+def test_links_file_is_read_however_it_was_saved(tmp_path, text):
+    (tmp_path / "links.csv").write_bytes(text.encode())
+    (tmp_path / "links.csv.gz").write_bytes(gzip.compress(text.encode()))
+    for path in tmp_path.iterdir():
+        assert read_links(path) == [("CD3", "CD3D"), ("CD3", "CD3E"), ("PD1", "PDCD1")]
+
+
+@pytest.mark.parametrize(
+    ("content", "message"),
+    [
+        (b"", "is empty"),
+        (b"marker,symbol\nCD3,CD3E\n", "columns protein and gene"),
+        (b"protein,gene\n", "no links"),
+        (b"protein,gene\nCD3,CD3E\nCD4,\n", "line 3: the gene field is empty"),
+        (b"protein,gene\nCD3,CD3D,CD3E\n", "line 2: 3 fields"),
+        ("protein,gene\nCD3,CD3E\n".encode("utf-16"), "not UTF-8"),
+    ],
+)
+def test_invalid_links_file_names_the_cause(tmp_path, content, message):
+    (tmp_path / "links.csv").write_bytes(content)
+    with pytest.raises(InputError, match=message):
+        read_links(tmp_path / "links.csv")
+
+
+def test_built_in_links_use_the_spelling_of_the_datasets():
+    markers = ["pd1", "HLA.DR", "CD3-1", "VISTA", "CD19", "znf90", "Opal 520", "CD20"]
+    genes = ["ENSG00000188389.11", "HLA.DRA", "CD3E", "CD3E (2)", "C10orf54", "GRCh38_CD19", "ZNF90", "ACTB"]
+    resolved = resolve_links(markers, genes, None)
+    assert resolved.links == (
+        Link("CD19", ("GRCh38_CD19",)),
+        Link("CD3-1", ("CD3E", "CD3E (2)")),
+        Link("HLA.DR", ("HLA.DRA",)),
+        Link("VISTA", ("C10orf54",)),
+        Link("pd1", ("ENSG00000188389.11",)),
+        Link("znf90", ("ZNF90",)),
+    )
+    assert resolved.unlinked_markers == ("Opal 520", "CD20")
+    assert select_linkable_genes(genes, ["znf90", "ABSENT"]) == genes[:-1]
+
+
+def test_panel_without_shared_names_is_reported_as_unlinked():
+    resolved = resolve_links(["a", "b"], ["c", "d"], None)
+    assert (resolved.links, resolved.unlinked_markers) == ((), ("a", "b"))
+
+
+def test_requested_links_replace_the_table():
+    requested = [("PD-1", "pdcd1"), ("CD45RA", "PTPRC"), ("opal520", "CD4"), ("opal520", "CD4")]
+    resolved = resolve_links(["CD279", "CD45RA", "CD45RO", "Opal 520"], ["PDCD1", "PTPRC", "CD4"], requested)
+    assert resolved.links == (Link("CD279", ("PDCD1",)), Link("CD45RA", ("PTPRC",)), Link("Opal 520", ("CD4",)))
+    assert resolved.unlinked_markers == ("CD45RO",)
+
+
+def test_unknown_requested_names_are_all_listed():
+    with pytest.raises(InputError, match=r"markers: 'CD4_old', 'CD45RO'.*genes: 'PTPRX' \(did you mean 'PTPRC'"):
+        resolve_links(["CD4", "CD45RA"], ["CD4", "PTPRC"], [("CD4_old", "CD4"), ("CD45RO", "PTPRX")])
+
+
+def test_too_many_genes_for_one_marker_are_refused():
+    genes = [f"G{index}" for index in range(17)]
+    with pytest.raises(InputError, match="'CD4' is linked to too many genes"):
+        resolve_links(["CD4"], genes, [("CD4", gene) for gene in genes])
+
+
+@pytest.mark.parametrize("dataset", ["teaseq", "mimitou"])
+def test_built_in_table_contains_the_links_of_public_data(shared_data, dataset):
+    markers, genes = (
+        list(anndata.read_h5ad(shared_data / dataset / f"{side}.h5ad", backed="r").var_names)
+        for side in ("protein", "rna")
+    )
+    built_in = {(link.protein, gene) for link in resolve_links(markers, genes, None).links for gene in link.genes}
+    assert built_in >= set(read_links(shared_data / dataset / "links.csv"))
