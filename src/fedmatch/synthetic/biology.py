@@ -63,11 +63,11 @@ def generate_biology(biology_seed: int, scenario: str) -> Biology:
 
     # Marker states run from about 0 (negative) to 1 (bright).
     marker_states = np.array([get_marker_levels(cell_type) for cell_type in CELL_TYPES]) / 3
-    marker_states += 0.08 * _draw_nested_effects(stream.derive("marker states"), marker_count, 0.5, 1.0)
-    state_loadings = 0.14 * _draw_sparse(stream.derive("marker loadings"), SHARED_FACTOR_COUNT, marker_count, 0.3)
+    marker_states += 0.11 * _draw_nested_effects(stream.derive("marker states"), marker_count, 0.5, 1.0)
+    state_loadings = 0.11 * _draw_sparse(stream.derive("marker loadings"), SHARED_FACTOR_COUNT, marker_count, 0.3)
 
     gains = stream.derive("marker gains").draw_uniform(1, marker_count, 1.9, 3.4)
-    floors = stream.derive("marker floors").draw_uniform(1, marker_count, 0.0, 1.6)
+    floors = stream.derive("marker floors").draw_uniform(1, marker_count, 0.2, 1.8)
     protein = _create_assay(
         stream.derive("protein"), floors + gains * marker_states, gains * state_loadings, noise_range=(0.4, 0.55)
     )
@@ -84,7 +84,7 @@ def generate_biology(biology_seed: int, scenario: str) -> Biology:
         stream.derive("rna"),
         np.hstack([link_profiles, program_profiles]),
         np.hstack([link_loadings, program_loadings]),
-        noise_range=(0.25, 0.4),
+        noise_range=(0.2, 0.35),
     )
     return Biology(
         assays={"protein": protein, "rna": rna},
@@ -117,7 +117,7 @@ def _create_assay(
     stream: RandomStream, type_profiles: Array, shared_loadings: Array, noise_range: tuple[float, float]
 ) -> Assay:
     private_loadings = _draw_sparse(stream.derive("private"), PRIVATE_FACTOR_COUNT, type_profiles.shape[1], 0.4)
-    private_loadings *= stream.derive("private scale").draw_scalar(0.2, 0.35)
+    private_loadings *= stream.derive("private scale").draw_scalar(0.15, 0.3)
     return Assay(
         type_profiles=type_profiles,
         loadings=np.vstack([shared_loadings, private_loadings]),
@@ -147,11 +147,11 @@ def _draw_programs(stream: RandomStream, proportions: Array) -> tuple[Array, Arr
     counts = [_REGULATED_PROGRAM_COUNT, _HOUSEKEEPING_PROGRAM_COUNT]
     program_count = sum(counts)
     responses = np.repeat([1.0, 0.15], counts)
-    leaf_scale = stream.derive("leaf scale").draw_scalar(0.8, 1.0)
+    leaf_scale = stream.derive("leaf scale").draw_scalar(0.95, 1.2)
     effects = _draw_nested_effects(stream.derive("effects"), program_count, 0.4, leaf_scale)
-    log_levels = np.repeat([1.2, 2.9], counts) + stream.derive("depth").draw_scalar(-0.15, 0.15)
+    log_levels = np.repeat([1.3, 2.6], counts) + stream.derive("depth").draw_scalar(-0.15, 0.15)
     log_levels = log_levels + 0.3 * stream.derive("levels").draw_normal(1, program_count) * responses
-    loadings = 0.3 * _draw_sparse(stream.derive("loadings"), SHARED_FACTOR_COUNT, program_count, 0.3)
+    loadings = 0.2 * _draw_sparse(stream.derive("loadings"), SHARED_FACTOR_COUNT, program_count, 0.3)
     return log_levels + responses * _center_profiles(effects, proportions), responses * loadings
 
 
