@@ -1,8 +1,13 @@
 """Durable file operations."""
 
+import fcntl
 import os
 import uuid
 from pathlib import Path
+
+from fedmatch.errors import InputError
+
+LOCK_FILE_NAME = "service.lock"
 
 
 def sync_path(path: Path) -> None:
@@ -34,3 +39,14 @@ def write_file(path: Path, *parts: bytes, mode: int = 0o600) -> None:
     finally:
         temporary_path.unlink(missing_ok=True)
     sync_path(path.parent)
+
+
+def lock_directory(directory: Path) -> None:
+    """Hold the node's lock file until this process exits, and write the process id into it."""
+    descriptor = os.open(directory / LOCK_FILE_NAME, os.O_WRONLY | os.O_CREAT, 0o600)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        os.close(descriptor)
+        raise InputError(f"another process is already serving {directory}") from None
+    os.pwrite(descriptor, f"{os.getpid():<10}\n".encode(), 0)  # A fixed width needs no new block on a full disk.

@@ -13,6 +13,7 @@ DEFAULT_SAMPLE_SIZE = 8000
 
 Side = Literal["protein", "rna"]
 SIDES: tuple[Side, Side] = ("protein", "rna")
+PARTNER_SIDES: dict[Side, Side] = {"protein": "rna", "rna": "protein"}
 
 
 class Link(msgspec.Struct, frozen=True, array_like=True, order=True):

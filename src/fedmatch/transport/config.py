@@ -41,6 +41,8 @@ class NodeConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """The content of node.toml. Relative directories start at the node directory."""
 
     servers: tuple[ServerAddress, ...] = ()
+    sites: tuple[str, ...] = ()
+    """On a server: the consortium's sites, so that it can name those that have not reported after a disk loss."""
     listen_host: str = "127.0.0.1"
     listen_port: _Port = 0
     advertise_host: str | None = None

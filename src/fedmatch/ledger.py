@@ -1,0 +1,224 @@
+"""The durable store of run records that servers and sites keep."""
+
+import asyncio
+import logging
+import sqlite3
+import threading
+import uuid
+import zlib
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+
+from fedmatch.errors import InputError, UnavailableError
+from fedmatch.files import create_directory, sync_path
+from fedmatch.protocol.messages import PAGE_RECORD_COUNT, Catalog, Cursor, Page
+from fedmatch.protocol.records import RunRecord, merge_records
+
+FORMAT_VERSION = 1
+LEDGER_FILE_NAME = "ledger.sqlite"
+
+_LOGGER = logging.getLogger(__name__)
+_SCHEMA = f"""
+BEGIN IMMEDIATE;
+CREATE TABLE IF NOT EXISTS runs (
+    sequence INTEGER PRIMARY KEY AUTOINCREMENT,  -- Renewed by every change.
+    run_id TEXT NOT NULL UNIQUE,
+    protein_site TEXT NOT NULL,
+    rna_site TEXT NOT NULL,
+    submitted_at REAL NOT NULL,
+    is_settled INTEGER NOT NULL,
+    is_removed INTEGER NOT NULL,
+    has_result INTEGER NOT NULL,
+    checksum INTEGER NOT NULL,
+    record BLOB NOT NULL
+);
+CREATE INDEX IF NOT EXISTS runs_by_protein_site ON runs (protein_site, sequence);
+CREATE INDEX IF NOT EXISTS runs_by_rna_site ON runs (rna_site, sequence);
+CREATE INDEX IF NOT EXISTS listed_runs ON runs (submitted_at) WHERE NOT is_removed;
+CREATE INDEX IF NOT EXISTS unsettled_runs ON runs (submitted_at) WHERE NOT is_settled;
+CREATE INDEX IF NOT EXISTS runs_with_result ON runs (run_id) WHERE has_result;
+CREATE TABLE IF NOT EXISTS epochs (id INTEGER PRIMARY KEY, epoch TEXT NOT NULL UNIQUE, start INTEGER NOT NULL);
+CREATE TABLE IF NOT EXISTS cursors (peer TEXT PRIMARY KEY, epoch TEXT NOT NULL, sequence INTEGER NOT NULL);
+CREATE TABLE IF NOT EXISTS catalogs (site TEXT PRIMARY KEY, catalog BLOB NOT NULL);
+PRAGMA user_version = {FORMAT_VERSION};
+COMMIT;
+"""
+_LAST_SEQUENCE = "(SELECT coalesce(max(sequence), 0) FROM runs)"
+_RETRY_SECONDS = 0.5
+_Result = TypeVar("_Result")
+_DECODER = msgspec.msgpack.Decoder(RunRecord)
+
+
+class LedgerError(UnavailableError):
+    """The ledger cannot be read or written now, for example because the disk is full."""
+
+
+class _ChecksumError(Exception):
+    pass
+
+
+class Ledger:
+    """A SQLite database in WAL mode with `synchronous=FULL`. All methods are thread-safe.
+
+    Every record is also stored on other nodes, so the process that owns the ledger renames a corrupt database and
+    starts an empty one, which then catches up. Other processes open it with `is_owner=False` and only read.
+    """
+
+    def __init__(self, data_directory: Path, *, is_owner: bool = True) -> None:
+        self._path = data_directory / LEDGER_FILE_NAME
+        self._is_owner = is_owner
+        self._lock = threading.Lock()
+        self._database: sqlite3.Connection | None = None
+        self._epoch = ""
+
+    def close(self) -> None:
+        if self._database is not None:
+            self._database.close()
+            self._database = None
+
+    @staticmethod
+    async def retry_until_available(read: Callable[[], _Result]) -> _Result:
+        """Call `read` until it does not raise `LedgerError`: a process that starts on a full disk waits for space."""
+        while True:
+            try:
+                return read()
+            except LedgerError as error:
+                _LOGGER.error("%s", error)
+                await asyncio.sleep(_RETRY_SECONDS)
+
+    def _open_database(self) -> sqlite3.Connection:
+        create_directory(self._path.parent)
+        self._database = database = sqlite3.connect(self._path, check_same_thread=False)
+        (version,) = database.execute("PRAGMA user_version").fetchone()
+        if version > FORMAT_VERSION:
+            self.close()
+            raise InputError(f"the ledger has format version {version}; this release reads up to {FORMAT_VERSION}")
+        database.executescript("PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;")
+        if version == 0:
+            database.executescript(_SCHEMA)
+            sync_path(self._path.parent)
+        if self._is_owner:
+            self._epoch = uuid.uuid4().hex
+            with database:
+                database.execute(f"INSERT INTO epochs (epoch, start) VALUES (?, {_LAST_SEQUENCE})", (self._epoch,))
+        return database
+
+    def _quarantine_database(self) -> None:
+        suffix = f".corrupt-{uuid.uuid4().hex[:8]}"
+        _LOGGER.error("the ledger is corrupt; renaming it to %s%s and starting an empty one", LEDGER_FILE_NAME, suffix)
+        for path in sorted(self._path.parent.glob(f"{LEDGER_FILE_NAME}*"), reverse=True):
+            if ".corrupt-" not in path.name:
+                path.rename(path.with_name(path.name + suffix))
+
+    @contextmanager
+    def _open_transaction(self) -> Iterator[sqlite3.Connection]:
+        with self._lock:
+            try:
+                with self._database or self._open_database() as database:
+                    yield database
+            except (sqlite3.Error, OSError, _ChecksumError) as error:
+                self.close()
+                # sqlite3 raises DatabaseError itself, not a subclass, only for a corrupt or foreign file.
+                if self._is_owner and type(error) in (sqlite3.DatabaseError, _ChecksumError):
+                    self._quarantine_database()
+                cause = error.strerror if isinstance(error, OSError) else error
+                raise LedgerError(f"the ledger is unavailable: {cause}") from error
+
+    def store_records(
+        self, records: Sequence[RunRecord], peer_cursor: tuple[str, Cursor] | None = None
+    ) -> list[tuple[RunRecord | None, RunRecord]]:
+        """Merge `records` in one durable transaction, and return each one's previous and merged record.
+
+        `peer_cursor` is stored in the same transaction, so a ledger restored from a backup also has the old cursor.
+        """
+        changes = []
+        with self._open_transaction() as database:
+            for received in records:
+                stored = next(iter(_select_records(database, "run_id = ?", received.run_id)), None)
+                merged = merge_records(stored, received)
+                if merged != stored:
+                    _replace_record(database, merged)
+                changes.append((stored, merged))
+            if peer_cursor is not None:
+                peer, cursor = peer_cursor
+                database.execute("REPLACE INTO cursors VALUES (?, ?, ?)", (peer, cursor.epoch, cursor.sequence))
+        return changes
+
+    def read_record(self, run_id: str) -> RunRecord | None:
+        with self._open_transaction() as database:
+            return next(iter(_select_records(database, "run_id = ?", run_id)), None)
+
+    def list_newest_records(self, count: int) -> list[RunRecord]:
+        with self._open_transaction() as database:
+            return _select_records(database, "NOT is_removed ORDER BY submitted_at DESC LIMIT ?", count)
+
+    def list_unsettled_records(self) -> list[RunRecord]:
+        with self._open_transaction() as database:
+            return _select_records(database, "NOT is_settled ORDER BY submitted_at")
+
+    def list_result_run_ids(self) -> set[str]:
+        with self._open_transaction() as database:
+            return {run_id for (run_id,) in database.execute("SELECT run_id FROM runs WHERE has_result")}
+
+    def read_cursor(self, peer: str) -> Cursor:
+        """Return how far this ledger has caught up with the ledger of `peer`."""
+        with self._open_transaction() as database:
+            row = database.execute("SELECT epoch, sequence FROM cursors WHERE peer = ?", (peer,)).fetchone()
+        return Cursor(*row or ())
+
+    def read_page(self, cursor: Cursor, site: str) -> Page:
+        """Return the records of the runs of `site` that changed after `cursor`.
+
+        A restored backup reuses sequence numbers. The cursor is therefore valid only up to the start of the epoch
+        that followed its own in this copy of the ledger, and not at all if its epoch is unknown.
+        """
+        with self._open_transaction() as database:
+            (sequence,) = database.execute(
+                "SELECT min(?1, coalesce((SELECT start FROM epochs WHERE id = own.id + 1), ?1))"
+                " FROM epochs AS own WHERE epoch = ?2",
+                (cursor.sequence, cursor.epoch),
+            ).fetchone() or (0,)
+            rows = database.execute(
+                "SELECT sequence, checksum, record FROM runs WHERE protein_site = ?1 AND sequence > ?2 UNION ALL"
+                " SELECT sequence, checksum, record FROM runs WHERE rna_site = ?1 AND sequence > ?2"
+                " ORDER BY sequence LIMIT ?3",
+                (site, sequence, PAGE_RECORD_COUNT),
+            ).fetchall()
+            records = tuple(_decode_record(checksum, data) for _, checksum, data in rows)
+            return Page(records, Cursor(self._epoch, rows[-1][0] if rows else sequence), len(rows) < PAGE_RECORD_COUNT)
+
+    def store_catalog(self, site: str, catalog: Catalog) -> None:
+        with self._open_transaction() as database:
+            database.execute("REPLACE INTO catalogs VALUES (?, ?)", (site, msgspec.msgpack.encode(catalog)))
+
+    def read_catalogs(self) -> dict[str, Catalog]:
+        with self._open_transaction() as database:
+            rows = database.execute("SELECT site, catalog FROM catalogs")
+            try:
+                return {site: msgspec.msgpack.decode(data, type=Catalog) for site, data in rows}
+            except msgspec.DecodeError as error:
+                raise _ChecksumError("a catalog is corrupt") from error
+
+
+def _decode_record(checksum: int, data: bytes) -> RunRecord:
+    if not isinstance(data, bytes) or zlib.crc32(data) != checksum:
+        raise _ChecksumError("a run record does not match its checksum")
+    return _DECODER.decode(data)
+
+
+def _select_records(database: sqlite3.Connection, condition: str, *parameters: object) -> list[RunRecord]:
+    rows = database.execute(f"SELECT checksum, record FROM runs WHERE {condition}", parameters)
+    return [_decode_record(*row) for row in rows]
+
+
+def _replace_record(database: sqlite3.Connection, record: RunRecord) -> None:
+    data = msgspec.msgpack.encode(record)
+    flags = (record.is_settled, record.tombstone is not None, record.has_result)
+    database.execute(
+        "REPLACE INTO runs VALUES (NULL, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
+        (record.run_id, *record.request.sites, record.submitted_at, *flags, zlib.crc32(data), data),
+    )

@@ -1,0 +1,227 @@
+"""The closed set of messages between servers, sites and shards.
+
+Arrays travel as the bytes of `fedmatch.arrays.encode_arrays`. Servers hash and relay them without decoding.
+"""
+
+from typing import Annotated, Literal
+
+import msgspec
+
+from fedmatch.protocol.records import MAX_ROUND_COUNT, Digest, Name, Outcome, RunId, RunRecord
+from fedmatch.protocol.spec import Parameters, RoundReport, Side
+
+MAX_MESSAGE_BYTES = 128 << 20
+MAX_STEP_COUNT = 16
+PAGE_RECORD_COUNT = 200
+SITE_PATH, SHARD_PATH, SCAN_PATH = "/v1/site", "/v1/shard", "/v1/scan"
+
+
+class Message(msgspec.Struct, frozen=True, tag=True):
+    def __repr__(self) -> str:
+        """Omit the fields, which may hold slots."""
+        return f"{type(self).__name__}(...)"
+
+
+class Position(msgspec.Struct, frozen=True):
+    """The step that a message belongs to. A reply echoes the position of its request."""
+
+    run_id: RunId
+    round_index: Annotated[int, msgspec.Meta(ge=0, lt=MAX_ROUND_COUNT)]
+    parent_version: Digest
+    step_index: Annotated[int, msgspec.Meta(ge=0, le=MAX_STEP_COUNT)]
+
+
+RejectionKind = Literal["busy", "out_of_sync", "unavailable", "refused", "failed"]
+
+
+class Rejected(Message, frozen=True):
+    """The reply to a request that was not carried out.
+
+    `busy` and `out_of_sync` are retried, `unavailable` pauses the run, and `refused` and `failed` end it.
+    """
+
+    kind: RejectionKind
+    reason: str
+
+
+# Rounds: a server calls a site.
+
+
+class Open(Message, frozen=True):
+    """Reserve capacity for a run until `Close` or the end of the connection."""
+
+    record: RunRecord
+
+
+class Opened(Message, frozen=True):
+    record: RunRecord
+    checkpoint_versions: tuple[Digest, ...]
+    objection: Rejected | None
+    """Why the site cannot compute for this run now. It can still take part in settling the outcome."""
+
+
+class Close(Message, frozen=True):
+    run_id: RunId
+
+
+class Step(Message, frozen=True):
+    position: Position
+    partner_arrays: bytes
+    """The partner's output of the previous step; empty in step 0."""
+
+
+class StepOutput(Message, frozen=True):
+    position: Position
+    arrays: bytes
+    is_summary: bool
+
+
+class Accept(Message, frozen=True):
+    """A site's half of a round, with everything else that the round's version covers."""
+
+    position: Position
+    record: RunRecord
+    half: bytes
+    partner_summary_digest: Digest
+    partner_half_digest: Digest
+    report: RoundReport
+
+
+class Accepted(Message, frozen=True):
+    """The acknowledgement that the checkpoint of `version` is durable."""
+
+    position: Position
+    version: Digest
+    next_output: StepOutput | None
+    """Step 0 of the next round, which the server uses only after it has committed `version`."""
+
+
+class Finish(Message, frozen=True):
+    """Verify the last commit and make the cell-level half durable."""
+
+    record: RunRecord
+
+
+class Finished(Message, frozen=True):
+    version: Digest
+
+
+class Merge(Message, frozen=True):
+    """Store `record`; the protein site also keeps `proposal` unless it already holds an outcome."""
+
+    record: RunRecord
+    proposal: Outcome | None = None
+
+
+class Merged(Message, frozen=True):
+    record: RunRecord
+
+
+# Catch-up and membership: sites and servers call each other.
+
+
+class Cursor(msgspec.Struct, frozen=True):
+    """A position in the change sequence of a ledger; `epoch` identifies one opening of that ledger."""
+
+    epoch: str = ""
+    sequence: Annotated[int, msgspec.Meta(ge=0, le=2**62)] = 0
+
+
+class Pull(Message, frozen=True):
+    cursor: Cursor
+
+
+class Page(Message, frozen=True):
+    """The records that changed after the cursor of a `Pull`."""
+
+    records: Annotated[tuple[RunRecord, ...], msgspec.Meta(max_length=PAGE_RECORD_COUNT)]
+    cursor: Cursor
+    is_last: bool
+
+
+class RecordsChanged(Message, frozen=True):
+    """Asks the receiver to pull."""
+
+
+class DatasetInfo(msgspec.Struct, frozen=True):
+    name: Name
+    digest: Digest
+    side: Side
+    cell_count: int
+    metacell_count: int
+    linkable_features: tuple[str, ...]
+
+
+class Catalog(Message, frozen=True):
+    """The datasets that a site publishes, oldest first."""
+
+    datasets: tuple[DatasetInfo, ...]
+
+
+class SiteStatus(Message, frozen=True):
+    """Sent on connect and on every change."""
+
+    servers: dict[Name, bool]
+    """The servers that the site reaches, and whether each is ready to drive rounds."""
+    max_open_runs: int
+    is_stalled: bool
+    missing_results: tuple[RunId, ...]
+    """Succeeded runs whose result the site has lost and must restore."""
+
+
+class ServerStatus(Message, frozen=True):
+    is_ready: bool
+
+
+# Assignment: a server calls a lead shard, which calls other shards.
+
+
+class ShardStatus(Message, frozen=True):
+    url: str
+    algorithm_version: int
+
+
+class ShardAddress(msgspec.Struct, frozen=True):
+    name: Name
+    url: str
+
+
+class Solve(Message, frozen=True):
+    position: Position
+    algorithm_version: int
+    parameters: Parameters
+    previous_reports: tuple[RoundReport, ...]
+    summaries: dict[Side, bytes]
+    scan_shards: tuple[ShardAddress, ...] = ()
+
+
+class Solved(Message, frozen=True):
+    position: Position
+    summary_digests: dict[Side, Digest]
+    halves: dict[Side, bytes]
+    report: RoundReport
+
+
+class LoadProblem(Message, frozen=True):
+    problem: bytes
+
+
+class Scan(Message, frozen=True):
+    problem_digest: Digest
+    task: bytes
+
+
+class Scanned(Message, frozen=True):
+    problem_digest: Digest
+    task_digest: Digest
+    result: bytes
+
+
+RunMessage = Open | Step | Accept | Finish | Merge
+RunReply = Opened | StepOutput | Accepted | Finished | Merged | Rejected
+ServerToSite = RunMessage | Close | Pull | Page | ServerStatus
+SiteToServer = RunReply | Pull | Page | RecordsChanged | Catalog | SiteStatus
+ServerToShard = Solve
+ShardToServer = Solved | ShardStatus
+LeadToShard = LoadProblem | Scan
+ShardToLead = Scanned | Rejected

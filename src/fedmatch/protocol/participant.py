@@ -1,0 +1,154 @@
+"""A site's state machine for one run.
+
+Invariants:
+
+- A step is computed only from the checkpoint of its parent version and from partner arrays of the same round.
+- A site computes each round's version itself, from what it sent and received, and acknowledges it only after the
+  checkpoint is durable.
+- The cell-level half is computed only from the checkpoint of the final commit.
+- Nothing here needs to survive a restart: a request that does not fit is rejected, and the server repeats the round.
+"""
+
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
+
+from fedmatch.protocol import instructions, messages
+from fedmatch.protocol.instructions import Checkpoint, Procedure, RejectionError, RoundComputation
+from fedmatch.protocol.messages import Position, StepOutput
+from fedmatch.protocol.records import OutcomeStage, RunRecord, advance_outcome
+from fedmatch.protocol.spec import PARTNER_SIDES, Side
+from fedmatch.protocol.versions import compute_digest, compute_version
+
+
+@dataclass
+class _Round:
+    start: Position
+    computation: RoundComputation
+    outputs: list[StepOutput] = field(default_factory=list)
+    """The output of each step so far, kept to answer repeated requests."""
+    input_digests: list[str] = field(default_factory=list)
+
+
+class Participant:
+    """The host runs one `handle_message` at a time for each run."""
+
+    def __init__(self, record: RunRecord, side: Side) -> None:
+        self.record = record
+        self._side = side
+        self._round: _Round | None = None
+
+    def handle_message(self, message: messages.RunMessage) -> Procedure[messages.RunReply]:
+        try:
+            match message:
+                case messages.Open():
+                    return (yield from self._open_run(message))
+                case messages.Step():
+                    return (yield from self._compute_step(message))
+                case messages.Accept():
+                    return (yield from self._accept_half(message))
+                case messages.Finish():
+                    return (yield from self._finish_run(message))
+                case messages.Merge():
+                    return (yield from self._merge_record(message))
+        except RejectionError as error:
+            return messages.Rejected(error.kind, str(error))
+
+    def _store_record(self, received: RunRecord) -> Procedure[None]:
+        self.record = yield instructions.StoreRecord(advance_outcome(received, self._side))
+
+    def _check_not_stopped(self) -> None:
+        if self.record.is_stopped:
+            raise RejectionError("out_of_sync", "the run has been stopped")
+
+    def _open_run(self, message: messages.Open) -> Procedure[messages.Opened]:
+        yield from self._store_record(message.record)
+        versions = yield instructions.ListCheckpoints(self.record.run_id)
+        try:
+            yield instructions.CheckRequest(self.record)
+        except RejectionError as error:
+            return messages.Opened(self.record, versions, messages.Rejected(error.kind, str(error)))
+        return messages.Opened(self.record, versions, None)
+
+    def _read_checkpoint(self, round_index: int, version: str) -> Procedure[Checkpoint]:
+        checkpoint: Checkpoint | None = yield instructions.ReadCheckpoint(self.record.run_id, version)
+        if checkpoint is None or checkpoint.round_index != round_index:
+            raise RejectionError("out_of_sync", f"no checkpoint of round {round_index} has version {version}")
+        return checkpoint
+
+    def _start_round(self, position: Position, state: bytes | None) -> Procedure[StepOutput]:
+        self._round = None
+        computation = yield instructions.StartRound(self.record, position.round_index, state)
+        return self._advance_round(_Round(position, computation), b"")
+
+    def _advance_round(self, current: _Round, partner_arrays: bytes) -> StepOutput:
+        self._round = None  # A computation that raised an exception cannot continue.
+        position = replace(current.start, step_index=len(current.outputs))
+        current.outputs.append(StepOutput(position, *current.computation.compute_step(partner_arrays)))
+        current.input_digests.append(compute_digest(partner_arrays))
+        self._round = current
+        return current.outputs[-1]
+
+    def _get_round(self, position: Position) -> _Round:
+        """Return the round in progress, if `position` has its round index and parent version."""
+        if self._round is None or self._round.start != replace(position, step_index=0):
+            raise RejectionError("out_of_sync", f"{position} is not in the round in progress")
+        return self._round
+
+    def _compute_step(self, message: messages.Step) -> Procedure[StepOutput]:
+        self._check_not_stopped()
+        position = message.position
+        if position.step_index == 0 and (self._round is None or self._round.start != position):
+            if position.round_index > 0:
+                parent = yield from self._read_checkpoint(position.round_index - 1, position.parent_version)
+                return (yield from self._start_round(position, parent.state))
+            if position.parent_version == self.record.get_parent_version(0):
+                return (yield from self._start_round(position, None))
+        current = self._get_round(position)
+        if position.step_index < len(current.outputs):
+            if current.input_digests[position.step_index] == compute_digest(message.partner_arrays):
+                return current.outputs[position.step_index]
+            self._round = None  # One of the two inputs is wrong, so the round starts again.
+        elif position.step_index == len(current.outputs) and not current.outputs[-1].is_summary:
+            return self._advance_round(current, message.partner_arrays)
+        raise RejectionError("out_of_sync", f"{position} does not follow the steps computed so far")
+
+    def _accept_half(self, message: messages.Accept) -> Procedure[messages.Accepted]:
+        position = message.position
+        current = self._get_round(position)
+        if position.step_index != len(current.outputs) or not current.outputs[-1].is_summary:
+            raise RejectionError("out_of_sync", f"{position} does not follow a summary")
+        yield from self._store_record(message.record)
+        self._check_not_stopped()
+        self._round = None
+        own_digests = [compute_digest(output.arrays) for output in current.outputs] + [compute_digest(message.half)]
+        partner_digests = [*current.input_digests[1:], message.partner_summary_digest, message.partner_half_digest]
+        transcripts = {self._side: own_digests, PARTNER_SIDES[self._side]: partner_digests}
+        version = compute_version(position.round_index, current.start.parent_version, transcripts, message.report)
+        state = current.computation.compute_state(message.half)
+        checkpoint = Checkpoint(position.round_index, version, message.report.is_final, state)
+        yield instructions.WriteCheckpoint(position.run_id, checkpoint)
+        if checkpoint.is_final:
+            return messages.Accepted(position, version, None)
+        next_position = Position(position.run_id, position.round_index + 1, version, 0)
+        return messages.Accepted(position, version, (yield from self._start_round(next_position, state)))
+
+    def _finish_run(self, message: messages.Finish) -> Procedure[messages.Finished]:
+        yield from self._store_record(message.record)
+        self._check_not_stopped()
+        commits = self.record.commits
+        if not self.record.is_complete or commits[-1].report.failure is not None:
+            raise RejectionError("out_of_sync", "no final round with a passed verdict is committed")
+        checkpoint = yield from self._read_checkpoint(len(commits) - 1, commits[-1].version)
+        yield instructions.WriteResult(self.record, checkpoint)
+        return messages.Finished(checkpoint.version)
+
+    def _merge_record(self, message: messages.Merge) -> Procedure[messages.Merged]:
+        record, proposal = message.record, message.proposal
+        if proposal is not None and self._side == "protein" and record.outcome is None:
+            # Round 0 may have been committed by another server as soon as this site holds its checkpoint.
+            if proposal.state == "refused" and (yield instructions.ListCheckpoints(record.run_id)):
+                raise RejectionError("unavailable", f"the run has started, but {proposal.reason}")
+            record = replace(record, outcome=proposal, outcome_stage=OutcomeStage.DECIDED)
+        yield from self._store_record(record)
+        return messages.Merged(self.record)

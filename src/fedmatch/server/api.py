@@ -1,0 +1,178 @@
+"""The researcher API. Status 400 rejects a request; 404 and 503 tell the client to try another server."""
+
+import asyncio
+import time
+from collections.abc import Callable
+from contextlib import suppress
+
+import msgspec
+from aiohttp import web
+from msgspec.structs import replace
+
+from fedmatch.errors import FedmatchError, InputError, UnavailableError
+from fedmatch.protocol import api, messages
+from fedmatch.protocol.records import RunCommand, RunRecord, Signed
+from fedmatch.replication import RecordVerifier
+from fedmatch.server.scheduler import Scheduler
+from fedmatch.server.status import get_run_status
+from fedmatch.transport.endpoints import get_request_identity
+from fedmatch.transport.identity import Identity
+
+_CATCH_UP_SECONDS = 2.5
+"""How long a request waits for sites to report their records. Running sites redial within about 2 s."""
+_POLL_SECONDS = 0.02
+_DECODER = msgspec.msgpack.Decoder(api.Request)
+
+
+class _NotFoundError(FedmatchError):
+    pass
+
+
+class ResearcherApi:
+    def __init__(
+        self, scheduler: Scheduler, verifier: RecordVerifier, deadline_seconds: float, expected_sites: tuple[str, ...]
+    ) -> None:
+        self._scheduler, self._runs, self._sites = scheduler, scheduler.runs, scheduler.sites
+        self._verifier, self._deadline_seconds, self._expected_sites = verifier, deadline_seconds, expected_sites
+        self._site_calls: set[asyncio.Task[bool]] = set()
+
+    async def handle_request(self, request: web.Request) -> web.Response:
+        researcher = get_request_identity(request, "researcher")
+        try:
+            reply = await self._dispatch_request(researcher, _DECODER.decode(await request.read()))
+        except _NotFoundError as error:
+            return web.Response(status=404, text=str(error))
+        except UnavailableError as error:
+            return web.Response(status=503, text=str(error))
+        except (FedmatchError, msgspec.DecodeError) as error:
+            return web.Response(status=400, text=str(error))
+        return web.Response(body=msgspec.msgpack.encode(reply))
+
+    async def _dispatch_request(self, researcher: Identity, request: api.Request) -> api.Reply:
+        match request:
+            case api.SubmitRun():
+                return await self._submit_run(researcher, request.signed_request)
+            case api.CommandRun():
+                return await self._command_run(request.signed_command)
+            case api.ResumeRun():
+                record = await self._find_record(request.run_id)
+                if run := self._runs.active.get(request.run_id):
+                    run.retry_time, run.failure_count = 0.0, 0
+                return self._get_status(record)
+            case api.GetStatus():
+                return await self._wait_for_status(request)
+            case api.GetRecord():
+                return await self._find_record(request.run_id)
+            case api.ListRuns():
+                await _wait_until(self._is_caught_up)
+                records = await asyncio.to_thread(self._runs.ledger.list_newest_records, request.count)
+                return [self._get_status(record) for record in records]
+            case api.GetSites():
+                return await self._find_sites(request.names)
+            case api.GetOverview():
+                shards = self._scheduler.shards.shards.values()
+                return api.Overview(
+                    self._scheduler.name,
+                    tuple(self._get_site(name) for name in sorted(self._list_known_sites())),
+                    tuple(api.ShardInfo(shard.address.name, shard.is_busy) for shard in shards),
+                )
+
+    def _get_status(self, record: RunRecord) -> api.RunStatus:
+        return get_run_status(record, self._scheduler, self._deadline_seconds)
+
+    def _list_known_sites(self) -> set[str]:
+        return {*self._expected_sites, *self._sites.catalogs, *self._sites.links}
+
+    def _is_caught_up(self) -> bool:
+        """Whether every site that can be expected to report its records has done so."""
+        if time.monotonic() - self._sites.start_time > _CATCH_UP_SECONDS:
+            return self._sites.links.keys() <= self._sites.reported_sites
+        return bool(self._expected_sites) and self._list_known_sites() <= self._sites.reported_sites
+
+    def _get_site(self, name: str) -> api.SiteInfo:
+        catalog = self._sites.catalogs.get(name)
+        return api.SiteInfo(name, self._sites.get_status(name) is not None, catalog.datasets if catalog else ())
+
+    async def _find_sites(self, names: tuple[str, ...]) -> list[api.SiteInfo]:
+        await _wait_until(lambda: all(map(self._sites.get_status, names)) or self._is_caught_up())
+        for name in names:
+            if name not in self._sites.catalogs:
+                known_sites = sorted(self._sites.catalogs)
+                examples = ", ".join(known_sites[:20]) + (", ..." if len(known_sites) > 20 else "")
+                raise _NotFoundError(f"site {name} has not connected to this server; it knows: {examples or 'none'}")
+        return [self._get_site(name) for name in names]
+
+    async def _find_record(self, run_id: str) -> RunRecord:
+        """Return the run's record, once it cannot be a stale one from an old disk."""
+        record = await self._runs.read_record(run_id)
+        if record is None or not (record.is_settled or self._sites.reported_sites.issuperset(record.request.sites)):
+            await _wait_until(self._is_caught_up)
+            record = await self._runs.read_record(run_id)
+        if record is None:
+            absent_sites = ", ".join(sorted(self._list_known_sites() - self._sites.reported_sites))
+            suffix = f"; these sites have not reported their runs: {absent_sites}" if absent_sites else ""
+            raise _NotFoundError(f"run {run_id} is unknown{suffix}")
+        if not record.is_settled and self._sites.reported_sites.isdisjoint(record.request.sites):
+            sites = " nor ".join(record.request.sites)
+            raise UnavailableError(f"neither {sites} has reported on run {run_id} since this server started")
+        return record
+
+    async def _wait_for_status(self, request: api.GetStatus) -> api.RunStatus:
+        record = await self._find_record(request.run_id)
+        run = self._runs.active.get(request.run_id)
+        if run is None or self._sites.select_owner(record) != self._scheduler.name:
+            return self._get_status(record)
+        with suppress(TimeoutError):
+            async with asyncio.timeout(request.wait_seconds):
+                while not run.record.is_settled:
+                    if request.known_rounds is not None and len(run.record.commits) > request.known_rounds:
+                        break
+                    await run.progress.wait()
+        return self._get_status(run.record)
+
+    async def _submit_run(self, researcher: Identity, signed_request: Signed) -> api.RunStatus:
+        record = RunRecord(signed_request, submitted_at=time.time())
+        if record.request.researcher != researcher.name:
+            raise InputError(f"the request names researcher {record.request.researcher}, but {researcher} sent it")
+        return await self._store_durably(record)
+
+    async def _command_run(self, signed_command: Signed) -> api.RunStatus:
+        command = msgspec.msgpack.decode(signed_command.body, type=RunCommand)
+        record = await self._find_record(command.run_id)
+        if command.action == "remove":
+            if not record.is_settled:
+                raise InputError(f"run {command.run_id} has not ended; cancel it before you remove it")
+            return await self._store_durably(replace(record, tombstone=signed_command))
+        if record.is_settled:
+            return self._get_status(record)
+        return await self._store_durably(replace(record, cancellation=signed_command))
+
+    async def _store_durably(self, record: RunRecord) -> api.RunStatus:
+        """Reply once this server and one of the run's sites have stored `record`, so that it survives a lost disk."""
+        self._verifier.verify_record(record)
+        sites = record.request.sites
+        await _wait_until(lambda: any(map(self._sites.get_status, sites)) or self._is_caught_up())
+        if not any(map(self._sites.get_status, sites)):
+            raise UnavailableError(f"neither site {sites[0]} nor site {sites[1]} is connected to this server")
+        record = await self._runs.store_record(record)
+        calls = [asyncio.create_task(self._store_at_site(site, record)) for site in sites]
+        for call in calls:
+            self._site_calls.add(call)
+            call.add_done_callback(self._site_calls.discard)
+        for is_stored in asyncio.as_completed(calls):
+            if await is_stored:
+                return self._get_status(await self._runs.read_record(record.run_id) or record)
+        raise UnavailableError(f"neither site {sites[0]} nor site {sites[1]} could store run {record.run_id}")
+
+    async def _store_at_site(self, site: str, record: RunRecord) -> bool:
+        with suppress(FedmatchError):
+            if link := self._sites.links.get(site):
+                return isinstance(await link.connection.call(messages.Merge(record)), messages.Merged)
+        return False
+
+
+async def _wait_until(condition: Callable[[], bool]) -> None:
+    """Wait until `condition` holds, or for the catch-up time."""
+    deadline = time.monotonic() + _CATCH_UP_SECONDS
+    while not condition() and time.monotonic() < deadline:
+        await asyncio.sleep(_POLL_SECONDS)

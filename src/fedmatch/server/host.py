@@ -1,0 +1,83 @@
+"""Carries out the instructions of one run's driver on the server's connections and ledger."""
+
+import asyncio
+import time
+from collections.abc import Awaitable, Callable
+from typing import Any
+
+from prometheus_client import Counter
+
+from fedmatch.protocol import instructions, messages
+from fedmatch.protocol.driver import drive_run
+from fedmatch.protocol.instructions import RejectionError
+from fedmatch.protocol.spec import Side
+from fedmatch.replication import RecordVerifier
+from fedmatch.server.runs import ActiveRun, RunTable
+from fedmatch.transport.connection import Connection, RemoteError
+from fedmatch.transport.signatures import SignatureError
+
+_SITE_BYTES = Counter("fedmatch_site_array_bytes", "Bytes of score blocks and summaries received from sites.")
+
+
+class DriverHost:
+    """One attempt at a run. It ends when either connection does, so a restarted site always sees a new `Open`."""
+
+    def __init__(
+        self,
+        run: ActiveRun,
+        connections: dict[Side, Connection],
+        runs: RunTable,
+        verifier: RecordVerifier,
+        solve_round: Callable[[messages.Solve], Awaitable[messages.Solved]],
+    ) -> None:
+        self._run, self._connections = run, connections
+        self._runs, self._verifier, self._solve_round = runs, verifier, solve_round
+
+    async def drive_run(self) -> None:
+        procedure, result = drive_run(self._run.record), None
+        resume: Callable[[Any], instructions.Instruction] = procedure.send
+        try:
+            while True:
+                instruction = resume(result)
+                try:
+                    resume, result = procedure.send, await self._execute_instruction(instruction)
+                except RejectionError as error:
+                    resume, result = procedure.throw, error
+        except StopIteration:
+            return
+        finally:
+            for connection in self._connections.values():
+                connection.notify(messages.Close(self._run.record.run_id))
+
+    async def _execute_instruction(self, instruction: instructions.Instruction) -> Any:
+        match instruction:
+            case instructions.CallSites(requests):
+                calls = [asyncio.create_task(self._call_site(side, request)) for side, request in requests.items()]
+                try:
+                    return dict(zip(requests, await asyncio.gather(*calls), strict=True))
+                finally:
+                    for call in calls:
+                        call.cancel()
+            case instructions.CallShard(message):
+                return await self._solve_round(message)
+            case instructions.StoreRecord(record):
+                return await self._runs.store_record(record)
+            case instructions.ReadClock():
+                return time.time()
+        raise TypeError(f"a server cannot execute {type(instruction).__name__}")
+
+    async def _call_site(self, side: Side, request: messages.RunMessage) -> messages.RunReply:
+        connection = self._connections[side]
+        try:
+            reply: messages.RunReply = await connection.call(request)
+            match reply:
+                case messages.Opened(record=record) | messages.Merged(record=record):
+                    self._verifier.verify_record(record, connection.peer.name)
+                case messages.StepOutput(arrays=arrays) | messages.Accepted(next_output=messages.StepOutput(_, arrays)):
+                    self._run.is_computing = True
+                    _SITE_BYTES.inc(len(arrays))
+        except RemoteError as error:
+            return messages.Rejected("unavailable", f"internal error {error.type_name}; see the site's log")
+        except SignatureError as error:
+            return messages.Rejected("unavailable", str(error))
+        return reply

@@ -1,0 +1,79 @@
+"""The one function through which every message leaves a site."""
+
+from typing import Any, get_args
+
+import msgspec
+from prometheus_client import Counter
+
+from fedmatch.arrays import decode_arrays
+from fedmatch.protocol import messages
+from fedmatch.protocol.instructions import RejectionError
+from fedmatch.protocol.records import RunRecord
+from fedmatch.protocol.versions import compute_digest
+from fedmatch.site.audit import AuditEntry, AuditLog
+from fedmatch.site.library import DatasetLibrary
+
+_RELEASED_BYTES = Counter("fedmatch_released_bytes", "Bytes that have left this site, by kind.", ["kind"])
+_MAX_TOTAL_COUNT = 4096
+"""An array may have more rows than the dataset has meta-cells only if it is this small."""
+
+
+class Egress:
+    def __init__(self, site: str, library: DatasetLibrary, audit_log: AuditLog) -> None:
+        self._site, self._library, self._audit_log = site, library, audit_log
+
+    def release_message(
+        self, message: messages.SiteToServer, server: str, record: RunRecord | None = None
+    ) -> messages.SiteToServer:
+        """Return `message` for sending to `server`, after the policy has allowed it and the audit log has stored it.
+
+        Only `StepOutput` and `Catalog` derive from a dataset. The other messages hold run records, digests and reasons;
+        they are not audited and do not block.
+        """
+        match message:
+            case messages.StepOutput() as output | messages.Accepted(next_output=messages.StepOutput() as output):
+                if record is None or record.run_id != output.position.run_id:
+                    raise ValueError(f"arrays of run {output.position.run_id} need that run's record")
+                self._release_arrays(output, server, record)
+            case messages.Catalog():
+                content = {dataset.name: dataset.digest for dataset in message.datasets}
+                self._audit_release("catalog", msgspec.msgpack.encode(message), content, server, "researchers")
+            case _ if not isinstance(message, get_args(messages.SiteToServer)):
+                raise TypeError(f"{type(message).__name__} cannot leave a site")
+        return message
+
+    def _release_arrays(self, output: messages.StepOutput, server: str, record: RunRecord) -> None:
+        dataset = self._library.authorize_run(record.request)
+        arrays = decode_arrays(output.arrays)
+        for name, array in arrays.items():
+            is_cell_level = array.size > _MAX_TOTAL_COUNT and len(array) > dataset.metacell_count
+            if array.dtype.kind not in "iu" or is_cell_level or array.shape[:1] == (dataset.cell_count,):
+                raise RejectionError("failed", f"array {name} is not an integer array at the meta-cell level")
+        if arrays:
+            self._audit_release(
+                "summary" if output.is_summary else "scores",
+                output.arrays,
+                {name: f"{array.dtype}{list(array.shape)}" for name, array in arrays.items()},
+                server,
+                "shards" if output.is_summary else record.request.get_partner(self._site),
+                run_id=record.run_id,
+                researcher=record.request.researcher,
+                round_index=output.position.round_index,
+                step_index=output.position.step_index,
+            )
+
+    def _audit_release(
+        self, kind: str, data: bytes, content: dict[str, str], server: str, recipient: str, **run_fields: Any
+    ) -> None:
+        self._audit_log.append_entry(
+            AuditEntry(
+                kind=kind,
+                server=server,
+                recipient=recipient,
+                content=content,
+                byte_count=len(data),
+                digest=compute_digest(data),
+                **run_fields,
+            )
+        )
+        _RELEASED_BYTES.labels(kind).inc(len(data))
