@@ -1,1 +1,17 @@
 """Federated matching of single cells between a protein site and an RNA site."""
+
+from typing import TYPE_CHECKING, Any
+
+if TYPE_CHECKING:
+    from fedmatch.client import Client
+
+__all__ = ["Client"]
+
+
+def __getattr__(name: str) -> Any:
+    """Import on first use, so that each process loads only what its role needs."""
+    if name == "Client":
+        from fedmatch.client import Client
+
+        return Client
+    raise AttributeError(f"module 'fedmatch' has no attribute {name!r}")

@@ -15,3 +15,11 @@ class PolicyError(FedmatchError):
 
 class UnavailableError(FedmatchError):
     """A process, dataset or result is not available now; the operation can be retried."""
+
+
+class NotFoundError(FedmatchError):
+    """No run or site has the given id or name."""
+
+
+class RunError(FedmatchError):
+    """A run did not succeed."""

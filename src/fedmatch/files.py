@@ -3,6 +3,8 @@
 import fcntl
 import os
 import uuid
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 from fedmatch.errors import InputError
@@ -27,18 +29,26 @@ def create_directory(directory: Path) -> None:
         sync_path(directory.parent)
 
 
-def write_file(path: Path, *parts: bytes, mode: int = 0o600) -> None:
-    """Replace `path` with the concatenation of `parts` atomically and durably."""
+@contextmanager
+def replace_file(path: Path) -> Iterator[Path]:
+    """Yield a temporary path that replaces `path` atomically and durably unless the block raises an exception."""
     temporary_path = path.with_name(f".{path.name}.{uuid.uuid4().hex}.tmp")
     try:
-        with open(os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode), "wb") as file:
-            file.writelines(parts)
-            file.flush()
-            os.fsync(file.fileno())
+        yield temporary_path
+        sync_path(temporary_path)
         temporary_path.replace(path)
     finally:
         temporary_path.unlink(missing_ok=True)
     sync_path(path.parent)
+
+
+def write_file(path: Path, *parts: bytes, mode: int = 0o600) -> None:
+    """Replace `path` with the concatenation of `parts` atomically and durably."""
+    with (
+        replace_file(path) as temporary_path,
+        os.fdopen(os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode), "wb") as file,
+    ):
+        file.writelines(parts)
 
 
 def lock_directory(directory: Path) -> None:

@@ -1,6 +1,5 @@
 """The `fedmatch simulate` command."""
 
-import os
 from pathlib import Path
 from typing import Annotated
 
@@ -8,6 +7,7 @@ import typer
 
 from fedmatch.cli.progress import show_progress
 from fedmatch.synthetic.sites import SCENARIOS
+from fedmatch.system import count_cores
 
 _MAX_THREAD_COUNT = 8
 
@@ -32,7 +32,7 @@ def simulate(
     """
     from fedmatch.synthetic.writer import simulate_pair
 
-    thread_count = min(os.cpu_count() or 1, _MAX_THREAD_COUNT)
+    thread_count = min(count_cores(), _MAX_THREAD_COUNT)
     with show_progress() as report_progress:
         simulate_pair(
             output_directory, cell_count, seed, scenario, thread_count=thread_count, report_progress=report_progress

@@ -9,7 +9,7 @@ import msgspec
 from aiohttp import web
 from msgspec.structs import replace
 
-from fedmatch.errors import FedmatchError, InputError, UnavailableError
+from fedmatch.errors import FedmatchError, InputError, NotFoundError, UnavailableError
 from fedmatch.protocol import api, messages
 from fedmatch.protocol.records import RunCommand, RunRecord, Signed
 from fedmatch.replication import RecordVerifier
@@ -24,10 +24,6 @@ _POLL_SECONDS = 0.02
 _DECODER = msgspec.msgpack.Decoder(api.Request)
 
 
-class _NotFoundError(FedmatchError):
-    pass
-
-
 class ResearcherApi:
     def __init__(
         self, scheduler: Scheduler, verifier: RecordVerifier, deadline_seconds: float, expected_sites: tuple[str, ...]
@@ -40,7 +36,7 @@ class ResearcherApi:
         researcher = get_request_identity(request, "researcher")
         try:
             reply = await self._dispatch_request(researcher, _DECODER.decode(await request.read()))
-        except _NotFoundError as error:
+        except NotFoundError as error:
             return web.Response(status=404, text=str(error))
         except UnavailableError as error:
             return web.Response(status=503, text=str(error))
@@ -99,7 +95,7 @@ class ResearcherApi:
             if name not in self._sites.catalogs:
                 known_sites = sorted(self._sites.catalogs)
                 examples = ", ".join(known_sites[:20]) + (", ..." if len(known_sites) > 20 else "")
-                raise _NotFoundError(f"site {name} has not connected to this server; it knows: {examples or 'none'}")
+                raise NotFoundError(f"site {name} has not connected to this server; it knows: {examples or 'none'}")
         return [self._get_site(name) for name in names]
 
     async def _find_record(self, run_id: str) -> RunRecord:
@@ -111,7 +107,7 @@ class ResearcherApi:
         if record is None:
             absent_sites = ", ".join(sorted(self._list_known_sites() - self._sites.reported_sites))
             suffix = f"; these sites have not reported their runs: {absent_sites}" if absent_sites else ""
-            raise _NotFoundError(f"run {run_id} is unknown{suffix}")
+            raise NotFoundError(f"run {run_id} is unknown{suffix}")
         if not record.is_settled and self._sites.reported_sites.isdisjoint(record.request.sites):
             sites = " nor ".join(record.request.sites)
             raise UnavailableError(f"neither {sites} has reported on run {run_id} since this server started")

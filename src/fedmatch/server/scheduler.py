@@ -65,7 +65,9 @@ class Scheduler:
                 await asyncio.wait_for(self._is_changed.wait(), _TICK_SECONDS)
 
     async def _activate_replays(self) -> None:
-        missing = {run_id for link in self.sites.links.values() if link.status for run_id in link.status.missing_results}
+        missing = {
+            run_id for link in self.sites.links.values() if link.status for run_id in link.status.missing_results
+        }
         for run_id in missing - self.runs.active.keys():
             with suppress(LedgerError):
                 if (record := await self.runs.read_record(run_id)) and record.has_result:

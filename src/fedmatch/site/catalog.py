@@ -3,16 +3,18 @@
 import shutil
 import tempfile
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from pathlib import Path
-from typing import Literal
+from typing import Any, Literal
 
 import msgspec
 
 from fedmatch.datasets.options import PrepareOptions
+from fedmatch.datasets.sources.base import SourceOptions
 from fedmatch.errors import InputError
 from fedmatch.files import create_directory, sync_path, write_file
 from fedmatch.protocol.messages import DatasetInfo
+from fedmatch.protocol.spec import Side
 from fedmatch.site.layout import SiteLayout
 from fedmatch.synthetic.sites import SyntheticSite
 from fedmatch.transport.identity import validate_name
@@ -26,8 +28,15 @@ class Registration(msgspec.Struct, frozen=True):
     info: DatasetInfo
     source: Source
     options: PrepareOptions
+    value_scale: str
     registered_at: float
     format_version: Literal[1] = 1
+
+
+def create_options(side: Side, source: Mapping[str, object] | None = None, **options: Any) -> PrepareOptions:
+    """Return the `PrepareOptions` with the fields `options` and those `SourceOptions` in `source` that are set."""
+    source_fields = {name: value for name, value in (source or {}).items() if value is not None}
+    return PrepareOptions(side, source=msgspec.convert(source_fields, SourceOptions), **options)
 
 
 def get_registration_path(layout: SiteLayout, name: str) -> Path:
@@ -65,7 +74,7 @@ def _install_dataset(
     scratch_directory: Path,
     thread_count: int,
     report_progress: ReportProgress | None = None,
-) -> DatasetInfo:
+) -> Registration:
     """Prepare a dataset and move it into the data directory, unless `name` is registered with another digest."""
     from fedmatch.datasets.prepare import prepare_dataset
 
@@ -84,9 +93,10 @@ def _install_dataset(
         target.rename(scratch_directory / "replaced")
     dataset.directory.rename(target)
     sync_path(target.parent)
-    return DatasetInfo(
+    info = DatasetInfo(
         name, dataset.digest, dataset.side, dataset.cell_count, dataset.metacell_count, dataset.linkable_features
     )
+    return Registration(info, source, options, dataset.value_scale, time.time())
 
 
 def register_dataset(
@@ -102,8 +112,9 @@ def register_dataset(
     validate_name(name)
     create_directory(layout.data_directory)
     with tempfile.TemporaryDirectory(prefix="preparing-", dir=layout.data_directory) as scratch_directory:
-        info = _install_dataset(layout, name, source, options, Path(scratch_directory), thread_count, report_progress)
-    registration = Registration(info, source, options, time.time())
+        registration = _install_dataset(
+            layout, name, source, options, Path(scratch_directory), thread_count, report_progress
+        )
     create_directory(layout.catalog_directory)
     write_file(get_registration_path(layout, name), msgspec.json.format(msgspec.json.encode(registration)))
     return registration

@@ -31,7 +31,7 @@ class Egress:
         they are not audited and do not block.
         """
         match message:
-            case messages.StepOutput() as output | messages.Accepted(next_output=messages.StepOutput() as output):
+            case (messages.StepOutput() as output) | messages.Accepted(next_output=messages.StepOutput() as output):
                 if record is None or record.run_id != output.position.run_id:
                     raise ValueError(f"arrays of run {output.position.run_id} need that run's record")
                 self._release_arrays(output, server, record)

@@ -4,6 +4,7 @@ from pathlib import Path
 
 import msgspec
 
+from fedmatch.datasets.options import PrepareOptions
 from fedmatch.datasets.sources.base import SourceOptions, ValueScale
 from fedmatch.datasets.sources.formats import open_source
 from fedmatch.datasets.sources.scale import infer_value_scale
@@ -30,6 +31,11 @@ class Inspection(msgspec.Struct, frozen=True):
     unlinked_markers: tuple[str, ...]
     linkable_genes: list[str]
     """On the RNA side, the features that the built-in table can link."""
+
+
+def read_feature_names(path: Path, options: PrepareOptions) -> tuple[str, ...]:
+    with open_source(path, options.side, options.source) as source:
+        return source.feature_names
 
 
 def inspect_source(path: Path, side: Side | None, **options: object) -> Inspection:

@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import os
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
@@ -21,6 +20,7 @@ from fedmatch.site.layout import SiteLayout, load_layout
 from fedmatch.site.library import DatasetLibrary
 from fedmatch.site.runs import RunQueue
 from fedmatch.site.storage import RunStorage
+from fedmatch.system import count_cores
 from fedmatch.transport.connection import Connection, LinkOptions
 from fedmatch.transport.endpoints import maintain_connection
 from fedmatch.transport.signatures import read_identity
@@ -47,7 +47,7 @@ class _Site:
         self._links: dict[str, _ServerLink] = {}
         self._is_changed = asyncio.Event()
         self._loop = asyncio.get_running_loop()
-        thread_count = layout.config.thread_count or min(len(os.sched_getaffinity(0)), _MAX_DEFAULT_THREADS)
+        thread_count = layout.config.thread_count or min(count_cores(), _MAX_DEFAULT_THREADS)
         site = read_identity(layout.directory).name
         library = DatasetLibrary(layout, site, thread_count)
         self._audit_log = AuditLog(layout)

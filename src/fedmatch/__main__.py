@@ -1,0 +1,3 @@
+from fedmatch.cli.main import main
+
+main()

@@ -1,0 +1,56 @@
+"""`fedmatch cluster`: a synthetic consortium on this machine."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from fedmatch.cli.options import DEFAULT_METACELL_COUNT, MetacellCount, Seed
+from fedmatch.cli.progress import show_progress
+from fedmatch.errors import InputError
+from fedmatch.transport.config import NodeConfig
+
+app = typer.Typer(help="Start and stop a synthetic consortium on this machine.", no_args_is_help=True)
+
+_Directory = Annotated[Path, typer.Option("--directory", help="Directory of the cluster.")]
+
+
+@app.command("up", epilog="Example: fedmatch cluster up --directory cluster --sites 4 --cells 50000 --servers 3")
+def start_consortium(
+    directory: _Directory,
+    site_count: Annotated[int, typer.Option("--sites", min=2, max=1000, help="protein-1, rna-1, protein-2, ...")] = 2,
+    cell_count: Annotated[int, typer.Option("--cells", min=1000, help="Cells per site.")] = 20_000,
+    shard_count: Annotated[int, typer.Option("--shards", min=1, max=1000, help="Shard processes.")] = 2,
+    server_count: Annotated[int, typer.Option("--servers", min=1, max=64, help="Server processes.")] = 1,
+    metacell_count: MetacellCount = DEFAULT_METACELL_COUNT,
+    seed: Seed = 0,
+    deadline_seconds: Annotated[
+        float, typer.Option("--round-deadline", min=1, help="Seconds of a site's absence before its runs pause.")
+    ] = NodeConfig().round_deadline_seconds,
+) -> None:
+    """Create a cluster and return when it is ready. For an existing cluster, start the nodes that are not running."""
+    from fedmatch.cluster.consortium import describe_sites, prepare_sites, start_cluster
+    from fedmatch.cluster.local import MANIFEST_NAME, LocalCluster
+
+    sites = describe_sites([cell_count] * site_count, seed)
+    if (directory / MANIFEST_NAME).exists():
+        cluster = LocalCluster(directory)
+        if cluster.list_unprepared_sites() - sites.keys():
+            raise InputError(f"the cluster in {directory} is incomplete; repeat the options that created it")
+    else:
+        defaults = NodeConfig(round_deadline_seconds=deadline_seconds)
+        cluster = LocalCluster.create(directory, list(sites), server_count, shard_count, defaults)
+    with show_progress() as report_progress:
+        prepare_sites(cluster, sites, metacell_count, report_progress)
+    start_cluster(cluster)
+    counts = ", ".join(f"{len(cluster.list_names(role))} {role}(s)" for role in ("site", "server", "shard"))
+    print(f"The cluster in {directory} is ready: {counts}.")
+    print(f"Try: fedmatch run submit --cluster {directory} --protein-site protein-1 --rna-site rna-1")
+
+
+@app.command("down", epilog="Example: fedmatch cluster down --directory cluster")
+def stop_consortium(directory: _Directory) -> None:
+    """Stop the cluster's processes. Its data stays, and `cluster up` starts it again."""
+    from fedmatch.cluster.local import LocalCluster
+
+    print(f"Stopped {LocalCluster(directory).stop_processes()} processes.")

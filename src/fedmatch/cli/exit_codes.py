@@ -1,0 +1,27 @@
+"""Exit codes that scripts can rely on."""
+
+import enum
+
+from fedmatch.errors import FedmatchError, InputError, NotFoundError, PolicyError, RunError, UnavailableError
+
+
+class ExitCode(enum.IntEnum):
+    ERROR = 1
+    INVALID_INPUT = 2
+    UNAVAILABLE = 3
+    RUN_NOT_SUCCEEDED = 4
+    TIMEOUT = 5
+    FORBIDDEN = 6
+
+
+_EXIT_CODES = {
+    InputError: ExitCode.INVALID_INPUT,
+    NotFoundError: ExitCode.INVALID_INPUT,
+    UnavailableError: ExitCode.UNAVAILABLE,
+    RunError: ExitCode.RUN_NOT_SUCCEEDED,
+    PolicyError: ExitCode.FORBIDDEN,
+}
+
+
+def get_exit_code(error: FedmatchError) -> ExitCode:
+    return next((code for kind, code in _EXIT_CODES.items() if isinstance(error, kind)), ExitCode.ERROR)

@@ -1,0 +1,39 @@
+"""The `fedmatch` command. Each command imports its heavy modules itself, so that short commands start quickly."""
+
+import os
+import signal
+import sys
+
+import typer
+
+from fedmatch.cli import certs, cluster, match, run, serve, simulate, site
+from fedmatch.cli.exit_codes import ExitCode, get_exit_code
+from fedmatch.errors import FedmatchError
+
+app = typer.Typer(
+    help="Match single cells between a protein site and an RNA site without sharing raw data.",
+    epilog="Example: fedmatch match --protein protein.h5ad --rna rna.h5ad --output matched",
+    no_args_is_help=True,
+    add_completion=False,
+    pretty_exceptions_enable=False,
+)
+app.command("simulate")(simulate.simulate)
+app.command("match", epilog=match.EPILOG)(match.match_datasets)
+app.command("server", epilog="Example: fedmatch server --directory server-1")(serve.start_server)
+app.command("shard", epilog="Example: fedmatch shard --directory shard-1")(serve.start_shard)
+app.add_typer(run.app, name="run")
+app.add_typer(site.app, name="site")
+app.add_typer(cluster.app, name="cluster")
+app.add_typer(certs.app, name="certs")
+
+
+def main() -> None:
+    # Parallelism comes from this product's own threads and processes.
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    # Unwind on SIGTERM, so that child processes are stopped and temporary files are removed.
+    signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))
+    try:
+        app(prog_name="fedmatch")
+    except (FedmatchError, OSError) as error:
+        print(f"error: {error}", file=sys.stderr)
+        sys.exit(get_exit_code(error) if isinstance(error, FedmatchError) else ExitCode.ERROR)

@@ -1,0 +1,65 @@
+"""Options and output that several commands share."""
+
+import sys
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, Literal
+
+import msgspec
+import typer
+
+from fedmatch.errors import InputError
+
+if TYPE_CHECKING:
+    from fedmatch.links.resolve import ResolvedLinks
+    from fedmatch.protocol.api import RunStatus
+
+NodeDirectory = Annotated[Path, typer.Option("--directory", help="Directory of the node.")]
+ClusterDirectory = Annotated[
+    Path,
+    typer.Option(
+        "--cluster", envvar="FEDMATCH_CLUSTER", help="Directory with the server addresses and your certificate."
+    ),
+]
+RunIdArgument = Annotated[str, typer.Argument(metavar="RUN_ID", help="The id that `run submit` printed.")]
+JsonFlag = Annotated[bool, typer.Option("--json", help="Print JSON.")]
+Seed = Annotated[int, typer.Option(min=0, help="Equal inputs and seeds give an identical result.")]
+SampleSize = Annotated[str, typer.Option(metavar="N|all", help="Meta-cells per site in the early rounds.")]
+LinksPath = Annotated[
+    Path | None, typer.Option("--links", help="CSV with the columns protein,gene. Default: the built-in table.")
+]
+MetacellCount = Annotated[int, typer.Option("--metacells", help="Upper limit of the number of meta-cells per site.")]
+DEFAULT_METACELL_COUNT = 60_000
+
+
+def parse_sample_size(text: str) -> int | Literal["all"]:
+    if text.lower() == "all":
+        return "all"
+    if not text.isdecimal():
+        raise InputError(f"--sample-size must be a number or 'all', got {text!r}")
+    return int(text)
+
+
+def print_json(value: object) -> None:
+    print(msgspec.json.encode(value).decode())
+
+
+def print_links(resolved: "ResolvedLinks") -> None:
+    links = ", ".join(f"{link.protein}={'+'.join(link.genes)}" for link in resolved.links)
+    print(f"Links used ({len(resolved.links)}): {links}", file=sys.stderr)
+    unlinked = ", ".join(resolved.unlinked_markers) or "none"
+    print(f"Markers left unlinked ({len(resolved.unlinked_markers)}): {unlinked}", file=sys.stderr)
+
+
+class RoundPrinter:
+    """Prints a line to standard error whenever a run's state or round count changes."""
+
+    def __init__(self) -> None:
+        self._last_key: object = None
+
+    def __call__(self, status: "RunStatus") -> None:
+        key = (status.state, status.rounds, status.waiting_for)
+        if key != self._last_key:
+            self._last_key = key
+            reason = f" ({status.reason})" if status.reason else ""
+            line = f"{status.run_seconds:7.2f} s  {status.state}, {status.rounds} rounds committed{reason}"
+            print(line, file=sys.stderr)

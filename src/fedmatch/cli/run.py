@@ -1,0 +1,130 @@
+"""`fedmatch run`: the researcher's commands."""
+
+from datetime import datetime
+from typing import Annotated
+
+import msgspec
+import typer
+
+from fedmatch.cli.exit_codes import ExitCode
+from fedmatch.cli.options import (
+    ClusterDirectory,
+    JsonFlag,
+    LinksPath,
+    RoundPrinter,
+    RunIdArgument,
+    SampleSize,
+    Seed,
+    parse_sample_size,
+    print_json,
+    print_links,
+)
+from fedmatch.client import Client
+from fedmatch.protocol.api import MAX_LIST_COUNT, RunStatus
+from fedmatch.protocol.spec import DEFAULT_SAMPLE_SIZE
+
+app = typer.Typer(help="Submit and follow runs.", no_args_is_help=True)
+
+_CANCEL_WAIT_SECONDS = 3.0
+_DatasetName = Annotated[str | None, typer.Option(help="Needed only if the site publishes several datasets.")]
+
+
+def _print_status(status: RunStatus, as_json: bool) -> None:
+    if as_json:
+        print_json(status)
+        return
+    fields = msgspec.structs.asdict(status) | {"waiting_for": ", ".join(status.waiting_for)}
+    for name in ("run_id", "state", "rounds", "version", "run_seconds", "reason", "waiting_for"):
+        if fields[name] not in (None, ""):
+            print(f"{name}: {fields[name]}")
+    if status.is_cancel_requested and not status.is_terminal:
+        print("The work has stopped. The run ends as cancelled once both sites have heard of it.")
+
+
+@app.command("submit", epilog="Example: fedmatch run submit --cluster DIR --protein-site protein-1 --rna-site rna-1")
+def submit_run(
+    cluster: ClusterDirectory,
+    protein_site: Annotated[str, typer.Option(help="Name of the protein site.")],
+    rna_site: Annotated[str, typer.Option(help="Name of the RNA site.")],
+    protein_dataset: _DatasetName = None,
+    rna_dataset: _DatasetName = None,
+    links_path: LinksPath = None,
+    seed: Seed = 0,
+    sample_size: SampleSize = str(DEFAULT_SAMPLE_SIZE),
+    as_json: JsonFlag = False,
+) -> None:
+    """Submit a run and return once it is stored durably."""
+    client = Client(cluster)
+    plan = client.plan_run(
+        protein_site,
+        rna_site,
+        protein_dataset=protein_dataset,
+        rna_dataset=rna_dataset,
+        links=links_path,
+        seed=seed,
+        sample_size=parse_sample_size(sample_size),
+    )
+    print_links(plan.links)
+    _print_status(client.submit_plan(plan), as_json)
+
+
+@app.command("status", epilog="Example: fedmatch run status RUN_ID --cluster DIR --json")
+def show_status(run_id: RunIdArgument, cluster: ClusterDirectory, as_json: JsonFlag = False) -> None:
+    """Show a run's state and committed rounds."""
+    _print_status(Client(cluster).get_status(run_id), as_json)
+
+
+@app.command("wait", epilog="Example: fedmatch run wait RUN_ID --cluster DIR --timeout 600")
+def wait_for_run(
+    run_id: RunIdArgument,
+    cluster: ClusterDirectory,
+    timeout_seconds: Annotated[float | None, typer.Option("--timeout", min=0, help="In seconds.")] = None,
+    as_json: JsonFlag = False,
+) -> None:
+    """Wait for a run to end. Exits with 0 if it succeeded, 4 if it did not, and 5 after the timeout."""
+    on_progress = None if as_json else RoundPrinter()
+    status = Client(cluster).wait_for_run(run_id, timeout_seconds=timeout_seconds, on_progress=on_progress)
+    _print_status(status, as_json)
+    if status.state != "succeeded":
+        raise typer.Exit(ExitCode.RUN_NOT_SUCCEEDED if status.is_terminal else ExitCode.TIMEOUT)
+
+
+@app.command("cancel", epilog="Example: fedmatch run cancel RUN_ID --cluster DIR")
+def cancel_run(run_id: RunIdArgument, cluster: ClusterDirectory, as_json: JsonFlag = False) -> None:
+    """Cancel one of your runs. A run that has already ended keeps its state."""
+    client = Client(cluster)
+    status = client.cancel_run(run_id)
+    if not status.is_terminal and not status.waiting_for:
+        status = client.wait_for_run(run_id, timeout_seconds=_CANCEL_WAIT_SECONDS)
+    _print_status(status, as_json)
+
+
+@app.command("resume", epilog="Example: fedmatch run resume RUN_ID --cluster DIR")
+def resume_run(run_id: RunIdArgument, cluster: ClusterDirectory, as_json: JsonFlag = False) -> None:
+    """Retry a paused run now. Paused runs also retry by themselves."""
+    _print_status(Client(cluster).resume_run(run_id), as_json)
+
+
+@app.command("remove", epilog="Example: fedmatch run remove RUN_ID --cluster DIR")
+def remove_run(run_id: RunIdArgument, cluster: ClusterDirectory, as_json: JsonFlag = False) -> None:
+    """Remove one of your ended runs. Both sites delete their halves; exported files and audit logs stay."""
+    _print_status(Client(cluster).remove_run(run_id), as_json)
+
+
+@app.command("list", epilog="Example: fedmatch run list --cluster DIR --count 20")
+def list_runs(
+    cluster: ClusterDirectory,
+    count: Annotated[int, typer.Option(min=1, max=MAX_LIST_COUNT, help="Number of runs.")] = 100,
+    as_json: JsonFlag = False,
+) -> None:
+    """List the consortium's runs, newest first."""
+    statuses = Client(cluster).list_runs(count)
+    if as_json:
+        print_json(statuses)
+        return
+    for status in statuses:
+        print(
+            f"{status.run_id}  {datetime.fromtimestamp(status.submitted_at):%Y-%m-%d %H:%M}  {status.state:<9}  "
+            f"{status.rounds:2} rounds  {status.run_seconds:8.1f} s  {status.protein_site} x {status.rna_site}  "
+            f"{status.researcher}"
+        )

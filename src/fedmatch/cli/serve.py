@@ -1,0 +1,40 @@
+"""The commands that start a node."""
+
+from collections.abc import Callable, Coroutine
+from pathlib import Path
+from typing import Any
+
+from fedmatch.cli.options import NodeDirectory
+from fedmatch.errors import InputError
+from fedmatch.files import lock_directory
+
+
+def _run_node(directory: Path, role: str, serve: Callable[[Path], Coroutine[Any, Any, None]]) -> None:
+    from fedmatch.transport.service import run_service
+    from fedmatch.transport.signatures import read_identity
+
+    if (identity := read_identity(directory)).role != role:
+        raise InputError(f"the certificate in {directory} is that of {identity}, expected a {role}")
+    lock_directory(directory)
+    run_service(directory, serve(directory))
+
+
+def start_server(directory: NodeDirectory) -> None:
+    """Run a server, which admits runs and drives their rounds."""
+    from fedmatch.server.service import serve_server
+
+    _run_node(directory, "server", serve_server)
+
+
+def start_shard(directory: NodeDirectory) -> None:
+    """Run a shard, which solves assignments. Start one for each core."""
+    from fedmatch.shard.service import serve_shard
+
+    _run_node(directory, "shard", serve_shard)
+
+
+def start_site(directory: NodeDirectory) -> None:
+    """Run the site. It dials the servers and opens no port."""
+    from fedmatch.site.service import serve_site
+
+    _run_node(directory, "site", serve_site)

@@ -1,0 +1,125 @@
+"""`fedmatch site`: the data steward's commands."""
+
+from pathlib import Path
+from typing import Annotated, Literal
+
+import typer
+
+from fedmatch.cli import inspect, serve
+from fedmatch.cli.options import (
+    DEFAULT_METACELL_COUNT,
+    JsonFlag,
+    MetacellCount,
+    NodeDirectory,
+    RunIdArgument,
+    print_json,
+)
+from fedmatch.cli.progress import show_progress
+from fedmatch.protocol.spec import Side
+from fedmatch.system import count_cores
+
+app = typer.Typer(help="Prepare datasets, serve them, and export results at a site.", no_args_is_help=True)
+app.command("inspect")(inspect.inspect_file)
+app.command("serve", epilog="Example: fedmatch site serve --directory site")(serve.start_site)
+
+ValueScaleOption = Annotated[
+    Literal["counts", "intensities", "log", "scaled"] | None,
+    typer.Option(help="The scale of the values. Default: inferred; `site inspect` shows it."),
+]
+
+
+@app.command("prepare", epilog="Example: fedmatch site prepare rna.h5ad --directory site --side rna --name pbmc")
+def prepare_file(
+    path: Annotated[Path, typer.Argument(metavar="FILE", help="The source. Keep it: recovery reads it again.")],
+    directory: NodeDirectory,
+    side: Annotated[Side, typer.Option(help="What the file measures.")],
+    name: Annotated[str, typer.Option(help="The dataset's name: lower-case letters, digits and hyphens.")],
+    metacell_count: MetacellCount = DEFAULT_METACELL_COUNT,
+    donor_column: Annotated[str | None, typer.Option(help="The column that identifies each cell's donor.")] = None,
+    value_scale: ValueScaleOption = None,
+    layer: inspect.LayerOption = None,
+    compartment: inspect.CompartmentOption = None,
+    decimal_mark: inspect.DecimalMarkOption = None,
+    id_column: inspect.IdColumnOption = None,
+    drop_features: inspect.DropFeatureOption = None,
+    keep_features: inspect.KeepFeatureOption = None,
+    links_path: Annotated[
+        Path | None, typer.Option("--links", help="CSV whose genes stay linkable, besides those of the built-in table.")
+    ] = None,
+    thread_count: Annotated[int | None, typer.Option("--threads", min=1, help="Default: all cores.")] = None,
+) -> None:
+    """Reduce a file to meta-cells that meet the policy's floors. The policy decides whether it is published."""
+    from fedmatch.links.resolve import read_links
+    from fedmatch.site.catalog import create_options, register_dataset
+    from fedmatch.site.layout import load_layout
+    from fedmatch.site.policy import Policy, is_allowed, load_policy
+
+    layout = load_layout(directory)
+    policy = load_policy(layout.policy_path) if layout.policy_path.exists() else Policy()
+    options = create_options(
+        side,
+        metacell_count=metacell_count,
+        min_metacell_size=policy.min_metacell_size,
+        min_metacell_donors=policy.min_metacell_donors,
+        donor_column=donor_column,
+        value_scale=value_scale,
+        extra_genes=tuple(gene for _, gene in read_links(links_path)) if links_path else (),
+        source={
+            "layer": layer,
+            "compartment": compartment,
+            "decimal_mark": decimal_mark,
+            "id_column": id_column,
+            "drop_features": drop_features,
+            "keep_features": keep_features,
+        },
+    )
+    with show_progress() as report_progress:
+        registration = register_dataset(
+            layout,
+            name,
+            str(path.absolute()),
+            options,
+            thread_count=thread_count or count_cores(),
+            report_progress=report_progress,
+        )
+    info = registration.info
+    print(f"The values were read as {registration.value_scale}; --value-scale overrides that.")
+    print(f"Prepared {name}: {info.cell_count:,} cells in {info.metacell_count:,} meta-cells; digest {info.digest}.")
+    if not is_allowed(policy.datasets, name):
+        print(f'To publish it, add "{name}" to datasets in {layout.policy_path}.')
+
+
+@app.command("export", epilog="Example: fedmatch site export RUN_ID --directory site --output half.h5ad")
+def export_half(
+    run_id: RunIdArgument,
+    directory: NodeDirectory,
+    output_path: Annotated[Path, typer.Option("--output", help="The file to write.")],
+) -> None:
+    """Write this site's half of a succeeded run, one row for each cell."""
+    from fedmatch.site.export import export_result
+
+    export_result(directory, run_id, output_path)
+    print(f"Wrote {output_path}.")
+
+
+@app.command("audit", epilog="Example: fedmatch site audit --directory site --run RUN_ID")
+def show_audit_log(
+    directory: NodeDirectory,
+    run_id: Annotated[str | None, typer.Option("--run", help="Show only this run.")] = None,
+    as_json: JsonFlag = False,
+) -> None:
+    """Show what left this site, to whom, and for which run."""
+    from fedmatch.site.audit import read_audit_entries
+    from fedmatch.site.layout import load_layout
+
+    for entry in read_audit_entries(load_layout(directory)):
+        if run_id in (None, entry.run_id):
+            if as_json:
+                print_json(entry)
+            else:
+                run = (
+                    f" for run {entry.run_id} of {entry.researcher}, round {entry.round_index}" if entry.run_id else ""
+                )
+                content = ", ".join(f"{name} {value}" for name, value in entry.content.items())
+                route = f"to {entry.recipient} via {entry.server}"
+                print(f"{entry.time:%Y-%m-%d %H:%M:%SZ} {entry.kind} {route}{run}: {content}")

@@ -1,0 +1,251 @@
+"""The researcher's client. The `fedmatch run` commands are thin wrappers around it."""
+
+import os
+import re
+import secrets
+import time
+from collections.abc import Callable, Iterable, Iterator
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, Literal, TypeVar
+
+import msgspec
+
+from fedmatch.errors import InputError, NotFoundError, UnavailableError
+from fedmatch.protocol import api
+from fedmatch.protocol.messages import DatasetInfo
+from fedmatch.protocol.ownership import rank_servers
+from fedmatch.protocol.records import RUN_ID_PATTERN, RunCommand, RunRecord, RunRequest, Signed
+from fedmatch.protocol.spec import DEFAULT_SAMPLE_SIZE, Parameters, Side, Spec
+from fedmatch.transport.config import load_node_config
+from fedmatch.transport.https import post_request
+from fedmatch.transport.tls import create_client_context
+
+if TYPE_CHECKING:
+    from fedmatch.links.resolve import ResolvedLinks
+
+_Reply = TypeVar("_Reply")
+_TIMEOUT_SECONDS = 4.0
+_LONG_POLL_SECONDS = 1.5
+_RETRY_SECONDS = 0.2
+_AVOIDANCE_SECONDS = 30.0
+"""How long a server that gave no response is asked last."""
+
+
+class RunPlan(msgspec.Struct, frozen=True):
+    """A signed request. Submitting it more than once starts one run."""
+
+    run_id: str
+    signed_request: Signed
+    links: "ResolvedLinks"
+
+
+class Client:
+    """A thread-safe client for the consortium whose addresses and researcher credentials are in `directory`.
+
+    Every call tries the servers in turn. It raises `InputError` if the request is invalid, `NotFoundError` for an
+    unknown run or site, and `UnavailableError` if no server can answer.
+    """
+
+    def __init__(self, directory: str | os.PathLike[str]) -> None:
+        self._directory = Path(directory)
+        self._config = load_node_config(self._directory)
+        self._servers = {server.name: server for server in self._config.servers}
+        if not self._servers:
+            raise InputError(f"the configuration in {directory} lists no servers")
+        self._context = create_client_context(self._directory)
+        self._failure_times: dict[str, float] = {}
+
+    def _query_servers(
+        self, request: api.Request, reply_type: type[_Reply], key: str, wait_seconds: float = 0.0
+    ) -> Iterator[tuple[str, _Reply]]:
+        """Yield the name and reply of each server that answers, in the rendezvous order of `key`; at least one."""
+        body, errors = msgspec.msgpack.encode(request), list[UnavailableError | NotFoundError]()
+        avoided = {name for name, at in list(self._failure_times.items()) if time.monotonic() < at + _AVOIDANCE_SECONDS}
+        for name in sorted(rank_servers(key, self._servers), key=avoided.__contains__):
+            try:
+                status, data = post_request(
+                    self._context,
+                    self._servers[name],
+                    api.API_PATH,
+                    body,
+                    timeout_seconds=_TIMEOUT_SECONDS + wait_seconds,
+                    proxy=self._config.proxy,
+                )
+            except UnavailableError as error:
+                self._failure_times[name] = time.monotonic()
+                errors.append(error)
+                continue
+            if status == 200:
+                self._failure_times.pop(name, None)
+                yield name, msgspec.msgpack.decode(data, type=reply_type)
+            elif status == 404 or status >= 500:
+                errors.append((NotFoundError if status == 404 else UnavailableError)(data.decode(errors="replace")))
+            else:
+                raise InputError(data.decode(errors="replace"))
+        if len(errors) == len(self._servers):
+            is_missing = all(isinstance(error, NotFoundError) for error in errors)
+            raise (NotFoundError if is_missing else UnavailableError)("; ".join(dict.fromkeys(map(str, errors))))
+
+    def _query_server(self, request: api.Request, reply_type: type[_Reply], key: str | None = None) -> _Reply:
+        return next(self._query_servers(request, reply_type, key or secrets.token_hex(4)))[1]
+
+    def _query_owner(self, request: api.Request, run_id: str, wait_seconds: float = 0.0) -> api.RunStatus:
+        """Return the status from the server that drives the run, or else the most advanced one."""
+        statuses = []
+        for name, status in self._query_servers(request, api.RunStatus, _validate_run_id(run_id), wait_seconds):
+            if status.is_terminal or status.server == name:
+                return status
+            statuses.append(status)
+        return max(statuses, key=lambda status: (status.rounds, -len(status.waiting_for)))
+
+    def _sign_statement(self, statement: RunRequest | RunCommand) -> Signed:
+        from fedmatch.transport.signatures import sign_message  # Slow to import, and `run status` does not need it.
+
+        body = msgspec.msgpack.encode(statement)
+        return Signed(body, *sign_message(self._directory, body))
+
+    def plan_run(
+        self,
+        protein_site: str,
+        rna_site: str,
+        *,
+        protein_dataset: str | None = None,
+        rna_dataset: str | None = None,
+        links: str | os.PathLike[str] | Iterable[tuple[str, str]] | None = None,
+        seed: int = 0,
+        sample_size: int | Literal["all"] = DEFAULT_SAMPLE_SIZE,
+    ) -> RunPlan:
+        """Resolve the datasets and links of a run and sign its request, without submitting it.
+
+        A dataset name is needed only where a site publishes several. `links` is a CSV file or (protein, gene) pairs;
+        by default the built-in table links the markers.
+        """
+        from fedmatch.links.resolve import read_links, resolve_links
+        from fedmatch.transport.signatures import read_identity
+
+        parameters = create_parameters(seed, sample_size)
+        if protein_site == rna_site:
+            raise InputError(f"protein_site and rna_site must differ, but both are {protein_site}")
+        sites = self._query_server(api.GetSites((protein_site, rna_site)), list[api.SiteInfo])
+        protein, rna = (
+            _select_dataset(sites[0], "protein", protein_dataset),
+            _select_dataset(sites[1], "rna", rna_dataset),
+        )
+        requested = read_links(Path(links)) if isinstance(links, str | os.PathLike) else links
+        resolved = resolve_links(
+            protein.linkable_features, rna.linkable_features, None if requested is None else list(requested)
+        )
+        spec = Spec(protein.digest, rna.digest, resolved.links, parameters)
+        researcher = read_identity(self._directory).name
+        request = _validate_fields(RunRequest(secrets.token_hex(16), researcher, protein_site, rna_site, spec))
+        signed_request = self._sign_statement(request)
+        return RunPlan(RunRecord(signed_request, 0.0).run_id, signed_request, resolved)
+
+    def submit_plan(self, plan: RunPlan) -> api.RunStatus:
+        """Return once a server and one of the run's sites have stored the request durably."""
+        try:
+            return self._query_server(api.SubmitRun(plan.signed_request), api.RunStatus, plan.run_id)
+        except UnavailableError as error:
+            raise UnavailableError(f"the submission of run {plan.run_id} is not confirmed: {error}") from error
+
+    def submit_run(self, protein_site: str, rna_site: str, **options: Any) -> api.RunStatus:
+        """Plan and submit a run; `options` are those of `plan_run`."""
+        return self.submit_plan(self.plan_run(protein_site, rna_site, **options))
+
+    def get_status(self, run_id: str) -> api.RunStatus:
+        return self._query_owner(api.GetStatus(run_id), run_id)
+
+    def wait_for_run(
+        self,
+        run_id: str,
+        *,
+        timeout_seconds: float | None = None,
+        on_progress: Callable[[api.RunStatus], None] | None = None,
+    ) -> api.RunStatus:
+        """Return the run's status once it is terminal, or the latest status after `timeout_seconds`.
+
+        Outages of the servers are waited out. `on_progress` gets the status after each round and every few seconds.
+        """
+        deadline = time.monotonic() + (float("inf") if timeout_seconds is None else timeout_seconds)
+        status = None
+        while True:
+            start_time, previous = time.monotonic(), status
+            wait_seconds = min(max(deadline - start_time, 0.0), _LONG_POLL_SECONDS)
+            known_rounds = None if on_progress is None else status.rounds if status else 0
+            try:
+                status = self._query_owner(api.GetStatus(run_id, wait_seconds, known_rounds), run_id, wait_seconds)
+            except (UnavailableError, NotFoundError) as error:
+                if status is None and (time.monotonic() >= deadline or isinstance(error, NotFoundError)):
+                    raise
+            if status is not None:
+                if on_progress is not None:
+                    on_progress(status)
+                if status.is_terminal or time.monotonic() >= deadline:
+                    return status
+            if status is None or (previous is not None and status.rounds == previous.rounds):
+                time.sleep(max(start_time + _RETRY_SECONDS - time.monotonic(), 0.0))
+
+    def cancel_run(self, run_id: str) -> api.RunStatus:
+        """Stop the run's work. Its state becomes `cancelled` once both sites agree, unless it has ended before."""
+        return self._send_command("cancel", run_id)
+
+    def remove_run(self, run_id: str) -> api.RunStatus:
+        """Remove an ended run from the run list, and its halves from both sites."""
+        return self._send_command("remove", run_id)
+
+    def _send_command(self, action: Literal["cancel", "remove"], run_id: str) -> api.RunStatus:
+        signed_command = self._sign_statement(RunCommand(action, _validate_run_id(run_id)))
+        return self._query_server(api.CommandRun(signed_command), api.RunStatus, run_id)
+
+    def resume_run(self, run_id: str) -> api.RunStatus:
+        """Retry a paused run now instead of after its backoff."""
+        return self._query_owner(api.ResumeRun(run_id), run_id)
+
+    def get_record(self, run_id: str) -> RunRecord:
+        """Return the run's request, and the version and report of each committed round."""
+        records = []
+        for _, record in self._query_servers(api.GetRecord(run_id), RunRecord, _validate_run_id(run_id)):
+            if record.is_settled:
+                return record
+            records.append(record)
+        return max(records, key=lambda record: len(record.commits))
+
+    def list_runs(self, count: int = 100) -> list[api.RunStatus]:
+        """Return the `count` newest runs of the consortium, newest first."""
+        return self._query_server(api.ListRuns(count), list[api.RunStatus])
+
+    def get_overviews(self) -> list[api.Overview]:
+        """Return the sites and shards of each server that answers."""
+        overviews = [overview for _, overview in self._query_servers(api.GetOverview(), api.Overview, "")]
+        return sorted(overviews, key=lambda overview: overview.server)
+
+
+def create_parameters(seed: int, sample_size: int | Literal["all"]) -> Parameters:
+    return _validate_fields(Parameters(seed, None if sample_size == "all" else sample_size))
+
+
+def _validate_fields(value: _Reply) -> _Reply:
+    """Check the constraints of a struct's fields, which msgspec otherwise applies only when it decodes."""
+    try:
+        return msgspec.convert(msgspec.to_builtins(value), type(value))
+    except (msgspec.ValidationError, TypeError) as error:
+        raise InputError(f"invalid run request: {error}") from error
+
+
+def _validate_run_id(run_id: str) -> str:
+    if not re.match(RUN_ID_PATTERN, run_id):
+        raise InputError(f"{run_id!r} is not a run id; `fedmatch run list` shows the ids")
+    return run_id
+
+
+def _select_dataset(site: api.SiteInfo, side: Side, name: str | None) -> DatasetInfo:
+    datasets = [dataset for dataset in site.datasets if dataset.side == side]
+    names = ", ".join(dataset.name for dataset in datasets)
+    if not datasets:
+        raise InputError(f"site {site.name} publishes no {side} dataset")
+    if name is None and len(datasets) > 1:
+        raise InputError(f"site {site.name} publishes several {side} datasets; choose one of: {names}")
+    for dataset in datasets:
+        if name in (None, dataset.name):
+            return dataset
+    raise InputError(f"site {site.name} publishes no {side} dataset named {name}; it has: {names}")
