@@ -105,7 +105,11 @@ def measure_cases(cases: list[Case], arguments: argparse.Namespace, baseline: di
             run_tasks("Preparing large inputs", large_executor, prepare_case, tasks)
         tasks = {case: (case, cache_directory / case.get_input_case().key) for case in largest_first}
         metrics = run_tasks("Matching", executor, evaluate_case, tasks)
-        tasks = {case: (cache_directory / case.key,) for case in largest_first if not case.variant}
+        tasks = {
+            case: (cache_directory / case.key, cache_directory / case.get_paired_case().key)
+            for case in largest_first
+            if not case.variant
+        }
         ceilings = run_tasks("Computing ceilings", executor, compute_ceiling, tasks)
     return {case: Result(metrics[case], baseline.get(case.key, {}), ceilings.get(case, {})) for case in cases}
 

@@ -51,6 +51,10 @@ class Case:
         """Return the case that has the same input files and no run options."""
         return replace(self, run_seed=0, variant="" if self.variant == "shuffled-links" else self.variant)
 
+    def get_paired_case(self) -> "Case":
+        """Return the case that holds this one's true partners. A real shifted dataset has each cell on one side."""
+        return replace(self, name=self.name.removesuffix("_shifted"))
+
 
 def list_controls(cases: list[Case]) -> list[Case]:
     """Return the control runs: modified inputs and shuffled links for the small ones among `cases`."""

@@ -5,6 +5,7 @@ from dataclasses import asdict
 from pathlib import Path
 
 import numpy as np
+import pyarrow.compute as pc
 
 from benchmarks.accuracy_cases import INVARIANT_VARIANTS, Case, shuffle_links
 from fedmatch.arrays import Array, Arrays
@@ -18,7 +19,7 @@ Metrics = dict[str, float | None]
 
 _FOSCTTM_SAMPLE_SIZE = 3000
 _CALIBRATION_BIN_COUNT = 10
-_CEILING_COMPONENT_COUNT = 16
+_CEILING_COMPONENT_COUNT = 32
 _CEILING_SAMPLE_SIZE = 100_000
 
 
@@ -89,20 +90,25 @@ def compute_foscttm(embeddings: Arrays, truth: Arrays) -> float | None:
     return float(((similarities >= diagonal[:, None]).mean() + (similarities >= diagonal).mean()) / 2 - 1 / len(sample))
 
 
-def compute_ceiling(directory: Path) -> Metrics:
-    """Score a CCA fitted on the true partners: each protein cell takes the nearest of all RNA meta-cells."""
-    datasets, truth = _load_case(directory)
-    if len(truth["rna_partner_rows"]) == 0:
-        return {}
+def compute_ceiling(directory: Path, paired_directory: Path) -> Metrics:
+    """Score a CCA fitted on the true partners: each protein cell takes the nearest of all RNA meta-cells.
+
+    The CCA is fitted on the case in `paired_directory`, which must contain every cell of the case in `directory`.
+    """
+    paired_datasets, paired_truth = _load_case(paired_directory)
     components = {
         side: _restore_input_order(dataset, dataset.cell_components) * dataset.component_scales
-        for side, dataset in datasets.items()
+        for side, dataset in paired_datasets.items()
     }
-    blocks = {side: components[side][truth[f"{side}_partner_rows"][:_CEILING_SAMPLE_SIZE]] for side in SIDES}
+    blocks = {side: components[side][paired_truth[f"{side}_partner_rows"][:_CEILING_SAMPLE_SIZE]] for side in SIDES}
     loadings = _fit_cca(blocks)
-    embeddings = {side: (components[side] - blocks[side].mean(axis=0)) @ loadings[side] for side in SIDES}
-    centroids = (datasets["rna"].metacell_components - blocks["rna"].mean(axis=0)) @ loadings["rna"]
-    centroids = _normalize_rows(centroids).astype(np.float32)
+    datasets, truth = _load_case(directory)
+    embeddings = {}
+    for side in SIDES:
+        rows = pc.index_in(datasets[side].read_cell_names(), paired_datasets[side].read_cell_names()).to_numpy()
+        embeddings[side] = (components[side][rows] - blocks[side].mean(axis=0)) @ loadings[side]
+    sums = np.add.reduceat(embeddings["rna"][datasets["rna"].cell_order], datasets["rna"].metacell_offsets[:-1])
+    centroids = _normalize_rows(sums).astype(np.float32)
 
     sample = np.random.default_rng(0).permutation(datasets["protein"].cell_count)[:_CEILING_SAMPLE_SIZE]
     chunks = np.array_split(embeddings["protein"][sample], len(sample) // 64 + 1)
