@@ -182,3 +182,17 @@ def test_unreadable_files_are_refused(tmp_path, name, message):
     (tmp_path / name).write_bytes(b"II*\0" + bytes(range(256)))
     with pytest.raises(InputError, match=message):
         read_contents(tmp_path / name)
+
+
+@pytest.mark.filterwarnings("ignore::anndata.OldFormatWarning")
+def test_obs_written_by_anndata_0_7(tmp_path):
+    path = write_h5ad(tmp_path)
+    with h5py.File(path, "r+") as file:
+        obs = file["obs"]
+        obs["_index"].attrs.clear()
+        obs["label"], obs["__categories/label"] = [0, -1] * 30, ["B"]
+        obs["label"].attrs["categories"] = obs["__categories/label"].ref
+        obs.attrs.update({"encoding-version": "0.1.0", "column-order": ["label"]})
+    assert read_contents(path, "rna") == EXPECTED
+    with open_source(path, "rna") as source:
+        assert source.read_column("label").codes.tolist() == [0, -1] * 30

@@ -40,8 +40,8 @@ class H5adSource(FileSource):
     def _open(self, side: Side | None, options: SourceOptions) -> None:
         self._file = self.resources.enter_context(h5py.File(self.path, "r"))
         self._obs = self._file.get("obs")
-        if not isinstance(self._obs, h5py.Group) or "encoding-type" not in self._file.attrs:
-            raise InputError("it is not an AnnData file of version 0.8 or later; write it again with a current anndata")
+        if not isinstance(self._obs, h5py.Group):
+            raise InputError("it is not an AnnData file of version 0.7 or later; write it again with a current anndata")
         matrix_key = self._find_matrix_key(options.layer)
         self.details["matrix"] = matrix_key
         variables = read_elem(self._file["raw/var" if matrix_key == "raw/X" else "var"])
@@ -82,17 +82,25 @@ class H5adSource(FileSource):
             return transpose_matrix(Hdf5CsrMatrix(element, shape[0]), self.resources)
         return Hdf5CsrMatrix(element, feature_count)
 
+    def _read_obs(self, name: str) -> Array | pd.Series:
+        if "encoding-type" in self._obs[name].attrs:
+            return read_elem(self._obs[name])
+        # anndata 0.7 describes only the whole data frame.
+        return read_elem(self._obs).reset_index(names=self._obs.attrs["_index"])[name]
+
     def _read_cell_names(self) -> pa.Array:
-        return pa.array(read_elem(self._obs[self._obs.attrs["_index"]])).cast(pa.string())
+        return pa.array(self._read_obs(self._obs.attrs["_index"])).cast(pa.string())
 
     def _read_column(self, name: str) -> pd.Categorical:
-        return pd.Categorical(read_elem(self._obs[name]))
+        return pd.Categorical(self._read_obs(name))
 
     def _read_coordinates(self) -> Array | None:
         for key in _COORDINATE_KEYS:
-            if key in self._file:
+            if (element := self._file.get(key)) is not None:
                 self.details["coordinates"] = key
-                return np.asarray(read_elem(self._file[key]))[:, :2].astype(np.float32)
+                return np.asarray(element if isinstance(element, h5py.Dataset) else read_elem(element), np.float32)[
+                    :, :2
+                ]
         axes = [[self.column_names[index] for index in axis] for axis in find_coordinate_columns(self.column_names)]
         if not axes or any(isinstance(self._obs[name], h5py.Group) for axis in axes for name in axis):
             return None
