@@ -44,7 +44,7 @@ def solve_round(
     if is_final:
         protein_half["partner_vectors"] = rna_vectors[rna_slots]
         rna_half["partner_vectors"] = protein_vectors[protein_slots]
-    metrics: dict[str, tuple[float, ...]] = {}
+    metrics: dict[str, tuple[float, ...]] = {"certified_gap": (assignment.mean_gap,)}
     metrics["mean_correlation"] = (int(assignment.dots.sum(dtype=np.int64)) / UNIT / max(len(order), 1),)
     if round_index:
         metrics["canonical_correlations"] = tuple((protein_summary["correlations"] / CORRELATION_SCALE).tolist())

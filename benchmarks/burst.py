@@ -1,0 +1,145 @@
+"""A day's runs at once on a full-size consortium. The last line of the output is JSON.
+
+Example: python -m benchmarks.burst --directory .cache/burst --wide-area
+"""
+
+import argparse
+import json
+import random
+import re
+import statistics
+import sys
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from pathlib import Path
+
+from benchmarks.load import draw_site_pairs, execute_runs, find_record_violations, get_percentile, plan_runs
+from benchmarks.scoring import MIN_ACCURACY, ResultScorer
+from benchmarks.wide_area import limit_link
+from fedmatch.cli.options import parse_sample_size
+from fedmatch.cli.progress import show_progress
+from fedmatch.client import Client
+from fedmatch.cluster.consortium import describe_sites, prepare_sites, start_cluster
+from fedmatch.cluster.local import MANIFEST_NAME, LocalCluster
+from fedmatch.cluster.nodes import get_node_directory
+from fedmatch.protocol.spec import DEFAULT_SAMPLE_SIZE
+from fedmatch.site.audit import read_audit_entries
+from fedmatch.site.layout import load_layout
+from fedmatch.synthetic.truth import get_links
+from fedmatch.system import count_cores
+from fedmatch.transport.config import NodeConfig
+
+_SINGLE_RUN_COUNT = 3
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    parser.add_argument("--directory", type=Path, help="keeps the prepared cluster, whose sizes later calls reuse")
+    parser.add_argument("--sites", type=int, default=14)
+    parser.add_argument("--min-cells", type=int, default=1_000_000)
+    parser.add_argument("--max-cells", type=int, default=3_000_000)
+    parser.add_argument("--metacells", type=int, default=60_000)
+    parser.add_argument("--servers", type=int, default=1)
+    parser.add_argument("--shards", type=int, default=max(count_cores() * 3 // 4, 1))
+    parser.add_argument("--runs", type=int, default=40)
+    parser.add_argument("--sample-size", type=parse_sample_size, default=DEFAULT_SAMPLE_SIZE)
+    parser.add_argument("--seed", type=int, default=0, help="selects the site pairs and the runs' seeds")
+    parser.add_argument("--wide-area", action="store_true", help="give each site 100 Mbit/s and 40 ms round trips")
+    return parser.parse_args()
+
+
+def prepare_cluster(directory: Path, arguments: argparse.Namespace) -> LocalCluster:
+    generator = random.Random(0)
+    sites = describe_sites(
+        [generator.randint(arguments.min_cells, arguments.max_cells) for _ in range(arguments.sites)]
+    )
+    if (directory / MANIFEST_NAME).exists():
+        cluster = LocalCluster(directory)
+    else:
+        cluster = LocalCluster.create(directory, list(sites), arguments.servers, arguments.shards, NodeConfig())
+    with show_progress() as report_progress:
+        prepare_sites(cluster, sites, arguments.metacells, report_progress)
+    return cluster
+
+
+def read_core_seconds(cluster: LocalCluster) -> dict[str, float]:
+    """Return the CPU time of each role's processes."""
+    return {
+        role: sum(sum(cluster.find_process(name).cpu_times()[:2]) for name in cluster.list_names(role))
+        for role in ("site", "server", "shard")
+    }
+
+
+def read_peak_rss_bytes(cluster: LocalCluster, name: str) -> int:
+    status = Path(f"/proc/{cluster.find_process(name).pid}/status").read_text()
+    return int(re.search(r"VmHWM:\s+(\d+) kB", status)[1]) * 1024
+
+
+def read_max_upload_bytes(cluster: LocalCluster, run_ids: set[str]) -> int:
+    """Return the most that one site sent for one run, from the audit logs."""
+    totals: dict[tuple[str, str], int] = {}
+    for site in cluster.list_names("site"):
+        for entry in read_audit_entries(load_layout(get_node_directory(cluster.directory, site))):
+            if entry.run_id in run_ids:
+                totals[site, entry.run_id] = totals.get((site, entry.run_id), 0) + entry.byte_count
+    return max(totals.values())
+
+
+def measure_burst(cluster: LocalCluster, arguments: argparse.Namespace) -> dict[str, object]:
+    client, sites = Client(cluster.directory), cluster.list_names("site")
+    pairs = draw_site_pairs(sites[0::2], sites[1::2], _SINGLE_RUN_COUNT + arguments.runs, arguments.seed)
+    plans = plan_runs(client, pairs, 1000 * arguments.seed, arguments.sample_size, links=get_links())
+    single_runs = [execute_runs(client, [plan])[0] for plan in plans[:_SINGLE_RUN_COUNT]]
+    start_seconds = read_core_seconds(cluster)
+    burst = execute_runs(client, plans[_SINGLE_RUN_COUNT:])
+    core_seconds = {
+        role: (seconds - start_seconds[role]) / len(burst) for role, seconds in read_core_seconds(cluster).items()
+    }
+
+    records = [client.get_record(plan.run_id) for plan in plans]
+    violations = [violation for record in records for violation in find_record_violations(record)]
+    with ThreadPoolExecutor(min(count_cores(), 8)) as executor:
+        succeeded = [record for record in records if record.has_result]
+        accuracies = [scores.accuracy for scores in executor.map(ResultScorer(cluster.directory).score_run, succeeded)]
+    violations += [f"a run has the accuracy {accuracy:.3f}" for accuracy in accuracies if accuracy < MIN_ACCURACY]
+    for violation in violations:
+        print(violation, file=sys.stderr)
+    peak_bytes = {
+        role: max(read_peak_rss_bytes(cluster, name) for name in cluster.list_names(role)) for role in core_seconds
+    }
+    for plan, record in zip(plans, records, strict=True):
+        if record.is_settled:
+            client.remove_run(plan.run_id)
+    return {
+        "single_run_seconds": get_percentile(single_runs, 50),
+        "burst_p50_seconds": get_percentile(burst, 50),
+        "burst_p95_seconds": get_percentile(burst, 95),
+        "core_seconds_per_run": round(sum(core_seconds.values()), 2),
+        "site_upload_bytes_per_run": read_max_upload_bytes(cluster, {plan.run_id for plan in plans}),
+        "peak_rss_bytes": max(peak_bytes.values()),
+        "core_seconds_by_role": {role: round(seconds, 2) for role, seconds in core_seconds.items()},
+        "peak_rss_bytes_by_role": peak_bytes,
+        "mean_accuracy": round(statistics.fmean(accuracies or [0.0]), 3),
+        "min_accuracy": round(min(accuracies, default=0.0), 3),
+        "runs": len(burst),
+        "violations": len(violations),
+    }
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    with ExitStack() as stack:
+        directory = arguments.directory or Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="fedmatch-")))
+        cluster = prepare_cluster(directory, arguments)
+        for site in cluster.list_names("site") if arguments.wide_area else ():
+            stack.enter_context(limit_link(get_node_directory(cluster.directory, site), 0.04, 100e6))
+        stack.callback(cluster.stop_processes)
+        start_cluster(cluster)
+        figures = measure_burst(cluster, arguments)
+    print(json.dumps(figures))
+    return int(figures["violations"] != 0)
+
+
+if __name__ == "__main__":
+    sys.exit(main())
