@@ -26,10 +26,11 @@ from benchmarks.accuracy_cases import (
     prepare_case,
 )
 from benchmarks.accuracy_generator import MAX_CELL_COUNT as MAX_INDEPENDENT_CELL_COUNT
-from benchmarks.accuracy_metrics import compute_ceiling, evaluate_case
-from benchmarks.accuracy_report import Result, average_metrics, print_report
+from benchmarks.accuracy_metrics import average_metrics, compute_ceiling, evaluate_case
+from benchmarks.accuracy_report import Result, print_report
 from fedmatch.cli.progress import show_progress
 from fedmatch.synthetic.sites import SCENARIOS
+from fedmatch.system import count_cores
 
 REPOSITORY = Path(__file__).absolute().parents[1]
 BASELINE_PATH = REPOSITORY / "benchmarks" / "accuracy_baseline.json"
@@ -50,9 +51,10 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--biologies", type=int, choices=(1, 2, 3), help="biologies per scenario (default: 3, or 2 above 200,000 cells)"
     )
+    parser.add_argument("--runs", type=int, default=3, help="run seeds averaged in each case of up to 200,000 cells")
     parser.add_argument("--no-controls", action="store_true", help="skip modified inputs and shuffled links")
     parser.add_argument("--per-case", action="store_true", help="print each biology instead of their mean")
-    parser.add_argument("--jobs", type=int, default=min(os.cpu_count() or 1, 16), help="worker processes")
+    parser.add_argument("--jobs", type=int, default=min(count_cores(), 16), help="worker processes")
     parser.add_argument("--data", type=Path, default=REPOSITORY.parent / "shared" / "data", help="the real datasets")
     parser.add_argument("--cache", type=Path, default=REPOSITORY / ".cache" / "accuracy", help="safe to delete")
     parser.add_argument("--output", type=Path, help="also write every case's figures to this JSON file")
@@ -103,7 +105,10 @@ def measure_cases(cases: list[Case], arguments: argparse.Namespace, baseline: di
             thread_count = arguments.jobs // large_job_count
             tasks = {case: (case, arguments.data, cache_directory, thread_count) for case in large_inputs}
             run_tasks("Preparing large inputs", large_executor, prepare_case, tasks)
-        tasks = {case: (case, cache_directory / case.get_input_case().key) for case in largest_first}
+        tasks = {
+            case: (case, cache_directory / case.get_input_case().key, 1 if case in large_inputs else arguments.runs)
+            for case in largest_first
+        }
         metrics = run_tasks("Matching", executor, evaluate_case, tasks)
         tasks = {
             case: (cache_directory / case.key, cache_directory / case.get_paired_case().key)

@@ -47,6 +47,10 @@ class Case:
             parts += [str(self.cell_count), f"biology-{self.biology_seed}"]
         return ".".join(filter(None, [*parts, self.variant, self.run_seed and f"seed-{self.run_seed}"]))
 
+    @property
+    def is_negative_control(self) -> bool:
+        return self.variant not in ("", *INVARIANT_VARIANTS)
+
     def get_input_case(self) -> "Case":
         """Return the case that has the same input files and no run options."""
         return replace(self, run_seed=0, variant="" if self.variant == "shuffled-links" else self.variant)

@@ -1,13 +1,16 @@
 """Runs the method on a prepared case and scores it; also computes the ceiling of a case."""
 
 import time
-from dataclasses import asdict
+from collections import defaultdict
+from collections.abc import Iterable
+from dataclasses import asdict, replace
 from pathlib import Path
+from statistics import fmean
 
 import numpy as np
 import pyarrow.compute as pc
 
-from benchmarks.accuracy_cases import INVARIANT_VARIANTS, Case, shuffle_links
+from benchmarks.accuracy_cases import Case, shuffle_links
 from fedmatch.arrays import Array, Arrays
 from fedmatch.datasets.prepared import PreparedDataset, load_dataset
 from fedmatch.links.resolve import read_links, resolve_links
@@ -23,8 +26,28 @@ _CEILING_COMPONENT_COUNT = 32
 _CEILING_SAMPLE_SIZE = 100_000
 
 
-def evaluate_case(case: Case, directory: Path) -> Metrics:
-    """Match the datasets in `directory` at the defaults. Negative controls report only `failed`."""
+def average_metrics(all_metrics: Iterable[Metrics]) -> Metrics:
+    values = defaultdict(list)
+    for metrics in all_metrics:
+        for name, value in metrics.items():
+            if value is not None:
+                values[name].append(value)
+    return {name: fmean(entries) for name, entries in values.items()}
+
+
+def evaluate_case(case: Case, directory: Path, run_count: int) -> Metrics:
+    """Return the mean over `run_count` run seeds; `failed` is 1 if any run fails. A negative control runs once."""
+    if case.is_negative_control:
+        return _evaluate_run(case, directory)
+    runs = [_evaluate_run(replace(case, run_seed=seed), directory) for seed in range(run_count)]
+    return average_metrics(runs) | {
+        "failed": max(run["failed"] for run in runs),
+        "accuracy_range": float(np.ptp([run["accuracy"] for run in runs])) if run_count > 1 else None,
+    }
+
+
+def _evaluate_run(case: Case, directory: Path) -> Metrics:
+    """Match the datasets in `directory` at the defaults. Negative controls are not scored."""
     datasets, truth = _load_case(directory)
     protein, rna = datasets["protein"], datasets["rna"]
     requested = read_links(directory / "links.csv")
@@ -34,7 +57,7 @@ def evaluate_case(case: Case, directory: Path) -> Metrics:
     start_seconds = time.process_time()
     run = run_in_process(protein, rna, Spec(protein.digest, rna.digest, links, Parameters(seed=case.run_seed)))
     metrics: Metrics = {"failed": float(run.reports[-1].failure is not None), "rounds": len(run.reports)}
-    if case.variant and case.variant not in INVARIANT_VARIANTS:
+    if case.is_negative_control:
         return metrics
 
     cells = {side: run.models[side].match_cells(run.states[side]) for side in SIDES}

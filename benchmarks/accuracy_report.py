@@ -11,7 +11,7 @@ from rich.console import Console
 from rich.table import Table
 
 from benchmarks.accuracy_cases import INVARIANT_VARIANTS, UNRELATED_VARIANTS, Case
-from benchmarks.accuracy_metrics import Metrics
+from benchmarks.accuracy_metrics import Metrics, average_metrics
 from fedmatch.protocol.spec import SIDES
 
 MAXFUSE: dict[str, Metrics] = {
@@ -25,6 +25,7 @@ MAXFUSE: dict[str, Metrics] = {
 _COMPARED_METRICS = ("accuracy", "macro_recall", "rare_recall", "foscttm")
 _TRUST_COLUMNS = {
     "coverage": "coverage",
+    "accuracy_range": "accuracy range over runs",
     "confident_error_ratio": "confident-half error ratio",
     "calibration_error": "calibration error",
     "failed": "failed verdicts",
@@ -68,15 +69,6 @@ def print_report(results: dict[Case, Result], baseline_commit: str | None, per_c
         table.add_row(*check[:3], "met" if check.is_met else "MISSED")
     console.print(table)
     return checks
-
-
-def average_metrics(all_metrics: Iterable[Metrics]) -> Metrics:
-    values = defaultdict(list)
-    for metrics in all_metrics:
-        for name, value in metrics.items():
-            if value is not None:
-                values[name].append(value)
-    return {name: fmean(entries) for name, entries in values.items()}
 
 
 def _format_values(values: Iterable[float | None]) -> str:

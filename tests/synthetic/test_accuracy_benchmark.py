@@ -54,7 +54,7 @@ def test_a_small_case_is_matched_far_above_chance(group, tmp_path):
     case = Case(group, "site-only", 5000, 1)
     prepare_case(case, tmp_path, tmp_path, thread_count=1)
     directory = tmp_path / case.key
-    metrics, ceiling = evaluate_case(case, directory), compute_ceiling(directory, directory)
+    metrics, ceiling = evaluate_case(case, directory, run_count=1), compute_ceiling(directory, directory)
     assert metrics["accuracy"] > 0.3
     assert ceiling["accuracy"] > 0.6
     assert max(ceiling["foscttm"], metrics["foscttm"]) < 0.25

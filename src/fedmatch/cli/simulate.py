@@ -28,7 +28,7 @@ def simulate(
 
         fedmatch simulate --cells 20000 --seed 1 --output data
 
-        fedmatch simulate --cells 2000000 --seed 2 --scenario shifted --output large
+        fedmatch simulate --cells 2000000 --scenario weak --output large
     """
     from fedmatch.synthetic.writer import simulate_pair
 

@@ -15,7 +15,7 @@ import pandas as pd
 
 from fedmatch.arrays import Array
 from fedmatch.errors import InputError
-from fedmatch.files import sync_path
+from fedmatch.files import replace_file
 from fedmatch.synthetic.biology import generate_biology
 from fedmatch.synthetic.cohort import DONOR_COUNT, Cells, Cohort
 from fedmatch.synthetic.measurement import measure_markers, measure_transcripts
@@ -33,12 +33,8 @@ def write_site(
     site: SyntheticSite, path: Path, *, thread_count: int, report_progress: ProgressCallback | None = None
 ) -> None:
     """Write `site` to `path` atomically. `obs` has the columns `donor` and `label`."""
-    with tempfile.TemporaryDirectory(prefix=f".{path.name}.", dir=path.parent) as temporary_directory:
-        temporary_path = Path(temporary_directory, path.name)
-        with h5py.File(temporary_path, "w") as file:
-            _write_content(file, site, thread_count, report_progress)
-        sync_path(temporary_path)
-        temporary_path.replace(path)
+    with replace_file(path) as temporary_path, h5py.File(temporary_path, "w") as file:
+        _write_content(file, site, thread_count, report_progress)
 
 
 def simulate_pair(
