@@ -23,7 +23,7 @@ def generate_counts(cell_count=1000, feature_count=30, seed=0):
 
 
 def get_feature_names(feature_count):
-    return [*LINKABLE_GENES, *(f"F{index}" for index in range(feature_count))][:feature_count]
+    return [*LINKABLE_GENES, *(f"FEATURE{index}" for index in range(feature_count))][:feature_count]
 
 
 def write_matrix(directory, matrix, cell_names=None, **columns):

@@ -1,4 +1,5 @@
 import numpy as np
+import pyarrow as pa
 import pytest
 from scipy.sparse import csr_matrix
 
@@ -42,10 +43,10 @@ def test_unusable_matrix_is_refused(tmp_path, matrix, message):
     assert_refused(write_matrix(tmp_path, matrix), message)
 
 
-@pytest.mark.filterwarnings("ignore:Observation names are not unique")
-def test_duplicate_cell_names_are_refused(tmp_path):
-    path = write_matrix(tmp_path, COUNTS, [f"cell-{index % 399}" for index in range(400)])
-    assert_refused(path, "duplicate cell names.*cell-0")
+def test_duplicate_cell_names_are_refused(tmp_path, monkeypatch):
+    names = pa.array([f"cell-{index % 399}" for index in range(400)])
+    monkeypatch.setattr("fedmatch.datasets.sources.file_source.FileSource.read_cell_names", lambda _: names)
+    assert_refused(write_matrix(tmp_path, COUNTS), "duplicate cell names.*cell-0")
 
 
 def test_unusable_donor_column_is_refused(tmp_path):

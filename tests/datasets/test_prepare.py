@@ -64,8 +64,8 @@ def test_intensities_may_be_negative(tmp_path):
 
 
 def test_rna_keeps_only_linkable_and_extra_genes(tmp_path):
-    dataset = prepare_matrix(tmp_path, generate_counts(400, 200)[0], "rna", extra_genes=("F7",))
-    assert dataset.linkable_features == (*LINKABLE_GENES, "F7")
+    dataset = prepare_matrix(tmp_path, generate_counts(400, 200)[0], "rna", extra_genes=("FEATURE7",))
+    assert dataset.linkable_features == (*LINKABLE_GENES, "FEATURE7")
     assert dataset.linkable_values.shape == (5, 40)
 
 
