@@ -51,10 +51,14 @@ copy.
 
 ## Text variants
 
-I rewrote a links file and four tables (MCMICRO, inForm, QuPath, plain counts) in 257 ways: separators, decimal marks,
-line ends, title rows, damaged cells. No variant changed a feature value silently. The defect found was that inForm's
-unit suffix was not recognised in another letter case or with full-width brackets, which refused the file; it is
-fixed. A file that mixes decimal commas with `6.1E-4` is refused with both values quoted.
+I rewrote a links file and five tables (MCMICRO, inForm, QuPath, HALO, plain counts) in 322 ways: separators, decimal marks,
+line ends, title rows, damaged cells. Two defects were found and fixed. Upper-case HALO headers lost the dye
+names and so silently kept DAPI. inForm's unit suffix was not recognised in another letter case or with full-width
+brackets, which refused the file. A file that mixes decimal commas with `6.1E-4` is refused with both values quoted.
+
+Matching `teaseq` from CSV and from h5ad gave different versions, because the gene `IDS` was taken for an id column.
+After that fix, the header rules misread only `HLA-Z`, `Y_RNA` and `PCA3` (with `PCA3_1`, `PCA3_2`) among the 84,870
+gene names of Ensembl 84 and 100; `--keep-feature` restores them.
 
 `csv.Sniffer` was not used because the header has to be found together with the delimiter. With decimal commas a data
 row splits plausibly at commas but its header does not, so the delimiter with the earliest header wins.

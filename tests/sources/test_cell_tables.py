@@ -171,3 +171,15 @@ def test_integer_codes_among_intensities_are_annotations(tmp_path):
     with open_source(tmp_path / "cells.csv", "protein") as source:
         assert source.feature_names == (*frame.columns, "CD8")
         assert source.column_names == ("kmeans20",)
+
+
+def test_genes_that_resemble_annotations_are_features(tmp_path):
+    genes = ["IDS", "ID2", "MAX", "PC", "DNA2", "CD4"]
+    assert read_header(tmp_path, "|".join(genes), side="rna")["features"] == genes
+
+
+@pytest.mark.parametrize("convert_case", [str, str.upper])
+def test_halo_dyes_are_named_by_the_analysis_settings(tmp_path, convert_case):
+    header = convert_case("Analysis Inputs,Dye 1 Cell Intensity,Dye 2 Cell Intensity,Dye 3 Cell Intensity")
+    contents = read_contents(write_table(tmp_path, f"{header}\nDye 1:DAPI;Dye 2:CD8;Dye 3:,1.5,2.5,0\n"))
+    assert (contents["features"], contents["values"]) == (["CD8"], [[2.5]])

@@ -20,17 +20,18 @@ from fedmatch.errors import InputError
 from fedmatch.links.table import find_marker, get_marker, is_ensembl_id
 from fedmatch.protocol.spec import Side
 
-_HALO_SETTINGS_COLUMN = "Analysis Inputs"
+_HALO_SETTINGS_COLUMN = "analysis inputs"
 _SUMMARY_ROW_NAMES = ("total", "totals", "grand total", "sum", "mean", "average")
 _MIN_FRACTIONAL_SAMPLE_SIZE = 50
 
 
 def _read_dye_names(table: TableFile) -> dict[str, str]:
     """Return the stain of each of HALO's numbered dyes, from the analysis settings that it repeats in every row."""
-    if _HALO_SETTINGS_COLUMN not in table.column_names:
+    names = [name.lower() for name in table.column_names]
+    if _HALO_SETTINGS_COLUMN not in names:
         return {}
-    settings = "".join(table.sample[table.column_names.index(_HALO_SETTINGS_COLUMN)][:1])
-    return {dye: stain or f"{dye} (unused)" for dye, stain in re.findall(r"(?:^|;)(Dye \d+):([^;]*)", settings)}
+    settings = "".join(table.sample[names.index(_HALO_SETTINGS_COLUMN)][:1])
+    return {dye.lower(): stain or f"{dye} (unused)" for dye, stain in re.findall(r"(?:^|;)(Dye \d+):([^;]*)", settings)}
 
 
 def _is_numeric(values: list[str]) -> bool:
@@ -54,7 +55,7 @@ def _find_feature_columns(table: TableFile, columns: Columns, options: SourceOpt
     """Return the marker or gene of each column that both its name and its first values identify as a feature."""
     dye_names = _read_dye_names(table)
     return {
-        index: dye_names.get(name, name)
+        index: dye_names.get(name.lower(), name)
         for index, name in columns.features.items()
         if name in options.keep_features or get_marker(name) or _is_numeric(table.sample[index])
     }

@@ -35,13 +35,13 @@ _MIN_MEASURED_MARKERS = 3
 _ANNOTATION_WORD = re.compile(
     r"area|perimeter|length|width|height|diameter|radius|axis|eccentricity|solidity|extent|orientation|circularity|"
     r"roundness|compactness|convexity|elongation|caliper|size|volume|ratio|density|distance|centroid|position|bbox|"
-    r"homogeneity|ids?|index|number|labels?|class|classification|clusters?|leiden|louvain|phenograph|phenotype|type|"
+    r"homogeneity|id|index|number|labels?|class|classification|clusters?|leiden|louvain|phenograph|phenotype|type|"
     r"celltype|annotation|sample|patient|donor|subject|batch|slide|image|imageid|region|roi|fov|tile|core|tissue|"
     r"group|condition|age|sex|year|date|score|confidence|probability|positive|positivity|completeness|neighbou?rs?|"
     r"neighbou?rhood|count|counts|pct|percent|(umap|tsne|pca)\d*|pc\d+|unnamed|cellid|cells|[xy](min|max)"
 )
 _ID_COLUMNS = (
-    r"cell ?id|cell id cell id",
+    r"cell ?ids?|cell id cell id",
     r"object ?id|object ?number|object",
     r"cell (name|label|barcode|index|number)|barcodes?|cell",
     r"id|index level 0",
