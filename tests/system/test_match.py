@@ -1,0 +1,111 @@
+"""`fedmatch match`, from files to files."""
+
+import json
+
+import anndata
+import numpy as np
+import pandas as pd
+import pytest
+
+from fedmatch.synthetic.scoring import compute_accuracy
+from tests.system.commands import run_command
+
+CELL_COUNT = 6000
+
+
+@pytest.fixture(scope="module")
+def data_directory(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("match") / "data"
+    run_command("simulate", "--cells", CELL_COUNT, "--seed", 1, "--output", directory)
+    return directory
+
+
+def run_match(data_directory, output_directory, *options, expected_code=0, environment=None, **paths):
+    paths = {"protein": "protein.h5ad", "rna": "rna.h5ad", "links": "links.csv"} | paths
+    inputs = [argument for name, path in paths.items() for argument in (f"--{name}", data_directory / path)]
+    return run_command(
+        "match", *inputs, "--output", output_directory, *options, expected_code=expected_code, environment=environment
+    )
+
+
+@pytest.fixture(scope="module")
+def output_directory(data_directory):
+    directory = data_directory.parent / "output"
+    run_match(data_directory, directory)
+    return directory
+
+
+def test_halves_follow_the_input_and_match_the_planted_types(data_directory, output_directory):
+    run = json.loads((output_directory / "run.json").read_text())
+    assert run["state"] == "succeeded"
+    halves, labels = [], []
+    for side in ("protein", "rna"):
+        source, half = (anndata.read_h5ad(path / f"{side}.h5ad") for path in (data_directory, output_directory))
+        assert half.obs_names.tolist() == source.obs_names.tolist()
+        assert (half.uns["match"]["run_id"], half.uns["match"]["version"]) == (run["run_id"], run["version"])
+        assert half.uns["match"]["round"] == run["rounds"] - 1
+        assert ((half.obs["match_pair"] == -1) == (half.obs["match_status"] == "unmatched")).all()
+        assert half.obs["match_pair"].max() < len(half.uns["match"]["pair_metacells"])
+        assert half.obs["match_metacell"].value_counts().min() >= 10
+        assert np.isfinite(half.obsm["X_match"]).all()
+        halves.append(half)
+        labels.append(source.obs["label"].astype(str))
+    codes = pd.factorize(pd.concat(labels))[0]
+    protein, rna = halves
+    scores = compute_accuracy(
+        codes[:CELL_COUNT],
+        protein.obs["match_pair"].to_numpy(),
+        codes[CELL_COUNT:],
+        rna.obs["match_metacell"].to_numpy(),
+        rna.uns["match"]["pair_metacells"],
+    )
+    assert scores.accuracy > 0.5
+
+
+def test_result_is_independent_of_cpu_features_and_shard_count(data_directory, output_directory, tmp_path):
+    environment = {
+        "NUMBA_CPU_NAME": "generic",
+        "NPY_DISABLE_CPU_FEATURES": "X86_V3 X86_V4 AVX512_ICL AVX512_SPR",
+    }
+    run_match(data_directory, tmp_path, "--shards", 2, environment=environment)
+    for side in ("protein", "rna"):
+        expected, actual = (anndata.read_h5ad(path / f"{side}.h5ad") for path in (output_directory, tmp_path))
+        assert actual.uns["match"]["version"] == expected.uns["match"]["version"]
+        pd.testing.assert_frame_equal(actual.obs, expected.obs, check_exact=True)
+        np.testing.assert_array_equal(actual.obsm["X_match"], expected.obsm["X_match"])
+
+
+def insert_nan(data):
+    data.X = data.X.astype(np.float32)
+    data.X[17, 3] = np.nan
+    return data
+
+
+@pytest.mark.parametrize(
+    ("modify", "cause"),
+    [(insert_nan, "NaN"), (lambda data: data[:0], "no cells"), (lambda data: data[:50], "50 cells")],
+    ids=["nan", "empty", "too-few-cells"],
+)
+def test_bad_matrix_gives_its_cause_and_no_output(data_directory, tmp_path, modify, cause):
+    modify(anndata.read_h5ad(data_directory / "protein.h5ad")).copy().write_h5ad(tmp_path / "bad.h5ad")
+    result = run_match(data_directory, tmp_path / "output", protein=tmp_path / "bad.h5ad", expected_code=2)
+    assert cause in result.stderr
+    assert not (tmp_path / "output").exists()
+
+
+@pytest.mark.parametrize(
+    ("modify", "cause"),
+    [(lambda lines: [*lines, "CD3,NOTAGENE"], "NOTAGENE"), (lambda lines: lines[:4], "too few links")],
+    ids=["unknown-name", "too-few-links"],
+)
+def test_bad_links_give_their_cause_and_no_output(data_directory, tmp_path, modify, cause):
+    (tmp_path / "links.csv").write_text("\n".join(modify((data_directory / "links.csv").read_text().splitlines())))
+    result = run_match(data_directory, tmp_path / "output", links=tmp_path / "links.csv", expected_code=2)
+    assert cause in result.stderr
+    assert not (tmp_path / "output").exists()
+
+
+def test_output_never_overwrites_the_input(data_directory):
+    content = (data_directory / "protein.h5ad").read_bytes()
+    assert "would overwrite" in run_match(data_directory, data_directory, expected_code=2).stderr
+    assert (data_directory / "protein.h5ad").read_bytes() == content
