@@ -196,3 +196,10 @@ def test_obs_written_by_anndata_0_7(tmp_path):
     assert read_contents(path, "rna") == EXPECTED
     with open_source(path, "rna") as source:
         assert source.read_column("label").codes.tolist() == [0, -1] * 30
+
+
+def test_table_options_are_refused_unless_they_cannot_change_the_result(tmp_path):
+    path = write_h5ad(tmp_path)
+    assert read_contents(path, "rna", decimal_mark=",") == EXPECTED
+    with pytest.raises(InputError, match="apply to cell tables"):
+        read_contents(path, compartment="nucleus")

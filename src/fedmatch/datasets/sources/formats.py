@@ -48,6 +48,6 @@ def open_source(path: Path, side: Side | None, options: SourceOptions = _DEFAULT
     reader = _select_reader(path)
     if options.layer is not None and reader is not H5adSource:
         raise InputError(f"layer {options.layer!r} was requested, but {path} is not an h5ad file")
-    if reader is not CellTableSource and (options.compartment or options.decimal_mark or options.id_column):
-        raise InputError(f"compartment, decimal_mark and id_column apply to cell tables, but {path} is not one")
+    if reader is not CellTableSource and (options.compartment or options.id_column):
+        raise InputError(f"compartment and id_column apply to cell tables, but {path} is not one")
     return reader(path, side, options)
