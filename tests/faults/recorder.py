@@ -1,0 +1,175 @@
+"""Runs an unmodified site, server or shard and writes what it sends and receives to standard output.
+
+    python -m tests.faults.recorder [--payloads FILE] site serve --directory NODE_DIRECTORY >> RECORD.jsonl
+
+The record holds digests and shapes. `--payloads` also appends every sent message in full to FILE.
+"""
+
+import itertools
+import os
+import shutil
+import sys
+import tempfile
+from contextlib import closing, suppress
+from pathlib import Path
+
+import msgspec
+
+from fedmatch.cli.main import main as run_fedmatch
+from fedmatch.files import create_directory, write_file
+from fedmatch.ledger import LEDGER_FILE_NAME, Ledger
+from fedmatch.protocol import messages
+from fedmatch.protocol.api import MAX_LIST_COUNT
+from fedmatch.protocol.records import RunRecord
+from fedmatch.protocol.spec import RoundReport
+from fedmatch.transport.config import load_node_config
+from fedmatch.transport.connection import Connection
+from fedmatch.transport.signatures import read_identity
+from tests.faults.record import RecordWriter, compute_short_digest, shorten_digest
+
+MARKER_FILE_NAME = "last-recorded-process"
+"""Names the last process that used a data directory. Whoever damages or replaces the directory's files deletes it."""
+_ARRAYS_DECODER = msgspec.msgpack.Decoder(dict[str, tuple[str, tuple[int, ...], memoryview]])
+
+
+def describe_record(record):
+    description = {"run": record.run_id, "rounds": len(record.commits)}
+    if record.commits:
+        description["version"] = shorten_digest(record.commits[-1].version)
+    if record.cancellation is not None:
+        description["is_cancel_requested"] = True
+    if record.outcome is not None:
+        description |= {"outcome": record.outcome.state, "is_settled": record.is_settled}
+    return description
+
+
+def describe_message(message, include_shapes):
+    """Yield the fields of `message`, and then those of each message nested in it, with digests in place of arrays."""
+    fields, nested = {"type": type(message).__name__}, []
+    for name, value in msgspec.structs.asdict(message).items():
+        match value:
+            case messages.Position(run_id, round_index, parent_version, step_index):
+                fields.update(run=run_id, round=round_index, step=step_index, parent=shorten_digest(parent_version))
+            case messages.Message():
+                nested.append(value)
+            case RunRecord() | (RunRecord(), *_):
+                fields["records"] = list(map(describe_record, value if isinstance(value, tuple) else [value]))
+            case (messages.DatasetInfo(), *_):
+                fields["datasets"] = {shorten_digest(i.digest): [i.cell_count, i.metacell_count] for i in value}
+            case RoundReport():
+                fields[name] = compute_short_digest(msgspec.msgpack.encode(value))
+            case bytes() | memoryview() if len(value):
+                fields[name] = compute_short_digest(value)
+                if include_shapes:
+                    fields["shapes"] = [array[:2] for array in _ARRAYS_DECODER.decode(value).values()]
+            case {"protein": bytes(), "rna": bytes()}:
+                fields[name] = {side: compute_short_digest(data) for side, data in value.items()}
+            case str():
+                fields[name] = shorten_digest(value) if name.endswith(("version", "digest")) else value
+            case True:
+                fields[name] = value
+    yield fields
+    for value in nested:
+        yield from describe_message(value, include_shapes)
+
+
+class Recorder:
+    def __init__(self, directory, payload_file):
+        identity, config = read_identity(directory), load_node_config(directory)
+        data_directory = directory / config.data_directory
+        self._is_site, self._payload_file = identity.role == "site", payload_file
+        self._call_ids = itertools.count(1)
+        self._synced_files, self._durable_names = {}, set()
+        self._writer = RecordWriter(
+            identity.name, identity.role, deadline_seconds=config.round_deadline_seconds, **_read_disk(data_directory)
+        )
+        with suppress(OSError):  # The disk may be full.
+            create_directory(data_directory)
+            write_file(data_directory / MARKER_FILE_NAME, self._writer.process_id.encode())
+
+    def record_message(self, event, connection, message, call_id=None):
+        if message is None:
+            return
+        if self._payload_file and event == "send":
+            self._payload_file.write(msgspec.msgpack.encode(message))
+        for fields in describe_message(message, self._is_site and event == "send"):
+            if fields["type"] == "Accepted" and event == "send":
+                checkpoint_name = f"{message.position.run_id}/{message.version}"
+                fields["is_durable"] = checkpoint_name in self._durable_names
+                self._durable_names.discard(checkpoint_name)
+            if fields.keys() & {"run", "records", "datasets", "version", "reason", "shapes"}:
+                self._writer.write_event(event, peer=connection.peer.name, call=call_id, **fields)
+
+    def record_sync(self, descriptor):
+        """Note each file whose content, and later whose entry in its directory, has been flushed."""
+        path = Path(f"/proc/self/fd/{descriptor}").readlink()
+        if not path.is_dir():
+            self._synced_files.setdefault(path.parent, set()).add(os.fstat(descriptor).st_ino)
+        elif inodes := self._synced_files.pop(path, None):
+            self._durable_names.update(f"{path.name}/{e.name}" for e in os.scandir(path) if e.inode() in inodes)
+
+    def install_wrappers(self):
+        call, notify, serve, fsync = Connection.call, Connection.notify, Connection.serve, os.fsync
+
+        async def record_call(connection, message):
+            call_id = next(self._call_ids)
+            self.record_message("send", connection, message, call_id)
+            reply = await call(connection, message)
+            self.record_message("receive", connection, reply, call_id)
+            return reply
+
+        def record_notify(connection, message):
+            self.record_message("send", connection, message)
+            notify(connection, message)
+
+        async def record_serve(connection, handle):
+            async def record_handle(connection, message):
+                call_id = next(self._call_ids)
+                self.record_message("receive", connection, message, call_id)
+                reply = await handle(connection, message)
+                self.record_message("send", connection, reply, call_id)
+                return reply
+
+            self._writer.write_event("connect", peer=connection.peer.name)
+            try:
+                await serve(connection, record_handle)
+            finally:
+                self._writer.write_event("disconnect", peer=connection.peer.name)
+
+        def record_fsync(descriptor):
+            fsync(descriptor)
+            if self._is_site:
+                with suppress(FileNotFoundError):
+                    self.record_sync(descriptor)
+
+        Connection.call, Connection.notify, Connection.serve = record_call, record_notify, record_serve
+        os.fsync = record_fsync
+
+
+def _read_disk(data_directory):
+    """Return the previous process on this disk and the records that it left, or nothing if the disk was changed.
+
+    The ledger is read from a copy, so that the node itself recovers the original.
+    """
+    with suppress(OSError), tempfile.TemporaryDirectory() as copy_directory:
+        previous_process_id = (data_directory / MARKER_FILE_NAME).read_text()
+        for name in (LEDGER_FILE_NAME, f"{LEDGER_FILE_NAME}-wal"):
+            with suppress(FileNotFoundError):
+                shutil.copy(data_directory / name, copy_directory)
+        with closing(Ledger(Path(copy_directory), is_owner=False)) as ledger:
+            records = ledger.list_newest_records(MAX_LIST_COUNT)
+        return {"previous_process_id": previous_process_id, "records": list(map(describe_record, records))}
+    return {}
+
+
+def main():
+    payload_file = None
+    if sys.argv[1] == "--payloads":
+        payload_file = Path(sys.argv[2]).open("ab", buffering=0)  # noqa: SIM115 (open until the process ends)
+        del sys.argv[1:3]
+    Recorder(Path(sys.argv[sys.argv.index("--directory") + 1]), payload_file).install_wrappers()
+    run_fedmatch()
+
+
+if __name__ == "__main__":
+    main()
