@@ -1,0 +1,114 @@
+"""Algebraic properties of `merge_records` on seeded random copies of one record."""
+
+from functools import reduce
+from random import Random
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from fedmatch.protocol.records import Commit, Outcome, OutcomeStage, RunRecord, advance_outcome, merge_records
+from tests.simulator.method import compute_twin
+from tests.simulator.simulation import create_record
+
+RECORD, COMMITS = create_record(2), compute_twin(2)
+SUCCEEDED, CANCELLED = Outcome("succeeded", None, 1.0), Outcome("cancelled", "by request", 2.0)
+
+
+def generate_copy(random, is_consistent):
+    """Consistent copies agree on every round, and on the outcome; the others may follow faults."""
+    commits = list(COMMITS[: random.randint(0, len(COMMITS))])
+    if commits and not is_consistent and random.random() < 0.3:
+        commits[-1] = Commit(random.choice("ab") * 64, commits[-1].report)
+    stage = random.choice(list(OutcomeStage))
+    outcome = SUCCEEDED if is_consistent else random.choice((SUCCEEDED, CANCELLED))
+    cancellation, tombstone = (random.choice((None, RECORD.signed_request)) for _ in range(2))
+    submitted_at = float(random.randrange(4))
+    return RunRecord(
+        RECORD.signed_request,
+        submitted_at,
+        tuple(commits),
+        False,
+        cancellation,
+        outcome if stage else None,
+        stage,
+        tombstone,
+    )
+
+
+def generate_cases(copy_count, *, is_consistent):
+    for seed in range(2000):
+        random = Random(seed)
+        yield [generate_copy(random, is_consistent) for _ in range(copy_count)]
+
+
+def test_consistent_copies_merge_to_one_record_in_any_order_and_grouping():
+    for first, second, third in generate_cases(3, is_consistent=True):
+        assert merge_records(first, second) == merge_records(second, first)
+        merged = merge_records(merge_records(first, second), third)
+        assert merged == merge_records(first, merge_records(second, third))
+        assert merged.commits == max(first.commits, second.commits, third.commits, key=len)
+        assert not merged.has_conflict
+
+
+def test_repeated_merge_changes_nothing():
+    for stored, received in generate_cases(2, is_consistent=False):
+        merged = merge_records(stored, received)
+        assert merge_records(stored, stored) == stored == merge_records(None, stored)
+        assert merge_records(merged, received) == merged
+        assert merge_records(merged, merged) == merged
+
+
+def test_merge_loses_nothing():
+    for copies in generate_cases(3, is_consistent=False):
+        merged = reduce(merge_records, copies)
+        assert msgspec.msgpack.decode(msgspec.msgpack.encode(merged), type=RunRecord) == merged
+        for copy in copies:
+            assert merged.outcome_stage >= copy.outcome_stage
+            assert merged.submitted_at <= copy.submitted_at
+            assert merged.cancellation or not copy.cancellation
+            assert merged.tombstone or not copy.tombstone
+            assert merged.has_conflict or merged.commits[: len(copy.commits)] == copy.commits
+
+
+def test_only_a_higher_stage_replaces_an_outcome():
+    for stored, received in generate_cases(2, is_consistent=False):
+        winner = received if received.outcome_stage > stored.outcome_stage else stored
+        assert merge_records(stored, received).outcome == winner.outcome
+
+
+def test_different_versions_of_a_round_are_a_permanent_conflict():
+    conflict_count = 0
+    for stored, received, later in generate_cases(3, is_consistent=False):
+        shared_count = min(len(stored.commits), len(received.commits))
+        merged = merge_records(stored, received)
+        assert merged.has_conflict == (stored.commits[:shared_count] != received.commits[:shared_count])
+        if merged.has_conflict:
+            conflict_count += 1
+            assert merged.is_stopped or merged.has_result
+            assert merge_records(merged, later).has_conflict
+            assert merge_records(later, merged).has_conflict
+    assert conflict_count > 100
+
+
+def test_conflict_does_not_change_the_version_of_a_settled_run():
+    settled = replace(RECORD, commits=COMMITS, outcome=SUCCEEDED, outcome_stage=OutcomeStage.SETTLED)
+    other = replace(RECORD, commits=(Commit("a" * 64, COMMITS[0].report),) * 4)
+    for merged in (merge_records(settled, other), merge_records(other, settled)):
+        assert merged.commits == COMMITS
+        assert merged.has_result
+
+
+def test_records_of_different_runs_are_not_merged():
+    with pytest.raises(ValueError, match="cannot merge the records of runs"):
+        merge_records(RECORD, create_record(3))
+
+
+def test_outcome_settles_only_through_both_sites():
+    decided = replace(RECORD, outcome=CANCELLED, outcome_stage=OutcomeStage.DECIDED)
+    assert advance_outcome(RECORD, "protein") == advance_outcome(RECORD, "rna") == RECORD
+    assert advance_outcome(decided, "protein") == decided
+    copied = advance_outcome(decided, "rna")
+    assert copied.outcome_stage == OutcomeStage.COPIED
+    assert advance_outcome(copied, "rna") == copied
+    assert advance_outcome(copied, "protein").is_settled

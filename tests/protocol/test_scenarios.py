@@ -1,0 +1,205 @@
+"""Failures that users fear, each as one fixed order of events. The simulator checks the promises at every step."""
+
+from msgspec.structs import replace
+
+from fedmatch.protocol import messages
+from fedmatch.protocol.records import OutcomeStage
+from tests.simulator.method import alter_half
+from tests.simulator.scenarios import FAILED_VERDICT_SEED, cut_all_power, drive_until, get_record, submit_run
+from tests.simulator.site import FORBIDDEN_RESEARCHER
+
+
+def list_requests(simulation, site, request_type):
+    return [item for target, _, item in simulation.sent_requests if target is site and isinstance(item, request_type)]
+
+
+def assert_twin_result(simulation, checker):
+    simulation.recover_runs()
+    for node in simulation.nodes:
+        assert get_record(node).outcome.state == "succeeded"
+        assert get_record(node).commits == checker.twin
+    protein, rna = (site.export_result(checker.record.run_id) for site in checker.sites)
+    assert protein.round_index == rna.round_index == len(checker.twin) - 1
+    assert protein.matching == rna.matching
+
+
+def test_site_rejoins_with_stale_scores():
+    """The RNA site returns with a backup from round 0 after round 1 was committed, and replays before it votes."""
+    with submit_run() as (simulation, checker):
+        (server,), (_, rna), run_id = simulation.servers, checker.sites, checker.record.run_id
+        drive_until(server, lambda: len(get_record(server).commits) == 1)
+        backup = rna.create_backup()
+        simulation.execute_events(until=lambda: len(get_record(server).commits) == 2)
+        rna.restore_backup(backup)
+        simulation.execute_events()
+        simulation.restart_nodes()
+
+        link, committed = server.links[rna.name], get_record(server)
+        opened = rna.handle_message(link, messages.Open(committed), run_id)
+        assert opened.checkpoint_versions == (committed.commits[0].version,)
+        round_2 = messages.Position(run_id, 2, committed.commits[1].version, 0)
+        assert rna.handle_message(link, messages.Step(round_2, b""), run_id).kind == "out_of_sync"
+
+        simulation.sent_requests.clear()
+        assert_twin_result(simulation, checker)
+        assert [request.position.round_index for request in list_requests(simulation, rna, messages.Accept)] == [1, 2]
+
+
+def test_server_discards_stale_scores_of_a_rejoined_site():
+    """The RNA site answers a request of round 2 with its scores of round 1."""
+    with submit_run() as (simulation, checker):
+        (server,), (_, rna) = simulation.servers, checker.sites
+        handle_message, outputs = rna.handle_message, []
+
+        def reply_with_first_output_of_step_1(link, message, run_id):
+            reply = handle_message(link, message, run_id)
+            if isinstance(reply, messages.StepOutput) and reply.position.step_index == 1:
+                outputs.append(reply)
+                return outputs[0]
+            return reply
+
+        rna.handle_message = reply_with_first_output_of_step_1
+        attempt = drive_until(server)
+        assert [output.position.round_index for output in outputs] == [1, 2]
+        assert attempt.error.kind == "out_of_sync"
+        assert "expected a reply for" in str(attempt.error)
+        assert len(get_record(server).commits) == 2
+
+        del rna.handle_message
+        assert_twin_result(simulation, checker)
+
+
+def test_two_sites_hold_different_pivot_sets():
+    """The RNA site receives other pivots in round 1. Both sites store a checkpoint, but the round is not committed."""
+    with submit_run() as (simulation, checker):
+        (server,), (protein, rna), run_id = simulation.servers, checker.sites, checker.record.run_id
+        handle_message = rna.handle_message
+
+        def alter_pivots_of_round_1(link, message, run_id):
+            if isinstance(message, messages.Accept) and message.position.round_index == 1:
+                message = replace(message, half=alter_half(message.half))
+            return handle_message(link, message, run_id)
+
+        rna.handle_message = alter_pivots_of_round_1
+        attempt = drive_until(server)
+        assert "the rna site acknowledged version" in str(attempt.error)
+        assert get_record(server).commits == checker.twin[:1]
+        protein_versions, rna_versions = (set(site.host.storage.list_checkpoints(run_id)) for site in (protein, rna))
+        assert len(protein_versions) == len(rna_versions) == 2
+        assert protein_versions & rna_versions == {checker.twin[0].version}
+        assert protein.export_result(run_id) is rna.export_result(run_id) is None
+
+        del rna.handle_message
+        assert_twin_result(simulation, checker)
+
+
+def test_run_waits_for_an_unreachable_site_and_resumes_from_the_last_commit():
+    with submit_run() as (simulation, checker):
+        (server,), (protein, rna) = simulation.servers, checker.sites
+        drive_until(server, lambda: len(get_record(server).commits) == 2)
+        rna.stop_process()
+        simulation.execute_events()
+        server.schedule_runs()
+        assert not server.attempts
+        assert get_record(server).outcome is None
+        assert protein.export_result(checker.record.run_id) is None
+
+        cut_all_power(simulation)
+        simulation.sent_requests.clear()
+        assert_twin_result(simulation, checker)
+        assert {request.position.round_index for request in list_requests(simulation, rna, messages.Step)} == {2}
+
+
+def test_two_servers_drive_one_run():
+    with submit_run(server_count=2) as (simulation, checker):
+        attempts = [server.start_attempt(checker.record.run_id) for server in simulation.servers]
+        simulation.execute_events()
+        assert any(attempt.error is None for attempt in attempts)
+        assert_twin_result(simulation, checker)
+
+
+def test_two_committed_versions_of_one_round_fail_the_run():
+    with submit_run(server_count=2) as (simulation, checker):
+        for server in simulation.servers:
+            attempt = drive_until(server, lambda: simulation.events[0][0].__name__ == "_store_record")
+            attempt.end_attempt("the server is cut off")
+            simulation.execute_events()
+            simulation.armed_faults.add("faulty shard")
+        first, second = (get_record(server).commits for server in simulation.servers)
+        assert len(first) == len(second) == 1
+        assert first != second
+
+        simulation.stop_faults()
+        simulation.recover_runs()
+        assert checker.outcome[0].state == "failed"
+        assert all(site.export_result(checker.record.run_id) is None for site in checker.sites)
+
+
+def test_cancellation_after_the_decision_does_not_change_the_outcome():
+    with submit_run(server_count=2) as (simulation, checker):
+        (first_server, second_server), (protein, _) = simulation.servers, checker.sites
+        drive_until(first_server, lambda: get_record(protein).outcome_stage == OutcomeStage.DECIDED)
+        first_server.stop_process()
+        second_server.handle_request(checker, "cancellation")
+        assert_twin_result(simulation, checker)
+        assert get_record(protein).cancellation is not None
+
+
+def test_cancellation_before_the_finish_leaves_no_result():
+    with submit_run(server_count=2) as (simulation, checker):
+        first_server, second_server = simulation.servers
+        drive_until(first_server, lambda: len(get_record(first_server).commits) == 2)
+        second_server.handle_request(checker, "cancellation")
+        simulation.recover_runs()
+        assert checker.outcome[0].state == "cancelled"
+        assert not [path for site in checker.sites for path in site.files.list_files("")]
+
+
+def test_arbiter_with_an_empty_disk_keeps_the_copied_outcome():
+    """The protein site forgets `succeeded` and accepts a delayed proposal `cancelled`; the RNA site's copy wins."""
+    with submit_run() as (simulation, checker):
+        (server,), (protein, rna), run_id = simulation.servers, checker.sites, checker.record.run_id
+        server.handle_request(checker, "cancellation")
+        simulation.events.clear()
+        server.replace_ledger({run_id: checker.record})
+        drive_until(server, lambda: get_record(rna).outcome_stage == OutcomeStage.COPIED)
+        proposal = replace(get_record(rna).outcome, state="cancelled")
+        protein.restore_backup(None)
+        simulation.restart_nodes()
+        reply = protein.handle_message(server.links[protein.name], messages.Merge(checker.record, proposal), run_id)
+        assert reply.record.outcome.state == "cancelled"
+        assert_twin_result(simulation, checker)
+
+
+def test_site_with_an_empty_disk_restores_its_result_from_the_mirror_without_a_round():
+    with submit_run() as (simulation, checker):
+        simulation.recover_runs()
+        checker.sites[1].restore_backup(None)
+        simulation.sent_requests.clear()
+        assert_twin_result(simulation, checker)
+        assert not list_requests(simulation, checker.sites[1], messages.Step)
+
+
+def test_policy_veto_refuses_the_run_before_any_array_leaves():
+    with submit_run(researcher=FORBIDDEN_RESEARCHER) as (simulation, checker):
+        simulation.recover_runs()
+        assert checker.outcome[0].state == "refused"
+        assert not checker.audited_digests
+
+
+def test_policy_veto_after_round_0_pauses_the_run():
+    with submit_run() as (simulation, checker):
+        (server,), (_, rna) = simulation.servers, checker.sites
+        attempt = drive_until(server, lambda: get_record(server).commits)
+        rna.objection = "refused"
+        simulation.execute_events()
+        assert (attempt.error.kind, attempt.error.site) == ("unavailable", rna.name)
+        rna.objection = None
+        assert_twin_result(simulation, checker)
+
+
+def test_failed_verdict_leaves_no_result():
+    with submit_run(FAILED_VERDICT_SEED) as (simulation, checker):
+        simulation.recover_runs()
+        assert (checker.outcome[0].state, checker.outcome[0].reason) == ("failed", "the verdict failed")
+        assert not [path for site in checker.sites for path in site.files.list_files("")]

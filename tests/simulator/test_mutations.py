@@ -1,0 +1,79 @@
+"""The simulator's checks can fail: each test removes one safeguard from the production code and expects a violation."""
+
+import inspect
+import textwrap
+
+import pytest
+
+from fedmatch import files
+from fedmatch.protocol import driver, participant, records
+from fedmatch.site.host import SiteHost
+from fedmatch.site.storage import RunStorage
+from tests.simulator.runner import simulate_seeds
+
+# Name: the function, a fragment of its source, the replacement, and a fragment of the expected violation.
+MUTATIONS = {
+    "parent-version check of the server": (driver._check_position, "received != expected", "False", "promise 2"),
+    "parent-version check of the site": (
+        participant.Participant._get_round,
+        " or self._round.start != replace(position, step_index=0)",
+        "",
+        "promise 2",
+    ),
+    "acknowledgement comparison": (
+        driver._check_acknowledgements,
+        "acknowledgement.version != version",
+        "False",
+        "did not acknowledge",
+    ),
+    "fsync of the checkpoint": (files.replace_file, "sync_path(temporary_path)", "pass", "acknowledged checkpoint"),
+    "fsync after the rename": (files.replace_file, "sync_path(path.parent)", "pass", "acknowledged checkpoint"),
+    "fsync of a new directory": (
+        files.create_directory,
+        "sync_path(directory.parent)",
+        "pass",
+        "acknowledged checkpoint",
+    ),
+    "mirror of the final checkpoint": (
+        RunStorage.write_checkpoint,
+        "2 if checkpoint.is_final else 1",
+        "1",
+        "acknowledged checkpoint",
+    ),
+    "resumption from the last commit": (driver._compute_rounds, "in held_versions", "is None", "was repeated"),
+    "finish before success": (driver._compute_rounds, "report.failure is None", "report is None", "promise 4"),
+    "first outcome wins": (records.merge_records, "max(stored, received, key", "max(received, stored, key", "outcome"),
+    "copy of the outcome at the RNA site": (
+        records.advance_outcome,
+        'side == "rna"',
+        "record.outcome_stage < 2",
+        "never held",
+    ),
+    "merge of cancellations": (records.merge_records, "stored.cancellation or ", "", "confirmed cancellation"),
+    "replay of lost results": (SiteHost.list_missing_results, "sorted(self._missing_results)", "[]", "not restored"),
+}
+
+
+def mutate_function(monkeypatch, function, fragment, replacement):
+    """Replace the code of `function` in place, so that every module that has imported it sees the mutation."""
+    function = inspect.unwrap(function)
+    source = textwrap.dedent(inspect.getsource(function))
+    assert source.count(fragment) == 1, f"{function.__qualname__} has changed; update its entry in MUTATIONS"
+    namespace = dict(function.__globals__)
+    exec(source.replace(fragment, replacement), namespace)
+    monkeypatch.setattr(function, "__code__", inspect.unwrap(namespace[function.__name__]).__code__)
+
+
+@pytest.mark.parametrize("safeguard", MUTATIONS)
+def test_simulator_detects_the_removal_of(safeguard, monkeypatch):
+    *mutation, expected_violation = MUTATIONS[safeguard]
+    mutate_function(monkeypatch, *mutation)
+    for seed in range(2000):
+        message = simulate_seeds([seed]).failures.get(seed, "")
+        if message.startswith("ViolationError") and expected_violation in message:
+            break
+    else:
+        pytest.fail(f"no seed reported {expected_violation!r}")
+    monkeypatch.undo()
+    assert not simulate_seeds([seed]).failures, "the violation must come from the mutation"
+    print(f"seed {seed}: {message}")
