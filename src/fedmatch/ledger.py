@@ -74,6 +74,8 @@ class Ledger:
         self._lock = threading.Lock()
         self._database: sqlite3.Connection | None = None
         self._epoch = ""
+        self._cursor_peers: set[str] = set()
+        """The peers whose cursor was read from the current database file, and not from a quarantined one."""
 
     def close(self) -> None:
         if self._database is not None:
@@ -93,6 +95,7 @@ class Ledger:
     def _open_database(self) -> sqlite3.Connection:
         create_directory(self._path.parent)
         self._database = database = sqlite3.connect(self._path, check_same_thread=False)
+        database.text_factory = bytes.decode  # Raises UnicodeDecodeError, where the default raises OperationalError.
         (version,) = database.execute("PRAGMA user_version").fetchone()
         if version > FORMAT_VERSION:
             self.close()
@@ -108,6 +111,7 @@ class Ledger:
         return database
 
     def _quarantine_database(self) -> None:
+        self._cursor_peers.clear()
         suffix = f".corrupt-{uuid.uuid4().hex[:8]}"
         _LOGGER.error("the ledger is corrupt; renaming it to %s%s and starting an empty one", LEDGER_FILE_NAME, suffix)
         for path in sorted(self._path.parent.glob(f"{LEDGER_FILE_NAME}*"), reverse=True):
@@ -120,10 +124,10 @@ class Ledger:
             try:
                 with self._database or self._open_database() as database:
                     yield database
-            except (sqlite3.Error, OSError, _ChecksumError) as error:
+            except (sqlite3.Error, OSError, UnicodeDecodeError, _ChecksumError) as error:
                 self.close()
                 # sqlite3 raises DatabaseError itself, not a subclass, only for a corrupt or foreign file.
-                if self._is_owner and type(error) in (sqlite3.DatabaseError, _ChecksumError):
+                if self._is_owner and type(error) in (sqlite3.DatabaseError, UnicodeDecodeError, _ChecksumError):
                     self._quarantine_database()
                 cause = error.strerror if isinstance(error, OSError) else error
                 raise LedgerError(f"the ledger is unavailable: {cause}") from error
@@ -138,19 +142,19 @@ class Ledger:
         changes = []
         with self._open_transaction() as database:
             for received in records:
-                stored = next(iter(_select_records(database, "run_id = ?", received.run_id)), None)
+                stored = _select_record(database, received.run_id)
                 merged = merge_records(stored, received)
                 if merged != stored:
                     _replace_record(database, merged)
                 changes.append((stored, merged))
-            if peer_cursor is not None:
+            if peer_cursor is not None and peer_cursor[0] in self._cursor_peers:
                 peer, cursor = peer_cursor
                 database.execute("REPLACE INTO cursors VALUES (?, ?, ?)", (peer, cursor.epoch, cursor.sequence))
         return changes
 
     def read_record(self, run_id: str) -> RunRecord | None:
         with self._open_transaction() as database:
-            return next(iter(_select_records(database, "run_id = ?", run_id)), None)
+            return _select_record(database, run_id)
 
     def list_newest_records(self, count: int) -> list[RunRecord]:
         with self._open_transaction() as database:
@@ -168,6 +172,7 @@ class Ledger:
         """Return how far this ledger has caught up with the ledger of `peer`."""
         with self._open_transaction() as database:
             row = database.execute("SELECT epoch, sequence FROM cursors WHERE peer = ?", (peer,)).fetchone()
+            self._cursor_peers.add(peer)
         return Cursor(*row or ())
 
     def read_page(self, cursor: Cursor, site: str) -> Page:
@@ -213,6 +218,13 @@ def _decode_record(checksum: int, data: bytes) -> RunRecord:
 def _select_records(database: sqlite3.Connection, condition: str, *parameters: object) -> list[RunRecord]:
     rows = database.execute(f"SELECT checksum, record FROM runs WHERE {condition}", parameters)
     return [_decode_record(*row) for row in rows]
+
+
+def _select_record(database: sqlite3.Connection, run_id: str) -> RunRecord | None:
+    record = next(iter(_select_records(database, "run_id = ?", run_id)), None)
+    if record is not None and record.run_id != run_id:
+        raise _ChecksumError(f"the index entry of run {run_id} points to run {record.run_id}")
+    return record
 
 
 def _replace_record(database: sqlite3.Connection, record: RunRecord) -> None:
