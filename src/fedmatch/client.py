@@ -17,7 +17,7 @@ from fedmatch.protocol.ownership import rank_servers
 from fedmatch.protocol.records import RUN_ID_PATTERN, RunCommand, RunRecord, RunRequest, Signed
 from fedmatch.protocol.spec import DEFAULT_SAMPLE_SIZE, Parameters, Side, Spec
 from fedmatch.transport.config import load_node_config
-from fedmatch.transport.https import post_request
+from fedmatch.transport.https import ConnectionPool, post_request
 from fedmatch.transport.tls import create_client_context
 
 if TYPE_CHECKING:
@@ -53,6 +53,7 @@ class Client:
         if not self._servers:
             raise InputError(f"the configuration in {directory} lists no servers")
         self._context = create_client_context(self._directory)
+        self._pools = {name: ConnectionPool() for name in self._servers}
         self._failure_times: dict[str, float] = {}
 
     def _query_servers(
@@ -70,6 +71,7 @@ class Client:
                     body,
                     timeout_seconds=_TIMEOUT_SECONDS + wait_seconds,
                     proxy=self._config.proxy,
+                    pool=self._pools[name],
                 )
             except UnavailableError as error:
                 self._failure_times[name] = time.monotonic()

@@ -1,4 +1,4 @@
-"""`fedmatch cluster`: a synthetic consortium on this machine."""
+"""`fedmatch cluster`: a synthetic consortium on this machine, or the files of one on many machines."""
 
 from pathlib import Path
 from typing import Annotated
@@ -10,7 +10,7 @@ from fedmatch.cli.progress import show_progress
 from fedmatch.errors import InputError
 from fedmatch.transport.config import NodeConfig
 
-app = typer.Typer(help="Start and stop a synthetic consortium on this machine.", no_args_is_help=True)
+app = typer.Typer(help="Run a synthetic consortium on this machine, or deploy one on many.", no_args_is_help=True)
 
 _Directory = Annotated[Path, typer.Option("--directory", help="Directory of the cluster.")]
 
@@ -54,3 +54,19 @@ def stop_consortium(directory: _Directory) -> None:
     from fedmatch.cluster.local import LocalCluster
 
     print(f"Stopped {LocalCluster(directory).stop_processes()} processes.")
+
+
+@app.command("deploy", epilog="Example: fedmatch cluster deploy --inventory inventory.toml --directory consortium")
+def deploy_consortium(
+    inventory_path: Annotated[
+        Path, typer.Option("--inventory", help="TOML file with each node's host, role and port.")
+    ],
+    directory: _Directory,
+) -> None:
+    """Write each machine's configuration, certificate, start script and systemd unit. Repeat it to add nodes."""
+    from fedmatch.cluster.deployment import load_inventory, write_deployment
+
+    inventory = load_inventory(inventory_path)
+    write_deployment(inventory, directory)
+    print(f"Wrote {len(inventory.nodes)} node directories to {directory / 'nodes'}.")
+    print(f"Copy each to {inventory.install_directory}/NAME on its host, and run its start.sh or install its unit.")

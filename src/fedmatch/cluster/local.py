@@ -30,6 +30,7 @@ from fedmatch.transport.config import NodeConfig, load_node_config
 
 MANIFEST_NAME = "cluster.json"
 LOG_NAME = "service.log"
+_HOST = "127.0.0.1"
 _SERVER_PORTS = range(20_000, 32_000)
 """Below Linux's ephemeral ports, so that no outgoing connection takes the port of a server that is restarting."""
 _READY_TIMEOUT_SECONDS = 600.0
@@ -53,7 +54,7 @@ class _Manifest(msgspec.Struct):
 def _find_free_ports(count: int) -> list[int]:
     ports = []
     for port in random.SystemRandom().sample(_SERVER_PORTS, len(_SERVER_PORTS)):
-        with suppress(OSError), socket.create_server(("127.0.0.1", port)):
+        with suppress(OSError), socket.create_server((_HOST, port)):
             ports.append(port)
         if len(ports) == count:
             return ports
@@ -81,9 +82,9 @@ class LocalCluster:
         if directory.exists() and any(directory.iterdir()):
             raise InputError(f"{directory} is not empty")
         ports = _find_free_ports(server_count)
-        nodes = [Node(f"server-{number}", "server", port=port) for number, port in enumerate(ports, 1)]
-        nodes += [Node(f"shard-{number}", "shard") for number in range(1, shard_count + 1)]
-        nodes += [Node(site, "site") for site in sites]
+        nodes = [Node(f"server-{number}", "server", _HOST, port) for number, port in enumerate(ports, 1)]
+        nodes += [Node(f"shard-{number}", "shard", _HOST) for number in range(1, shard_count + 1)]
+        nodes += [Node(site, "site", _HOST) for site in sites]
         create_nodes(directory, nodes, defaults)
         processes = []
         for node in nodes:

@@ -1,6 +1,7 @@
 """Which server drives a run. Safety does not depend on it: it only prevents duplicate work."""
 
 from collections.abc import Iterable, Mapping
+from functools import lru_cache
 
 from fedmatch.protocol.versions import compute_digest
 
@@ -10,11 +11,15 @@ def rank_servers(run_id: str, servers: Iterable[str]) -> list[str]:
     return sorted(servers, key=lambda server: compute_digest(f"{run_id}/{server}".encode()))
 
 
+# A server selects the owner of every unsettled run in every scheduling pass.
+_rank_server_set = lru_cache(maxsize=1 << 14)(rank_servers)
+
+
 def select_owner(run_id: str, protein_servers: Mapping[str, bool], rna_servers: Mapping[str, bool]) -> str | None:
     """Return the first server in rendezvous order that both sites reach, preferring those that are ready.
 
     Each mapping holds the servers that one site reaches, and whether they are ready. A server without shards is not
     ready, but it can still settle a cancellation or a refusal.
     """
-    ranked = rank_servers(run_id, protein_servers.keys() & rna_servers.keys())
+    ranked = _rank_server_set(run_id, frozenset(protein_servers.keys() & rna_servers.keys()))
     return max(ranked, key=lambda server: protein_servers[server] and rna_servers[server], default=None)

@@ -136,9 +136,17 @@ class SiteHost:
                         self._missing_results.add(record.run_id)
                     else:
                         self._missing_results.discard(record.run_id)
-                self.on_milestone()
+                if _needs_announcement(previous, record, self.site):
+                    self.on_milestone()
         return [record for _, record in changes]
 
 
 def _get_milestones(record: RunRecord) -> tuple[object, ...]:
     return record.outcome_stage, record.cancellation, record.tombstone, record.has_conflict
+
+
+def _needs_announcement(previous: RunRecord | None, record: RunRecord, site: str) -> bool:
+    """Every announcement makes every server pull, so of the outcome's stages only the last is announced, once."""
+    if previous is None or _get_milestones(previous)[1:] != _get_milestones(record)[1:]:
+        return True
+    return record.is_settled and site == record.request.protein_site

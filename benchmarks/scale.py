@@ -1,0 +1,71 @@
+"""Hundreds of processes on one machine, with small datasets. The last line of the output is JSON.
+
+The CPU time per run and the idle CPU time show what grows with the number of nodes.
+"""
+
+import argparse
+import json
+import os
+import shutil
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+from benchmarks.burst import read_core_seconds
+from benchmarks.load import add_load_arguments, measure_load
+from fedmatch.client import Client
+from fedmatch.cluster.consortium import describe_sites, prepare_sites, start_cluster
+from fedmatch.cluster.local import LocalCluster
+from fedmatch.transport.config import NodeConfig
+
+_DISTINCT_SITE_COUNT = 4
+_IDLE_SECONDS = 5
+
+
+def create_cluster(directory: Path, arguments: argparse.Namespace) -> LocalCluster:
+    """Create a cluster whose sites hold copies of a few prepared datasets."""
+    originals = describe_sites([arguments.cells] * _DISTINCT_SITE_COUNT)
+    source = LocalCluster.create(directory / "source", list(originals), 1, 0, NodeConfig())
+    prepare_sites(source, originals, arguments.cells)
+    names = list(describe_sites([arguments.cells] * arguments.sites))
+    defaults = NodeConfig(thread_count=1)
+    cluster = LocalCluster.create(directory / "cluster", names, arguments.servers, arguments.shards, defaults)
+    for index, name in enumerate(names):
+        original = source.processes[list(originals)[index % _DISTINCT_SITE_COUNT]]
+        for path in ("catalog", "data/datasets"):
+            paths = (Path(process.node_directory, path) for process in (original, cluster.processes[name]))
+            shutil.copytree(*paths, copy_function=os.link)
+    return cluster
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    parser.add_argument("--sites", type=int, default=120)
+    parser.add_argument("--servers", type=int, default=8)
+    parser.add_argument("--shards", type=int, default=72)
+    parser.add_argument("--cells", type=int, default=5000)
+    add_load_arguments(parser)
+    parser.set_defaults(runs=300, exponent=0.5, distinct_seeds=25)
+    arguments = parser.parse_args()
+    with tempfile.TemporaryDirectory(prefix="fedmatch-") as directory:
+        cluster = create_cluster(Path(directory), arguments)
+        start_cluster(cluster)
+        try:
+            first = read_core_seconds(cluster)
+            time.sleep(_IDLE_SECONDS)
+            second = read_core_seconds(cluster)
+            figures = measure_load(Client(cluster.directory), arguments)
+            third = read_core_seconds(cluster)
+        finally:
+            cluster.stop_processes()
+    figures["core_seconds_per_run"] = {role: round((third[role] - second[role]) / arguments.runs, 3) for role in first}
+    figures["idle_cores_per_process"] = {
+        role: round((second[role] - first[role]) / _IDLE_SECONDS / len(cluster.list_names(role)), 4) for role in first
+    }
+    print(json.dumps({"processes": len(cluster.processes), **figures}))
+    return int(figures["violations"] != 0)
+
+
+if __name__ == "__main__":
+    sys.exit(main())
