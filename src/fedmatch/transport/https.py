@@ -5,6 +5,7 @@ import ssl
 import time
 from collections import deque
 from contextlib import suppress
+from typing import cast
 from urllib.parse import urlsplit
 
 from fedmatch.errors import UnavailableError
@@ -80,7 +81,7 @@ def _exchange_request(
     try:
         if connection.sock is None:
             connection.connect()
-            verify_peer(connection.sock, Identity(server.name, "server"))
+            verify_peer(cast(ssl.SSLSocket, connection.sock), Identity(server.name, "server"))
         connection.request("POST", path, body)
         response = connection.getresponse()
         if response.length is None or response.length > MAX_RESPONSE_BYTES:
