@@ -30,12 +30,12 @@ def test_leading_components_span_the_lapack_subspace(tmp_path, feature_count):
 def test_neighbors_match_exhaustive_search(point_count):
     points = np.random.default_rng(0).normal(size=(point_count, 10))
     distances = cdist(points, points) + np.diag(np.full(point_count, np.inf))
-    neighbors = find_neighbors(points, 15, Workers(2))
+    neighbors = find_neighbors(points, 32, Workers(2))
     np.testing.assert_allclose(np.take_along_axis(distances, neighbors, 1), np.sort(distances)[:, :15], atol=0.02)
 
 
 def test_identical_points_have_distinct_neighbors():
-    neighbors = find_neighbors(np.zeros((30, 4)), 15, Workers())
+    neighbors = find_neighbors(np.zeros((30, 4)), 32, Workers())
     assert all(len({row, *neighbors[row]}) == 16 for row in range(30))
 
 
@@ -45,7 +45,7 @@ def test_partition_keeps_the_floor_on_degenerate_points(seed):
     cell_count, min_size = generator.integers(600, 900), int(generator.integers(2, 30))
     metacell_count = int(generator.integers(20, cell_count // min_size + 1))
     points = generator.choice([-32767, 0, 32767], (cell_count, seed % 4 + 1), p=[0.01, 0.9, 0.09]).astype(np.int16)
-    partition = partition_cells(points, np.arange(cell_count), metacell_count, min_size, Workers(2))
+    partition = partition_cells(points, metacell_count, min_size, Workers(2))
     assert sorted(partition.order) == list(range(cell_count))
     assert len(partition.offsets) == metacell_count + 1
     assert np.diff(partition.offsets).min() >= min_size

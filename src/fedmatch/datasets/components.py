@@ -15,8 +15,10 @@ from fedmatch.numerics import compile_kernel, decompose_symmetric, multiply_matr
 
 _COMPONENT_COUNT = 50
 _SUBSPACE_SIZE = 64
-_ITERATION_COUNT = 8
-_VARIABLE_FEATURE_COUNT = 2000
+_UNWEIGHTED_ITERATION_COUNT = 3
+_WEIGHTED_ITERATION_COUNT = 4
+_SIGNAL_COMPONENT_COUNT = 20
+_VARIABLE_FEATURE_COUNT = 5000
 _MIN_NONZERO_COUNT = 3
 _MAX_Z_SCORE = 10
 _MAX_INTEGER = 2**15 - 1
@@ -102,8 +104,19 @@ def _orthonormalize_columns(matrix: Array) -> Array:
     return multiply_matrices(matrix, vectors[:, is_kept] / np.sqrt(values[is_kept]))
 
 
-def _find_principal_axes(blocks: list[Block], means: Array, workers: Workers) -> tuple[Array, Array]:
-    """Return the leading eigenvalues and eigenvectors of the covariance of `blocks`, by subspace iteration."""
+def _weight_features(feature_variances: Array, variances: Array, axes: Array) -> Array:
+    """Return the fourth root of each feature's ratio of signal (in the leading `axes`) to noise."""
+    signals = np.square(axes[:, :_SIGNAL_COMPONENT_COUNT]) * (variances[:_SIGNAL_COMPONENT_COUNT] - variances[-1])
+    shares = np.clip(signals.sum(axis=1) / feature_variances, 1e-4, 0.9)
+    return np.sqrt(np.sqrt(shares / (1 - shares)))
+
+
+def _find_principal_axes(blocks: list[Block], moments: FeatureMoments, workers: Workers) -> tuple[Array, Array]:
+    """Return the leading variances and loadings of `blocks`, by subspace iteration.
+
+    With many features most are mainly noise, so a first fit weights them for the second.
+    """
+    means, weights = moments.means, np.ones((len(moments.means), 1))
     row_count = sum(block.row_count for block in blocks)
 
     def multiply_block(loadings: Array, intercepts: Array, block: Block) -> Array:
@@ -112,19 +125,25 @@ def _find_principal_axes(blocks: list[Block], means: Array, workers: Workers) ->
         return product - np.outer(means, scores.sum(axis=0, dtype=np.float64))
 
     def multiply_covariance(basis: Array) -> Array:
+        basis = weights * basis
         multiply = partial(multiply_block, _pad_columns(basis), _pad_columns(multiply_matrices(means[None], basis)[0]))
-        return sum(workers.map_items(multiply, blocks), np.zeros(1))[:, : basis.shape[1]] / row_count
+        return weights * sum(workers.map_items(multiply, blocks), np.zeros(1))[:, : basis.shape[1]] / row_count
+
+    def iterate_subspace(basis: Array, iteration_count: int) -> tuple[Array, Array]:
+        for _ in range(iteration_count):
+            basis = _orthonormalize_columns(multiply_covariance(basis))
+        covariance = multiply_matrices(basis.T, multiply_covariance(basis))
+        variances, rotation = decompose_symmetric((covariance + covariance.T) / 2)
+        return variances, multiply_matrices(basis, rotation)
 
     if len(means) <= _SUBSPACE_SIZE:
-        basis = np.eye(len(means))
-    else:
-        # Unlike the distributions of numpy.random.Generator, the raw stream is stable across numpy versions.
-        basis = (np.random.PCG64(0).random_raw((len(means), _SUBSPACE_SIZE)) >> 11) / 2**53 - 0.5
-        for _ in range(_ITERATION_COUNT):
-            basis = _orthonormalize_columns(multiply_covariance(basis))
-    covariance = multiply_matrices(basis.T, multiply_covariance(basis))
-    variances, rotation = decompose_symmetric((covariance + covariance.T) / 2)
-    return variances, multiply_matrices(basis, rotation)
+        return iterate_subspace(np.eye(len(means)), 0)
+    # Unlike the distributions of numpy.random.Generator, the raw stream is stable across numpy versions.
+    random_basis = (np.random.PCG64(0).random_raw((len(means), _SUBSPACE_SIZE)) >> 11) / 2**53 - 0.5
+    variances, axes = iterate_subspace(random_basis, _UNWEIGHTED_ITERATION_COUNT)
+    weights[:, 0] = _weight_features(moments.variances, variances, axes)
+    variances, axes = iterate_subspace(axes, _WEIGHTED_ITERATION_COUNT)
+    return variances, weights * axes
 
 
 def fit_projection(
@@ -139,11 +158,11 @@ def fit_projection(
         raise InputError(f"only {len(selected)} of {len(all_features)} features vary between cells; 2 are required")
     standardization = Standardization(selected, moments.means[selected], np.sqrt(moments.variances[selected]))
     blocks = list(workers.map_items(partial(standardization.scale_block, normalization=normalization), sample))
-    means = compute_moments(blocks, len(selected)).means
-    variances, axes = _find_principal_axes(blocks, means, workers)
+    moments = compute_moments(blocks, len(selected))
+    variances, axes = _find_principal_axes(blocks, moments, workers)
     loadings = axes[:, : min(_COMPONENT_COUNT, np.count_nonzero(variances > 1e-5 * variances[0]))]
     scale = float(np.float32(4 * _MAX_Z_SCORE * np.sqrt(variances[0]) / _MAX_INTEGER))
-    return Projection(standardization, loadings, multiply_matrices(means[None], loadings)[0], scale)
+    return Projection(standardization, loadings, multiply_matrices(moments.means[None], loadings)[0], scale)
 
 
 def project_cells(source: CellSource, normalization: Normalization, projection: Projection, workers: Workers) -> Array:

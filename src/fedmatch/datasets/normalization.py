@@ -13,8 +13,10 @@ from fedmatch.datasets.workers import Workers
 from fedmatch.numerics import compile_kernel
 from fedmatch.protocol.spec import Side
 
+_TRANSFORMED_SCALES = ("log", "scaled")
 _MAX_GENE_SHARE = 0.02
 _PROTEIN_MEAN = 4.0
+_COUNT_FACTOR = 2.0
 _MIN_SIZE_FACTOR = 0.05
 
 
@@ -22,10 +24,18 @@ class Normalization(NamedTuple):
     """Maps a value `x` of feature `j` to `sign(x) * log1p(abs(x) * feature_factors[j] / size_factor)`."""
 
     is_identity: bool
+    sums_roots: bool
     size_weights: Array
-    """float32[feature]: the size factor of a cell is the weighted sum of its positive values."""
+    """float32[feature]: a cell's size factor is the weighted sum of its positive values, or of their square roots."""
     feature_factors: Array
     """float32[feature]"""
+
+
+def create_normalization(
+    side: Side, value_scale: ValueScale, size_weights: Array, feature_factors: Array
+) -> Normalization:
+    arrays = np.array(size_weights, np.float32), np.array(feature_factors, np.float32)
+    return Normalization(value_scale in _TRANSFORMED_SCALES, side == "protein", *arrays)
 
 
 class FeatureMoments(NamedTuple):
@@ -81,7 +91,9 @@ def _scale_entries(block: Block, normalization: Normalization, columns: Array, o
         if not normalization.is_identity:
             size_factor = 0.0
             for entry in range(len(values)):
-                size_factor += normalization.size_weights[np.uint32(features[entry])] * max(values[entry], 0.0)
+                value = max(values[entry], np.float32(0))
+                weight = normalization.size_weights[np.uint32(features[entry])]
+                size_factor += weight * (np.sqrt(value) if normalization.sums_roots else value)
         multiplier = np.float32(1 / max(size_factor, _MIN_SIZE_FACTOR))
         for entry in range(len(values)):
             feature = np.uint32(features[entry])
@@ -116,18 +128,20 @@ def read_normalized_blocks(
 
 def fit_normalization(sample: list[Block], feature_count: int, side: Side, value_scale: ValueScale) -> Normalization:
     """Fit the normalisation to a `sample` of non-empty cells; their mean size factor is 1."""
-    if value_scale in ("log", "scaled"):
-        return Normalization(True, np.zeros(feature_count, np.float32), np.ones(feature_count, np.float32))
+    if value_scale in _TRANSFORMED_SCALES:
+        return create_normalization(side, value_scale, np.zeros(feature_count), np.ones(feature_count))
     # A constant feature would otherwise vary with the size factor.
     moments = compute_moments(sample, feature_count)
-    is_excluded = moments.is_constant & (moments.nonzero_counts > 0)
-    positive_sample = (block._replace(values=np.maximum(block.values, 0)) for block in sample)
-    means = np.where(is_excluded, 0, compute_moments(list(positive_sample), feature_count).means)
+    is_included = ~moments.is_constant | (moments.nonzero_counts == 0)
+    sample = [block._replace(values=np.maximum(block.values, 0)) for block in sample]
+    means = compute_moments(sample, feature_count).means * is_included
     divisors = np.where(means > 0, means, 1)
     if side == "protein":
-        # Markers have arbitrary units, so each one is measured relative to its own mean.
-        weights, factors = 1 / divisors, _PROTEIN_MEAN / divisors
+        # Markers have arbitrary units, so each is measured relative to its mean. Summing square roots removes only
+        # half of the log size, because the rest is largely biological.
+        weights, factors = is_included / np.sqrt(divisors), _PROTEIN_MEAN / divisors
+        means = compute_moments([block._replace(values=np.sqrt(block.values)) for block in sample], feature_count).means
     else:
-        weights, factors = np.minimum(1, _MAX_GENE_SHARE * means.sum() / divisors), np.ones(feature_count)
-    weights = np.where(is_excluded, 0, weights / ((weights * means).sum() or 1))
-    return Normalization(False, weights.astype(np.float32), np.where(is_excluded, 0, factors).astype(np.float32))
+        weights = is_included * np.minimum(1, _MAX_GENE_SHARE * means.sum() / divisors)
+        factors = np.full(feature_count, _COUNT_FACTOR)
+    return create_normalization(side, value_scale, weights / ((weights * means).sum() or 1), is_included * factors)

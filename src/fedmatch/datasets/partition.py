@@ -1,16 +1,19 @@
-"""The partition of cells into meta-cells by recursive 2-means."""
+"""The partition of cells into meta-cells by recursive 2-means, and its refinement by swaps."""
 
 from typing import NamedTuple
 
 import numpy as np
 
 from fedmatch.arrays import Array
+from fedmatch.datasets.graph import find_neighbors
 from fedmatch.datasets.workers import Workers
 from fedmatch.numerics import compile_kernel
 
 _MAX_FIT_CELLS = 2048
 _ITERATION_COUNT = 6
 _PARALLEL_DEPTH = 6
+_SWEEP_COUNT = 3
+_SEARCHED_TILE_COUNT = 32
 
 
 class Partition(NamedTuple):
@@ -108,11 +111,11 @@ def _split_nodes(points: Array, partition: Partition, nodes: Array, min_size: in
         partition.offsets[first + lower_count] = start + lower_size
 
 
-def partition_cells(points: Array, cells: Array, metacell_count: int, min_size: int, workers: Workers) -> Partition:
-    """Partition the rows `cells` of the int16 `points` into `metacell_count` groups of at least `min_size`."""
-    partition = Partition(cells.astype(np.int32), np.zeros(metacell_count + 1, np.int64))
-    partition.offsets[-1] = len(cells)
-    keys = np.empty(len(cells), np.int64)
+def partition_cells(points: Array, metacell_count: int, min_size: int, workers: Workers) -> Partition:
+    """Partition the rows of the int16 `points` into `metacell_count` groups of at least `min_size`."""
+    partition = Partition(np.arange(len(points), dtype=np.int32), np.zeros(metacell_count + 1, np.int64))
+    partition.offsets[-1] = len(points)
+    keys = np.empty(len(points), np.int64)
 
     def split_level(nodes: Array) -> Array:
         splits = np.empty(len(nodes), np.int64)
@@ -127,7 +130,7 @@ def partition_cells(points: Array, cells: Array, metacell_count: int, min_size: 
     nodes = np.array([[0, metacell_count]])
     for _ in range(_PARALLEL_DEPTH):
         nodes = np.concatenate([nodes[:0], *workers.map_items(split_level, list(nodes[:, None]))])
-    workers.run_items(split_recursively, list(nodes[:, None]), "Partitioning")
+    workers.run_items(split_recursively, list(nodes[:, None]))
     return partition
 
 
@@ -145,3 +148,34 @@ def compute_centroids(points: Array, partition: Partition) -> Array:
     _sum_members(points, partition, sums)
     sums /= np.diff(partition.offsets)[:, None]
     return sums
+
+
+@compile_kernel
+def _swap_members(points: Array, partition: Partition, centroids: Array, neighbors: Array) -> None:
+    """Exchange cells between neighbouring meta-cells while that brings them closer to the fixed `centroids`."""
+    order, offsets = partition
+    direction, keys = np.empty(points.shape[1], np.int16), np.empty(len(order), np.int64)
+    for metacell in range(len(centroids)):
+        for neighbor in neighbors[metacell]:
+            for column in range(len(direction)):
+                direction[column] = np.rint((centroids[neighbor, column] - centroids[metacell, column]) * 0.49)
+            for member in (metacell, np.int64(neighbor)):
+                for index in range(offsets[member], offsets[member + 1]):
+                    keys[index] = _project_point(points[order[index]], direction)
+            while True:
+                outgoing, incoming = offsets[metacell], offsets[neighbor]
+                for index in range(offsets[metacell], offsets[metacell + 1]):
+                    outgoing = index if keys[index] > keys[outgoing] else outgoing
+                for index in range(offsets[neighbor], offsets[neighbor + 1]):
+                    incoming = index if keys[index] < keys[incoming] else incoming
+                if keys[outgoing] <= keys[incoming]:
+                    break
+                keys[outgoing], keys[incoming] = keys[incoming], keys[outgoing]
+                order[outgoing], order[incoming] = order[incoming], order[outgoing]
+
+
+def refine_partition(points: Array, partition: Partition, workers: Workers) -> None:
+    """Lower the variance within the meta-cells of `partition` in place, keeping their sizes."""
+    neighbors = find_neighbors(compute_centroids(points, partition), _SEARCHED_TILE_COUNT, workers)
+    for _ in range(_SWEEP_COUNT):
+        _swap_members(points, partition, compute_centroids(points, partition), neighbors)

@@ -13,11 +13,17 @@ import pyarrow.compute as pc
 from fedmatch.arrays import Array
 from fedmatch.datasets.blocks import Block
 from fedmatch.datasets.components import fit_projection, project_cells
+from fedmatch.datasets.denoising import denoise_cells
 from fedmatch.datasets.donors import count_donors, merge_metacells, read_donors
 from fedmatch.datasets.graph import find_neighbors
-from fedmatch.datasets.normalization import Normalization, fit_normalization, read_normalized_blocks
+from fedmatch.datasets.normalization import (
+    Normalization,
+    create_normalization,
+    fit_normalization,
+    read_normalized_blocks,
+)
 from fedmatch.datasets.options import MIN_METACELL_COUNT, PrepareOptions
-from fedmatch.datasets.partition import Partition, compute_centroids, partition_cells
+from fedmatch.datasets.partition import Partition, compute_centroids, partition_cells, refine_partition
 from fedmatch.datasets.prepared import Description, PreparedDataset, load_dataset, write_array, write_manifest
 from fedmatch.datasets.scan import encode_cell_names, scan_source
 from fedmatch.datasets.sources.base import CellSource
@@ -29,7 +35,8 @@ from fedmatch.files import create_directory, sync_path
 from fedmatch.links.resolve import select_linkable_genes
 from fedmatch.numerics import compile_kernel
 
-NEIGHBOR_COUNT = 15
+_SEARCHED_TILE_COUNT = 256
+"""Makes the graph exact up to 65,536 meta-cells."""
 
 
 def prepare_dataset(
@@ -69,8 +76,9 @@ def read_normalized_features(
     dataset: PreparedDataset, source: CellSource, feature_indices: Array, *, thread_count: int = 1
 ) -> Iterator[tuple[slice, Block]]:
     """Yield each range of input rows with the values of the distinct `feature_indices`, normalised as in `dataset`."""
-    is_identity = dataset.value_scale in ("log", "scaled")
-    normalization = Normalization(is_identity, np.array(dataset.size_weights), np.array(dataset.feature_factors))
+    normalization = create_normalization(
+        dataset.side, dataset.value_scale, dataset.size_weights, dataset.feature_factors
+    )
     return read_normalized_blocks(source, normalization, feature_indices, Workers(thread_count))
 
 
@@ -103,17 +111,23 @@ def _get_linkable_indices(source: CellSource, options: PrepareOptions) -> Array:
 
 def _build_metacells(
     components: Array, cells: Array, donors: Array | None, options: PrepareOptions, workers: Workers
-) -> Partition:
+) -> tuple[Partition, Array]:
+    """Return the partition of the input rows `cells`, and the neighbours of each meta-cell."""
+    points, cells = denoise_cells(components, cells, workers)
     metacell_count = min(options.metacell_count, len(cells) // options.min_metacell_size)
-    partition = partition_cells(components, cells, metacell_count, options.min_metacell_size, workers)
+    partition = partition_cells(points, metacell_count, options.min_metacell_size, workers)
+    refine_partition(points, partition, workers)
     if donors is not None and options.min_metacell_donors > 1:
-        partition = merge_metacells(partition, donors, options.min_metacell_donors)
+        partition = merge_metacells(partition, donors[cells], options.min_metacell_donors)
         if len(partition.offsets) - 1 < MIN_METACELL_COUNT:
             raise InputError(
                 f"too few donors: column {options.donor_column!r} has {donors.max() + 1}, and fewer than "
                 f"{MIN_METACELL_COUNT} meta-cells reach min_metacell_donors={options.min_metacell_donors}"
             )
-    return partition
+    neighbors = find_neighbors(
+        compute_centroids(points, partition), _SEARCHED_TILE_COUNT, workers, stage="Building the graph"
+    )
+    return Partition(cells[partition.order].astype(np.int32), partition.offsets), neighbors
 
 
 @compile_kernel
@@ -166,7 +180,7 @@ def _write_arrays(
     del sample, cell_names, name_offsets, name_bytes
 
     components = project_cells(source, normalization, projection, workers)
-    partition = _build_metacells(components, cells, donors, options, workers)
+    partition, neighbors = _build_metacells(components, cells, donors, options, workers)
     centroids = (compute_centroids(components, partition) * projection.scale).astype(np.float32)
     # Empty cells are appended to the last meta-cell. They count towards no floor and no mean.
     cell_order = np.concatenate([partition.order, empty_cells], dtype=np.int32)
@@ -176,11 +190,11 @@ def _write_arrays(
         component_scales=np.full(components.shape[1], projection.scale, np.float32),
         metacell_offsets=np.append(partition.offsets[:-1], source.cell_count),
         metacell_components=centroids,
+        neighbors=neighbors,
         size_weights=normalization.size_weights,
         feature_factors=normalization.feature_factors,
     )
     del components
-    store_arrays(neighbors=find_neighbors(centroids, NEIGHBOR_COUNT, workers))
     store_arrays(linkable_values=_average_features(source, normalization, linkable_indices, partition, workers))
     description = Description(
         side=options.side,

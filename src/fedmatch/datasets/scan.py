@@ -36,6 +36,11 @@ def encode_cell_names(cell_names: Any) -> tuple[Array, Array]:
     return offsets, np.frombuffer(names.buffers()[2], np.uint8)[start : start + offsets[-1]]
 
 
+def compute_priorities(rows: slice) -> Array:
+    """Return a number in [0, 1) for each row. Those below any rate cover sorted and periodic inputs evenly."""
+    return np.arange(rows.start, rows.stop) * _GOLDEN_RATIO_FRACTION % 1.0
+
+
 def _check_values(block: Block, first_row: int, source: CellSource, value_scale: ValueScale) -> None:
     if len(block.values) == 0:
         return
@@ -69,8 +74,7 @@ def scan_source(source: CellSource, cell_names: Any, value_scale: ValueScale, wo
         block = read_block(source, rows)
         _check_values(block, rows.start, source, value_scale)
         is_empty[rows] = np.diff(block.offsets) == 0
-        # A low-discrepancy sequence covers sorted and periodic inputs evenly at every sampling rate.
-        priorities = np.arange(rows.start, rows.stop) * _GOLDEN_RATIO_FRACTION % 1.0
+        priorities = compute_priorities(rows)
         sampled = np.flatnonzero((priorities < initial_rate) & ~is_empty[rows])
         return _hash_arrays(*block), block.select_rows(sampled), priorities[sampled]
 
