@@ -116,7 +116,7 @@ class Schedule:
         """Deliver any earlier request, possibly of an earlier process, on a current link."""
         if not self.simulation.sent_requests:
             return None
-        site, run_id, request = self._random.choice(self.simulation.sent_requests)
+        site, run_id, request = self._random.choice(self.simulation.sent_requests[-self._random.choice((4, 1000)) :])
         if not site.links:
             return None
         link = self._random.choice(list(site.links.values()))
@@ -140,7 +140,7 @@ class Schedule:
 
     def arm_crash(self):
         node = self._choose_node()
-        node.crash_countdown = self._random.randrange(24 if node in self._sites else 4)
+        node.crash_countdown = self._random.randrange(self._random.choice((8, 40)) if node in self._sites else 4)
         return node
 
     def fill_disk(self):

@@ -44,8 +44,16 @@ class SiteHost:
     """Called when a record gains what every server has to learn: a request, a command or an outcome."""
 
     def __post_init__(self) -> None:
-        self._missing_results = self.ledger.list_result_run_ids() - self.storage.list_results()
+        result_run_ids = self.ledger.list_result_run_ids()
+        for run_id in sorted(self.storage.recover_files() - result_run_ids):
+            self._discard_files_of_ended_run(run_id)
+        self._missing_results = result_run_ids - self.storage.list_results()
         self._lock = threading.Lock()
+
+    def _discard_files_of_ended_run(self, run_id: str) -> None:
+        """Repeat a deletion that a crash interrupted, or that a pull on another thread made before a write ended."""
+        if (record := self.ledger.read_record(run_id)) and not record.has_result:
+            self.storage.discard_obsolete_files(record)
 
     def list_missing_results(self) -> tuple[str, ...]:
         with self._lock:
@@ -57,7 +65,11 @@ class SiteHost:
         try:
             if not isinstance(message, messages.Step):
                 self.verifier.verify_record(message.record, self.site)
-            reply = self._run_procedure(context, context.participant.handle_message(message))
+            try:
+                reply = self._run_procedure(context, context.participant.handle_message(message))
+            finally:
+                if isinstance(message, messages.Accept | messages.Finish):
+                    self._discard_files_of_ended_run(context.participant.record.run_id)
             return self.egress.release_message(reply, server, context.participant.record)
         except RejectionError as error:
             rejection = messages.Rejected(error.kind, str(error))

@@ -14,7 +14,7 @@ import msgspec
 
 from fedmatch.arrays import Arrays, decode_arrays, encode_arrays
 from fedmatch.errors import InputError
-from fedmatch.files import create_directory, write_file
+from fedmatch.files import create_directory, sync_path, write_file
 from fedmatch.protocol.instructions import Checkpoint
 from fedmatch.protocol.records import OutcomeStage, RunRecord
 from fedmatch.site.layout import SiteLayout
@@ -59,6 +59,16 @@ class RunStorage:
         self._checkpoint_roots = (layout.data_directory / "checkpoints", layout.mirror_directory / "checkpoints")
         self._result_directory = layout.data_directory / "results"
         self._replay_directory = layout.data_directory / "replay-requests"
+
+    def recover_files(self) -> set[str]:
+        """Sync the directory entries that a killed process left unsynced, and return the ids of the runs with files."""
+        for path in self._result_directory.glob(".*.tmp"):
+            path.unlink()
+        directories = [path for path in (*self._checkpoint_roots, self._result_directory) if path.is_dir()]
+        for directory in directories:
+            sync_path(directory.parent)
+            sync_path(directory)
+        return {path.name for directory in directories for path in directory.glob("[0-9a-f]*")}
 
     def write_checkpoint(self, run_id: str, checkpoint: Checkpoint) -> None:
         for root in self._checkpoint_roots[: 2 if checkpoint.is_final else 1]:

@@ -1,0 +1,33 @@
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from tests.simulator.runner import simulate_seeds, trace_seed
+from tests.simulator.schedule import FAULTS, MESSAGE_FAULTS
+
+SEED_COUNT, BATCH_SIZE = 5000, 1000
+
+
+@pytest.mark.parametrize("first_seed", range(0, SEED_COUNT, BATCH_SIZE))
+def test_promises_hold_under_random_faults(first_seed):
+    summary = simulate_seeds(range(first_seed, first_seed + BATCH_SIZE), max_failure_count=1)
+    for seed in summary.failures:
+        pytest.fail(f"python -m tests.simulator --seeds {seed}\n{trace_seed(seed)}", pytrace=False)
+    assert set(summary.faults) == {*MESSAGE_FAULTS, *(fault.__name__ for fault in FAULTS), "crash at a write"}
+    assert all(summary.totals[state] >= 20 for state in ("succeeded", "failed", "refused", "cancelled"))
+    assert summary.totals["second_outcomes"] <= 10, "too many runs leave the fault model and escape the checks"
+
+
+def test_seed_gives_the_same_trace_in_another_process():
+    output = subprocess.check_output(
+        [sys.executable, "-m", "tests.simulator", "--seeds", "21"],
+        cwd=Path(__file__).parents[2],
+        env={**os.environ, "PYTHONHASHSEED": "1"},
+        text=True,
+    )
+    trace = trace_seed(21)
+    assert "FAULT" in trace
+    assert trace in output
