@@ -68,7 +68,7 @@ class RecordPuller:
             self._is_requested.clear()
             try:
                 await self._pull_pages()
-            except UnavailableError as error:
+            except (UnavailableError, OSError) as error:
                 _LOGGER.warning("cannot catch up with %s: %s", self._connection.peer, error)
                 await asyncio.sleep(_RETRY_SECONDS)
                 continue

@@ -99,6 +99,12 @@ def test_conflict_does_not_change_the_version_of_a_settled_run():
         assert merged.has_result
 
 
+def test_nan_metric_is_not_a_conflict():
+    commit = replace(COMMITS[0], report=replace(COMMITS[0].report, metrics={"agreement": (float("nan"),)}))
+    record = replace(RECORD, commits=(commit,))
+    assert merge_records(record, msgspec.msgpack.decode(msgspec.msgpack.encode(record), type=RunRecord)) == record
+
+
 def test_records_of_different_runs_are_not_merged():
     with pytest.raises(ValueError, match="cannot merge the records of runs"):
         merge_records(RECORD, create_record(3))

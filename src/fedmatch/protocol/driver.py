@@ -127,7 +127,7 @@ def _compute_round(
     for side in SIDES:
         transcripts[side].append(compute_digest(solved.halves[side]))
     commit = Commit(compute_version(round_index, position.parent_version, transcripts, solved.report), solved.report)
-    if round_index < len(record.commits) and commit != record.commits[round_index]:
+    if round_index < len(record.commits) and commit.version != record.commits[round_index].version:
         raise RejectionError("failed", f"the replay of round {round_index} differs from its committed version")
 
     requests = {

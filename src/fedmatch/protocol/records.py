@@ -146,7 +146,9 @@ def merge_records(stored: RunRecord | None, received: RunRecord) -> RunRecord:
     if stored.run_id != received.run_id:
         raise ValueError(f"cannot merge the records of runs {stored.run_id} and {received.run_id}")
     decided = max(stored, received, key=lambda record: record.outcome_stage)
-    is_divergent = any(first != second for first, second in zip(stored.commits, received.commits, strict=False))
+    is_divergent = any(
+        own.version != other.version for own, other in zip(stored.commits, received.commits, strict=False)
+    )
     return RunRecord(
         signed_request=stored.signed_request,
         submitted_at=min(stored.submitted_at, received.submitted_at),
