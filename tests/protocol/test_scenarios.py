@@ -180,6 +180,20 @@ def test_site_with_an_empty_disk_restores_its_result_from_the_mirror_without_a_r
         assert not list_requests(simulation, checker.sites[1], messages.Step)
 
 
+def test_checkpoint_with_a_damaged_format_version_and_body_reads_as_missing():
+    """The two flipped bits cancel each other if the format version is merely the initial value of the CRC."""
+    with submit_run() as (simulation, checker):
+        (server,), (protein, _) = simulation.servers, checker.sites
+        drive_until(server, lambda: get_record(server).commits)
+        ((path, inode),) = protein.files.list_files("")
+        content = bytearray(inode.content)
+        content[7] ^= 1
+        content[15] ^= 1
+        protein.corrupt_file(path, inode, bytes(content))
+        assert protein.host.storage.list_checkpoints(checker.record.run_id) == ()
+        assert_twin_result(simulation, checker)
+
+
 def test_policy_veto_refuses_the_run_before_any_array_leaves():
     with submit_run(researcher=FORBIDDEN_RESEARCHER) as (simulation, checker):
         simulation.recover_runs()

@@ -31,10 +31,14 @@ class _Result(msgspec.Struct, frozen=True):
     arrays: bytes
 
 
+def _compute_checksum(format_version: int, body: bytes | memoryview) -> int:
+    return zlib.crc32(body, zlib.crc32(format_version.to_bytes(4, "little")))
+
+
 def write_content(path: Path, content: msgspec.Struct) -> None:
     body = msgspec.msgpack.encode(content)
     create_directory(path.parent)
-    write_file(path, _HEADER.pack(_MAGIC, FORMAT_VERSION, zlib.crc32(body, FORMAT_VERSION)), body)
+    write_file(path, _HEADER.pack(_MAGIC, FORMAT_VERSION, _compute_checksum(FORMAT_VERSION, body)), body)
 
 
 def read_content(path: Path, content_type: type[_Content]) -> _Content | None:
@@ -44,7 +48,7 @@ def read_content(path: Path, content_type: type[_Content]) -> _Content | None:
         return None
     if len(data) >= _HEADER.size:
         magic, format_version, checksum = _HEADER.unpack_from(data)
-        if magic == _MAGIC and checksum == zlib.crc32(data[_HEADER.size :], format_version):
+        if magic == _MAGIC and checksum == _compute_checksum(format_version, data[_HEADER.size :]):
             if format_version > FORMAT_VERSION:
                 raise InputError(f"{path} has format version {format_version}; this release reads {FORMAT_VERSION}")
             return msgspec.msgpack.decode(data[_HEADER.size :], type=content_type)
