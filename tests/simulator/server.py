@@ -32,6 +32,8 @@ class Attempt:
             self.end_attempt("done")
         except instructions.RejectionError as error:
             self.error = error
+            if error.kind not in ("busy", "out_of_sync"):
+                self.server.paused_run_ids.add(self.record.run_id)
             self.end_attempt(f"{error.kind}: {error}")
         else:
             self._execute_instruction(instruction)
@@ -97,6 +99,8 @@ class Server(Node):
     def __init__(self, simulation, name):
         super().__init__(simulation, name)
         self.attempts = {}
+        self.paused_run_ids = set()
+        """These runs skip one pass, which stands for the scheduler's backoff."""
 
     def stop_process(self):
         super().stop_process()
@@ -113,6 +117,8 @@ class Server(Node):
             if attempt := self.attempts.get(run_id):
                 if not is_owner or (record.is_stopped and not attempt.record.is_stopped):
                     attempt.end_attempt("cancelled by the scheduler")
+            elif run_id in self.paused_run_ids:
+                self.paused_run_ids.remove(run_id)
             elif is_owner:
                 self.start_attempt(run_id)
 

@@ -20,6 +20,12 @@ MUTATIONS = {
         "",
         "promise 2",
     ),
+    "parent version alone, with the round index still checked": (
+        participant.Participant._get_round,
+        "step_index=0",
+        "step_index=0, parent_version=self._round.start.parent_version",
+        "promise 2",
+    ),
     "acknowledgement comparison": (
         driver._check_acknowledgements,
         "acknowledgement.version != version",
