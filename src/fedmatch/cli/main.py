@@ -6,7 +6,7 @@ import sys
 
 import typer
 
-from fedmatch.cli import certs, cluster, match, run, serve, simulate, site
+from fedmatch.cli import certs, cluster, dashboard, match, run, serve, simulate, site
 from fedmatch.cli.exit_codes import ExitCode, get_exit_code
 from fedmatch.errors import FedmatchError
 
@@ -21,6 +21,7 @@ app.command("simulate")(simulate.simulate)
 app.command("match", epilog=match.EPILOG)(match.match_datasets)
 app.command("server", epilog="Example: fedmatch server --directory server-1")(serve.start_server)
 app.command("shard", epilog="Example: fedmatch shard --directory shard-1")(serve.start_shard)
+app.command("dashboard", epilog=dashboard.EPILOG)(dashboard.start_dashboard)
 app.add_typer(run.app, name="run")
 app.add_typer(site.app, name="site")
 app.add_typer(cluster.app, name="cluster")

@@ -6,6 +6,7 @@ from typing import Annotated
 import msgspec
 import typer
 
+from fedmatch.cli import report
 from fedmatch.cli.exit_codes import ExitCode
 from fedmatch.cli.options import (
     ClusterDirectory,
@@ -24,6 +25,7 @@ from fedmatch.protocol.api import MAX_LIST_COUNT, RunStatus
 from fedmatch.protocol.spec import DEFAULT_SAMPLE_SIZE
 
 app = typer.Typer(help="Submit and follow runs.", no_args_is_help=True)
+app.command("report", epilog=report.EPILOG)(report.write_report)
 
 _CANCEL_WAIT_SECONDS = 3.0
 _DatasetName = Annotated[str | None, typer.Option(help="Needed only if the site publishes several datasets.")]

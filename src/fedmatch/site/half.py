@@ -39,11 +39,16 @@ class Half:
         return self.model.get_pair_metacells(self.final_state)
 
 
-def _read_succeeded_record(layout: SiteLayout, run_id: str) -> RunRecord:
+def read_record(layout: SiteLayout, run_id: str) -> RunRecord:
     with closing(Ledger(layout.data_directory, is_owner=False)) as ledger:
         record = ledger.read_record(run_id)
     if record is None:
         raise UnavailableError(f"run {run_id} is unknown at this site")
+    return record
+
+
+def _read_succeeded_record(layout: SiteLayout, run_id: str) -> RunRecord:
+    record = read_record(layout, run_id)
     if record.tombstone is not None:
         raise InputError(f"run {run_id} has been removed")
     if not record.has_result:

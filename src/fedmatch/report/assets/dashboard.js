@@ -1,0 +1,229 @@
+// Text from servers and sites is assigned only through textContent, never parsed as HTML.
+const POLL_MILLISECONDS = 1000;
+const STALE_SECONDS = 15;
+const MAX_LINKS_BYTES = 500_000; // In Base64, this fits the server's limit of 1 MiB per request.
+const UNFINISHED_STATES = ["paused", "running", "queued"];
+const UNREACHABLE = "The dashboard process does not answer. Start `fedmatch dashboard` again and open its new URL.";
+
+const getElement = (id) => document.getElementById(id);
+const compareNames = new Intl.Collator("en", { numeric: true }).compare;
+const timeFormat = new Intl.DateTimeFormat(undefined, { month: "short", day: "numeric", hour: "2-digit", minute: "2-digit", hourCycle: "h23" });
+const form = getElement("submission");
+let latestState = null;
+
+async function sendRequest(path, options) {
+  const response = await fetch(path, options).catch(() => Promise.reject(new Error(UNREACHABLE)));
+  if (!response.ok) throw new Error(await response.text());
+  return response.json();
+}
+
+function setText(element, text) {
+  if (element.textContent !== text) element.textContent = text;
+}
+
+function showNotice(id, state, text) {
+  const notice = getElement(id);
+  setText(notice, text);
+  notice.dataset.state = state;
+  notice.hidden = !text;
+}
+
+/** Gives `parent` one child per item. Existing children are kept, and with them the focus and the selection. */
+function updateChildren(parent, items, createChild, updateChild) {
+  const children = new Map([...parent.children].map((child) => [child.dataset.id, child]));
+  const ids = new Set(items.map((item) => item.id));
+  for (const [id, child] of children) if (!ids.has(id)) child.remove();
+  let nextChild = parent.firstElementChild;
+  for (const item of items) {
+    const child = children.get(item.id) ?? createChild(item);
+    child.dataset.id = item.id;
+    updateChild(child, item);
+    if (child === nextChild) nextChild = child.nextElementSibling;
+    else parent.insertBefore(child, nextChild);
+  }
+}
+
+/** Shows the `rows` that match the filter. A row maps each data-field of the table's template to its text. */
+function renderTable(id, rows) {
+  const terms = getElement("filter").value.toLowerCase().split(/\s+/);
+  const isVisible = (row) => terms.every((term) => Object.values(row).join(" ").toLowerCase().includes(term));
+  const createRow = (row) => {
+    const element = getElement(`${id}-row`).content.firstElementChild.cloneNode(true);
+    element.querySelector("a")?.setAttribute("href", `runs/${encodeURIComponent(row.id)}/report`);
+    return element;
+  };
+  updateChildren(getElement(id), rows.filter(isVisible), createRow, (element, row) => {
+    for (const field of element.querySelectorAll("[data-field]")) setText(field, String(row[field.dataset.field]));
+    element.querySelector(".badge").dataset.state = row.state;
+  });
+}
+
+/** Returns `items` with those in one of `states` first. Both groups keep their order. */
+function prioritizeStates(items, states) {
+  return [...items].sort((first, second) => states.includes(second.state) - states.includes(first.state));
+}
+
+function sortNodes(nodes) {
+  const nodesByName = [...nodes].sort((first, second) => compareNames(first.name, second.name));
+  return prioritizeStates(nodesByName, ["offline", "partial"]);
+}
+
+function countStates(items, ...states) {
+  return items.filter((item) => states.includes(item.state)).length;
+}
+
+function formatDuration(seconds) {
+  if (seconds < 120) return `${seconds.toFixed(1)} s`;
+  return seconds < 7200 ? `${Math.round(seconds / 60)} min` : `${Math.round(seconds / 3600)} h`;
+}
+
+function describeRun(run) {
+  const isUnfinished = UNFINISHED_STATES.includes(run.state);
+  const isCancelling = isUnfinished && run.is_cancel_requested;
+  const waitingFor = run.waiting_for.length > 0 && `waiting for ${run.waiting_for.join(" and ")}`;
+  const isOwn = run.researcher === document.body.dataset.researcher;
+  return {
+    id: run.run_id,
+    sites: `${run.protein_site} × ${run.rna_site}`,
+    state: run.state,
+    progress: [isCancelling && "cancellation requested", waitingFor].filter(Boolean).join(", "),
+    reason: run.reason ?? "",
+    rounds: run.rounds,
+    duration: formatDuration(run.run_seconds),
+    submission: timeFormat.format(run.submitted_at * 1000),
+    researcher: run.researcher,
+    resume: run.state === "paused" && !isCancelling ? "Resume" : "",
+    cancel: isUnfinished && isOwn && !isCancelling ? "Cancel" : "",
+  };
+}
+
+function renderRuns(runs) {
+  renderTable("runs", prioritizeStates(runs, UNFINISHED_STATES).map(describeRun));
+  setText(getElement("active-count"), String(countStates(runs, "queued", "running")));
+  setText(getElement("paused-count"), String(countStates(runs, "paused")));
+}
+
+function renderDatasetOptions(side, sites) {
+  const options = sites.flatMap((site) =>
+    site.datasets
+      .filter((dataset) => dataset.side === side)
+      .map((dataset) => ({ id: `${site.name}/${dataset.name}`, suffix: site.state === "offline" ? " (offline)" : "" })),
+  );
+  // A selected dataset that is withdrawn stays listed, so that a run is never submitted for another one by accident.
+  const select = form.elements[side];
+  if (select.value && !options.some(({ id }) => id === select.value)) {
+    options.push({ id: select.value, suffix: " (unavailable)" });
+  }
+  options.sort((first, second) => compareNames(first.id, second.id));
+  updateChildren(select, options, ({ id }) => new Option("", id), (option, item) => setText(option, item.id + item.suffix));
+}
+
+function renderNodes({ sites, shards }) {
+  const describeDataset = (dataset) =>
+    `${dataset.name} (${dataset.side === "rna" ? "RNA" : "protein"}, ${dataset.cell_count.toLocaleString()} cells)`;
+  renderTable(
+    "sites",
+    sortNodes(sites).map(({ name, state, datasets }) => ({ id: name, state, datasets: datasets.map(describeDataset).join(", ") })),
+  );
+  renderTable("shards", sortNodes(shards).map(({ name, state, server }) => ({ id: name, state, server })));
+  setText(getElement("site-count"), `${countStates(sites, "online", "partial")} of ${sites.length}`);
+  setText(getElement("shard-count"), `${countStates(shards, "busy")} of ${shards.length}`);
+  for (const side of ["protein", "rna"]) renderDatasetOptions(side, sites);
+}
+
+function renderServers(servers) {
+  const describeServer = ({ name, state, site_count, shard_count }) => ({ id: name, state, sites: site_count ?? "", shards: shard_count ?? "" });
+  renderTable("servers", sortNodes(servers).map(describeServer));
+  setText(getElement("server-count"), `${countStates(servers, "online")} of ${servers.length}`);
+}
+
+function renderState({ runs, nodes, server_names }) {
+  if (runs.value) renderRuns(runs.value);
+  if (nodes.value) renderNodes(nodes.value);
+  if (nodes.error) renderServers(server_names.map((name) => ({ name, state: "offline" })));
+  else if (nodes.value) renderServers(nodes.value.servers);
+}
+
+function showConnectionProblem(text) {
+  showNotice("connection", "offline", text);
+  document.body.classList.toggle("is-stale", Boolean(text));
+}
+
+function describeConnectionProblem({ runs, nodes }) {
+  const error = nodes.error ?? runs.error;
+  const ageSeconds = Math.max(runs.age_seconds ?? 0, nodes.age_seconds ?? 0);
+  const staleness = ageSeconds ? ` The tables are up to ${formatDuration(ageSeconds)} old.` : "";
+  if (error) return `No server answers; retrying.${staleness}\n${error}`;
+  return ageSeconds > STALE_SECONDS ? `Waiting for the servers.${staleness}` : "";
+}
+
+async function pollState() {
+  try {
+    if (!document.hidden) {
+      latestState = await sendRequest("state");
+      renderState(latestState);
+      showConnectionProblem(describeConnectionProblem(latestState));
+    }
+  } catch (error) {
+    showConnectionProblem(error.message);
+  }
+  const isLoading = latestState && [latestState.runs, latestState.nodes].some(({ value, error }) => !value && !error);
+  setTimeout(pollState, isLoading ? POLL_MILLISECONDS / 5 : POLL_MILLISECONDS);
+}
+
+/** Disables `button` while `action` runs, then shows the text that it returns or its error. */
+async function performAction(button, action) {
+  button.disabled = true;
+  showNotice("message", "running", "Waiting for the servers…");
+  try {
+    showNotice("message", "running", await action());
+  } catch (error) {
+    showNotice("message", "failed", error.message);
+  }
+  button.disabled = false;
+}
+
+async function encodeFile(file) {
+  return btoa(Array.from(new Uint8Array(await file.arrayBuffer()), (byte) => String.fromCharCode(byte)).join(""));
+}
+
+async function submitRun() {
+  const { protein, rna, seed, sample_size, links: linksInput } = form.elements;
+  const [protein_site, protein_dataset] = protein.value.split("/");
+  const [rna_site, rna_dataset] = rna.value.split("/");
+  const [file] = linksInput.files;
+  if (file?.size > MAX_LINKS_BYTES) throw new Error(`${file.name} is larger than ${MAX_LINKS_BYTES} bytes`);
+  const body = JSON.stringify({
+    protein_site,
+    protein_dataset,
+    rna_site,
+    rna_dataset,
+    seed: BigInt(seed.value).toString(),
+    sample_size: sample_size.value === "all" ? null : BigInt(sample_size.value).toString(),
+    links_file: file && (await encodeFile(file)),
+  });
+  const { run, links } = await sendRequest("runs", { method: "POST", body });
+  const unlinkedMarkers = links.unlinked_markers.join(", ") || "none";
+  return `Submitted run ${run.run_id} with ${links.links.length} links. Markers left unlinked: ${unlinkedMarkers}.`;
+}
+
+async function commandRun(runId, action) {
+  const { run } = await sendRequest(`runs/${runId}/${action}`, { method: "POST" });
+  if (!UNFINISHED_STATES.includes(run.state)) return `Run ${runId} has ended as ${run.state}.`;
+  if (action === "cancel") return `Run ${runId} has stopped. It ends as cancelled once both sites have heard of it.`;
+  return `Run ${runId} is retried now${run.waiting_for.length ? `; it needs ${run.waiting_for.join(" and ")}` : ""}.`;
+}
+
+form.addEventListener("submit", (event) => {
+  event.preventDefault();
+  performAction(form.querySelector("button"), submitRun);
+});
+getElement("runs").addEventListener("click", ({ target }) => {
+  const { action } = target.dataset;
+  const runId = target.closest("tr")?.dataset.id;
+  if (action === "resume" || (action === "cancel" && confirm(`Cancel run ${runId}? This cannot be undone.`))) {
+    performAction(target, () => commandRun(runId, action));
+  }
+});
+getElement("filter").addEventListener("input", () => latestState && renderState(latestState));
+pollState();

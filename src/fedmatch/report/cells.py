@@ -1,0 +1,108 @@
+"""The cell-level numbers of a run report. They are computed at a site, from that site's half."""
+
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+import pandas as pd
+
+from fedmatch.arrays import Array
+from fedmatch.errors import InputError
+
+MAX_POPULATION_COUNT = 1000
+
+
+class SiteCells(NamedTuple):
+    """One row for each cell of a site."""
+
+    site: str
+    annotations: pd.DataFrame
+    """The columns match_status, match_score and, after a label transfer, match_label."""
+    embedding: Array
+    coordinates: Array | None = None
+    source_labels: pd.Series | None = None
+    """A column of the site's source file, named as in that file."""
+
+    @property
+    def transferred_labels(self) -> pd.Series | None:
+        return self.annotations.get("match_label")
+
+
+class Population(msgspec.Struct, frozen=True):
+    name: str | None
+    """None for the cells without a label, and for the total."""
+    cell_count: int
+    pivot_count: int
+    propagated_count: int
+    unmatched_count: int
+    mean_score: float | None
+    """Over the matched cells; None if there are none."""
+    top_label: str | None = None
+    """In a population of the source file, the most frequent transferred label."""
+    top_label_count: int = 0
+
+
+class CellSummary(msgspec.Struct, frozen=True):
+    site: str
+    total: Population
+    label_column: str | None
+    source_populations: list[Population]
+    transferred_populations: list[Population]
+
+
+def summarize_cells(cells: SiteCells) -> CellSummary:
+    unlabelled = pd.Series(pd.Categorical.from_codes(np.full(len(cells.annotations), -1), []))
+    source, transferred = cells.source_labels, cells.transferred_labels
+    return CellSummary(
+        site=cells.site,
+        total=_list_populations(cells.annotations, unlabelled)[0],
+        label_column=None if source is None else str(source.name),
+        source_populations=[] if source is None else _list_populations(cells.annotations, source, transferred),
+        transferred_populations=[] if transferred is None else _list_populations(cells.annotations, transferred),
+    )
+
+
+def index_labels(labels: pd.Series) -> tuple[list[str], Array]:
+    """Return the labels that occur, most frequent first, and each cell's index; a missing label gets the next index."""
+    codes = labels.cat.codes.to_numpy()
+    counts = np.bincount(codes[codes >= 0], minlength=len(labels.cat.categories))
+    order = np.argsort(-counts, kind="stable")[: np.count_nonzero(counts)]
+    if len(order) > MAX_POPULATION_COUNT:
+        raise InputError(
+            f"column {labels.name} has {len(order):,} distinct values; a report lists at most {MAX_POPULATION_COUNT:,}"
+        )
+    indices = np.full(len(counts) + 1, len(order), np.int32)  # Code -1 selects the last element.
+    indices[order] = np.arange(len(order))
+    return [str(name) for name in labels.cat.categories[order]], indices[codes]
+
+
+def _list_populations(
+    annotations: pd.DataFrame, labels: pd.Series, transferred_labels: pd.Series | None = None
+) -> list[Population]:
+    names, indices = index_labels(labels)
+    row_count = len(names) + 1
+    statuses, scores = annotations["match_status"], annotations["match_score"].to_numpy()
+    pivots, propagated, unmatched = (
+        np.bincount(indices[(statuses == status).to_numpy()], minlength=row_count).tolist()
+        for status in ("pivot", "propagated", "unmatched")
+    )
+    is_matched = (statuses != "unmatched").to_numpy()
+    score_sums = np.bincount(indices[is_matched], scores[is_matched], row_count).tolist()
+    top_labels = _find_top_labels(indices, row_count, transferred_labels)
+    populations = []
+    for index, name in enumerate([*names, None]):
+        matched_count = pivots[index] + propagated[index]
+        mean_score = round(score_sums[index] / matched_count, 4) if matched_count else None
+        counts = matched_count + unmatched[index], pivots[index], propagated[index], unmatched[index]
+        populations.append(Population(name, *counts, mean_score, *top_labels[index]))
+    return [population for population in populations if population.cell_count]
+
+
+def _find_top_labels(rows: Array, row_count: int, labels: pd.Series | None) -> list[tuple[str | None, int]]:
+    """Return the most frequent of `labels`, and its count, among the cells of each value of `rows`."""
+    names, columns = ([], rows) if labels is None else index_labels(labels)
+    if not names:
+        return [(None, 0)] * row_count
+    column_count = len(names) + 1
+    table = np.bincount(rows * column_count + columns, minlength=row_count * column_count).reshape(row_count, -1)
+    return [(names[row.argmax()] if row.any() else None, int(row.max())) for row in table[:, :-1]]

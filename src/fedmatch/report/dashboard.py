@@ -1,0 +1,171 @@
+"""The dashboard's HTTP server.
+
+It acts with the researcher's key, so it listens on loopback only and serves nothing outside a secret path. The secret
+is not kept in a cookie, because browsers send cookies to every port of a host, including those of other local users.
+"""
+
+import asyncio
+import secrets
+import tempfile
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+from importlib import resources
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+from fedmatch.client import Client, RunPlan
+from fedmatch.errors import FedmatchError, InputError, NotFoundError, UnavailableError
+from fedmatch.report import page
+from fedmatch.report.monitor import RUN_COUNT, Monitor, fetch_runs, merge_overviews
+from fedmatch.report.summary import fetch_summary
+from fedmatch.transport.config import load_node_config
+from fedmatch.transport.signatures import read_identity
+
+_HOST = "127.0.0.1"
+_ASSET_TYPES = {"base.css": "text/css", "dashboard.css": "text/css", "dashboard.js": "text/javascript"}
+_ERROR_STATUSES = {NotFoundError: 404, UnavailableError: 503}
+_RESPONSE_HEADERS = {
+    "Cache-Control": "no-store",
+    "Content-Security-Policy": (
+        "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src data:; "
+        "form-action 'none'; base-uri 'none'"
+    ),
+    "Cross-Origin-Resource-Policy": "same-origin",
+    "Referrer-Policy": "same-origin",
+    "X-Content-Type-Options": "nosniff",
+    "X-Frame-Options": "DENY",
+}
+
+
+class _Submission(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    protein_site: str
+    protein_dataset: str
+    rna_site: str
+    rna_dataset: str
+    seed: int
+    sample_size: int | None
+    """None uses all meta-cells."""
+    links_file: bytes | None = None
+
+
+class _Dashboard:
+    def __init__(self, directory: Path) -> None:
+        self.token = secrets.token_urlsafe(24)
+        self._client, self._researcher = Client(directory), read_identity(directory).name
+        server_names = [server.name for server in load_node_config(directory).servers]
+        self._runs = Monitor(lambda: fetch_runs(self._client))
+        self._nodes = Monitor(lambda: merge_overviews(server_names, self._client.get_overviews()))
+        self._server_names = server_names
+
+    def create_application(self) -> web.Application:
+        application = web.Application(middlewares=[self._authorize_request, _convert_errors])
+        application.add_routes(
+            [
+                web.get("/{token}/", self._get_page),
+                web.get("/{token}/assets/{name}", _get_asset),
+                web.get("/{token}/state", self._get_state),
+                web.post("/{token}/runs", self._submit_run),
+                web.post("/{token}/runs/{run_id}/{action:cancel|resume}", self._command_run),
+                web.get("/{token}/runs/{run_id}/report", self._get_report),
+            ]
+        )
+        return application
+
+    @web.middleware
+    async def _authorize_request(self, request: web.Request, handler: Handler) -> web.StreamResponse:
+        host, origin = request.headers.get("Host", ""), request.headers.get("Origin")
+        # Any port is accepted, because an SSH tunnel may change it. DNS rebinding needs another host name.
+        if host.partition(":")[0] not in (_HOST, "localhost"):
+            raise web.HTTPForbidden(text=f"the Host header must name {_HOST} or localhost")
+        if origin != f"http://{host}" and (origin is not None or request.method not in ("GET", "HEAD")):
+            raise web.HTTPForbidden(text="the Origin header must name the dashboard")
+        token = request.match_info.get("token", "")
+        if not token.isascii() or not secrets.compare_digest(token, self.token):
+            raise web.HTTPForbidden(text="open the URL that `fedmatch dashboard` printed; it changes at each start")
+        response = await handler(request)
+        for name, value in _RESPONSE_HEADERS.items():
+            response.headers.setdefault(name, value)
+        return response
+
+    async def _get_page(self, request: web.Request) -> web.Response:
+        return web.Response(text=page.render_dashboard(self._researcher, RUN_COUNT), content_type="text/html")
+
+    async def _get_state(self, request: web.Request) -> web.Response:
+        runs, nodes = self._runs.get_snapshot(), self._nodes.get_snapshot()
+        return _create_json_response({"runs": runs, "nodes": nodes, "server_names": self._server_names})
+
+    async def _submit_run(self, request: web.Request) -> web.Response:
+        try:
+            # Numbers arrive as strings, because JavaScript's cannot hold every seed.
+            submission = msgspec.json.decode(await request.read(), type=_Submission, strict=False)
+        except msgspec.DecodeError as error:
+            raise InputError(f"invalid run request: {error}") from error
+        plan = await asyncio.to_thread(self._plan_run, submission)
+        status = await asyncio.to_thread(self._client.submit_plan, plan)
+        return _create_json_response({"run": status, "links": plan.links})
+
+    def _plan_run(self, submission: _Submission) -> RunPlan:
+        sample_size: int | Literal["all"] = "all" if submission.sample_size is None else submission.sample_size
+        with tempfile.TemporaryDirectory(prefix="fedmatch-") as scratch_directory:
+            links_path = None
+            if submission.links_file is not None:
+                links_path = Path(scratch_directory) / "links.csv"
+                links_path.write_bytes(submission.links_file)
+            return self._client.plan_run(
+                submission.protein_site,
+                submission.rna_site,
+                protein_dataset=submission.protein_dataset,
+                rna_dataset=submission.rna_dataset,
+                links=links_path,
+                seed=submission.seed,
+                sample_size=sample_size,
+            )
+
+    async def _command_run(self, request: web.Request) -> web.Response:
+        command = self._client.cancel_run if request.match_info["action"] == "cancel" else self._client.resume_run
+        return _create_json_response({"run": await asyncio.to_thread(command, request.match_info["run_id"])})
+
+    async def _get_report(self, request: web.Request) -> web.Response:
+        summary = await asyncio.to_thread(fetch_summary, self._client, request.match_info["run_id"])
+        return web.Response(
+            text=await asyncio.to_thread(page.render_report, summary),
+            content_type="text/html",
+            headers={"Content-Security-Policy": page.CONTENT_SECURITY_POLICY},
+        )
+
+
+@web.middleware
+async def _convert_errors(request: web.Request, handler: Handler) -> web.StreamResponse:
+    try:
+        return await handler(request)
+    except FedmatchError as error:
+        return web.Response(status=_ERROR_STATUSES.get(type(error), 400), text=str(error))
+
+
+async def _get_asset(request: web.Request) -> web.Response:
+    name = request.match_info["name"]
+    if name not in _ASSET_TYPES:
+        raise web.HTTPNotFound
+    body = resources.files("fedmatch.report").joinpath("assets", name).read_bytes()
+    return web.Response(body=body, content_type=_ASSET_TYPES[name], charset="utf-8")
+
+
+def _create_json_response(value: object) -> web.Response:
+    return web.Response(body=msgspec.json.encode(value), content_type="application/json")
+
+
+@asynccontextmanager
+async def serve_dashboard(directory: Path, port: int = 0) -> AsyncIterator[str]:
+    """Serve the dashboard of the researcher whose credentials are in `directory`, and yield its secret URL."""
+    dashboard = _Dashboard(directory)
+    runner = web.AppRunner(dashboard.create_application(), access_log=None)  # An access log would hold the token.
+    await runner.setup()
+    try:
+        await web.TCPSite(runner, _HOST, port).start()
+        yield f"http://{_HOST}:{runner.addresses[0][1]}/{dashboard.token}/"
+    finally:
+        await runner.cleanup()

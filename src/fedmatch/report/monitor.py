@@ -1,0 +1,120 @@
+"""The dashboard's view of the consortium. It is refreshed in the background, so that a slow server never blocks it."""
+
+import asyncio
+import time
+from collections import Counter
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from typing import Generic, Literal, TypeVar
+
+import msgspec
+
+from fedmatch.client import Client
+from fedmatch.errors import FedmatchError
+from fedmatch.protocol.api import Overview, RunStatus
+from fedmatch.protocol.spec import Side
+
+RUN_COUNT = 200
+_OWNER_QUERY_COUNT = 10
+_MIN_REFRESH_SECONDS = 0.5
+_Value = TypeVar("_Value")
+
+
+class Dataset(msgspec.Struct, frozen=True):
+    name: str
+    side: Side
+    cell_count: int
+
+
+class Site(msgspec.Struct, frozen=True):
+    name: str
+    state: Literal["online", "partial", "offline"]
+    """Whether all, some or none of the servers that answer are connected to the site."""
+    datasets: list[Dataset]
+
+
+class Server(msgspec.Struct, frozen=True):
+    name: str
+    state: Literal["online", "offline"]
+    site_count: int | None = None
+    shard_count: int | None = None
+
+
+class Shard(msgspec.Struct, frozen=True):
+    name: str
+    state: Literal["idle", "busy"]
+    server: str
+
+
+class Nodes(msgspec.Struct, frozen=True):
+    servers: list[Server]
+    sites: list[Site]
+    shards: list[Shard]
+
+
+class Snapshot(msgspec.Struct, Generic[_Value], frozen=True):
+    value: _Value | None
+    """The result of the last query that succeeded."""
+    age_seconds: float | None
+    error: str | None
+    """The error of the last query, if it failed."""
+
+
+class Monitor(Generic[_Value]):
+    """Caches a blocking query. It is repeated only on demand, so a dashboard with no open page causes no load."""
+
+    def __init__(self, query: Callable[[], _Value]) -> None:
+        self._query = query
+        self._value: _Value | None = None
+        self._error: str | None = None
+        self._success_time: float | None = None
+        self._task: asyncio.Task[None] | None = None
+
+    def get_snapshot(self) -> Snapshot[_Value]:
+        """Return the cached result, and start a refresh unless one is in progress."""
+        if self._task is None or self._task.done():
+            self._task = asyncio.create_task(self._refresh_value())
+        age_seconds = None if self._success_time is None else time.monotonic() - self._success_time
+        return Snapshot(self._value, age_seconds, self._error)
+
+    async def _refresh_value(self) -> None:
+        start_time = time.monotonic()
+        try:
+            self._value = await asyncio.to_thread(self._query)
+            self._success_time, self._error = time.monotonic(), None
+        except FedmatchError as error:
+            self._error = str(error)
+        await asyncio.sleep(start_time + _MIN_REFRESH_SECONDS - time.monotonic())
+
+
+def fetch_runs(client: Client) -> list[RunStatus]:
+    """Return the newest runs. Only a run's own server knows every cause of a pause, so it is asked for the oldest."""
+    statuses = {status.run_id: status for status in client.list_runs(RUN_COUNT)}
+    unexplained = [status for status in statuses.values() if not status.is_terminal and not status.waiting_for]
+    with suppress(FedmatchError):
+        for status in unexplained[-_OWNER_QUERY_COUNT:]:
+            statuses[status.run_id] = client.get_status(status.run_id)
+    return list(statuses.values())
+
+
+def merge_overviews(server_names: Sequence[str], overviews: Sequence[Overview]) -> Nodes:
+    """Return the nodes that the servers report. A server in `server_names` without an overview is offline."""
+    servers = {name: Server(name, "offline") for name in server_names}
+    datasets: dict[str, list[Dataset]] = {}
+    connection_counts, shards = Counter[str](), {}
+    for overview in overviews:
+        connected_sites = [site.name for site in overview.sites if site.is_connected]
+        connection_counts.update(connected_sites)
+        servers[overview.server] = Server(overview.server, "online", len(connected_sites), len(overview.shards))
+        for shard in overview.shards:
+            shards[shard.name] = Shard(shard.name, "busy" if shard.is_busy else "idle", overview.server)
+        for site in overview.sites:
+            if site.is_connected or not datasets.get(site.name):  # The catalog of a disconnected site may be outdated.
+                datasets[site.name] = [Dataset(info.name, info.side, info.cell_count) for info in site.datasets]
+    sites = []
+    for name, site_datasets in datasets.items():
+        count = connection_counts[name]
+        state: Literal["online", "partial", "offline"]
+        state = "online" if count == len(overviews) else "partial" if count else "offline"
+        sites.append(Site(name, state, site_datasets))
+    return Nodes(list(servers.values()), sites, list(shards.values()))

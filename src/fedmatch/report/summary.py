@@ -1,0 +1,94 @@
+"""The numbers of a run report that the run record holds. They contain no cell-level data."""
+
+import msgspec
+
+from fedmatch.client import Client
+from fedmatch.protocol.api import RunState, RunStatus
+from fedmatch.protocol.records import RunRecord
+from fedmatch.protocol.spec import SIDES, RoundReport, Side, Spec
+
+
+class LinkAgreement(msgspec.Struct, frozen=True):
+    protein: str
+    genes: tuple[str, ...]
+    agreement: float | None
+    """None until the final round is committed."""
+
+
+class MetacellCoverage(msgspec.Struct, frozen=True):
+    side: Side
+    metacell_count: int
+    pair_count: int
+    pivot_count: int
+
+
+class RunSummary(msgspec.Struct, frozen=True):
+    run_id: str
+    state: RunState | None
+    """None for an unfinished run whose record comes from a site, because only servers know why it is unfinished."""
+    rounds: int
+    version: str | None
+    run_seconds: float | None
+    reason: str | None
+    waiting_for: tuple[str, ...]
+    is_cancel_requested: bool
+    is_removed: bool
+    is_verdict_passed: bool | None
+    """None until the final round is committed."""
+    researcher: str
+    protein_site: str
+    rna_site: str
+    submitted_at: float
+    spec: Spec
+    round_reports: list[RoundReport]
+    links: list[LinkAgreement]
+    coverage: list[MetacellCoverage]
+    """Empty until the final round is committed."""
+
+
+def fetch_summary(client: Client, run_id: str) -> RunSummary:
+    status = client.get_status(run_id)  # First, so that the record is at least as recent as the status.
+    return summarize_run(client.get_record(run_id), status)
+
+
+def summarize_run(record: RunRecord, status: RunStatus | None = None) -> RunSummary:
+    """Return the summary of `record`. `status` is used only if the record holds no definite outcome."""
+    request, reports = record.request, [commit.report for commit in record.commits]
+    final_report = reports[-1] if record.is_complete else None
+    outcome = record.outcome if record.is_settled or record.has_result else None
+    state_source = outcome or status
+    return RunSummary(
+        run_id=record.run_id,
+        state=state_source.state if state_source else None,
+        rounds=len(reports),
+        version=record.commits[-1].version if reports else None,
+        run_seconds=round(state_source.run_seconds, 3) if state_source else None,
+        reason=state_source.reason if state_source else None,
+        waiting_for=status.waiting_for if status and not outcome else (),
+        is_cancel_requested=record.cancellation is not None,
+        is_removed=record.tombstone is not None,
+        is_verdict_passed=final_report.failure is None if final_report else None,
+        researcher=request.researcher,
+        protein_site=request.protein_site,
+        rna_site=request.rna_site,
+        submitted_at=record.submitted_at,
+        spec=request.spec,
+        round_reports=reports,
+        links=_list_links(request.spec, final_report),
+        coverage=_list_coverage(final_report) if final_report else [],
+    )
+
+
+def _list_links(spec: Spec, final_report: RoundReport | None) -> list[LinkAgreement]:
+    """Return the links by descending agreement, or in the spec's order if there is no agreement yet."""
+    if final_report is None or "link_agreement" not in final_report.metrics:
+        return [LinkAgreement(link.protein, link.genes, None) for link in spec.links]
+    pairs = sorted(zip(spec.links, final_report.metrics["link_agreement"], strict=True), key=lambda pair: -pair[1])
+    return [LinkAgreement(link.protein, link.genes, agreement) for link, agreement in pairs]
+
+
+def _list_coverage(report: RoundReport) -> list[MetacellCoverage]:
+    return [
+        MetacellCoverage(side, int(count), report.pair_count, report.pivot_count)
+        for side, count in zip(SIDES, report.metrics.get("metacell_counts", ()), strict=False)
+    ]
