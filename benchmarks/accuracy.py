@@ -129,12 +129,15 @@ def record_baseline(arguments: argparse.Namespace) -> None:
         subprocess.run(["git", "archive", "--output", directory / "code.tar", commit], cwd=REPOSITORY, check=True)
         shutil.unpack_archive(directory / "code.tar", directory / "code")
         shutil.copytree(REPOSITORY / "benchmarks", directory / "code" / "benchmarks", dirs_exist_ok=True)
-        command = [sys.executable, "-m", "benchmarks.accuracy", "--groups", *get_args(Group)]
-        command += ["--jobs", str(arguments.jobs), "--output", directory / "results.json"]
-        command += ["--data", arguments.data.absolute(), "--cache", arguments.cache.absolute()]
+        command = [sys.executable, "-m", "benchmarks.accuracy", "--no-controls", "--jobs", str(arguments.jobs)]
+        command += ["--data", arguments.data.resolve(strict=True), "--output", directory / "results.json"]
         environment = os.environ | {"PYTHONPATH": str(directory / "code" / "src")}
-        subprocess.run(command, cwd=directory / "code", env=environment, check=True)
-        results = json.loads((directory / "results.json").read_text())
+        results = {}
+        for group in get_args(Group):
+            with tempfile.TemporaryDirectory(dir=directory) as cache_name:
+                group_command = [*command, "--groups", group, "--cache", cache_name]
+                subprocess.run(group_command, cwd=directory / "code", env=environment, check=True)
+            results |= json.loads((directory / "results.json").read_text())
     lines = [
         f"  {json.dumps(key)}: {json.dumps({name: value and round(value, 4) for name, value in metrics.items()})}"
         for key, metrics in ((key, result["current"]) for key, result in results.items())
