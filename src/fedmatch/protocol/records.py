@@ -63,7 +63,7 @@ class RunCommand(msgspec.Struct, frozen=True, tag="command"):
     run_id: RunId
 
 
-class Commit(msgspec.Struct, frozen=True):
+class Commit(msgspec.Struct, frozen=True, gc=False):
     version: Digest
     report: RoundReport
 

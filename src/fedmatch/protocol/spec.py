@@ -16,7 +16,7 @@ SIDES: tuple[Side, Side] = ("protein", "rna")
 PARTNER_SIDES: dict[Side, Side] = {"protein": "rna", "rna": "protein"}
 
 
-class Link(msgspec.Struct, frozen=True, array_like=True, order=True):
+class Link(msgspec.Struct, frozen=True, array_like=True, order=True, gc=False):
     """A protein marker and the genes that encode it, spelled as in the two datasets."""
 
     protein: str
@@ -46,7 +46,7 @@ class Spec(msgspec.Struct, frozen=True):
         return self.protein_dataset if side == "protein" else self.rna_dataset
 
 
-class RoundReport(msgspec.Struct, frozen=True):
+class RoundReport(msgspec.Struct, frozen=True, gc=False):
     """Totals of one round. They are part of its version and are stored on servers, so they hold no slot."""
 
     pair_count: int

@@ -1,6 +1,7 @@
 """The runtime that every long-running process shares: event loop, logs, signals and metrics."""
 
 import asyncio
+import gc
 import json
 import logging
 import signal
@@ -59,6 +60,7 @@ def run_service(directory: Path, main: Coroutine[Any, Any, None]) -> None:
         logging.basicConfig(level=logging.INFO, handlers=[handler], force=True)
         logging.captureWarnings(True)
         _start_metrics_server(load_node_config(directory))
+        gc.freeze()  # Full collections would otherwise traverse the objects of all imported modules.
         uvloop.run(_run_until_signal(directory, main))
 
 
