@@ -1,0 +1,106 @@
+import numpy as np
+import pytest
+
+from fedmatch.assignment.auction import Auction
+from fedmatch.assignment.solver import MAX_SIZE, UNIT, VECTOR_NORM, find_best_dots, solve_assignment
+from tests.assignment.instances import (
+    SHARED_INPUT_NAMES,
+    check_against_scipy,
+    check_certificate,
+    generate_clusters,
+    generate_random_case,
+    load_shared_input,
+)
+
+
+def solve_and_check(left, right, threshold):
+    result = solve_assignment(left, right, threshold)
+    check_certificate(left, right, threshold, result)
+    check_against_scipy(left, right, threshold, result)
+    return result
+
+
+@pytest.mark.parametrize("first_seed", range(0, 200, 50))
+def test_random_cases_agree_with_scipy(first_seed):
+    for seed in range(first_seed, first_seed + 50):
+        solve_and_check(*generate_random_case(seed, max_size=700))
+
+
+@pytest.mark.parametrize("sizes", [(1, 1), (1, 3000), (3000, 1), (30, 5000), (1300, 1100), (1100, 1300)])
+@pytest.mark.parametrize("correlation", [-4, 0.8])
+def test_unequal_sizes_agree_with_scipy(sizes, correlation):
+    left, right = generate_clusters(np.random.default_rng(1), sizes, 20)
+    result = solve_and_check(left, right, int(correlation * UNIT))
+    assert correlation > -1 or len(result.rows) == min(sizes)
+
+
+def test_permuted_copy_is_recovered():
+    generator = np.random.default_rng(2)
+    (left,) = generate_clusters(generator, [3000], 32, spread=1)
+    permutation = generator.permutation(len(left))
+    result = solve_assignment(left, left[permutation], UNIT // 2)
+    assert np.array_equal(permutation[result.columns], np.arange(len(left)))
+
+
+@pytest.mark.parametrize("copy_counts", [(4000, 0), (0, 4000), (4000, 3000), (5000, 5000)])
+def test_thousands_of_identical_rows_are_certified(copy_counts):
+    left, right = generate_clusters(np.random.default_rng(3), (5000, 5000), 16)
+    left[: copy_counts[0]] = right[: copy_counts[1]] = left[0].copy()
+    result = solve_assignment(left, right, UNIT // 2)
+    check_certificate(left, right, UNIT // 2, result)
+    assert len(result.rows) >= max(min(copy_counts) * 0.99, 1)
+
+
+def test_zero_rows_stay_unmatched_at_a_negative_threshold():
+    left, right = generate_clusters(np.random.default_rng(4), (90, 100), 8)
+    left[::3] = right[::10] = 0
+    assert np.array_equal(solve_and_check(left, right, -2 * UNIT).rows, np.flatnonzero(np.arange(90) % 3))
+
+
+@pytest.mark.parametrize("left", [np.zeros((0, 2)), np.zeros((5, 2)), np.tile([0, VECTOR_NORM], (1500, 1))])
+def test_nothing_above_the_threshold_gives_no_pairs(left):
+    right = np.tile(np.int16([VECTOR_NORM, 0]), (1200, 1))
+    result = solve_and_check(left.astype(np.int16), right, 0)
+    assert len(result.rows) == 0 and result.mean_gap == 0
+
+
+@pytest.mark.parametrize("name", SHARED_INPUT_NAMES)
+def test_shared_inputs_are_certified(shared_data, name):
+    left, right, threshold = load_shared_input(shared_data, name)
+    result = solve_assignment(left, right, threshold)
+    check_certificate(left, right, threshold, result, row_stride=1 + len(left) // 3000)
+    if len(left) < 1000:
+        check_against_scipy(left, right, threshold, result)
+
+
+@pytest.mark.parametrize("skipped_methods", [["solve"], ["solve", "repair_rows"]])
+@pytest.mark.parametrize("correlation", [-2, 0.7])
+def test_certificate_rejects_an_unsolved_auction_and_fallbacks_solve_it(monkeypatch, skipped_methods, correlation):
+    for name in skipped_methods:
+        monkeypatch.setattr(Auction, name, lambda *arguments: None)
+    left, right = generate_clusters(np.random.default_rng(5), (700, 900), 16)
+    assert len(solve_and_check(left, right, int(correlation * UNIT)).rows) > 300
+
+
+def test_best_dots_are_exact():
+    for seed in range(60):
+        left, right, _ = generate_random_case(seed, max_size=900)
+        assert np.array_equal(find_best_dots(left, right), (left.astype(float) @ right.T.astype(float)).max(axis=1))
+    left, right = generate_clusters(np.random.default_rng(6), (50, 20_000), 3, cluster_count=1)
+    assert np.array_equal(find_best_dots(-left, right), (-left.astype(int) @ right.T).max(axis=1))
+
+
+@pytest.mark.parametrize(
+    ("left", "message"),
+    [
+        (np.ones((3, 4), np.float32), "2-D int16"),
+        (np.ones(4, np.int16), "2-D int16"),
+        (np.ones((3, 5), np.int16), "same dimension"),
+        (np.ones((3, 513), np.int16), "must be within"),
+        (np.ones((MAX_SIZE + 1, 4), np.int16), "must be within"),
+        (np.full((3, 4), -32768, np.int16), "norm 65536"),
+    ],
+)
+def test_invalid_vectors_are_refused(left, message):
+    with pytest.raises(ValueError, match=message):
+        solve_assignment(left, np.ones((3, 4), np.int16), 0)
