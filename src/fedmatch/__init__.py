@@ -4,8 +4,9 @@ from typing import TYPE_CHECKING, Any
 
 if TYPE_CHECKING:
     from fedmatch.client import Client
+    from fedmatch.site.annotate import annotate
 
-__all__ = ["Client"]
+__all__ = ["Client", "annotate"]
 
 
 def __getattr__(name: str) -> Any:
@@ -14,4 +15,8 @@ def __getattr__(name: str) -> Any:
         from fedmatch.client import Client
 
         return Client
+    if name == "annotate":
+        from fedmatch.site.annotate import annotate
+
+        return annotate
     raise AttributeError(f"module 'fedmatch' has no attribute {name!r}")

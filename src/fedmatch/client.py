@@ -10,11 +10,12 @@ from typing import TYPE_CHECKING, Any, Literal, TypeVar
 
 import msgspec
 
-from fedmatch.errors import InputError, NotFoundError, UnavailableError
+from fedmatch.errors import InputError, NotFoundError, PolicyError, UnavailableError
 from fedmatch.protocol import api
 from fedmatch.protocol.messages import DatasetInfo
 from fedmatch.protocol.ownership import rank_servers
 from fedmatch.protocol.records import RUN_ID_PATTERN, RunCommand, RunRecord, RunRequest, Signed
+from fedmatch.protocol.releases import ReleaseKind, ReleaseRequest, create_release_request
 from fedmatch.protocol.spec import DEFAULT_SAMPLE_SIZE, Parameters, Side, Spec
 from fedmatch.transport.config import load_node_config
 from fedmatch.transport.https import ConnectionPool, post_request
@@ -26,6 +27,7 @@ if TYPE_CHECKING:
 _Reply = TypeVar("_Reply")
 _TIMEOUT_SECONDS = 4.0
 _LONG_POLL_SECONDS = 1.5
+_RELAY_SECONDS = 60.0
 _RETRY_SECONDS = 0.2
 _AVOIDANCE_SECONDS = 30.0
 """How long a server that gave no response is asked last."""
@@ -100,7 +102,7 @@ class Client:
             statuses.append(status)
         return max(statuses, key=lambda status: (status.rounds, -len(status.waiting_for)))
 
-    def _sign_statement(self, statement: RunRequest | RunCommand) -> Signed:
+    def _sign_statement(self, statement: RunRequest | RunCommand | ReleaseRequest) -> Signed:
         from fedmatch.transport.signatures import sign_message  # Slow to import, and `run status` does not need it.
 
         body = msgspec.msgpack.encode(statement)
@@ -202,6 +204,46 @@ class Client:
     def resume_run(self, run_id: str) -> api.RunStatus:
         """Retry a paused run now instead of after its backoff."""
         return self._query_owner(api.ResumeRun(run_id), run_id)
+
+    def transfer_labels(
+        self, run_id: str, column: str, *, sender: Side = "rna", on_progress: Callable[[float], None] | None = None
+    ) -> api.ReleaseStatus:
+        """Have the `sender` site of a succeeded run release its annotation `column` to the other site.
+
+        Returns once the receiver has stored it. Raises `PolicyError` if the sender refuses. A repetition is harmless.
+        """
+        return self._request_release(run_id, sender, "labels", (column,), on_progress)
+
+    def impute_genes(
+        self, run_id: str, genes: Iterable[str], *, on_progress: Callable[[float], None] | None = None
+    ) -> api.ReleaseStatus:
+        """Have the RNA site release `genes` to the protein site. Otherwise like `transfer_labels`."""
+        names = (genes,) if isinstance(genes, str) else tuple(dict.fromkeys(genes))
+        return self._request_release(run_id, "rna", "genes", names, on_progress)
+
+    def _request_release(
+        self,
+        run_id: str,
+        sender: Side,
+        kind: ReleaseKind,
+        names: tuple[str, ...],
+        on_progress: Callable[[float], None] | None,
+    ) -> api.ReleaseStatus:
+        run = self.get_status(run_id)
+        if run.state != "succeeded":
+            raise (InputError if run.is_terminal else UnavailableError)(f"run {run_id} is {run.state}, not succeeded")
+        request = api.RequestRelease(
+            self._sign_statement(create_release_request(run_id, run.version, sender, kind, names))
+        )
+        while True:
+            status = next(self._query_servers(request, api.ReleaseStatus, run_id, _RELAY_SECONDS))[1]
+            if status.reason is not None:
+                raise (PolicyError if status.state == "refused" else InputError)(status.reason)
+            if on_progress is not None:
+                on_progress(status.progress)
+            if status.state == "delivered":
+                return status
+            time.sleep(_RETRY_SECONDS)
 
     def get_record(self, run_id: str) -> RunRecord:
         """Return the run's request, and the version and report of each committed round."""

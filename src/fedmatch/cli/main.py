@@ -6,7 +6,7 @@ import sys
 
 import typer
 
-from fedmatch.cli import certs, cluster, dashboard, match, run, serve, simulate, site
+from fedmatch.cli import certs, cluster, dashboard, match, node, run, serve, simulate, site
 from fedmatch.cli.exit_codes import ExitCode, get_exit_code
 from fedmatch.errors import FedmatchError
 
@@ -19,6 +19,8 @@ app = typer.Typer(
 )
 app.command("simulate")(simulate.simulate)
 app.command("match", epilog=match.EPILOG)(match.match_datasets)
+app.command("init", epilog=node.INIT_EPILOG)(node.create_node)
+app.command("check", epilog=node.CHECK_EPILOG)(node.check_node)
 app.command("server", epilog="Example: fedmatch server --directory server-1")(serve.start_server)
 app.command("shard", epilog="Example: fedmatch shard --directory shard-1")(serve.start_shard)
 app.command("dashboard", epilog=dashboard.EPILOG)(dashboard.start_dashboard)

@@ -8,11 +8,14 @@ import typer
 from fedmatch.cli import inspect
 from fedmatch.cli.options import (
     DEFAULT_METACELL_COUNT,
+    GeneList,
     JsonFlag,
+    LabelColumn,
     LinksPath,
     MetacellCount,
     SampleSize,
     Seed,
+    parse_genes,
     parse_sample_size,
     print_json,
     print_links,
@@ -21,7 +24,7 @@ from fedmatch.cli.progress import show_progress
 from fedmatch.cli.site import ValueScaleOption
 from fedmatch.protocol.spec import DEFAULT_SAMPLE_SIZE
 
-EPILOG = "Example: fedmatch match --protein codex.csv --rna rna.h5ad --output matched"
+EPILOG = "Example: fedmatch match --protein codex.csv --rna rna.h5ad --output matched --transfer-label cell_type"
 
 _LayerOption = Annotated[str | None, typer.Option(help="h5ad layer to read instead of X; 'raw' for raw.X.")]
 
@@ -31,6 +34,8 @@ def match_datasets(
     rna_path: Annotated[Path, typer.Option("--rna", help="The RNA dataset.")],
     output_directory: Annotated[Path, typer.Option("--output", help="For protein.h5ad, rna.h5ad and run.json.")],
     links_path: LinksPath = None,
+    label_column: LabelColumn = None,
+    genes: GeneList = None,
     shard_count: Annotated[int, typer.Option("--shards", min=1, max=64, help="Shard processes.")] = 1,
     seed: Seed = 0,
     sample_size: SampleSize = str(DEFAULT_SAMPLE_SIZE),
@@ -47,6 +52,8 @@ def match_datasets(
     as_json: JsonFlag = False,
 ) -> None:
     """Match two files that you hold, on site, server and shard processes that this command starts and stops.
+
+    --transfer-label sends the column from each file that has it to the other one.
 
     --compartment, --id-column, --drop-feature and --keep-feature apply to the protein file.
     """
@@ -74,6 +81,8 @@ def match_datasets(
             },
             output_directory,
             links_path=links_path,
+            label_column=label_column,
+            imputed_genes=() if genes is None else parse_genes(genes),
             shard_count=shard_count,
             seed=seed,
             sample_size=parse_sample_size(sample_size),

@@ -8,6 +8,7 @@ import msgspec
 import typer
 
 from fedmatch.errors import InputError
+from fedmatch.protocol.releases import MAX_GENE_COUNT
 
 if TYPE_CHECKING:
     from fedmatch.links.resolve import ResolvedLinks
@@ -28,6 +29,12 @@ LinksPath = Annotated[
     Path | None, typer.Option("--links", help="CSV with the columns protein,gene. Default: the built-in table.")
 ]
 MetacellCount = Annotated[int, typer.Option("--metacells", help="Upper limit of the number of meta-cells per site.")]
+LabelColumn = Annotated[
+    str | None, typer.Option("--transfer-label", metavar="COLUMN", help="An annotation column to transfer.")
+]
+GeneList = Annotated[
+    str | None, typer.Option("--impute-genes", metavar="A,B", help="Genes to impute onto the protein cells.")
+]
 DEFAULT_METACELL_COUNT = 60_000
 
 
@@ -37,6 +44,13 @@ def parse_sample_size(text: str) -> int | Literal["all"]:
     if not text.isdecimal():
         raise InputError(f"--sample-size must be a number or 'all', got {text!r}")
     return int(text)
+
+
+def parse_genes(text: str) -> tuple[str, ...]:
+    genes = tuple(dict.fromkeys(filter(None, map(str.strip, text.split(",")))))
+    if not 1 <= len(genes) <= MAX_GENE_COUNT:
+        raise InputError(f"expected 1 to {MAX_GENE_COUNT} gene names separated by commas, got {len(genes)}")
+    return genes
 
 
 def print_json(value: object) -> None:

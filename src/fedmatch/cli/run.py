@@ -1,6 +1,7 @@
 """`fedmatch run`: the researcher's commands."""
 
 from datetime import datetime
+from functools import partial
 from typing import Annotated
 
 import msgspec
@@ -16,13 +17,15 @@ from fedmatch.cli.options import (
     RunIdArgument,
     SampleSize,
     Seed,
+    parse_genes,
     parse_sample_size,
     print_json,
     print_links,
 )
+from fedmatch.cli.progress import show_progress
 from fedmatch.client import Client
-from fedmatch.protocol.api import MAX_LIST_COUNT, RunStatus
-from fedmatch.protocol.spec import DEFAULT_SAMPLE_SIZE
+from fedmatch.protocol.api import MAX_LIST_COUNT, ReleaseStatus, RunStatus
+from fedmatch.protocol.spec import DEFAULT_SAMPLE_SIZE, Side
 
 app = typer.Typer(help="Submit and follow runs.", no_args_is_help=True)
 app.command("report", epilog=report.EPILOG)(report.write_report)
@@ -91,6 +94,42 @@ def wait_for_run(
         raise typer.Exit(ExitCode.RUN_NOT_SUCCEEDED if status.is_terminal else ExitCode.TIMEOUT)
 
 
+def _print_delivery(status: ReleaseStatus, as_json: bool) -> None:
+    if as_json:
+        print_json(status)
+    else:
+        print(f"Delivered from {status.sender} to {status.receiver}, where `fedmatch site export` now includes it.")
+
+
+@app.command("transfer-labels", epilog="Example: fedmatch run transfer-labels RUN_ID --cluster DIR --column cell_type")
+def transfer_labels(
+    run_id: RunIdArgument,
+    cluster: ClusterDirectory,
+    column: Annotated[str, typer.Option(help="The annotation column in the sending site's source.")],
+    sender: Annotated[Side, typer.Option("--from", help="The sending side.")] = "rna",
+    as_json: JsonFlag = False,
+) -> None:
+    """Release pooled labels from one site of a succeeded run to the other. Exits with 6 if its policy forbids it."""
+    with show_progress() as report_progress:
+        on_progress = partial(report_progress, "Transferring labels")
+        status = Client(cluster).transfer_labels(run_id, column, sender=sender, on_progress=on_progress)
+    _print_delivery(status, as_json)
+
+
+@app.command("impute-genes", epilog="Example: fedmatch run impute-genes RUN_ID --cluster DIR --genes GZMB,FOXP3")
+def impute_genes(
+    run_id: RunIdArgument,
+    cluster: ClusterDirectory,
+    genes: Annotated[str, typer.Option(metavar="A,B", help="Gene names, separated by commas.")],
+    as_json: JsonFlag = False,
+) -> None:
+    """Release pooled gene means from the RNA site to the protein site. Exits with 6 if its policy forbids it."""
+    with show_progress() as report_progress:
+        on_progress = partial(report_progress, "Imputing genes")
+        status = Client(cluster).impute_genes(run_id, parse_genes(genes), on_progress=on_progress)
+    _print_delivery(status, as_json)
+
+
 @app.command("cancel", epilog="Example: fedmatch run cancel RUN_ID --cluster DIR")
 def cancel_run(run_id: RunIdArgument, cluster: ClusterDirectory, as_json: JsonFlag = False) -> None:
     """Cancel one of your runs. A run that has already ended keeps its state."""
@@ -109,7 +148,7 @@ def resume_run(run_id: RunIdArgument, cluster: ClusterDirectory, as_json: JsonFl
 
 @app.command("remove", epilog="Example: fedmatch run remove RUN_ID --cluster DIR")
 def remove_run(run_id: RunIdArgument, cluster: ClusterDirectory, as_json: JsonFlag = False) -> None:
-    """Remove one of your ended runs. Both sites delete their halves; exported files and audit logs stay."""
+    """Remove one of your ended runs. Both sites delete its halves and releases; exports and audit logs stay."""
     _print_status(Client(cluster).remove_run(run_id), as_json)
 
 

@@ -5,22 +5,23 @@ from typing import Annotated, Literal
 
 import typer
 
-from fedmatch.cli import inspect, serve
+from fedmatch.cli import governance, inspect, serve
 from fedmatch.cli.options import (
     DEFAULT_METACELL_COUNT,
-    JsonFlag,
     MetacellCount,
     NodeDirectory,
     RunIdArgument,
-    print_json,
 )
 from fedmatch.cli.progress import show_progress
 from fedmatch.protocol.spec import Side
 from fedmatch.system import count_cores
 
-app = typer.Typer(help="Prepare datasets, serve them, and export results at a site.", no_args_is_help=True)
+app = typer.Typer(
+    help="Prepare and serve datasets, export results, and govern what leaves a site.", no_args_is_help=True
+)
 app.command("inspect")(inspect.inspect_file)
 app.command("serve", epilog="Example: fedmatch site serve --directory site")(serve.start_site)
+app.add_typer(governance.app)
 
 ValueScaleOption = Annotated[
     Literal["counts", "intensities", "log", "scaled"] | None,
@@ -93,33 +94,13 @@ def prepare_file(
 def export_half(
     run_id: RunIdArgument,
     directory: NodeDirectory,
-    output_path: Annotated[Path, typer.Option("--output", help="The file to write.")],
+    output_path: Annotated[Path, typer.Option("--output", help="The file to write: .h5ad, .csv or .parquet.")],
+    label_column: Annotated[
+        str | None, typer.Option(help="Which transferred column becomes match_label. Default: the last one received.")
+    ] = None,
 ) -> None:
-    """Write this site's half of a succeeded run, one row for each cell."""
+    """Write this site's half of a succeeded run, one row for each cell, with the labels and genes received."""
     from fedmatch.site.export import export_result
 
-    export_result(directory, run_id, output_path)
+    export_result(directory, run_id, output_path, label_column)
     print(f"Wrote {output_path}.")
-
-
-@app.command("audit", epilog="Example: fedmatch site audit --directory site --run RUN_ID")
-def show_audit_log(
-    directory: NodeDirectory,
-    run_id: Annotated[str | None, typer.Option("--run", help="Show only this run.")] = None,
-    as_json: JsonFlag = False,
-) -> None:
-    """Show what left this site, to whom, and for which run."""
-    from fedmatch.site.audit import read_audit_entries
-    from fedmatch.site.layout import load_layout
-
-    for entry in read_audit_entries(load_layout(directory)):
-        if run_id in (None, entry.run_id):
-            if as_json:
-                print_json(entry)
-            else:
-                run = (
-                    f" for run {entry.run_id} of {entry.researcher}, round {entry.round_index}" if entry.run_id else ""
-                )
-                content = ", ".join(f"{name} {value}" for name, value in entry.content.items())
-                route = f"to {entry.recipient} via {entry.server}"
-                print(f"{entry.time:%Y-%m-%d %H:%M:%SZ} {entry.kind} {route}{run}: {content}")

@@ -3,6 +3,7 @@
 import tempfile
 from collections.abc import Mapping
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from typing import Literal
 
@@ -30,6 +31,8 @@ def match_files(
     output_directory: Path,
     *,
     links_path: Path | None,
+    label_column: str | None = None,
+    imputed_genes: tuple[str, ...] = (),
     shard_count: int,
     seed: int,
     sample_size: int | Literal["all"],
@@ -47,7 +50,7 @@ def match_files(
         try:
             # These start while the files are prepared. Further shards start later, from numba's cache.
             cluster.start_processes(["server-1", "shard-1", *SIDES])
-            genes = _find_linked_genes(paths, options, requested)
+            genes, label_senders = _check_names(paths, options, requested, label_column, imputed_genes)
             options = {**options, "rna": msgspec.structs.replace(options["rna"], extra_genes=genes)}
             value_scales = {side: _prepare_site(cluster, paths[side], options[side], report_progress) for side in SIDES}
             cluster.start_processes()
@@ -61,6 +64,11 @@ def match_files(
                 cluster.check_processes()
             if status.state != "succeeded":
                 raise RunError(f"the run is {status.state}: {status.reason}")
+            for side in label_senders:
+                on_progress = partial(report_progress, f"{side}: Transferring labels")
+                client.transfer_labels(plan.run_id, str(label_column), sender=side, on_progress=on_progress)
+            if imputed_genes:
+                client.impute_genes(plan.run_id, imputed_genes, on_progress=partial(report_progress, "Imputing genes"))
         finally:
             cluster.stop_processes()
         _export_halves(cluster, status, output_directory)
@@ -82,20 +90,30 @@ def _check_output_directory(output_directory: Path, paths: Mapping[Side, Path]) 
             raise InputError(f"the output would overwrite {path}; choose another output directory")
 
 
-def _find_linked_genes(
-    paths: Mapping[Side, Path], options: Mapping[Side, PrepareOptions], requested: list[tuple[str, str]] | None
-) -> tuple[str, ...]:
-    """Check the links before the long preparation, and return the genes that they use."""
-    from fedmatch.site.inspection import read_feature_names
+def _check_names(
+    paths: Mapping[Side, Path],
+    options: Mapping[Side, PrepareOptions],
+    requested: list[tuple[str, str]] | None,
+    label_column: str | None,
+    imputed_genes: tuple[str, ...],
+) -> tuple[tuple[str, ...], list[Side]]:
+    """Check all names before the long preparation. Return the linked genes and the sides that have `label_column`."""
+    from fedmatch.site.aggregation import find_gene_indices
+    from fedmatch.site.inspection import read_source_names
 
-    markers, genes = (read_feature_names(paths[side], options[side]) for side in SIDES)
-    resolved = resolve_links(markers, genes, requested)
+    names = {side: read_source_names(paths[side], options[side]) for side in SIDES}
+    find_gene_indices(names["rna"].features, imputed_genes)
+    label_senders = [side for side in SIDES if label_column in names[side].columns]
+    if label_column is not None and not label_senders:
+        columns = "; ".join(f"the {side} file has {list(names[side].columns)}" for side in SIDES)
+        raise InputError(f"neither file has the annotation column {label_column!r}: {columns}")
+    resolved = resolve_links(names["protein"].features, names["rna"].features, requested)
     if len(resolved.links) < MIN_LINK_COUNT:
         raise InputError(
             f"too few links: {len(resolved.links)} markers are linked to a gene, but at least {MIN_LINK_COUNT} are "
             f"required; list more with --links. Unlinked markers: {', '.join(resolved.unlinked_markers) or 'none'}"
         )
-    return tuple(sorted({gene for link in resolved.links for gene in link.genes}))
+    return tuple(sorted({gene for link in resolved.links for gene in link.genes})), label_senders
 
 
 def _prepare_site(cluster: LocalCluster, path: Path, options: PrepareOptions, report_progress: ReportProgress) -> str:

@@ -85,6 +85,11 @@ def _issue_certificate_once(authority_directory: Path, node_directory: Path, ide
 def write_open_policy(node_directory: Path) -> None:
     """Allow the cluster's researcher everything but lower floors. For synthetic data, or for one custodian's files."""
     policy = Policy(
-        researchers=(RESEARCHER_NAME,), partners=(WILDCARD,), datasets=(WILDCARD,), linkable_features=(WILDCARD,)
+        researchers=(RESEARCHER_NAME,),
+        partners=(WILDCARD,),
+        datasets=(WILDCARD,),
+        linkable_features=(WILDCARD,),
+        released_labels=(WILDCARD,),
+        released_genes=(WILDCARD,),
     )
     write_policy(load_layout(node_directory).policy_path, policy)

@@ -63,10 +63,17 @@ def prepare_dataset(
     return load_dataset(output_directory)
 
 
-def verify_source(dataset: PreparedDataset, source: CellSource, *, thread_count: int = 1) -> None:
+def verify_source(
+    dataset: PreparedDataset,
+    source: CellSource,
+    *,
+    thread_count: int = 1,
+    report_progress: Callable[[str, float], None] | None = None,
+) -> None:
     """Raise InputError unless `source` has the feature names, cell names and values that `dataset` was made from."""
+    workers = Workers(thread_count, report_progress)
     if source.cell_count != dataset.cell_count or not hmac.compare_digest(
-        scan_source(source, source.read_cell_names(), dataset.value_scale, Workers(thread_count)).content_hash,
+        scan_source(source, source.read_cell_names(), dataset.value_scale, workers).content_hash,
         dataset.secret,
     ):
         raise InputError(f"the source differs from the content that dataset {dataset.digest} was prepared from")

@@ -28,6 +28,12 @@ class ResumeRun(Message, frozen=True):
     run_id: RunId
 
 
+class RequestRelease(Message, frozen=True):
+    """Repeated until the release is no longer pending."""
+
+    signed_release: Signed
+
+
 class GetStatus(Message, frozen=True):
     run_id: RunId
     wait_seconds: Annotated[float, msgspec.Meta(ge=0, le=30)] = 0.0
@@ -77,6 +83,14 @@ class RunStatus(msgspec.Struct, frozen=True):
         return self.state not in ("queued", "running", "paused")
 
 
+class ReleaseStatus(msgspec.Struct, frozen=True):
+    state: Literal["pending", "delivered", "refused", "failed"]
+    sender: str
+    receiver: str
+    progress: float
+    reason: str | None = None
+
+
 class SiteInfo(msgspec.Struct, frozen=True):
     name: str
     is_connected: bool
@@ -96,5 +110,7 @@ class Overview(msgspec.Struct, frozen=True):
     shards: tuple[ShardInfo, ...]
 
 
-Request = SubmitRun | CommandRun | ResumeRun | GetStatus | GetRecord | ListRuns | GetSites | GetOverview
-Reply = RunStatus | RunRecord | Overview | list[RunStatus] | list[SiteInfo]
+Request = (
+    SubmitRun | CommandRun | ResumeRun | RequestRelease | GetStatus | GetRecord | ListRuns | GetSites | GetOverview
+)
+Reply = RunStatus | ReleaseStatus | RunRecord | Overview | list[RunStatus] | list[SiteInfo]

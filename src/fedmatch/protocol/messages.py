@@ -7,7 +7,8 @@ from typing import Annotated, Literal
 
 import msgspec
 
-from fedmatch.protocol.records import MAX_ROUND_COUNT, Digest, Name, Outcome, RunId, RunRecord
+from fedmatch.protocol.records import MAX_ROUND_COUNT, Digest, Name, Outcome, RunId, RunRecord, Signed
+from fedmatch.protocol.releases import ReleaseContent
 from fedmatch.protocol.spec import Parameters, RoundReport, Side
 
 MAX_MESSAGE_BYTES = 128 << 20
@@ -117,6 +118,28 @@ class Merged(Message, frozen=True):
     record: RunRecord
 
 
+# Releases: a server calls the sending site, then the receiving site.
+
+
+class ComputeRelease(Message, frozen=True):
+    signed_release: Signed
+
+
+class ReleasePending(Message, frozen=True):
+    progress: float
+
+
+class Release(Message, frozen=True):
+    """The sender's reply to `ComputeRelease`, and the request to the receiver."""
+
+    signed_release: Signed
+    content: ReleaseContent
+
+
+class ReleaseStored(Message, frozen=True):
+    pass
+
+
 # Catch-up and membership: sites and servers call each other.
 
 
@@ -219,8 +242,8 @@ class Scanned(Message, frozen=True):
 
 RunMessage = Open | Step | Accept | Finish | Merge
 RunReply = Opened | StepOutput | Accepted | Finished | Merged | Rejected
-ServerToSite = RunMessage | Close | Pull | Page | ServerStatus
-SiteToServer = RunReply | Pull | Page | RecordsChanged | Catalog | SiteStatus
+ServerToSite = RunMessage | ComputeRelease | Release | Close | Pull | Page | ServerStatus
+SiteToServer = RunReply | ReleasePending | Release | ReleaseStored | Pull | Page | RecordsChanged | Catalog | SiteStatus
 ServerToShard = Solve
 ShardToServer = Solved | ShardStatus
 LeadToShard = LoadProblem | Scan

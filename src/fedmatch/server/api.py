@@ -12,7 +12,9 @@ from msgspec.structs import replace
 from fedmatch.errors import FedmatchError, InputError, NotFoundError, UnavailableError
 from fedmatch.protocol import api, messages
 from fedmatch.protocol.records import RunCommand, RunRecord, Signed
+from fedmatch.protocol.releases import decode_release_request
 from fedmatch.replication import RecordVerifier
+from fedmatch.server.releases import relay_release
 from fedmatch.server.scheduler import Scheduler
 from fedmatch.server.status import get_run_status
 from fedmatch.transport.endpoints import get_request_identity
@@ -55,6 +57,9 @@ class ResearcherApi:
                 if run := self._runs.active.get(request.run_id):
                     run.retry_time, run.failure_count = 0.0, 0
                 return self._get_status(record)
+            case api.RequestRelease():
+                record = await self._find_record(decode_release_request(request.signed_release).run_id)
+                return await relay_release(self._sites, record, request.signed_release)
             case api.GetStatus():
                 return await self._wait_for_status(request)
             case api.GetRecord():

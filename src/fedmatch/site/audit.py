@@ -3,7 +3,7 @@
 import os
 import threading
 import uuid
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import Literal
@@ -19,7 +19,7 @@ _MAX_SEGMENT_BYTES = 16 << 20
 class AuditEntry(msgspec.Struct, frozen=True, kw_only=True):
     time: datetime = msgspec.field(default_factory=lambda: datetime.now(UTC))
     kind: str
-    """What left: `catalog`, `scores` or `summary`."""
+    """What left: `catalog`, `scores`, `summary`, `labels` or `genes`."""
     server: str
     """The server that received it."""
     recipient: str
@@ -30,6 +30,8 @@ class AuditEntry(msgspec.Struct, frozen=True, kw_only=True):
     step_index: int | None = None
     content: dict[str, str]
     """The data type and shape of each array, or the digest of each published dataset."""
+    names: tuple[str, ...] = ()
+    """The genes of a release, or its annotation column followed by the labels that left."""
     byte_count: int
     digest: str
     format_version: Literal[1] = 1
@@ -101,3 +103,33 @@ def read_audit_entries(layout: SiteLayout) -> Iterator[AuditEntry]:
                 yield msgspec.json.decode(line, type=AuditEntry)
             except msgspec.DecodeError:
                 continue
+
+
+class AuditSummary(msgspec.Struct):
+    """Everything of one kind that left for one run and recipient."""
+
+    run_id: str | None
+    researcher: str | None
+    kind: str
+    recipient: str
+    first_time: datetime
+    last_time: datetime
+    message_count: int = 0
+    byte_count: int = 0
+    names: tuple[str, ...] = ()
+
+
+def summarize_entries(entries: Iterable[AuditEntry]) -> list[AuditSummary]:
+    """Return the totals of `entries`, grouped by run in the order of each run's first entry."""
+    runs: dict[str | None, dict[tuple[str, str], AuditSummary]] = {}
+    for entry in entries:
+        summary = runs.setdefault(entry.run_id, {}).setdefault(
+            (entry.kind, entry.recipient),
+            AuditSummary(entry.run_id, entry.researcher, entry.kind, entry.recipient, entry.time, entry.time),
+        )
+        summary.last_time = entry.time
+        summary.message_count += 1
+        summary.byte_count += entry.byte_count
+        if names := tuple(entry.content) if entry.kind == "catalog" else entry.names:
+            summary.names = tuple(dict.fromkeys(summary.names + names))
+    return [summary for summaries in runs.values() for summary in summaries.values()]

@@ -1,9 +1,11 @@
 """Dataset registrations: what each dataset is, and how to prepare it again after a disk loss."""
 
+import fcntl
 import shutil
 import tempfile
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any, Literal
 
@@ -22,6 +24,7 @@ from fedmatch.transport.identity import validate_name
 Source = str | SyntheticSite
 """The absolute path of a source file, or the parameters that generate one."""
 ReportProgress = Callable[[str, float], None]
+_SCRATCH_PREFIX = "preparing-"
 
 
 class Registration(msgspec.Struct, frozen=True):
@@ -54,6 +57,31 @@ def list_registrations(layout: SiteLayout) -> list[Registration]:
     """Return the site's datasets, oldest first."""
     registrations = map(read_registration, layout.catalog_directory.glob("*.json"))
     return sorted(registrations, key=lambda registration: registration.registered_at)
+
+
+@contextmanager
+def _lock_scratch_directories(layout: SiteLayout, operation: int) -> Iterator[None]:
+    with (layout.directory / "scratch.lock").open("ab") as file:
+        fcntl.flock(file, operation)
+        yield
+
+
+def remove_scratch_directories(layout: SiteLayout) -> None:
+    """Delete the scratch directories of killed processes, unless a running process is using one."""
+    with suppress(OSError), _lock_scratch_directories(layout, fcntl.LOCK_EX | fcntl.LOCK_NB):
+        for directory in layout.data_directory.glob(f"{_SCRATCH_PREFIX}*"):
+            shutil.rmtree(directory, ignore_errors=True)
+
+
+@contextmanager
+def create_scratch_directory(layout: SiteLayout) -> Iterator[Path]:
+    create_directory(layout.data_directory)
+    remove_scratch_directories(layout)
+    with (
+        _lock_scratch_directories(layout, fcntl.LOCK_SH),
+        tempfile.TemporaryDirectory(prefix=_SCRATCH_PREFIX, dir=layout.data_directory) as directory,
+    ):
+        yield Path(directory)
 
 
 def materialize_source(source: Source, scratch_directory: Path, thread_count: int) -> Path:
@@ -110,11 +138,8 @@ def register_dataset(
 ) -> Registration:
     """Prepare `source` and register it as `name`. A serving site publishes it once the policy lists that name."""
     validate_name(name)
-    create_directory(layout.data_directory)
-    with tempfile.TemporaryDirectory(prefix="preparing-", dir=layout.data_directory) as scratch_directory:
-        registration = _install_dataset(
-            layout, name, source, options, Path(scratch_directory), thread_count, report_progress
-        )
+    with create_scratch_directory(layout) as scratch_directory:
+        registration = _install_dataset(layout, name, source, options, scratch_directory, thread_count, report_progress)
     create_directory(layout.catalog_directory)
     write_file(get_registration_path(layout, name), msgspec.json.format(msgspec.json.encode(registration)))
     return registration
@@ -122,11 +147,6 @@ def register_dataset(
 
 def restore_dataset(layout: SiteLayout, registration: Registration, *, thread_count: int) -> None:
     """Prepare a lost or corrupt dataset again; raise `InputError` if its source no longer gives the same digest."""
-    scratch_directory = layout.data_directory / "restoring"
-    shutil.rmtree(scratch_directory, ignore_errors=True)
-    create_directory(scratch_directory)
-    try:
+    with create_scratch_directory(layout) as scratch_directory:
         name = registration.info.name
         _install_dataset(layout, name, registration.source, registration.options, scratch_directory, thread_count)
-    finally:
-        shutil.rmtree(scratch_directory, ignore_errors=True)

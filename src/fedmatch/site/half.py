@@ -49,7 +49,7 @@ def read_record(layout: SiteLayout, run_id: str) -> RunRecord:
 
 def _read_succeeded_record(layout: SiteLayout, run_id: str) -> RunRecord:
     record = read_record(layout, run_id)
-    if record.tombstone is not None:
+    if record.tombstone is not None or layout.get_removal_path(run_id).exists():
         raise InputError(f"run {run_id} has been removed")
     if not record.has_result:
         if record.outcome is not None and record.outcome.state != "succeeded":

@@ -58,6 +58,7 @@ class SiteHost:
     def list_missing_results(self) -> tuple[str, ...]:
         with self._lock:
             self._missing_results |= self.storage.pop_replay_requests()
+            self._missing_results = {run_id for run_id in self._missing_results if not self.storage.is_removed(run_id)}
             return tuple(sorted(self._missing_results)[:_MAX_REPORTED_REPLAYS])
 
     def handle_message(self, context: RunContext, message: messages.RunMessage, server: str) -> messages.SiteToServer:
@@ -112,6 +113,8 @@ class SiteHost:
         raise TypeError(f"a site cannot execute {type(instruction).__name__}")
 
     def _check_request(self, record: RunRecord) -> None:
+        if self.storage.is_removed(record.run_id):
+            raise RejectionError("failed", "the site's steward has removed the run")
         if not record.commits:
             try:
                 self.verifier.verify_signed(record.signed_request, require_current=True)

@@ -1,6 +1,7 @@
 """A description of how an input file is interpreted, before it is prepared."""
 
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 
@@ -33,9 +34,14 @@ class Inspection(msgspec.Struct, frozen=True):
     """On the RNA side, the features that the built-in table can link."""
 
 
-def read_feature_names(path: Path, options: PrepareOptions) -> tuple[str, ...]:
+class SourceNames(NamedTuple):
+    features: tuple[str, ...]
+    columns: tuple[str, ...]
+
+
+def read_source_names(path: Path, options: PrepareOptions) -> SourceNames:
     with open_source(path, options.side, options.source) as source:
-        return source.feature_names
+        return SourceNames(source.feature_names, source.column_names)
 
 
 def inspect_source(path: Path, side: Side | None, **options: object) -> Inspection:

@@ -37,6 +37,14 @@ class SiteLayout:
             raise InputError(f"mirror_directory in {self.directory / CONFIG_FILE} must lie outside data_directory")
         return mirror_directory
 
+    @property
+    def release_directories(self) -> tuple[Path, Path]:
+        return self.data_directory / "releases", self.mirror_directory / "releases"
+
+    def get_removal_path(self, run_id: str) -> Path:
+        """Return the path of the file whose existence states that the steward has removed the run from this site."""
+        return self.directory / "removed-runs" / run_id
+
     def get_dataset_directory(self, digest: str) -> Path:
         return self.data_directory / "datasets" / digest
 

@@ -45,13 +45,13 @@ class DatasetLibrary:
             if times != known_times or time.time_ns() - max(times) < 2e9 * _POLL_SECONDS:
                 known_times = times
                 try:
-                    self._reload_catalog()
+                    self.reload_catalog()
                 except FedmatchError as error:
                     _LOGGER.error("%s%s", error, f": {error.__cause__}" if isinstance(error, PolicyError) else "")
                 on_change()
             time.sleep(_POLL_SECONDS)
 
-    def _reload_catalog(self) -> None:
+    def reload_catalog(self) -> None:
         self._registrations = list_registrations(self._layout)
         registered = {registration.info.digest: registration for registration in self._registrations}
         for digest in (self._datasets.keys() | self._lost.keys()) - registered.keys():
@@ -88,6 +88,9 @@ class DatasetLibrary:
                     _LOGGER.exception("cannot restore dataset %s", registration.info.name)
                 self._load_dataset(digest)
             delay_seconds = min(1.5 * delay_seconds, _MAX_RESTORE_DELAY_SECONDS) if self._lost else 0.5
+
+    def read_policy(self) -> Policy:
+        return load_policy(self._layout.policy_path)
 
     def get_catalog(self) -> Catalog:
         """Return the datasets and features that the policy publishes."""

@@ -9,8 +9,34 @@ import msgspec
 from fedmatch.errors import PolicyError
 from fedmatch.files import write_file
 from fedmatch.protocol.records import RunRequest
+from fedmatch.protocol.releases import ReleaseRequest
 
 WILDCARD = "*"
+POLICY_TEMPLATE = """\
+# What this site allows. Whatever is not listed is forbidden, and so is everything if this file is invalid.
+# An edit takes effect at once. In any list, "*" allows every name.
+
+# Researchers who may start runs and request releases, by certificate name.
+researchers = []
+# Sites that this site may be matched with.
+partners = []
+# Prepared datasets to publish. Every researcher sees their names, sizes and allowed linkable features.
+datasets = []
+# Markers or genes that a run may link. Their smoothed meta-cell averages go to the shards.
+linkable_features = []
+
+# Annotation columns whose pooled labels may be released to the partner of a succeeded run.
+released_labels = []
+# Genes whose pooled means may be released to the partner of a succeeded run.
+released_genes = []
+
+# The fewest cells, and the fewest donors, behind any value that leaves. `site prepare` applies both, so a dataset
+# has to be prepared again after one is raised. A donor floor above 1 needs `site prepare --donor-column`.
+min_metacell_size = 10
+min_metacell_donors = 1
+
+format_version = 1
+"""
 
 
 class Policy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -21,6 +47,9 @@ class Policy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     datasets: tuple[str, ...] = ()
     """The published datasets."""
     linkable_features: tuple[str, ...] = ()
+    released_labels: tuple[str, ...] = ()
+    """The annotation columns that label transfer may release."""
+    released_genes: tuple[str, ...] = ()
     min_metacell_size: Annotated[int, msgspec.Meta(ge=2)] = 10
     min_metacell_donors: Annotated[int, msgspec.Meta(ge=1)] = 1
     format_version: Literal[1] = 1
@@ -34,6 +63,13 @@ class Policy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         for link in request.spec.links:
             for feature in link.get_features(side):
                 check_allowed(self.linkable_features, feature, "linkable feature")
+
+    def check_release(self, request: ReleaseRequest) -> None:
+        for name in request.names:
+            if request.kind == "labels":
+                check_allowed(self.released_labels, name, "the release of column")
+            else:
+                check_allowed(self.released_genes, name, "the release of gene")
 
     def check_floors(self, min_metacell_size: int, min_metacell_donors: int) -> None:
         """Raise `PolicyError` unless a dataset with these minima meets the floors. A donor count of 0 is unknown."""
@@ -54,7 +90,7 @@ def check_allowed(allowed: tuple[str, ...], name: str, kind: str) -> None:
 
 @lru_cache(maxsize=4)
 def _decode_policy(data: bytes) -> Policy:
-    return msgspec.toml.decode(data, type=Policy)
+    return msgspec.toml.decode(data.decode("utf-8-sig"), type=Policy)
 
 
 def load_policy(path: Path) -> Policy:

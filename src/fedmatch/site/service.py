@@ -14,10 +14,12 @@ from fedmatch.protocol import messages
 from fedmatch.protocol.records import RunRecord
 from fedmatch.replication import RecordPuller, RecordVerifier
 from fedmatch.site.audit import AuditLog
+from fedmatch.site.catalog import remove_scratch_directories
 from fedmatch.site.egress import Egress
 from fedmatch.site.host import SiteHost
 from fedmatch.site.layout import SiteLayout, load_layout
 from fedmatch.site.library import DatasetLibrary
+from fedmatch.site.releases import ReleaseHandler
 from fedmatch.site.runs import RunQueue
 from fedmatch.site.storage import RunStorage
 from fedmatch.system import count_cores
@@ -60,6 +62,7 @@ class _Site:
             RecordVerifier(layout.directory),
             on_milestone=lambda: self._call_on_loop(self._mark_records_changed),
         )
+        self._releases = ReleaseHandler(layout, self._host)
         self._queue = RunQueue(self._host, thread_count)
 
     def _call_on_loop(self, callback: Callable[[], None]) -> None:
@@ -72,6 +75,7 @@ class _Site:
         self._is_changed.set()
 
     async def serve(self) -> None:
+        remove_scratch_directories(self._layout)
         self._host.library.start_threads(lambda: self._call_on_loop(self._is_changed.set))
         check_site_kernels()
         try:
@@ -153,6 +157,8 @@ class _Site:
             case messages.Pull():
                 page = await asyncio.to_thread(self._host.ledger.read_page, message.cursor, self._host.site)
                 return self._host.egress.release_message(page, link.connection.peer.name)
+            case messages.ComputeRelease() | messages.Release():
+                return await self._releases.handle_message(message, link.connection.peer.name)
             case messages.Page():
                 link.connection.close("Page is not a request", logging.WARNING)
             case _:

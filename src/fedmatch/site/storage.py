@@ -62,6 +62,7 @@ class RunStorage:
     def __init__(self, layout: SiteLayout) -> None:
         self._checkpoint_roots = (layout.data_directory / "checkpoints", layout.mirror_directory / "checkpoints")
         self._result_directory = layout.data_directory / "results"
+        self._layout = layout
         self._replay_directory = layout.data_directory / "replay-requests"
 
     def recover_files(self) -> set[str]:
@@ -102,6 +103,10 @@ class RunStorage:
     def list_results(self) -> set[str]:
         return {path.name for path in self._result_directory.glob("[0-9a-f]*")}
 
+    def is_removed(self, run_id: str) -> bool:
+        """Return whether the steward has removed the run from this site."""
+        return self._layout.get_removal_path(run_id).exists()
+
     def request_replay(self, run_id: str) -> None:
         """Tell the serving process that both copies of the run's final checkpoint are lost."""
         (self._result_directory / run_id).unlink(missing_ok=True)
@@ -118,11 +123,11 @@ class RunStorage:
         """Once both sites hold the outcome, keep only the final checkpoint and the result of a succeeded run."""
         if record.outcome_stage < OutcomeStage.COPIED:
             return
-        if record.has_result:
+        if record.has_result and not self.is_removed(record.run_id):
             for path in (self._checkpoint_roots[0] / record.run_id).glob("[0-9a-f]*"):
                 if path.name != record.commits[-1].version:
                     path.unlink(missing_ok=True)
         else:
-            for root in self._checkpoint_roots:
+            for root in (*self._layout.release_directories, *self._checkpoint_roots):
                 shutil.rmtree(root / record.run_id, ignore_errors=True)
             (self._result_directory / record.run_id).unlink(missing_ok=True)

@@ -1,0 +1,174 @@
+"""The `fedmatch site` commands that show what leaves a site, and that list and remove what it stores."""
+
+from collections.abc import Iterable, Mapping, Sequence
+from datetime import datetime
+from itertools import groupby
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from fedmatch.cli.options import GeneList, JsonFlag, LabelColumn, NodeDirectory, parse_genes, print_json
+from fedmatch.cli.progress import show_progress
+from fedmatch.protocol.releases import ReleaseKind
+from fedmatch.transport.identity import validate_name
+
+if TYPE_CHECKING:
+    from fedmatch.site.audit import AuditEntry, AuditSummary
+
+app = typer.Typer()
+
+
+def _print_entries(entries: Iterable["AuditEntry"], *, has_origin: bool) -> None:
+    for entry in entries:
+        origin = f"{entry.time:%Y-%m-%d %H:%M:%SZ} " + (f"run {entry.run_id} " if entry.run_id else "")
+        position = "" if entry.round_index is None else f"round {entry.round_index}: "
+        content = ", ".join(f"{name} {value}" for name, value in entry.content.items())
+        names = f" {list(entry.names)}" if entry.names else ""
+        route = f"to {entry.recipient} via {entry.server}"
+        print(f"{origin if has_origin else ''}{position}{entry.kind} {route}: {content}{names}")
+
+
+def _print_summary(summary: "AuditSummary") -> None:
+    names = f": {list(summary.names)}" if summary.names else ""
+    totals = f"{summary.message_count} message(s), {summary.byte_count:,} bytes"
+    print(f"  {summary.kind} to {summary.recipient}: {totals}{names}")
+
+
+@app.command("audit", epilog="Example: fedmatch site audit --directory site --run RUN_ID --entries")
+def show_audit_log(
+    directory: NodeDirectory,
+    run_id: Annotated[str | None, typer.Option("--run", help="Show only this run.")] = None,
+    has_entries: Annotated[bool, typer.Option("--entries", help="Show every message, not totals by run.")] = False,
+    as_json: Annotated[bool, typer.Option("--json", help="Print every message as a line of JSON.")] = False,
+) -> None:
+    """Show what left this site, to whom, and for which run."""
+    from fedmatch.site.audit import read_audit_entries, summarize_entries
+    from fedmatch.site.layout import load_layout
+
+    entries = (entry for entry in read_audit_entries(load_layout(directory)) if run_id in (None, entry.run_id))
+    if as_json:
+        for entry in entries:
+            print_json(entry)
+    elif has_entries:
+        _print_entries(entries, has_origin=True)
+    else:
+        for group_run_id, group in groupby(summarize_entries(entries), lambda summary: summary.run_id):
+            summaries = list(group)
+            title = f"Run {group_run_id} of {summaries[0].researcher}" if group_run_id else "Published datasets"
+            last_time = max(summary.last_time for summary in summaries)
+            print(f"{title}, {summaries[0].first_time:%Y-%m-%d %H:%M:%SZ} to {last_time:%Y-%m-%d %H:%M:%SZ}")
+            for summary in summaries:
+                _print_summary(summary)
+
+
+@app.command("dry-run", epilog="Example: fedmatch site dry-run pbmc --directory site --researcher ada --partner lab-b")
+def show_dry_run(
+    dataset_name: Annotated[str, typer.Argument(metavar="DATASET", help="A prepared dataset.")],
+    directory: NodeDirectory,
+    researcher: Annotated[str, typer.Option(help="The researcher who would start the run.")],
+    partner: Annotated[str, typer.Option(help="The other site.")],
+    label_column: LabelColumn = None,
+    genes: GeneList = None,
+    as_json: JsonFlag = False,
+) -> None:
+    """Show every message that a run would send, without sending any. Exits with 6 if the site would refuse."""
+    from fedmatch.site.audit import summarize_entries
+    from fedmatch.site.dry_run import simulate_run
+    from fedmatch.site.layout import load_layout
+
+    validate_name(researcher)
+    validate_name(partner)
+    releases: list[tuple[ReleaseKind, tuple[str, ...]]] = []
+    if label_column is not None:
+        releases.append(("labels", (label_column,)))
+    if genes is not None:
+        releases.append(("genes", parse_genes(genes)))
+    with show_progress() as report_progress:
+        entries = simulate_run(load_layout(directory), dataset_name, researcher, partner, releases, report_progress)
+    if as_json:
+        print_json(entries)
+        return
+    _print_entries(entries, has_origin=False)
+    print("Totals, with every allowed feature linked and a partner of equal size. Nothing was sent.")
+    for summary in summarize_entries(entries):
+        _print_summary(summary)
+
+
+@app.command("datasets", epilog="Example: fedmatch site datasets --directory site")
+def list_datasets(directory: NodeDirectory, as_json: JsonFlag = False) -> None:
+    """List the prepared datasets, whether the policy publishes each, and how many runs refer to it."""
+    from fedmatch.site.catalog import list_registrations
+    from fedmatch.site.layout import load_layout
+    from fedmatch.site.policy import is_allowed, load_policy
+    from fedmatch.site.removal import list_runs, select_dataset_runs
+
+    layout = load_layout(directory)
+    records, policy = list_runs(layout), load_policy(layout.policy_path)
+    rows = [
+        {name: getattr(item.info, name) for name in ("name", "side", "digest", "cell_count", "metacell_count")}
+        | {
+            "state": "published" if is_allowed(policy.datasets, item.info.name) else "private",
+            "run_count": len(select_dataset_runs(records, item.info.digest)),
+            "source": item.source if isinstance(item.source, str) else "synthetic",
+        }
+        for item in list_registrations(layout)
+    ]
+    template = (
+        "{name}  {side}  {cell_count:,} cells  {metacell_count:,} meta-cells  {state}  {run_count} runs  {source}"
+    )
+    _print_rows(rows, template, as_json)
+
+
+@app.command("runs", epilog="Example: fedmatch site runs --directory site")
+def list_site_runs(directory: NodeDirectory, as_json: JsonFlag = False) -> None:
+    """List the runs that this site holds, newest first."""
+    from fedmatch.site.layout import load_layout
+    from fedmatch.site.removal import list_runs
+
+    rows = [
+        {
+            "run_id": record.run_id,
+            "submitted_at": datetime.fromtimestamp(record.submitted_at).astimezone(),
+            "state": record.outcome.state if record.outcome else "unfinished",
+            "protein_site": record.request.protein_site,
+            "rna_site": record.request.rna_site,
+            "researcher": record.request.researcher,
+        }
+        for record in list_runs(load_layout(directory))
+    ]
+    template = "{run_id}  {submitted_at:%Y-%m-%d %H:%M}  {state:<10}  {protein_site} x {rna_site}  {researcher}"
+    _print_rows(rows, template, as_json)
+
+
+def _print_rows(rows: Sequence[Mapping[str, object]], template: str, as_json: bool) -> None:
+    if as_json:
+        print_json(rows)
+    else:
+        for row in rows:
+            print(template.format(**row))
+
+
+@app.command("remove-run", epilog="Example: fedmatch site remove-run RUN_ID --directory site")
+def remove_site_runs(
+    run_ids: Annotated[list[str], typer.Argument(metavar="RUN_ID...", help="Ids from `site runs`.")],
+    directory: NodeDirectory,
+) -> None:
+    """Delete this site's half of runs and the releases it received, for good. The audit log stays."""
+    from fedmatch.site.layout import load_layout
+    from fedmatch.site.removal import remove_runs
+
+    remove_runs(load_layout(directory), run_ids)
+    print(f"Removed {len(run_ids)} run(s) from this site.")
+
+
+@app.command("remove-dataset", epilog="Example: fedmatch site remove-dataset pbmc --directory site")
+def remove_site_dataset(
+    name: Annotated[str, typer.Argument(metavar="DATASET", help="A name from `site datasets`.")],
+    directory: NodeDirectory,
+) -> None:
+    """Delete a prepared dataset that no run refers to. Its source file stays."""
+    from fedmatch.site.layout import load_layout
+    from fedmatch.site.removal import remove_dataset
+
+    remove_dataset(load_layout(directory), name)
+    print(f"Removed dataset {name}.")

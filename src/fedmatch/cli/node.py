@@ -1,0 +1,83 @@
+"""`fedmatch init` and `fedmatch check`: the setup of a node of any role."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from fedmatch.cli.certs import request_certificate
+from fedmatch.cli.exit_codes import ExitCode
+from fedmatch.cli.options import JsonFlag, NodeDirectory, print_json
+from fedmatch.errors import InputError
+from fedmatch.files import create_directory, write_file
+from fedmatch.transport.config import CONFIG_FILE, NodeConfig, ServerAddress, write_node_config
+from fedmatch.transport.identity import Role, validate_name
+
+INIT_EPILOG = "Example: fedmatch init site --directory site --name hospital-a --server hub=https://hub.example:8443"
+CHECK_EPILOG = "Example: fedmatch check --directory site"
+
+
+def _parse_server(text: str) -> ServerAddress:
+    name, separator, url = text.partition("=")
+    if not separator:
+        raise InputError(f"--server must have the form NAME=https://HOST:PORT, got {text!r}")
+    return ServerAddress(name, url)
+
+
+def create_node(
+    role: Annotated[Role, typer.Argument(help="The node's role.")],
+    directory: NodeDirectory,
+    name: Annotated[str, typer.Option(help="Name of the node: lower-case letters, digits and hyphens.")],
+    servers: Annotated[
+        list[str] | None, typer.Option("--server", metavar="NAME=URL", help="A server to dial. Repeat it for each.")
+    ] = None,
+    mirror_directory: Annotated[
+        Path | None, typer.Option("--mirror", help="Site: a directory on a second disk. Default: DIRECTORY/mirror.")
+    ] = None,
+    proxy: Annotated[str | None, typer.Option(help="An HTTP proxy, as http://HOST:PORT.")] = None,
+    listen_host: Annotated[str, typer.Option(help="Server or shard: the address to listen on.")] = "127.0.0.1",
+    port: Annotated[int, typer.Option(min=0, max=65535, help="Server (required) or shard: the port.")] = 0,
+    advertise_host: Annotated[str | None, typer.Option(help="Shard: the host at which other shards reach it.")] = None,
+) -> None:
+    """Create a node's directory: node.toml, a private key, a signing request and, for a site, a closed policy."""
+    from fedmatch.site.layout import SiteLayout
+    from fedmatch.site.policy import POLICY_TEMPLATE
+
+    validate_name(name)
+    if (directory / CONFIG_FILE).exists():
+        raise InputError(f"{directory / CONFIG_FILE} already exists; edit it instead")
+    if role == "server" and not port:
+        raise InputError("a server needs --port")
+    if role != "server" and not servers:
+        raise InputError(f"a {role} needs at least one --server NAME=https://HOST:PORT")
+    mirror = "mirror" if mirror_directory is None else str(mirror_directory.absolute())
+    config = NodeConfig(
+        servers=tuple(map(_parse_server, servers or ())),
+        listen_host=listen_host,
+        listen_port=port,
+        advertise_host=advertise_host,
+        mirror_directory=mirror if role == "site" else None,
+        proxy=proxy,
+    )
+    layout = SiteLayout(directory, config)
+    create_directory(layout.mirror_directory if role == "site" else directory)
+    request_certificate(directory, name, role)
+    if role == "site" and not layout.policy_path.exists():
+        write_file(layout.policy_path, POLICY_TEMPLATE.encode())
+        print(f"{layout.policy_path} forbids everything until you edit it.")
+    write_node_config(directory, config)
+
+
+def check_node(directory: NodeDirectory, as_json: JsonFlag = False) -> None:
+    """Check a node's certificate, policy and storage, and its route to each server. Exits with 1 on a problem."""
+    from fedmatch.cluster.diagnosis import diagnose_node
+
+    findings = []
+    for finding in diagnose_node(directory):
+        findings.append(finding)
+        if not as_json:
+            print(f"{'ok' if finding.is_ok else 'FAILED':<7}{finding.subject}: {finding.detail}", flush=True)
+    if as_json:
+        print_json(findings)
+    if not all(finding.is_ok for finding in findings):
+        raise typer.Exit(ExitCode.ERROR)

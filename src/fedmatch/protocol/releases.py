@@ -1,0 +1,57 @@
+"""Releases: labels or genes that one site of a succeeded run sends to the other, one row for each pair."""
+
+from typing import Annotated, Literal
+
+import msgspec
+
+from fedmatch.errors import InputError
+from fedmatch.protocol.records import Digest, RunId, Signed
+from fedmatch.protocol.spec import Side
+
+MAX_GENE_COUNT = 100
+"""Keeps the release of 500,000 pairs within the message size limit."""
+
+ReleaseKind = Literal["labels", "genes"]
+_FeatureName = Annotated[str, msgspec.Meta(min_length=1, max_length=256)]
+
+
+class ReleaseRequest(msgspec.Struct, frozen=True, tag="release"):
+    """The statement that the run's researcher signs."""
+
+    run_id: RunId
+    version: Digest
+    """The run's final version, which fixes the pairs."""
+    sender: Side
+    kind: ReleaseKind
+    names: tuple[_FeatureName, ...]
+    """One annotation column, or the genes."""
+
+    def __post_init__(self) -> None:
+        if self.kind == "labels" and len(self.names) != 1:
+            raise ValueError(f"a label transfer names one column, got {len(self.names)}")
+        if self.kind == "genes" and self.sender != "rna":
+            raise ValueError("only the RNA site releases genes")
+        if not 1 <= len(self.names) <= MAX_GENE_COUNT:
+            raise ValueError(f"a release names 1 to {MAX_GENE_COUNT} genes, got {len(self.names)}")
+
+
+class ReleaseContent(msgspec.Struct, frozen=True, tag=True):
+    arrays: bytes
+    """Labels: `labels` (int32[pair], an index into `label_names`, -1 if suppressed) and `shares` (uint8[pair], in
+    percent). Genes: `values` (float16[pair, gene], NaN if suppressed)."""
+    label_names: tuple[str, ...] = ()
+
+
+def create_release_request(
+    run_id: str, version: str | None, sender: Side, kind: ReleaseKind, names: tuple[str, ...]
+) -> ReleaseRequest:
+    """Return the request, or raise `InputError` if a field is invalid."""
+    fields = {"run_id": run_id, "version": version, "sender": sender, "kind": kind, "names": names}
+    try:
+        return msgspec.convert(fields, ReleaseRequest)
+    except msgspec.ValidationError as error:
+        raise InputError(f"invalid release request: {error}") from error
+
+
+def decode_release_request(signed_release: Signed) -> ReleaseRequest:
+    return msgspec.msgpack.decode(signed_release.body, type=ReleaseRequest)
