@@ -5,10 +5,11 @@ import pandas as pd
 
 from benchmarks.imputation import CASES, DATA_DIRECTORY, read_labels, read_measured_genes, run_releases, start_sites
 from fedmatch.cluster.nodes import get_node_directory
+from fedmatch.site.aggregation import Aggregator
+from fedmatch.site.annotations import open_verified_source
 from fedmatch.site.half import load_half
 from fedmatch.site.layout import load_layout
 from fedmatch.site.pooling import smooth_values
-from fedmatch.site.release_worker import open_aggregator
 
 
 def compare_variants(case, measured):
@@ -17,8 +18,8 @@ def compare_variants(case, measured):
         result = run_releases(cluster, directory, genes[:1], 0)
         run_id, rna_directory = result.uns["match"]["run_id"], get_node_directory(cluster.directory, "rna")
         rna, protein = load_half(rna_directory, run_id), load_half(rna_directory.parent / "protein", run_id)
-        with open_aggregator(load_layout(rna_directory), rna.dataset) as aggregator:
-            pooled = aggregator.pool_genes(genes)
+        with open_verified_source(load_layout(rna_directory), rna.dataset) as source:
+            pooled = Aggregator(rna.dataset, source).pool_genes(genes)
         rna_names = np.array(rna.dataset.read_cell_names())[rna.dataset.cell_order]
         unpooled = measured.loc[rna_names].groupby(rna.get_cell_metacells()).mean().to_numpy()
         neighbors, own_neighbors = np.array(rna.dataset.neighbors), np.array(protein.dataset.neighbors)

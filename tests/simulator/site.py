@@ -41,8 +41,12 @@ class Site(Node):
         """Whether the next step returns other bytes."""
         self.concurrent_pull = None
         """A countdown of crash points, and the records that another thread then stores in the middle of a request."""
+        data_directory, mirror_directory = MemoryPath(self, ("data",)), MemoryPath(self, ("mirror",))
         self.layout = SimpleNamespace(
-            data_directory=MemoryPath(self, ("data",)), mirror_directory=MemoryPath(self, ("mirror",))
+            data_directory=data_directory,
+            mirror_directory=mirror_directory,
+            release_directories=(data_directory / "releases", mirror_directory / "releases"),
+            get_removal_path=lambda run_id: mirror_directory / "removed-runs" / run_id,
         )
         self.host = self.queue = None
         self._max_open_runs, self._run_id = max_open_runs, None

@@ -319,7 +319,7 @@ def test_match_transfers_both_ways_whatever_the_option_order(data_directory, tmp
     assert protein.obsm["match_imputed"].columns.tolist() == GENES
     assert min(half.obs["match_label"].notna().mean() for half in (protein, rna)) > 0.5
     swapped = ("--protein", inputs[1][1], "--rna", inputs[0][1], "--output", tmp_path / "swapped")
-    run_command("match", *swapped, expected_code=2)
+    assert "swapped" in run_command("match", *swapped, expected_code=2).stderr
     assert not (tmp_path / "swapped").exists()
 
 

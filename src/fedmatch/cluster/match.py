@@ -23,6 +23,8 @@ from fedmatch.system import count_cores
 from fedmatch.transport.config import NodeConfig
 
 _POLL_SECONDS = 0.25
+_MAX_PANEL_SIZE = 1000
+"""More features than any antibody panel has."""
 
 
 def match_files(
@@ -90,6 +92,15 @@ def _check_output_directory(output_directory: Path, paths: Mapping[Side, Path]) 
             raise InputError(f"the output would overwrite {path}; choose another output directory")
 
 
+def _check_sides(markers: tuple[str, ...], genes: tuple[str, ...]) -> None:
+    """Many markers are named like genes, so swapped files would otherwise find links and be normalised wrongly."""
+    if len(markers) > max(len(genes), _MAX_PANEL_SIZE):
+        raise InputError(
+            f"--protein and --rna seem to be swapped: the protein file has {len(markers)} features and the RNA file "
+            f"{len(genes)}"
+        )
+
+
 def _check_names(
     paths: Mapping[Side, Path],
     options: Mapping[Side, PrepareOptions],
@@ -102,12 +113,14 @@ def _check_names(
     from fedmatch.site.inspection import read_source_names
 
     names = {side: read_source_names(paths[side], options[side]) for side in SIDES}
-    find_gene_indices(names["rna"].features, imputed_genes)
+    markers, genes = names["protein"].features, names["rna"].features
+    _check_sides(markers, genes)
+    find_gene_indices(genes, imputed_genes)
     label_senders = [side for side in SIDES if label_column in names[side].columns]
     if label_column is not None and not label_senders:
         columns = "; ".join(f"the {side} file has {list(names[side].columns)}" for side in SIDES)
         raise InputError(f"neither file has the annotation column {label_column!r}: {columns}")
-    resolved = resolve_links(names["protein"].features, names["rna"].features, requested)
+    resolved = resolve_links(markers, genes, requested)
     if len(resolved.links) < MIN_LINK_COUNT:
         raise InputError(
             f"too few links: {len(resolved.links)} markers are linked to a gene, but at least {MIN_LINK_COUNT} are "

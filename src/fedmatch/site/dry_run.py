@@ -15,6 +15,8 @@ from fedmatch.protocol.instructions import RejectionError
 from fedmatch.protocol.records import Commit, RunRecord, RunRequest, Signed
 from fedmatch.protocol.releases import ReleaseKind, create_release_request
 from fedmatch.protocol.spec import MAX_LINK_COUNT, PARTNER_SIDES, SIDES, Link, Parameters, RoundReport, Side, Spec
+from fedmatch.site.aggregation import Aggregator
+from fedmatch.site.annotations import open_verified_source
 from fedmatch.site.audit import AuditEntry
 from fedmatch.site.catalog import ReportProgress, list_registrations
 from fedmatch.site.computation import compute_slot_order
@@ -22,7 +24,6 @@ from fedmatch.site.egress import Egress
 from fedmatch.site.layout import SiteLayout
 from fedmatch.site.library import DatasetLibrary
 from fedmatch.site.policy import is_allowed
-from fedmatch.site.release_worker import open_aggregator
 from fedmatch.transport.signatures import read_identity
 
 _SERVER = "the server"
@@ -114,8 +115,8 @@ def simulate_run(
         report_progress("Matching", 1.0)
         finished = replace(record, commits=tuple(Commit(_VERSION, report) for report in reports))
         for request in requests:
-            with open_aggregator(layout, dataset, report_progress) as aggregator:
-                content = aggregator.compute_release(request.kind, request.names, pair_metacells)
+            with open_verified_source(layout, dataset, report_progress) as source:
+                content = Aggregator(dataset, source).compute_release(request.kind, request.names, pair_metacells)
             egress.release_message(messages.Release(_wrap_statement(request), content), _SERVER, finished)
     except RejectionError as error:
         raise PolicyError(f"the site would not take part: {error}") from error

@@ -69,7 +69,11 @@ class RunStorage:
         """Sync the directory entries that a killed process left unsynced, and return the ids of the runs with files."""
         for path in self._result_directory.glob(".*.tmp"):
             path.unlink()
-        directories = [path for path in (*self._checkpoint_roots, self._result_directory) if path.is_dir()]
+        directories = [
+            path
+            for path in (*self._checkpoint_roots, *self._layout.release_directories, self._result_directory)
+            if path.is_dir()
+        ]
         for directory in directories:
             sync_path(directory.parent)
             sync_path(directory)
