@@ -1,0 +1,203 @@
+"""The dashboard's server and page, with a fake client."""
+
+import asyncio
+import http.client
+import threading
+from contextlib import closing
+from urllib.parse import urlsplit
+
+import psutil
+import pytest
+from playwright.sync_api import expect
+
+from fedmatch.cluster.local import LocalCluster
+from fedmatch.errors import UnavailableError
+from fedmatch.protocol.api import Overview, ShardInfo, SiteInfo
+from fedmatch.protocol.messages import DatasetInfo
+from fedmatch.report import dashboard
+from fedmatch.report.monitor import Server, fetch_runs, merge_overviews
+from fedmatch.transport.config import NodeConfig
+from tests.report.samples import MARKUP, create_status, read_rows
+
+RUN_ID = create_status("running").run_id
+
+
+class FakeClient:
+    def __init__(self):
+        self.runs, self.overviews, self.error, self.cancelled_ids = [], [], None, []
+        self.is_responsive = threading.Event()
+        self.is_responsive.set()
+
+    def _create_reply(self, value):
+        self.is_responsive.wait()
+        if self.error:
+            raise UnavailableError(self.error)
+        return value
+
+    def list_runs(self, count):
+        return self._create_reply(self.runs[:count])
+
+    def get_overviews(self):
+        return self._create_reply(self.overviews)
+
+    def get_status(self, run_id):
+        return self._create_reply(next(run for run in self.runs if run.run_id == run_id))
+
+    def cancel_run(self, run_id):
+        self.cancelled_ids.append(run_id)
+        return self._create_reply(create_status("cancelled"))
+
+
+def create_site(name, is_connected=True):
+    return SiteInfo(name, is_connected, (DatasetInfo("tonsil", "a" * 64, name.split("-")[0], 1000, 100, ()),))
+
+
+@pytest.fixture(scope="module")
+def directory(tmp_path_factory):
+    return LocalCluster.create(tmp_path_factory.mktemp("credentials"), [], 2, 0, NodeConfig()).directory
+
+
+@pytest.fixture
+def client(monkeypatch):
+    fake_client = FakeClient()
+    monkeypatch.setattr(dashboard, "Client", lambda directory: fake_client)
+    return fake_client
+
+
+@pytest.fixture
+def url(directory, client):
+    loop, context = asyncio.new_event_loop(), dashboard.serve_dashboard(directory)
+    thread = threading.Thread(target=loop.run_forever)
+    thread.start()
+    yield asyncio.run_coroutine_threadsafe(context.__aenter__(), loop).result()
+    client.is_responsive.set()
+    asyncio.run_coroutine_threadsafe(context.__aexit__(None, None, None), loop).result()
+    loop.call_soon_threadsafe(loop.stop)
+    thread.join()
+    loop.close()
+
+
+def send_request(url, method="GET", body=None, **headers):
+    """Return the response with its text. The default headers are those of the dashboard's own page."""
+    parts = urlsplit(url)
+    headers = {"Host": parts.netloc, "Origin": f"http://{parts.netloc}"} | headers
+    with closing(http.client.HTTPConnection(parts.netloc)) as connection:
+        connection.request(method, parts.path, body, {name: value for name, value in headers.items() if value})
+        response = connection.getresponse()
+        return response, response.read().decode()
+
+
+def test_server_listens_on_loopback_only(url):
+    port = urlsplit(url).port
+    listeners = [item.laddr for item in psutil.Process().net_connections() if item.status == psutil.CONN_LISTEN]
+    assert [address.ip for address in listeners if address.port == port] == ["127.0.0.1"]
+
+
+def test_every_route_needs_the_token(url, client):
+    root, token = url.rstrip("/").rsplit("/", 1)
+    routes = [("GET", path) for path in ("", "state", "assets/dashboard.js", f"runs/{RUN_ID}/report")]
+    routes += [("POST", path) for path in ("runs", f"runs/{RUN_ID}/cancel", f"runs/{RUN_ID}/resume")]
+    for prefix in ("", f"{token[:-1]}/", f"{token}x/", "%C3%A9/"):
+        for method, path in routes:
+            response, text = send_request(f"{root}/{prefix}{path}", method)
+            assert response.status == 403
+            assert token not in text
+    assert client.cancelled_ids == []
+
+
+@pytest.mark.parametrize(
+    "headers",
+    [
+        {"Origin": None},
+        {"Origin": "null"},
+        {"Origin": "http://other.invalid"},
+        {"Origin": "http://127.0.0.1:1"},
+        {"Host": "other.invalid:80", "Origin": "http://other.invalid:80"},
+        {"Host": "localhost.other.invalid", "Origin": "http://localhost.other.invalid"},
+    ],
+)
+def test_command_needs_the_dashboards_host_and_origin(url, client, headers):
+    assert send_request(f"{url}runs/{RUN_ID}/cancel", "POST", **headers)[0].status == 403
+    assert send_request(f"{url}runs/{RUN_ID}/cancel", Origin=None)[0].status != 200
+    assert client.cancelled_ids == []
+    assert send_request(f"{url}runs/{RUN_ID}/cancel", "POST")[0].status == 200
+    assert client.cancelled_ids == [RUN_ID]
+
+
+def test_page_cannot_be_framed_and_sets_no_cookie(url):
+    response, _ = send_request(url, Host="localhost:9000", Origin=None)
+    assert (response.status, response.headers["X-Frame-Options"], response.headers["Set-Cookie"]) == (200, "DENY", None)
+
+
+def test_invalid_requests_name_the_cause(url):
+    response, text = send_request(f"{url}runs", "POST", '{"protein_site": "protein-1"}')
+    assert (response.status, "protein_dataset" in text) == (400, True)
+    assert send_request(f"{url}assets/report.html")[0].status == 404
+
+
+def test_overviews_of_several_servers_are_merged():
+    unknown_site = SiteInfo("rna-1", False, ())
+    nodes = merge_overviews(
+        ["a", "b", "c"],
+        [
+            Overview("a", (create_site("protein-1"), create_site("rna-1"), create_site("rna-2", False)), ()),
+            Overview("b", (create_site("protein-1"), unknown_site), (ShardInfo("shard-1", True),)),
+        ],
+    )
+    assert nodes.servers == [Server("a", "online", 2, 0), Server("b", "online", 1, 1), Server("c", "offline")]
+    assert [(site.state, len(site.datasets)) for site in nodes.sites] == [("online", 1), ("partial", 1), ("offline", 1)]
+    assert [(shard.state, shard.server) for shard in nodes.shards] == [("busy", "b")]
+
+
+def test_pause_that_only_the_runs_server_knows_is_reported(client):
+    client.runs = [create_status("running")]
+    client.get_status = lambda run_id: create_status("paused", waiting_for=("rna-1",))
+    assert fetch_runs(client)[0].waiting_for == ("rna-1",)
+
+
+def test_500_sites_can_be_filtered_and_updates_keep_the_selection(page, url, client):
+    sites = [create_site(f"{side}-{index}", index != 250) for side in ("protein", "rna") for index in range(1, 251)]
+    client.overviews = [Overview("server-1", tuple(sites), tuple(ShardInfo(f"shard-{i}", i < 7) for i in range(480)))]
+    client.runs = [create_status("succeeded", index) for index in range(199)]
+    client.runs.append(create_status("paused", 199, waiting_for=("rna-250",), rna_site="rna-250", researcher="other"))
+    page.goto(url)
+    expect(page.locator(".tiles dd")).to_have_text(["498 of 500", "1 of 2", "7 of 480", "0", "1"])
+    assert [row[0] for row in read_rows(page.locator(".nodes"))[:5]] == [
+        *("protein-250", "rna-250"),
+        *("protein-1", "protein-2", "protein-3"),
+    ]
+    first_run = page.locator("#runs tr").first
+    expect(first_run).to_contain_text("waiting for rna-250")
+    expect(first_run.get_by_role("button")).to_have_text(["Resume"])
+
+    page.select_option("[name=rna]", "rna-200/tonsil")
+    page.select_option("[name=protein]", "protein-3/tonsil")
+    client.overviews = [Overview("server-1", tuple(sites[3:]), ())]
+    expect(page.locator("#site-count")).to_have_text("495 of 497")
+    expect(page.locator("option:checked")).to_have_text(["protein-3/tonsil (unavailable)", "rna-200/tonsil"])
+    page.fill("#filter", "RNA-250")
+    assert (page.locator("#sites tr").count(), page.locator("#runs tr").count()) == (1, 1)
+
+
+def test_outage_keeps_the_last_state_and_all_text_stays_text(page, url, client):
+    client.runs = [create_status("running", reason=MARKUP, researcher=MARKUP)]
+    client.overviews = [Overview("server-1", (create_site("rna-1"),), (ShardInfo(MARKUP, False),))]
+    page.goto(url)
+    for selector in ("#runs .reason", "#shards"):
+        expect(page.locator(selector)).to_contain_text(MARKUP)
+    client.error = MARKUP
+    expect(page.locator("#server-count")).to_have_text("0 of 2")
+    expect(page.locator("#connection")).to_contain_text(MARKUP)
+    assert (page.locator("#runs tr").count(), page.locator("#injected").count()) == (1, 0)
+    client.error = None
+    expect(page.locator("#connection")).to_be_hidden()
+    expect(page.locator("#server-count")).to_have_text("1 of 2")
+
+
+def test_state_is_served_while_the_servers_hang(url, client):
+    client.is_responsive.clear()
+    for _ in range(50):  # More than the threads of the default executor.
+        response, text = send_request(f"{url}state")
+        assert (response.status, '"value":null' in text) == (200, True)
+    client.cancel_run = lambda run_id: create_status("cancelled")
+    assert send_request(f"{url}runs/{RUN_ID}/cancel", "POST")[0].status == 200

@@ -1,0 +1,87 @@
+"""The run report in a browser, for records with known numbers."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from fedmatch.protocol.records import OutcomeStage, Signed
+from fedmatch.protocol.spec import Link
+from fedmatch.report.cells import summarize_cells
+from fedmatch.report.maps import draw_maps
+from fedmatch.report.page import render_report
+from fedmatch.report.summary import summarize_run
+from tests.report.samples import LINKS, MARKUP, create_cells, create_record, create_reports, create_status, read_rows
+
+SUCCEEDED = create_record("succeeded", create_reports())
+STATEMENT = Signed(b"", b"", b"")
+
+
+def test_succeeded_run_shows_the_numbers_behind_each_plot(open_report):
+    page = open_report(render_report(summarize_run(SUCCEEDED)))
+    assert page.locator("#verdict h2").inner_text().startswith("Succeeded")
+    assert read_rows(page.locator("#links")) == [
+        ["CD19", "CD19", "0.73"],
+        ["CD3", "CD3D, CD3E", "0.41"],
+        ["CD4", "CD4", "-0.12"],
+    ]
+    assert read_rows(page.locator("#coverage")) == [
+        ["protein-1", "2,000", "1,200", "840", "60.0%"],
+        ["rna-1", "1,600", "1,200", "840", "75.0%"],
+    ]
+    assert read_rows(page.locator("#convergence")) == [
+        ["0", "500", "350", "0.500", "\N{EN DASH}"],
+        ["1", "600", "420", "0.800", "0.750"],
+        ["2", "1,200", "840", "0.800", "0.750"],
+    ]
+    assert read_rows(page.locator("#canonical")) == [["1", "0.900"], ["2", "0.600"]]
+    assert page.locator("img").count() == 3
+
+
+@pytest.mark.parametrize(
+    ("record", "status", "expected_texts"),
+    [
+        (create_record("failed", create_reports("no signal"), "no signal"), None, ["quality check", "no signal"]),
+        (create_record("failed", create_reports()[:1], "conflict"), None, ["Failed: ", "1 committed round."]),
+        (create_record("refused", [], "too few links", links=()), None, ["Refused: ", "too few links"]),
+        (create_record("cancelled", create_reports()), None, ["Cancelled: "]),
+        (create_record(None, []), create_status("queued"), ["Queued: "]),
+        (create_record(None, []), create_status("paused", waiting_for=("rna-1",)), ["Paused: ", "Waiting for: rna-1"]),
+        (replace(create_record(None, []), cancellation=STATEMENT), None, ["Unfinished: ", "cancellation"]),
+        (create_record("succeeded", create_reports(), stage=OutcomeStage.DECIDED), None, ["Unfinished: "]),
+        (replace(SUCCEEDED, tombstone=STATEMENT), None, ["Removed"]),
+    ],
+)
+def test_run_without_a_matching_says_so(open_report, record, status, expected_texts):
+    verdict = open_report(render_report(summarize_run(record, status))).locator("#verdict")
+    assert verdict.get_attribute("data-state") != "succeeded"
+    assert "Succeeded" not in verdict.inner_text()
+    assert [text for text in expected_texts if text not in verdict.inner_text()] == []
+
+
+def test_outcome_in_the_record_overrides_an_older_status():
+    summary = summarize_run(SUCCEEDED, create_status("paused", reason="unreachable", waiting_for=("rna-1",)))
+    assert (summary.state, summary.reason, summary.waiting_for) == ("succeeded", None, ())
+
+
+def test_names_labels_and_reasons_stay_text(open_report):
+    links = (Link(MARKUP, (MARKUP,)), *LINKS[1:])
+    coordinates = np.array([[0, 0], [1, 1]], np.float32)
+    cells = create_cells(["pivot"] * 2, [1, 1], [MARKUP] * 2, [MARKUP] * 2, coordinates)
+    cells = cells._replace(source_labels=cells.source_labels.rename(MARKUP))
+    run = summarize_run(create_record("succeeded", create_reports(), MARKUP, links))
+    page = open_report(render_report(run, summarize_cells(cells), draw_maps(cells)))
+    assert page.locator("#injected").count() == 0
+    assert read_rows(page.locator("#links"))[1][:2] == [MARKUP, MARKUP]
+    assert page.locator("#tissue .thumbnails img").get_attribute("alt") == MARKUP
+    for selector in ("#verdict", "#tissue .legend", "#embedding .legend", "#source-populations thead"):
+        assert MARKUP in page.locator(selector).first.text_content()
+    assert read_rows(page.locator("#transferred-populations"))[0][0] == MARKUP
+
+
+def test_site_without_labels_or_coordinates_fits_a_narrow_screen(open_report, page):
+    cells = create_cells(["pivot", "propagated", "unmatched", "unmatched"], [1, 0.5, np.nan, np.nan])
+    page.set_viewport_size({"width": 400, "height": 800})
+    open_report(render_report(summarize_run(SUCCEEDED), summarize_cells(cells), draw_maps(cells)))
+    assert page.locator("#tissue").count() == 0
+    assert page.locator("#embedding .legend li").all_inner_texts() == ["pivot", "propagated", "unmatched"]
+    assert read_rows(page.locator("#total")) == [["all cells of protein-1", "4", "1", "1", "2", "50.0%", "0.75"]]
