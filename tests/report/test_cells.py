@@ -68,7 +68,7 @@ def test_dense_tissue_is_independent_of_input_order_and_keeps_a_single_cell_in_i
     maps = draw_maps(create_matched_cells(["rare"] + ["first"] * 100_000 + ["last"] * 100_000, coordinates))
     (_, image), colors = maps.tissue[0].images[0], dict(maps.tissue[0].legend)
     assert find_color(image, colors["first"]).size / find_color(image, colors["last"]).size == pytest.approx(1, abs=0.1)
-    position = find_color(dict(maps.thumbnails)["rare"], "#b3261e").mean(axis=1)
+    position = find_color(dict(maps.thumbnails)["rare"], "#0a2f63").mean(axis=1)
     assert position == pytest.approx(coordinates[0, ::-1] / 99, abs=0.04)
 
 

@@ -64,16 +64,21 @@ def test_researchers_report_has_every_plot_and_no_cells(cluster, run, open_repor
     assert page.locator("#embedding, #tissue, #populations").count() == 0
 
 
-def test_sites_report_counts_the_sources_populations(cluster, run, open_report, tmp_path):
+def test_sites_report_counts_own_and_transferred_labels(cluster, client, run, open_report, tmp_path):
+    client.transfer_labels(run.run_id, "label")
     directory, path = get_node_directory(cluster.directory, "protein-1"), tmp_path / "report.html"
     options = ("--site-directory", directory, "--label-column", "label", "--output", path)
     populations = run_json_command("run", "report", run.run_id, *options)["cells"]["source_populations"]
     labels = generate_labels(list_registrations(load_layout(directory))[0].source)
-    pivot_labels = labels[load_result(directory, run.run_id).obs["match_status"] == "pivot"]
+    annotations = load_result(directory, run.run_id).obs
+    pivot_labels = labels[annotations["match_status"] == "pivot"]
     for field, indices in (("cell_count", labels), ("pivot_count", pivot_labels)):
         assert Counter({row["name"]: row[field] for row in populations}) == Counter(TYPE_NAMES[i] for i in indices)
     page = open_report(path.read_text())
     assert [row[0] for row in read_rows(page.locator("#source-populations"))] == [row["name"] for row in populations]
+    counts = {row[0]: int(row[1].replace(",", "")) for row in read_rows(page.locator("#transferred-populations"))}
+    assert counts == Counter(annotations["match_label"].astype(object).fillna("no label"))
+    assert page.locator("#tissue figcaption").first.inner_text() == "Transferred label"
     assert (page.locator("#tissue .columns img").count(), page.locator("#embedding img").count()) == (2, 2)
 
 

@@ -1,16 +1,20 @@
 """`fedmatch run report`."""
 
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import msgspec
 import typer
 
 from fedmatch.cli.options import JsonFlag, RunIdArgument, print_json
+from fedmatch.cli.progress import show_progress
 from fedmatch.client import Client
 from fedmatch.errors import InputError
 from fedmatch.files import write_file
 from fedmatch.report.summary import RunSummary, fetch_summary, summarize_run
+
+if TYPE_CHECKING:
+    from fedmatch.report.cells import SiteCells
 
 EPILOG = "Example: fedmatch run report RUN_ID --site-directory site --label-column cell_type --output report.html"
 
@@ -38,15 +42,10 @@ def write_report(
     run = _load_summary(run_id, cluster, site_directory, label_column)
     cell_summary = maps = None
     if site_directory is not None and run.state == "succeeded" and not run.is_removed:
-        from fedmatch.report.cells import SiteCells, summarize_cells
+        from fedmatch.report.cells import summarize_cells
         from fedmatch.report.maps import draw_maps
-        from fedmatch.site.annotations import read_source_column
-        from fedmatch.site.export import load_result
-        from fedmatch.transport.signatures import read_identity
 
-        labels = None if label_column is None else read_source_column(site_directory, run_id, label_column)
-        result, site = load_result(site_directory, run_id), read_identity(site_directory).name
-        cells = SiteCells(site, result.obs, result.obsm["X_match"], result.obsm.get("spatial"), labels)
+        cells = _load_cells(site_directory, run_id, label_column)
         cell_summary, maps = summarize_cells(cells), draw_maps(cells)
     output_path = output_path or Path(f"report-{run.run_id}.html")
     write_file(output_path, render_report(run, cell_summary, maps).encode(), mode=0o666)
@@ -76,3 +75,24 @@ def _load_summary(
     if cluster is None:
         raise InputError("--cluster or --site-directory is required")
     return fetch_summary(Client(cluster), run_id)
+
+
+def _load_cells(directory: Path, run_id: str, label_column: str | None) -> "SiteCells":
+    from fedmatch.report.cells import SiteCells
+    from fedmatch.site.annotations import read_source_column
+    from fedmatch.site.export import load_result
+    from fedmatch.transport.signatures import read_identity
+
+    source_labels = None
+    if label_column is not None:
+        with show_progress() as report_progress:
+            source_labels = read_source_column(directory, run_id, label_column, report_progress)
+    result = load_result(directory, run_id)
+    return SiteCells(
+        site=read_identity(directory).name,
+        annotations=result.obs,
+        embedding=result.obsm["X_match"],
+        coordinates=result.obsm.get("spatial"),
+        source_labels=source_labels,
+        transferred_column=result.uns["match"].get("label_column"),
+    )

@@ -22,6 +22,8 @@ class SiteCells(NamedTuple):
     coordinates: Array | None = None
     source_labels: pd.Series | None = None
     """A column of the site's source file, named as in that file."""
+    transferred_column: str | None = None
+    """The partner's column that match_label comes from."""
 
     @property
     def transferred_labels(self) -> pd.Series | None:
@@ -47,6 +49,7 @@ class CellSummary(msgspec.Struct, frozen=True):
     total: Population
     label_column: str | None
     source_populations: list[Population]
+    transferred_column: str | None
     transferred_populations: list[Population]
 
 
@@ -58,6 +61,7 @@ def summarize_cells(cells: SiteCells) -> CellSummary:
         total=_list_populations(cells.annotations, unlabelled)[0],
         label_column=None if source is None else str(source.name),
         source_populations=[] if source is None else _list_populations(cells.annotations, source, transferred),
+        transferred_column=cells.transferred_column,
         transferred_populations=[] if transferred is None else _list_populations(cells.annotations, transferred),
     )
 

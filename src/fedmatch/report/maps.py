@@ -18,12 +18,11 @@ from fedmatch.arrays import Array
 from fedmatch.report.cells import SiteCells, index_labels
 
 _MAP_PIXELS = 800
-_THUMBNAIL_PIXELS = 240
-_MARGIN_PIXELS = 8
-_EMBEDDING_TAIL = 0.001
-"""The fraction of cells at each end of an embedding axis that lies outside the image."""
+_MAX_DOT_RADIUS = 4
+_THUMBNAIL_PIXEL_RANGE = (60, 240)
 _SCORE_STEP_COUNT = 10
-_BACKGROUND_COLOR, _MISSING_COLOR, _OTHER_COLOR, _HIGHLIGHT_COLOR = "#ffffff", "#d5d9df", "#555c66", "#b3261e"
+_BACKGROUND_COLOR, _MISSING_COLOR, _OTHER_COLOR, _UNMATCHED_COLOR = "#ffffff", "#d5d9df", "#555c66", "#d62728"
+_DENSITY_COLORS = ("#aec4e0", "#79a2d2", "#4279b9", "#1b5399", "#0a2f63")
 _STATUS_COLORS = {"pivot": "#1f5fa8", "propagated": "#8dbbe8", "unmatched": "#e08a1e"}
 _LABEL_COLORS = [
     to_hex(colormaps[name](index))
@@ -61,32 +60,35 @@ class _Raster:
         """Cells with a position that is not finite are not drawn; at least one must be finite."""
         self._cells = np.flatnonzero(np.isfinite(positions).all(axis=1))
         x, y = (positions[self._cells, axis].astype(np.float64) for axis in (0, 1))
-        scale = (size - 1 - 2 * _MARGIN_PIXELS) / (max(np.ptp(x), np.ptp(y)) or 1.0)
-        columns, rows = (((values - values.min()) * scale).astype(np.int32) + _MARGIN_PIXELS for values in (x, y))
-        self._shape = rows.max() + 1 + _MARGIN_PIXELS, columns.max() + 1 + _MARGIN_PIXELS
+        margin = size // 100
+        scale = (size - 1 - 2 * margin) / (max(np.ptp(x), np.ptp(y)) or 1.0)
+        columns, rows = (((values - values.min()) * scale).astype(np.int32) + margin for values in (x, y))
+        self._shape = rows.max() + 1 + margin, columns.max() + 1 + margin
         self._pixels = rows * self._shape[1] + columns
-        # The radius of a dot grows until the dots could cover about half of the image.
-        self._radius = min(np.sqrt(0.16 * self._shape[0] * self._shape[1] / len(self._cells)), size / 200)
-
-    def _find_visible_cells(self, candidates: Array) -> Array:
-        """Return the cell that each pixel shows, or -1. `candidates` indexes the drawn cells; later ones are on top."""
-        ranks = np.full(self._shape, -1, np.int32)
-        np.maximum.at(ranks.reshape(-1), self._pixels[candidates], np.arange(len(candidates), dtype=np.int32))
-        if self._radius >= 1 and len(candidates):
-            distances, nearest = distance_transform_edt(ranks < 0, return_indices=True)
-            ranks = np.where(distances <= self._radius, ranks[tuple(nearest)], -1)
-        return np.append(self._cells[candidates], -1)[ranks]
 
     def draw_colorings(self, colorings: list[Coloring]) -> list[bytes]:
-        # Input order often follows donors or cell types, so a random cell of each pixel is shown.
-        cells = self._find_visible_cells(np.random.default_rng(0).permutation(len(self._cells)))
-        return [_encode_png(np.where(cells < 0, 0, item.indices[cells] + 1), item.colors) for item in colorings]
+        # Input order often follows donors or cell types, so each pixel shows a random one of its cells.
+        order = np.random.default_rng(0).permutation(len(self._cells))
+        ranks = np.full(self._shape, -1)
+        np.maximum.at(ranks.reshape(-1), self._pixels[order], np.arange(len(order)))
+        distances, nearest = distance_transform_edt(ranks < 0, return_indices=True)
+        cells = self._cells[order[ranks[tuple(nearest)]]]
+        # Few cells are drawn as larger dots, whose total area is at most half of the image.
+        is_drawn = distances <= min(np.sqrt(ranks.size / (2 * np.pi * len(order))), _MAX_DOT_RADIUS)
+        return [_encode_png(np.where(is_drawn, item.indices[cells] + 1, 0), item.colors) for item in colorings]
 
-    def draw_highlights(self, indices: Array, count: int) -> list[bytes]:
-        """Return an image for each index below `count`, with all of its cells on top of the others."""
-        is_occupied, indices = self._find_visible_cells(np.arange(len(self._cells))) >= 0, indices[self._cells]
-        masks = (self._find_visible_cells(np.flatnonzero(indices == index)) >= 0 for index in range(count))
-        return [_encode_png(np.where(mask, 2, is_occupied), [_MISSING_COLOR, _HIGHLIGHT_COLOR]) for mask in masks]
+    def draw_densities(self, indices: Array, count: int) -> list[bytes]:
+        """Return an image for each index below `count`, shaded by its cells per pixel. No such cell is hidden."""
+        images, indices, is_occupied = [], indices[self._cells], self._count_cells(self._pixels) > 0
+        for index in range(count):
+            counts = self._count_cells(self._pixels[indices == index])
+            full_count = np.quantile(counts[counts > 0], 0.99) if counts.any() else 1
+            shades = np.ceil(np.minimum(counts / full_count, 1) * len(_DENSITY_COLORS))
+            images.append(_encode_png(is_occupied + shades, [_MISSING_COLOR, *_DENSITY_COLORS]))
+        return images
+
+    def _count_cells(self, pixels: Array) -> Array:
+        return np.bincount(pixels, minlength=self._shape[0] * self._shape[1]).reshape(self._shape)
 
 
 def _encode_png(pixels: Array, colors: list[str]) -> bytes:
@@ -117,7 +119,7 @@ def _color_by_score(scores: Array) -> Coloring:
     indices = np.clip(np.floor(scores * _SCORE_STEP_COUNT), 0, _SCORE_STEP_COUNT - 1)
     return Coloring(
         [*(f"{step / len(steps):.1f} to {(step + 1) / len(steps):.1f}" for step in steps), "unmatched"],
-        [*(to_hex(colormaps["viridis"](step / steps[-1])) for step in steps), _MISSING_COLOR],
+        [*(to_hex(colormaps["viridis"](step / steps[-1])) for step in steps), _UNMATCHED_COLOR],
         np.where(np.isnan(scores), _SCORE_STEP_COUNT, indices).astype(np.int8),
     )
 
@@ -127,10 +129,10 @@ def _create_legend(coloring: Coloring) -> list[tuple[str, str]]:
 
 
 def _project_embedding(embedding: Array, axes: tuple[int, int]) -> Array:
-    """Return two components scaled to the unit square, with the second pointing up, and NaN for outliers."""
+    """Return two components scaled to equal ranges, with the second pointing up, and NaN for far outliers."""
     positions = embedding[:, axes] * np.array([1, -1], np.float32)
-    low, high = np.quantile(positions, [_EMBEDDING_TAIL, 1 - _EMBEDDING_TAIL], axis=0, method="nearest")
-    is_inside = (positions >= low) & (positions <= high)
+    low, high = np.quantile(positions, [0.001, 0.999], axis=0, method="nearest")
+    is_inside = np.abs(positions - (low + high) / 2) <= 0.65 * (high - low)
     return np.where(is_inside, (positions - low) / np.where(high > low, high - low, 1), np.nan)
 
 
@@ -141,7 +143,7 @@ def draw_maps(cells: SiteCells) -> CellMaps:
         coloring, subject = _color_by_status(cells.annotations["match_status"]), "Match status"
     else:
         coloring = _color_by_label(labels)
-        subject = str(labels.name) if cells.transferred_labels is None else "Transferred label"
+        subject = f"Own label ({labels.name})" if cells.transferred_labels is None else "Transferred label"
     legend, last_axis = _create_legend(coloring), cells.embedding.shape[1] - 1
 
     images, projections = [], []
@@ -159,5 +161,6 @@ def draw_maps(cells: SiteCells) -> CellMaps:
         tissue.append(MapPanel([("Match score", score_image)], _create_legend(scores)))
 
     names = [] if labels is None else coloring.names[:-2]
-    thumbnails = _Raster(positions, _THUMBNAIL_PIXELS).draw_highlights(coloring.indices, len(names)) if names else []
+    size = int(np.clip(0.7 * np.sqrt(len(positions)), *_THUMBNAIL_PIXEL_RANGE))
+    thumbnails = _Raster(positions, size).draw_densities(coloring.indices, len(names))
     return CellMaps(MapPanel(images, legend), tissue, list(zip(names, thumbnails, strict=True)))

@@ -91,9 +91,12 @@ def fetch_runs(client: Client) -> list[RunStatus]:
     """Return the newest runs. Only a run's own server knows every cause of a pause, so it is asked for the oldest."""
     statuses = {status.run_id: status for status in client.list_runs(RUN_COUNT)}
     unexplained = [status for status in statuses.values() if not status.is_terminal and not status.waiting_for]
-    with suppress(FedmatchError):
-        for status in unexplained[-_OWNER_QUERY_COUNT:]:
+    deadline = time.monotonic() + _MIN_REFRESH_SECONDS
+    for status in reversed(unexplained[-_OWNER_QUERY_COUNT:]):
+        with suppress(FedmatchError):
             statuses[status.run_id] = client.get_status(status.run_id)
+        if time.monotonic() > deadline:  # Each query may wait for a server that hangs.
+            break
     return list(statuses.values())
 
 

@@ -35,7 +35,7 @@ def open_verified_source(
             yield source
 
 
-def read_source_column(directory: Path, run_id: str, column: str) -> pd.Series:
+def read_source_column(directory: Path, run_id: str, column: str, report_progress: ReportProgress) -> pd.Series:
     """Return the categorical `column` of the source that this site used in the run, in input order."""
-    with open_verified_source(load_layout(directory), load_half(directory, run_id).dataset) as source:
+    with open_verified_source(load_layout(directory), load_half(directory, run_id).dataset, report_progress) as source:
         return pd.Series(source.read_column(column), name=column)
