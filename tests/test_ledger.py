@@ -201,15 +201,35 @@ def test_owner_quarantines_a_corrupt_ledger_and_catches_up(open_ledger, tmp_path
 
 
 def test_sql_error_is_reported_without_a_quarantine(open_ledger, tmp_path):
-    """A damaged column name cannot be told from a defective release, which would quarantine every node's ledger."""
+    """A defective query in a release must not quarantine every node's ledger."""
     ledger = open_ledger()
     ledger.store_records([create_run(0)])
+    with pytest.raises(LedgerError, match="no such column"), ledger._open_transaction() as database:
+        database.execute("SELECT misspelled FROM runs")
+    assert ledger.list_unsettled_records() == [create_run(0)]
+    assert not list((tmp_path / "ledger").glob("*.corrupt-*"))
+
+
+@pytest.mark.parametrize(
+    "damage_content",
+    [
+        lambda data, run_id: data.replace(b"checksum INTEGER", b"checksun INTEGER"),
+        lambda data, run_id: data[:44] + b"\0\0\0\x09" + data[48:],  # The schema format number.
+        lambda data, run_id: data[:60] + b"\x7f" + data[61:],  # user_version.
+        lambda data, run_id: bytes(len(run_id)).join(data.rsplit(run_id, 1)),  # The key in the index of run ids.
+    ],
+)
+def test_damage_outside_the_records_is_found_at_the_start(open_ledger, tmp_path, damage_content):
+    ledger, record = open_ledger(), create_run(0)
+    ledger.store_records([record])
     ledger.close()
     path = tmp_path / "ledger" / LEDGER_FILE_NAME
-    path.write_bytes(path.read_bytes().replace(b"checksum INTEGER", b"checksun INTEGER"))
-    with pytest.raises(LedgerError, match="no such column"):
-        ledger.list_unsettled_records()
-    assert not list(path.parent.glob("*.corrupt-*"))
+    path.write_bytes(damage_content(path.read_bytes(), record.run_id.encode()))
+    ledger = open_ledger()
+    with pytest.raises(LedgerError):
+        ledger.read_record(record.run_id)
+    ledger.store_records([record])
+    assert ledger.list_unsettled_records() == [record]
 
 
 def test_quarantine_during_a_pull_does_not_skip_the_earlier_records(open_ledger, tmp_path):

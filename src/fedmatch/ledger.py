@@ -7,7 +7,7 @@ import threading
 import uuid
 import zlib
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 from pathlib import Path
 from typing import TypeVar
 
@@ -49,6 +49,8 @@ COMMIT;
 """
 _LAST_SEQUENCE = "(SELECT coalesce(max(sequence), 0) FROM runs)"
 _RETRY_SECONDS = 0.5
+_MAX_FORMAT_VERSION = 255
+"""Any larger value is a corrupt header."""
 _Result = TypeVar("_Result")
 _DECODER = msgspec.msgpack.Decoder(RunRecord)
 
@@ -74,6 +76,8 @@ class Ledger:
         self._lock = threading.Lock()
         self._database: sqlite3.Connection | None = None
         self._epoch = ""
+        self.on_quarantine: Callable[[], object] = lambda: None
+        """Called, on any thread, when the ledger has become empty and has to catch up again."""
         self._cursor_peers: set[str] = set()
         """The peers whose cursor was read from the current database file, and not from a quarantined one."""
 
@@ -97,9 +101,11 @@ class Ledger:
         self._database = database = sqlite3.connect(self._path, check_same_thread=False)
         database.text_factory = bytes.decode  # Raises UnicodeDecodeError, where the default raises OperationalError.
         (version,) = database.execute("PRAGMA user_version").fetchone()
-        if version > FORMAT_VERSION:
+        if FORMAT_VERSION < version <= _MAX_FORMAT_VERSION:
             self.close()
             raise InputError(f"the ledger has format version {version}; this release reads up to {FORMAT_VERSION}")
+        if version and self._is_owner and not self._epoch:
+            _verify_database(database, version)
         database.executescript("PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;")
         if version == 0:
             database.executescript(_SCHEMA)
@@ -117,6 +123,7 @@ class Ledger:
         for path in sorted(self._path.parent.glob(f"{LEDGER_FILE_NAME}*"), reverse=True):
             if ".corrupt-" not in path.name:
                 path.rename(path.with_name(path.name + suffix))
+        self.on_quarantine()
 
     @contextmanager
     def _open_transaction(self) -> Iterator[sqlite3.Connection]:
@@ -207,6 +214,21 @@ class Ledger:
                 return {site: msgspec.msgpack.decode(data, type=Catalog) for site, data in rows}
             except msgspec.DecodeError as error:
                 raise _ChecksumError("a catalog is corrupt") from error
+
+
+def _verify_database(database: sqlite3.Connection, version: int) -> None:
+    """Find the damage that record checksums miss: a corrupt index hides records, and a corrupt schema fails queries."""
+    query = "SELECT sql FROM sqlite_master ORDER BY name"
+    with closing(sqlite3.connect(":memory:")) as empty:
+        expected_schema = empty.executescript(_SCHEMA).execute(query).fetchall()
+    try:
+        is_valid = version == FORMAT_VERSION and database.execute(query).fetchall() == expected_schema
+    except sqlite3.OperationalError as error:
+        if error.sqlite_errorcode != sqlite3.SQLITE_ERROR:  # SQLITE_ERROR means an unsupported file format here.
+            raise
+        is_valid = False
+    if not is_valid or database.execute("PRAGMA integrity_check(1)").fetchone() != ("ok",):
+        raise _ChecksumError("the database fails its integrity check")
 
 
 def _decode_record(checksum: int, data: bytes) -> RunRecord:

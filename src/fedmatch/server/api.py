@@ -42,7 +42,7 @@ class ResearcherApi:
             return web.Response(status=404, text=str(error))
         except UnavailableError as error:
             return web.Response(status=503, text=str(error))
-        except (FedmatchError, msgspec.DecodeError) as error:
+        except (FedmatchError, msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
             return web.Response(status=400, text=str(error))
         return web.Response(body=msgspec.msgpack.encode(reply))
 
@@ -86,7 +86,7 @@ class ResearcherApi:
 
     def _is_caught_up(self) -> bool:
         """Whether every site that can be expected to report its records has done so."""
-        if time.monotonic() - self._sites.start_time > _CATCH_UP_SECONDS:
+        if time.monotonic() - self._sites.catch_up_time > _CATCH_UP_SECONDS:
             return self._sites.links.keys() <= self._sites.reported_sites
         return bool(self._expected_sites) and self._list_known_sites() <= self._sites.reported_sites
 

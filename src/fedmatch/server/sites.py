@@ -5,6 +5,7 @@ import logging
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 
 from fedmatch.ledger import LedgerError
 from fedmatch.protocol import messages
@@ -21,6 +22,7 @@ _LOGGER = logging.getLogger(__name__)
 class SiteLink:
     connection: Connection
     puller: RecordPuller
+    pull_task: asyncio.Task[None]
     status: messages.SiteStatus | None = None
 
 
@@ -30,10 +32,20 @@ class SiteRegistry:
         self.catalogs = runs.ledger.read_catalogs()
         self.reported_sites: set[str] = set()
         """The sites whose records this process has merged at least once."""
-        self.start_time = time.monotonic()
+        self._start_time = self.catch_up_time = time.monotonic()
         self._runs, self._verifier, self._on_change = runs, verifier, on_change
         self._disconnect_times: dict[str, float] = {}
         self._server_status = messages.ServerStatus(is_ready=False)
+        runs.ledger.on_quarantine = partial(asyncio.get_running_loop().call_soon_threadsafe, self._restart_catch_up)
+
+    def _restart_catch_up(self) -> None:
+        """Answer for no run until its sites have redialled and reported again, as after a start with an empty disk."""
+        self.reported_sites.clear()
+        self.catalogs.clear()
+        self.catch_up_time = time.monotonic()
+        for link in self.links.values():
+            link.pull_task.cancel()
+            link.connection.close("the ledger was replaced")
 
     def get_status(self, site: str) -> messages.SiteStatus | None:
         """Return the status of `site`, or None if it is not connected."""
@@ -41,7 +53,7 @@ class SiteRegistry:
         return link.status if link and not link.connection.is_closed else None
 
     def get_absence_seconds(self, site: str) -> float:
-        return time.monotonic() - self._disconnect_times.get(site, self.start_time)
+        return time.monotonic() - self._disconnect_times.get(site, self._start_time)
 
     def select_owner(self, record: RunRecord) -> str | None:
         """Return the server that should drive the run, or None if one of its sites cannot work for this server."""
@@ -61,9 +73,9 @@ class SiteRegistry:
         if previous := self.links.get(site):
             previous.connection.close("replaced by a new connection")
         puller = RecordPuller(connection, site, self._runs.ledger, self._verifier, self._runs.store_records)
-        link = self.links[site] = SiteLink(connection, puller)
-        connection.notify(self._server_status)
         pull_task = asyncio.create_task(puller.pull_continuously(lambda: self.reported_sites.add(site)))
+        link = self.links[site] = SiteLink(connection, puller, pull_task)
+        connection.notify(self._server_status)
         try:
             await connection.serve(lambda _, message: self._handle_message(link, message))
         finally:

@@ -64,6 +64,11 @@ class _Site:
         )
         self._releases = ReleaseHandler(layout, self._host)
         self._queue = RunQueue(self._host, thread_count)
+        ledger.on_quarantine = lambda: self._call_on_loop(self._restart_catch_up)
+
+    def _restart_catch_up(self) -> None:
+        for link in self._links.values():
+            link.connection.close("the ledger was replaced")
 
     def _call_on_loop(self, callback: Callable[[], None]) -> None:
         with suppress(RuntimeError):  # The loop closes before the worker threads end.
