@@ -57,6 +57,8 @@ class Client:
         self._context = create_client_context(self._directory)
         self._pools = {name: ConnectionPool() for name in self._servers}
         self._failure_times: dict[str, float] = {}
+        self._confirmed_requests: dict[str, list[api.SubmitRun | api.CommandRun]] = {}
+        """For each unfinished run that this client submitted: a copy in case both confirming nodes lose their disks."""
 
     def _query_servers(
         self, request: api.Request, reply_type: type[_Reply], key: str, wait_seconds: float = 0.0
@@ -96,11 +98,22 @@ class Client:
     def _query_owner(self, request: api.Request, run_id: str, wait_seconds: float = 0.0) -> api.RunStatus:
         """Return the status from the server that drives the run, or else the most advanced one."""
         statuses = []
-        for name, status in self._query_servers(request, api.RunStatus, _validate_run_id(run_id), wait_seconds):
-            if status.is_terminal or status.server == name:
-                return status
-            statuses.append(status)
+        try:
+            for name, status in self._query_servers(request, api.RunStatus, _validate_run_id(run_id), wait_seconds):
+                if status.is_terminal:
+                    self._confirmed_requests.pop(run_id, None)
+                if status.is_terminal or status.server == name:
+                    return status
+                statuses.append(status)
+        except NotFoundError as error:
+            return self._repeat_requests(run_id, error)
         return max(statuses, key=lambda status: (status.rounds, -len(status.waiting_for)))
+
+    def _repeat_requests(self, run_id: str, error: NotFoundError) -> api.RunStatus:
+        """Restore a run that every server has lost, or raise `error` if this client has no copy of it."""
+        if (requests := self._confirmed_requests.get(run_id)) is None:
+            raise error
+        return [self._query_server(request, api.RunStatus, run_id) for request in requests][-1]
 
     def _sign_statement(self, statement: RunRequest | RunCommand | ReleaseRequest) -> Signed:
         from fedmatch.transport.signatures import sign_message  # Slow to import, and `run status` does not need it.
@@ -147,10 +160,13 @@ class Client:
 
     def submit_plan(self, plan: RunPlan) -> api.RunStatus:
         """Return once a server and one of the run's sites have stored the request durably."""
+        request = api.SubmitRun(plan.signed_request)
         try:
-            return self._query_server(api.SubmitRun(plan.signed_request), api.RunStatus, plan.run_id)
+            status = self._query_server(request, api.RunStatus, plan.run_id)
         except UnavailableError as error:
             raise UnavailableError(f"the submission of run {plan.run_id} is not confirmed: {error}") from error
+        self._confirmed_requests.setdefault(plan.run_id, [request])
+        return status
 
     def submit_run(self, protein_site: str, rna_site: str, **options: Any) -> api.RunStatus:
         """Plan and submit a run; `options` are those of `plan_run`."""
@@ -198,8 +214,14 @@ class Client:
         return self._send_command("remove", run_id)
 
     def _send_command(self, action: Literal["cancel", "remove"], run_id: str) -> api.RunStatus:
-        signed_command = self._sign_statement(RunCommand(action, _validate_run_id(run_id)))
-        return self._query_server(api.CommandRun(signed_command), api.RunStatus, run_id)
+        request = api.CommandRun(self._sign_statement(RunCommand(action, _validate_run_id(run_id))))
+        try:
+            status = self._query_server(request, api.RunStatus, run_id)
+        except NotFoundError as error:
+            self._repeat_requests(run_id, error)
+            status = self._query_server(request, api.RunStatus, run_id)
+        self._confirmed_requests.get(run_id, []).append(request)
+        return status
 
     def resume_run(self, run_id: str) -> api.RunStatus:
         """Retry a paused run now instead of after its backoff."""
