@@ -7,7 +7,7 @@ from pathlib import Path
 import numpy as np
 
 from fedmatch.arrays import Array, Arrays, decode_arrays
-from fedmatch.datasets.prepared import PreparedDataset, load_dataset
+from fedmatch.datasets.prepared import PreparedDataset, load_dataset, verify_dataset
 from fedmatch.errors import InputError, UnavailableError
 from fedmatch.ledger import Ledger
 from fedmatch.matching.site_model import SiteModel
@@ -74,5 +74,6 @@ def load_half(directory: Path, run_id: str) -> Half:
     record = _read_succeeded_record(layout, run_id)
     spec, side = record.request.spec, record.request.get_side(read_identity(directory).name)
     dataset, storage = load_dataset(layout.get_dataset_directory(spec.get_dataset(side))), RunStorage(layout)
+    verify_dataset(dataset)
     stored_cells = storage.read_result(run_id, record.commits[-1].version)
     return Half(record, dataset, create_model(dataset, spec), _read_final_state(storage, record), stored_cells)
