@@ -56,7 +56,7 @@ MUTATIONS = {
         "never held",
     ),
     "merge of cancellations": (records.merge_records, "stored.cancellation or ", "", "confirmed cancellation"),
-    "replay of lost results": (SiteHost.list_missing_results, "sorted(self._missing_results)", "[]", "not restored"),
+    "replay of lost results": (SiteHost.list_missing_results, "self._missing_results.items()", "[]", "not restored"),
 }
 
 

@@ -15,6 +15,11 @@ def rank_servers(run_id: str, servers: Iterable[str]) -> list[str]:
 _rank_server_set = lru_cache(maxsize=1 << 14)(rank_servers)
 
 
+def get_fair_share(capacity: int) -> int:
+    """Return how much of a capacity for runs one site may take, so that a slow site cannot block the others."""
+    return max(2 * capacity // 3, 1)
+
+
 def select_owner(run_id: str, protein_servers: Mapping[str, bool], rna_servers: Mapping[str, bool]) -> str | None:
     """Return the first server in rendezvous order that both sites reach, preferring those that are ready.
 

@@ -13,6 +13,7 @@ from prometheus_client import Gauge
 from fedmatch.ledger import Ledger, LedgerError
 from fedmatch.protocol import messages
 from fedmatch.protocol.instructions import RejectionError
+from fedmatch.protocol.ownership import get_fair_share
 from fedmatch.protocol.spec import SIDES
 from fedmatch.replication import RecordVerifier
 from fedmatch.server.host import DriverHost
@@ -42,7 +43,8 @@ class Scheduler:
         self.runs = RunTable(ledger, self._is_changed.set)
         self.sites = SiteRegistry(self.runs, verifier, self._is_changed.set)
         self.shards = ShardPool(self._is_changed.set)
-        self._site_run_counts: collections.Counter[str] = collections.Counter()
+        self._run_counts: collections.Counter[str | tuple[str, str]] = collections.Counter()
+        """The driven runs of each site and of each pair of sites."""
         self._stopped_run_ids: set[str] = set()
         self._driver_count = 0
         _GAUGE.labels("sites").set_function(lambda: len(self.sites.links))
@@ -82,7 +84,8 @@ class Scheduler:
         is_needed = not record.is_settled or self._needs_replay(run)
         is_owner = is_needed and self.sites.select_owner(record) == self.name
         if run.driver is not None:
-            if not is_owner or (record.is_stopped and record.run_id not in self._stopped_run_ids):
+            is_interrupted = record.is_stopped and record.outcome is None and record.run_id not in self._stopped_run_ids
+            if not is_owner or is_interrupted:
                 run.driver.cancel()
         elif not is_needed:
             del self.runs.active[record.run_id]
@@ -90,10 +93,14 @@ class Scheduler:
             self._start_driver(run)
 
     def _has_capacity(self, run: ActiveRun) -> bool:
-        if self._driver_count >= min(_MAX_DRIVER_COUNT, _RUNS_PER_SHARD * max(len(self.shards.shards), 1)):
-            return False
-        statuses = {site: self.sites.get_status(site) for site in run.record.request.sites}
-        return all(status and self._site_run_counts[site] < status.max_open_runs for site, status in statuses.items())
+        max_driver_count = min(_MAX_DRIVER_COUNT, _RUNS_PER_SHARD * max(len(self.shards.shards), 1))
+        sites = run.record.request.sites
+        return self._driver_count < max_driver_count and all(
+            (status := self.sites.get_status(site))
+            and self._run_counts[site] < min(status.max_open_runs, get_fair_share(max_driver_count))
+            and self._run_counts[sites] < get_fair_share(status.max_open_runs)
+            for site in sites
+        )
 
     def _start_driver(self, run: ActiveRun) -> None:
         request = run.record.request
@@ -102,7 +109,7 @@ class Scheduler:
         if run.record.is_stopped:
             self._stopped_run_ids.add(run.record.run_id)
         self._driver_count += 1
-        self._site_run_counts.update(request.sites)
+        self._run_counts.update([*request.sites, request.sites])
         run.driver = asyncio.create_task(host.drive_run())
         run.driver.add_done_callback(partial(self._end_driver, run))
 
@@ -113,7 +120,7 @@ class Scheduler:
         run.driver, run.is_computing = None, False
         self._stopped_run_ids.discard(run.record.run_id)
         self._driver_count -= 1
-        self._site_run_counts.subtract(run.record.request.sites)
+        self._run_counts.subtract([*run.record.request.sites, run.record.request.sites])
         self._is_changed.set()
         if not driver.cancelled():
             _plan_retry(run, driver.exception())

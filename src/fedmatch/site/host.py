@@ -3,6 +3,7 @@
 import logging
 import threading
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any
 
@@ -21,7 +22,7 @@ from fedmatch.site.storage import RunStorage
 from fedmatch.transport.signatures import SignatureError
 
 _LOGGER = logging.getLogger(__name__)
-_MAX_REPORTED_REPLAYS = 16
+_MAX_REPLAYS_PER_PARTNER = 4
 
 
 @dataclass
@@ -47,7 +48,7 @@ class SiteHost:
         result_run_ids = self.ledger.list_result_run_ids()
         for run_id in sorted(self.storage.recover_files() - result_run_ids):
             self._discard_files_of_ended_run(run_id)
-        self._missing_results = result_run_ids - self.storage.list_results()
+        self._missing_results = self._read_partners(result_run_ids - self.storage.list_results())
         self._lock = threading.Lock()
 
     def _discard_files_of_ended_run(self, run_id: str) -> None:
@@ -55,11 +56,21 @@ class SiteHost:
         if (record := self.ledger.read_record(run_id)) and not record.has_result:
             self.storage.discard_obsolete_files(record)
 
+    def _read_partners(self, run_ids: set[str]) -> dict[str, str]:
+        records = filter(None, map(self.ledger.read_record, sorted(run_ids)))
+        return {record.run_id: record.request.get_partner(self.site) for record in records}
+
     def list_missing_results(self) -> tuple[str, ...]:
+        """Return a few runs of each partner, so that an absent partner does not block the replays with the others."""
+        run_ids: dict[str, list[str]] = {}
         with self._lock:
-            self._missing_results |= self.storage.pop_replay_requests()
-            self._missing_results = {run_id for run_id in self._missing_results if not self.storage.is_removed(run_id)}
-            return tuple(sorted(self._missing_results)[:_MAX_REPORTED_REPLAYS])
+            with suppress(LedgerError):  # The next export or start repeats the request.
+                self._missing_results |= self._read_partners(self.storage.pop_replay_requests())
+            for run_id, partner in self._missing_results.items():
+                group = run_ids.setdefault(partner, [])
+                if len(group) < _MAX_REPLAYS_PER_PARTNER and not self.storage.is_removed(run_id):
+                    group.append(run_id)
+        return tuple(run_id for group in run_ids.values() for run_id in group)
 
     def handle_message(self, context: RunContext, message: messages.RunMessage, server: str) -> messages.SiteToServer:
         """Run the state machine on `message` and return the reply, released for `server`."""
@@ -136,7 +147,7 @@ class SiteHost:
             self.storage.write_checkpoint(record.run_id, checkpoint)
             self.storage.discard_obsolete_files(record)
         with self._lock:
-            self._missing_results.discard(record.run_id)
+            self._missing_results.pop(record.run_id, None)
 
     def store_records(
         self, records: Sequence[RunRecord], peer_cursor: tuple[str, messages.Cursor] | None = None
@@ -148,9 +159,9 @@ class SiteHost:
                 self.storage.discard_obsolete_files(record)
                 with self._lock:
                     if record.has_result and not self.storage.has_result(record.run_id):
-                        self._missing_results.add(record.run_id)
+                        self._missing_results[record.run_id] = record.request.get_partner(self.site)
                     else:
-                        self._missing_results.discard(record.run_id)
+                        self._missing_results.pop(record.run_id, None)
                 if _needs_announcement(previous, record, self.site):
                     self.on_milestone()
         return [record for _, record in changes]

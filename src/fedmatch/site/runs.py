@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 from prometheus_client import Gauge, Summary
 
 from fedmatch.protocol import messages
+from fedmatch.protocol.ownership import get_fair_share
 from fedmatch.protocol.participant import Participant
 from fedmatch.site.host import RunContext, SiteHost
 from fedmatch.transport.connection import Connection
@@ -80,9 +81,13 @@ class RunQueue:
         if self._host.site not in record.request.sites:
             return messages.Rejected("unavailable", f"this site does not take part in run {run_id}")
         needs_lease = isinstance(message, messages.Open) and not record.is_stopped and not connection.is_closed
-        is_full = sum(bool(other.leases) for other in self._runs.values()) >= self.max_open_runs
-        if needs_lease and is_full and not (run and run.leases):
-            return messages.Rejected("busy", f"{self.max_open_runs} runs are open")
+        if needs_lease and not (run and run.leases):
+            pairs = [
+                set(other.context.participant.record.request.sites) for other in self._runs.values() if other.leases
+            ]
+            is_full = len(pairs) >= self.max_open_runs
+            if is_full or pairs.count(set(record.request.sites)) >= get_fair_share(self.max_open_runs):
+                return messages.Rejected("busy", f"{len(pairs)} runs are open")
         if run is None:
             participant = Participant(record, record.request.get_side(self._host.site))
             run = self._runs[run_id] = _OpenRun(RunContext(participant))
