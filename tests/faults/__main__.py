@@ -14,6 +14,7 @@ On separate machines, from the repository's root, with node directories from `fe
        python -m tests.faults.load --cluster CLUSTER --seconds 300 >> RECORDS/client.jsonl
 4. On each site, while it serves:
        python -m tests.faults.collector --directory NODE >> RECORDS/NAME-collected.jsonl
+   When it has ended on all sites, repeat it with --audit-only, because an export can make the partner send arrays.
 5. Copy the records (gzip makes them about ten times smaller) into any directory tree, then:
        python -m tests.faults.checker DIRECTORY [--faults NUMBER_INJECTED]
 

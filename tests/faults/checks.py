@@ -198,7 +198,7 @@ def check_answers_are_current(history):
     """A server that may be behind says which sites it has not heard from; it does not answer from stale records."""
     for status in history.list_events("client", "status"):
         outcome = history.outcomes.get(status["run"])
-        is_late = outcome and status["start_time"] > outcome["time"] + CATCH_UP_SECONDS
+        is_late = outcome and history.get_elapsed_seconds(outcome["time"], status["start_time"]) > CATCH_UP_SECONDS
         if is_late and status["state"] not in TERMINAL_STATES and not (status["waiting_for"] or status["reason"]):
             yield f"{status['start_time'] - outcome['time']:.0f} s after run {status['run']} ended, it was {status}"
     for error in history.list_events("client", "error"):
@@ -246,10 +246,11 @@ def list_overdue_replies(history):
                         start_times.append(process.events[0]["time"])
                 outages[server, fault["target"]].append((max(start_times), fault["end_time"]))
     for reply in history.list_events("client", "reply"):
-        earliest_time = reply["start_time"] - deadlines[reply["server"]] - PAUSE_TOLERANCE_SECONDS
+        limit_seconds = deadlines[reply["server"]] + PAUSE_TOLERANCE_SECONDS
         for site in history.get_sites(reply["run"]) if reply["state"] not in TERMINAL_STATES else ():
             periods = outages[reply["server"], site]
-            if any(start < earliest_time and reply["time"] + CLOCK_TOLERANCE_SECONDS < end for start, end in periods):
+            starts = [start for start, end in periods if start < reply["time"] < end - CLOCK_TOLERANCE_SECONDS]
+            if any(history.get_elapsed_seconds(start, reply["start_time"]) > limit_seconds for start in starts):
                 yield reply, site
 
 

@@ -5,10 +5,11 @@ import resource
 import signal
 import subprocess
 import sys
-import time
+from contextlib import contextmanager
 from pathlib import Path
 from urllib.parse import urlsplit
 
+import msgspec
 from msgspec.structs import replace
 
 from fedmatch.client import Client
@@ -16,21 +17,16 @@ from fedmatch.cluster.consortium import describe_sites, prepare_sites
 from fedmatch.cluster.local import LOG_NAME, LocalCluster
 from fedmatch.cluster.nodes import get_start_arguments
 from fedmatch.cluster.warm_up import warm_up_kernels
+from fedmatch.files import write_file
+from fedmatch.site.catalog import create_options, register_dataset
+from fedmatch.site.layout import load_layout
 from fedmatch.transport.config import NodeConfig, load_node_config, write_node_config
+from tests.faults.gate import HELD_FILE_NAME
 from tests.faults.network import Network
 
 REPOSITORY_DIRECTORY = Path(__file__).absolute().parents[2]
 CLIENT_NAME = "client"
-
-
-def wait_until(get_value, timeout_seconds=90.0):
-    """Return the first true result of `get_value`."""
-    deadline = time.monotonic() + timeout_seconds
-    while not (value := get_value()):
-        if time.monotonic() > deadline:
-            raise TimeoutError(f"the condition did not hold within timeout_seconds={timeout_seconds}")
-        time.sleep(0.02)
-    return value
+_RUN_TIMEOUT_SECONDS = 90.0
 
 
 def start_module(module, *arguments, **options):
@@ -40,12 +36,12 @@ def start_module(module, *arguments, **options):
 
 
 class RecordedNode:
-    def __init__(self, process, record_directory, records_payloads):
+    def __init__(self, process, record_directory, launcher, records_payloads):
         self.name, self.role = process.name, process.role
         self.directory, self.data_directory = Path(process.node_directory), Path(process.data_directory)
         self.record_path = record_directory / f"{self.name}.jsonl"
         self.payload_path = record_directory / f"{self.name}.payloads" if records_payloads else None
-        self.process = None
+        self.process, self._launcher = None, launcher
         # The record passes through another process, because a node with a file size limit could not write it.
         with self.record_path.open("ab") as record:
             self._record_copier = subprocess.Popen(["cat"], stdin=subprocess.PIPE, stdout=record)
@@ -54,7 +50,9 @@ class RecordedNode:
         options = ["--payloads", self.payload_path] if self.payload_path else []
         arguments = get_start_arguments(self.role, self.directory)
         with (self.directory / LOG_NAME).open("ab") as log:
-            self.process = start_module("recorder", *options, *arguments, stdout=self._record_copier.stdin, stderr=log)
+            self.process = start_module(
+                self._launcher, *options, *arguments, stdout=self._record_copier.stdin, stderr=log
+            )
 
     def kill_process(self):
         self.process.kill()
@@ -66,9 +64,29 @@ class RecordedNode:
     def continue_process(self):
         self.process.send_signal(signal.SIGCONT)
 
+    @contextmanager
     def limit_file_size(self, byte_count):
         """Make every write beyond offset `byte_count` of any file fail."""
-        resource.prlimit(self.process.pid, resource.RLIMIT_FSIZE, (byte_count, resource.RLIM_INFINITY))
+        limits = resource.prlimit(self.process.pid, resource.RLIMIT_FSIZE)
+        resource.prlimit(self.process.pid, resource.RLIMIT_FSIZE, (byte_count, limits[1]))
+        try:
+            yield
+        finally:
+            resource.prlimit(self.process.pid, resource.RLIMIT_FSIZE, limits)
+
+    @contextmanager
+    def hold_messages(self, stage, message_type, first_round_index=1):
+        """Hold each `message_type` at `stage`, "request" or "reply". This needs the launcher "gate".
+
+        Yields a function that returns the run id of each message held so far.
+        """
+        path, held_path = self.directory / f"hold-{stage}", self.directory / HELD_FILE_NAME
+        held_path.write_text("")
+        write_file(path, f"{message_type} {first_round_index}".encode())
+        try:
+            yield lambda: held_path.read_text().split()
+        finally:
+            path.unlink()
 
     def close(self):
         if self.process is not None:
@@ -79,7 +97,9 @@ class RecordedNode:
 class RecordedCluster:
     """A context manager. `directory` gets the subdirectories `cluster` and `record`."""
 
-    def __init__(self, directory, sites, server_count, shard_count, *, records_payloads=False, **config):
+    def __init__(
+        self, directory, sites, server_count, shard_count, *, launcher="recorder", records_payloads=False, **config
+    ):
         self.record_directory = directory.absolute() / "record"
         self.record_directory.mkdir(parents=True)
         defaults = NodeConfig(**{"thread_count": 1} | config)
@@ -87,7 +107,7 @@ class RecordedCluster:
         self.directory = self.local.directory
         self.network = Network()
         self.nodes = {
-            name: RecordedNode(process, self.record_directory, records_payloads)
+            name: RecordedNode(process, self.record_directory, launcher, records_payloads)
             for name, process in self.local.processes.items()
         }
         for node in self.nodes.values():
@@ -116,11 +136,28 @@ class RecordedCluster:
         sites = describe_sites([cell_count] * len(self.list_nodes("site")), seed=1)
         prepare_sites(self.local, sites, metacell_count=60_000)
 
+    def prepare_site(self, name, side, path, **options):
+        layout = load_layout(self.nodes[name].directory)
+        register_dataset(layout, "cells", str(path), create_options(side, **options), thread_count=2)
+
     def start_processes(self):
+        """Start the nodes that are not running, and wait until all are ready."""
         warm_up_kernels()
         for node in self.nodes.values():
-            node.start_process()
+            if node.process is None or node.process.poll() is not None:
+                node.start_process()
         self.local.wait_until_ready()
+
+    def read_events(self, name, event, message_type=None):
+        """Return the events that node `name` has recorded so far."""
+        lines = self.nodes[name].record_path.read_bytes().split(b"\n")[:-1]
+        events = (msgspec.json.decode(line) for line in lines if line.endswith(b"}"))
+        return [found for found in events if (found["event"], found.get("type")) == (event, message_type)]
+
+    def wait_for_end(self, run_id):
+        status = self.client.wait_for_run(run_id, timeout_seconds=_RUN_TIMEOUT_SECONDS)
+        assert status.is_terminal, status
+        return status
 
 
 def list_site_names(site_count):

@@ -6,6 +6,7 @@ from contextlib import ExitStack
 from typing import NamedTuple
 
 from tests.faults.cluster import RecordedCluster, list_site_names, start_module
+from tests.faults.collector import collect_audit_log
 from tests.faults.injector import Injector
 from tests.faults.record import RecordWriter
 
@@ -73,5 +74,8 @@ def run_experiment(experiment, directory):
         for collector in [start_tool(f"{s.name}-collected", "collector", "--directory", s.directory) for s in sites]:
             wait_for_tool(collector)
         injector.restart_exited_nodes()
+        for site in sites:  # One site's export can start a replay, so the audit logs are complete only now.
+            site.kill_process()
+            collect_audit_log(site.directory, writer)
         print_stage("checking the record")
     return cluster.record_directory

@@ -3,7 +3,6 @@
 import itertools
 import random
 import re
-import resource
 import shutil
 import subprocess
 import time
@@ -99,10 +98,9 @@ class Injector:
             end_time = time.time()
             node.continue_process()
         elif kind == "full-disk":
-            node.limit_file_size(generator.choice([0, 4096]))
-            time.sleep(seconds)
-            end_time = time.time()
-            node.limit_file_size(resource.RLIM_INFINITY)
+            with node.limit_file_size(generator.choice([0, 4096])):
+                time.sleep(seconds)
+                end_time = time.time()
         elif kind == "corrupt-files-while-serving":
             _damage_files(_list_run_files(node), generator.choice([_corrupt_file, _truncate_file]), generator)
             end_time = time.time()

@@ -15,6 +15,7 @@ from dataclasses import dataclass, field
 import msgspec
 
 DIGEST_LENGTH = 12
+_MIN_CLOCK_STEP_SECONDS = 0.5
 
 
 def shorten_digest(digest):
@@ -31,12 +32,19 @@ class RecordWriter:
     def __init__(self, node, role, descriptor=1, **fields):
         self.process_id = uuid.uuid4().hex[:DIGEST_LENGTH]
         self._descriptor, self._lock = descriptor, threading.Lock()
+        self._clock_offset = time.time() - time.monotonic()
         os.write(descriptor, b"\n")  # Ends the torn last line of a killed predecessor.
         self.write_event("start", node=node, role=role, process_id=self.process_id, **fields)
 
     def write_event(self, event, **fields):
         with self._lock:
-            line = msgspec.json.encode({"event": event, "time": round(time.time(), 3), **fields}) + b"\n"
+            now = time.time()
+            events = [{"event": event, "time": round(now, 3), **fields}]
+            # The wall clock steps when it is corrected, or when a suspended virtual machine resumes.
+            previous_offset, self._clock_offset = self._clock_offset, now - time.monotonic()
+            if self._clock_offset - previous_offset > _MIN_CLOCK_STEP_SECONDS and event != "start":
+                events.append({"event": "clock-step", "time": now})
+            line = b"".join(msgspec.json.encode(item) + b"\n" for item in events)
             while line:
                 line = line[os.write(self._descriptor, line) :]
 

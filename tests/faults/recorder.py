@@ -2,7 +2,8 @@
 
     python -m tests.faults.recorder [--payloads FILE] site serve --directory NODE_DIRECTORY >> RECORD.jsonl
 
-The record holds digests and shapes. `--payloads` also appends every sent message in full to FILE.
+The record holds digests and shapes. `--payloads` also appends every sent message in full to FILE, after
+its length in 4 bytes.
 """
 
 import itertools
@@ -91,7 +92,8 @@ class Recorder:
         if message is None:
             return
         if self._payload_file and event == "send":
-            self._payload_file.write(msgspec.msgpack.encode(message))
+            payload = msgspec.msgpack.encode(message)
+            self._payload_file.write(len(payload).to_bytes(4, "little") + payload)
         for fields in describe_message(message, self._is_site and event == "send"):
             if fields["type"] == "Accepted" and event == "send":
                 checkpoint_name = f"{message.position.run_id}/{message.version}"

@@ -1,0 +1,49 @@
+"""Runs a recorded node whose messages a test can hold, so that a fault hits a chosen point of a round.
+
+While the node directory has the file `hold-request` or `hold-reply`, received messages wait before or after they are
+handled. The file names their type and the first round index to hold. Heartbeats continue.
+"""
+
+import asyncio
+import sys
+from contextlib import suppress
+from pathlib import Path
+
+from fedmatch.transport.connection import Connection
+from tests.faults import recorder
+
+HELD_FILE_NAME = "held-runs"
+
+
+async def wait_while_held(path, message):
+    def is_held():
+        with suppress(FileNotFoundError):
+            message_type, first_round_index = path.read_text().split()
+            return message_type == type(message).__name__ and message.position.round_index >= int(first_round_index)
+        return False
+
+    if is_held():
+        with path.with_name(HELD_FILE_NAME).open("a") as file:
+            print(message.position.run_id, file=file)
+    while is_held():
+        await asyncio.sleep(0.02)
+
+
+def main():
+    directory, serve = Path(sys.argv[-1]), Connection.serve
+
+    async def serve_with_gate(connection, handle):
+        async def handle_with_gate(connection, message):
+            await wait_while_held(directory / "hold-request", message)
+            reply = await handle(connection, message)
+            await wait_while_held(directory / "hold-reply", message)
+            return reply
+
+        await serve(connection, handle_with_gate)
+
+    Connection.serve = serve_with_gate
+    recorder.main()
+
+
+if __name__ == "__main__":
+    main()

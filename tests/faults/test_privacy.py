@@ -1,0 +1,187 @@
+"""Plants recognisable names and values at both sites, runs a job, and searches everything outside the sites."""
+
+import json
+from types import SimpleNamespace
+
+import anndata
+import msgspec
+import numpy as np
+import pandas as pd
+import pytest
+import scipy.sparse
+
+from fedmatch.arrays import decode_arrays
+from fedmatch.cluster.consortium import describe_sites
+from fedmatch.datasets.prepared import load_dataset
+from fedmatch.site.computation import compute_slot_order
+from fedmatch.site.policy import load_policy, write_policy
+from fedmatch.synthetic.writer import write_site
+from tests.faults.checks import MAX_TOTAL_COUNT
+from tests.faults.cluster import RecordedCluster
+
+SITES = ("protein-1", "rna-1")
+CELL_COUNT = 10_000
+FLOOR = 10
+PLANTED_TEXT = "Zq7Planted"
+PLANTED_VALUES = (7_654_321, 8_765_437, 9_876_553)
+
+
+def write_planted_source(site, path):
+    """Write cells sorted by type, so that input order, and with it any order derived from it, is recognisable."""
+    write_site(site, path, thread_count=2)
+    cells = anndata.read_h5ad(path)
+    cells = cells[np.argsort(cells.obs["label"].cat.codes.to_numpy(), kind="stable")]
+    values = scipy.sparse.lil_array(cells.X, dtype=np.float32) if site.side == "rna" else np.array(cells.X, np.float32)
+    for index, value in enumerate(PLANTED_VALUES):
+        values[[index * 1000], :10] = value
+    annotations = pd.DataFrame(
+        {name: pd.Categorical([f"{PLANTED_TEXT}-{value}" for value in cells.obs[name]]) for name in ("donor", "label")},
+        index=pd.Index([f"{PLANTED_TEXT}-cell-{index}" for index in range(len(cells))], dtype=object),
+    )
+    features = pd.DataFrame(index=pd.Index(cells.var_names, dtype=object))
+    anndata.AnnData(values.tocsr() if site.side == "rna" else values, annotations, features).write_h5ad(path)
+
+
+def list_planted_patterns():
+    encoded = [np.array(value, data_type).tobytes() for value in PLANTED_VALUES for data_type in ("<f4", "<f8", ">f8")]
+    encoded += [np.array(value, data_type).tobytes() for value in PLANTED_VALUES for data_type in ("<i4", ">i4")]
+    return [PLANTED_TEXT.encode(), *encoded, *(str(value).encode() for value in PLANTED_VALUES)]
+
+
+def read_payloads(node):
+    data, payloads = memoryview(node.payload_path.read_bytes()), []
+    while data:
+        end = 4 + int.from_bytes(data[:4], "little")
+        payloads.append(bytes(data[4:end]))
+        data = data[end:]
+    return payloads
+
+
+def list_sent_arrays(node, message_type, field):
+    """Return the arrays in `field` of each `message_type` that `node` sent, nested or not."""
+    sent = [msgspec.msgpack.decode(payload) for payload in read_payloads(node)]
+    sent += [value for message in sent for value in message.values() if isinstance(value, dict)]
+    return [(message, decode_arrays(message[field])) for message in sent if message.get("type") == message_type]
+
+
+def read_files(nodes):
+    return {path: path.read_bytes() for node in nodes for path in node.directory.rglob("*") if path.is_file()}
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("privacy")
+    with RecordedCluster(directory, SITES, 1, 1, records_payloads=True) as cluster:
+        for name, site in describe_sites([CELL_COUNT] * 2, seed=1).items():
+            path = directory / f"{PLANTED_TEXT}-{name}.h5ad"
+            write_planted_source(site, path)
+            cluster.prepare_site(name, site.side, path, donor_column="donor")
+        cluster.start_processes()
+        yield cluster
+
+
+@pytest.fixture(scope="module")
+def runs(cluster):
+    """Two finished runs, and two that a site refuses, so that error messages are part of the traffic."""
+    client = cluster.client
+    plans = [client.plan_run(*SITES, seed=seed) for seed in range(4)]
+    policy_path = cluster.nodes["rna-1"].directory / "policy.toml"
+    statuses = []
+    for index, plan in enumerate(plans):
+        if index == 2:
+            write_policy(policy_path, msgspec.structs.replace(load_policy(policy_path), min_metacell_size=10 * FLOOR))
+        elif index == 3:
+            policy_path.write_text(f"{PLANTED_TEXT} = 1")  # The parser's error quotes this key.
+        statuses.append(cluster.wait_for_end(client.submit_plan(plan).run_id))
+    specs = [client.get_record(plan.run_id).request.spec for plan in plans[:2]]
+    for node in cluster.nodes.values():
+        node.kill_process()
+    assert [status.rounds > 0 for status in statuses] == [True, True, False, False]
+    return SimpleNamespace(specs=specs, refused=statuses[2:])
+
+
+@pytest.fixture(scope="module")
+def coordinator_files(cluster, runs):
+    files = read_files([cluster.nodes["server-1"], cluster.nodes["shard-1"]])
+    assert any(runs.refused[0].run_id.encode() in content for content in files.values())
+    return files
+
+
+def load_site_dataset(cluster, name):
+    return load_dataset(next(cluster.nodes[name].data_directory.glob("datasets/*")))
+
+
+def find_patterns(patterns, contents):
+    return {pattern for content in contents for pattern in patterns if pattern in content}
+
+
+def test_planted_names_and_values_are_in_no_message_and_no_coordinator_file(cluster, coordinator_files):
+    patterns = list_planted_patterns()
+    for name in SITES:
+        source = load_site_dataset(cluster, name).source_path.read_bytes()
+        assert len(find_patterns(patterns, [source])) > len(PLANTED_VALUES)
+    for node in cluster.nodes.values():
+        assert len(payloads := read_payloads(node)) > 4
+        assert not find_patterns(patterns, payloads), node.name
+    assert not find_patterns(patterns, coordinator_files.values())
+
+
+@pytest.mark.parametrize("name", SITES)
+def test_dataset_secret_stays_at_its_site(cluster, coordinator_files, name):
+    secret = load_site_dataset(cluster, name).secret
+    contents = [*read_payloads(cluster.nodes[name]), *coordinator_files.values()]
+    assert not find_patterns([secret, secret.hex().encode()], contents)
+
+
+@pytest.mark.parametrize("name", SITES)
+def test_slot_order_is_unrelated_to_cell_order_and_to_other_runs(cluster, runs, name):
+    dataset = load_site_dataset(cluster, name)
+    first, second = (compute_slot_order(dataset, spec) for spec in runs.specs)
+    mean_rows = np.add.reduceat(dataset.cell_order, dataset.metacell_offsets[:-1]) / np.diff(dataset.metacell_offsets)
+    tolerance = 4 / np.sqrt(len(first))
+    for values in (first, mean_rows[first], np.argsort(second)[first]):
+        assert abs(np.corrcoef(np.arange(len(first)), values)[0, 1]) < tolerance
+
+    def compute_adjacent_correlation(rows):
+        centered = rows - rows.mean(axis=0)
+        return (centered[1:] * centered[:-1]).sum() / (centered**2).sum()
+
+    # On the wire, adjacent rows are unrelated. In the site's own order they are similar.
+    outputs = list_sent_arrays(cluster.nodes[name], "StepOutput", "arrays")
+    summary = next(arrays for message, arrays in outputs if message["is_summary"])
+    rows = max(summary.values(), key=np.size).astype(float)
+    assert abs(compute_adjacent_correlation(rows)) < tolerance
+    assert compute_adjacent_correlation(rows[np.argsort(first[: len(rows)])]) > 2 * tolerance
+
+
+@pytest.mark.parametrize("name", SITES)
+def test_no_summary_averages_fewer_cells_than_the_floor(cluster, runs, name):
+    assert np.diff(load_site_dataset(cluster, name).metacell_offsets).min() >= FLOOR
+    outputs = list_sent_arrays(cluster.nodes[name], "StepOutput", "arrays")
+    tables = [array for _, arrays in outputs for array in arrays.values() if array.size > MAX_TOTAL_COUNT]
+    assert max(max(table.shape) for table in tables) <= CELL_COUNT // FLOOR
+
+
+def test_run_below_a_raised_floor_is_refused_before_any_array_leaves(cluster, runs):
+    assert [status.state for status in runs.refused] == ["refused", "refused"]
+    assert f"at least {10 * FLOOR} cells" in runs.refused[0].reason
+    for name in SITES:
+        outputs = list_sent_arrays(cluster.nodes[name], "StepOutput", "arrays")
+        assert not {message["position"]["run_id"] for message, _ in outputs} & {s.run_id for s in runs.refused}
+
+
+def test_no_coordinator_file_holds_a_slot_or_a_score(cluster, coordinator_files):
+    """Searches for the start of every array of every half and summary, in binary and as text."""
+    sent = list_sent_arrays(cluster.nodes["server-1"], "Accept", "half")
+    sent += [output for name in SITES for output in list_sent_arrays(cluster.nodes[name], "StepOutput", "arrays")]
+    starts = [array.ravel()[:8] for _, arrays in sent for array in arrays.values() if array.size > 100]
+    patterns = set()
+    for start in (start for start in starts if len(set(start)) > 6):
+        patterns |= {
+            start.tobytes(),
+            msgspec.msgpack.encode(start.tolist())[1:],
+            msgspec.json.encode(start.tolist())[1:-1],
+        }
+        patterns |= {json.dumps(start.tolist())[1:-1].encode(), str(start[:3])[1:-1].encode() + b" "}
+    assert find_patterns(patterns, read_payloads(cluster.nodes["server-1"]))
+    assert not find_patterns(patterns, coordinator_files.values())

@@ -1,0 +1,233 @@
+"""A short fault experiment, and proof that each check fails on a doctored copy of its record."""
+
+import copy
+
+import pytest
+
+from tests.faults import checks
+from tests.faults.checker import find_violations, list_mid_round_faults
+from tests.faults.experiment import Experiment, run_experiment
+from tests.faults.history import History
+from tests.faults.record import load_record
+
+FAULTS = [
+    ("kill", "server"),
+    ("kill", "site"),
+    ("stop", "shard"),
+    ("full-disk", "server"),
+    ("partition-outbound", "site"),
+    ("kill", "shard"),
+    ("corrupt-files", "site"),
+    ("partition-inbound", "server"),
+    ("full-disk", "site"),
+    ("old-disk", "server"),
+    ("stop", "site"),
+    ("empty-disk-and-mirror", "site"),
+    ("empty-disk", "server"),
+    ("old-disk", "site"),
+]
+OTHER_DIGEST = "0" * 12
+
+
+@pytest.fixture(scope="module")
+def record(tmp_path_factory):
+    experiment = Experiment(
+        FAULTS,
+        seed=0,
+        site_count=4,
+        server_count=2,
+        shard_count=2,
+        cell_count=4000,
+        concurrency=6,
+        interval_seconds=1.0,
+    )
+    return load_record(run_experiment(experiment, tmp_path_factory.mktemp("promises")))
+
+
+def test_promises_hold_under_faults(record):
+    history = History(record)
+    assert find_violations(history) == {}
+    assert len(history.faults) == len(FAULTS)
+    assert {fault["role"] for fault in list_mid_round_faults(history)} == {"site", "server", "shard"}
+
+
+class RecordEditor:
+    """Edits a copy of the record at one twin run, which ended before the first fault."""
+
+    def __init__(self, record):
+        self.processes = [copy.copy(process) for process in record]
+        for process in self.processes:
+            process.events = [dict(event) for event in process.events]
+        self.history = history = History(self.processes)
+        self.repeated_run_id = next(
+            run_id
+            for run_id, status in history.outcomes.items()
+            if status["state"] == "succeeded" and not history.plans[run_id]["is_twin"]
+        )
+        self.run_id = history.get_twin(self.repeated_run_id)
+        self.site = history.get_sites(self.run_id)[0]
+
+    def list_events(self, role, event, message_type=None, **fields):
+        """Return the matching events about the run. There may be several, because any request can be repeated."""
+        fields = {"run": self.run_id} | fields
+        events = self.history.list_events(role, event, message_type)
+        return [e for e in events if fields.items() <= (e.get("records", [{}])[0] | e).items()]
+
+    def find_event(self, *arguments, **fields):
+        return self.list_events(*arguments, **fields)[0]
+
+    def get_process(self, event):
+        return next(process for process in self.processes if any(other is event for other in process.events))
+
+    def remove_events(self, *arguments, **fields):
+        for event in self.list_events(*arguments, **fields):
+            self.get_process(event).events.remove(event)
+
+    def append_event(self, template, **fields):
+        """Append a changed copy of `template` to its process, a minute after the template."""
+        event = template | {"time": template["time"] + 60, "start_time": template["time"] + 60} | fields
+        self.get_process(template).events.append(event)
+
+    def find_outcome(self):
+        return self.find_event("client", "status", state="succeeded")
+
+
+def restart_without_records(editor):
+    process = editor.get_process(editor.find_event("server", "send", "Accept"))
+    successor = copy.copy(process)
+    successor.start = process.start | {"process_id": "next", "previous_process_id": process.start["process_id"]}
+    successor.start["records"], successor.events = [], []
+    editor.processes.append(successor)
+
+
+def solve_summary_of_previous_round(editor):
+    solve = editor.find_event("shard", "receive", "Solve", round=2)
+    solve["summaries"] = solve["summaries"] | {
+        "rna": editor.find_event("shard", "receive", "Solve", round=1)["summaries"]["rna"]
+    }
+
+
+def relay_scores_of_previous_round(editor):
+    steps = [event for event in editor.history.list_events("site", "receive", "Step") if event["run"] == editor.run_id]
+    steps = [step for step in steps if step["node"] == editor.site and step["step"] > 0]
+    stale = next(
+        step
+        for step in steps
+        if step["partner_arrays"] != steps[-1]["partner_arrays"] and step["round"] < steps[-1]["round"]
+    )
+    steps[-1]["partner_arrays"] = stale["partner_arrays"]
+
+
+def repeat_committed_round(editor):
+    for request in editor.list_events("server", "send", "Open"):
+        request["records"] = [request["records"][0] | {"rounds": 2, "version": OTHER_DIGEST}]
+
+
+def acknowledge_after_cancellation(editor):
+    reply = editor.find_event("site", "send", "Opened")
+    reply["records"] = [reply["records"][0] | {"is_cancel_requested": True}]
+    editor.history.outcomes[editor.run_id]["state"] = "cancelled"
+
+
+def report_running_without_site(editor):
+    reply = editor.find_event("client", "reply", state="succeeded")
+    start_time = max(event["time"] for process in editor.processes for event in process.events) + 10
+    fault = {"kind": "stop", "role": "site", "target": editor.site, "start_time": start_time}
+    editor.append_event(editor.history.faults[0], **fault, end_time=start_time + 60)
+    editor.append_event(reply, state="running", start_time=start_time + 30, time=start_time + 30)
+
+
+def send_array(data_type, shape):
+    return lambda editor: editor.find_event("site", "send", "StepOutput").update(shapes=[[data_type, shape]])
+
+
+def remove_audit_entries(editor):
+    for process in editor.processes:
+        process.events = [e for e in process.events if e["event"] != "audit" or e["key"][1:3] != [editor.run_id, 1]]
+
+
+def remove_terminal_statuses(editor):
+    for status in editor.history.statuses:
+        if status["run"] == editor.run_id:
+            status["state"] = "paused"
+
+
+DOCTORED_RECORDS = [
+    (
+        checks.check_commits_are_acknowledged,
+        lambda d: d.remove_events("site", "send", "Accepted", round=1, node=d.site),
+    ),
+    (checks.check_commits_are_acknowledged, lambda d: d.find_event("site", "send", "Accepted").update(time=4e9)),
+    (
+        checks.check_servers_commit_after_both_acknowledgements,
+        lambda d: d.remove_events("server", "receive", "Accepted", round=1, peer=d.site),
+    ),
+    (
+        checks.check_each_round_has_one_version,
+        lambda d: d.find_event("site", "send", "Accepted").update(version=OTHER_DIGEST),
+    ),
+    (checks.check_checkpoints_are_flushed, lambda d: d.find_event("site", "send", "Accepted").update(is_durable=False)),
+    (checks.check_announced_records_survive_restarts, restart_without_records),
+    (
+        checks.check_results_come_from_the_last_commit,
+        lambda d: d.remove_events("site", "receive", "Finish"),
+    ),
+    (
+        checks.check_results_come_from_the_last_commit,
+        lambda d: d.find_event("collector", "export").update(version=OTHER_DIGEST),
+    ),
+    (checks.check_solves_use_one_round, solve_summary_of_previous_round),
+    (checks.check_solves_use_one_round, lambda d: d.remove_events("site", "send", "Accepted", round=1, node=d.site)),
+    (checks.check_sites_get_scores_of_their_round, relay_scores_of_previous_round),
+    (
+        checks.check_sites_get_scores_of_their_round,
+        lambda d: d.append_event(d.find_event("site", "send", "StepOutput"), arrays=OTHER_DIGEST),
+    ),
+    (
+        checks.check_sites_hold_halves_of_one_solution,
+        lambda d: d.find_event("site", "receive", "Accept").update(half=OTHER_DIGEST),
+    ),
+    (
+        checks.check_sites_hold_halves_of_one_solution,
+        lambda d: d.append_event(d.find_event("shard", "send", "Solved"), report=OTHER_DIGEST),
+    ),
+    (checks.check_runs_equal_their_twins, lambda d: d.history.outcomes[d.repeated_run_id].update(version=OTHER_DIGEST)),
+    (checks.check_runs_equal_their_twins, lambda d: d.history.outcomes[d.repeated_run_id].update(state="failed")),
+    (
+        checks.check_runs_equal_their_twins,
+        lambda d: d.find_event("site", "send", "Accepted", run=d.repeated_run_id).update(version=OTHER_DIGEST),
+    ),
+    (checks.check_halves_equal_their_twins, lambda d: d.find_event("collector", "export").update(digest=OTHER_DIGEST)),
+    (checks.check_halves_equal_their_twins, lambda d: d.remove_events("collector", "export")),
+    (checks.check_runs_resume_from_the_last_commit, repeat_committed_round),
+    (checks.check_every_run_ends, remove_terminal_statuses),
+    (checks.check_outcomes_never_change, lambda d: d.append_event(d.find_outcome(), state="cancelled")),
+    (checks.check_answers_are_current, lambda d: d.append_event(d.find_outcome(), state="running", start_time=4e9)),
+    (
+        checks.check_answers_are_current,
+        lambda d: d.append_event(d.find_outcome(), event="error", type="NotFoundError", text="the run is unknown"),
+    ),
+    (checks.check_cancellations_stop_the_work, acknowledge_after_cancellation),
+    (checks.check_processes_keep_running, lambda d: d.append_event(d.history.faults[0], event="exit", code=1)),
+    (checks.check_absent_sites_pause_their_runs, report_running_without_site),
+    (checks.check_sites_send_only_aggregates, send_array("<i4", [4000])),
+    (checks.check_sites_send_only_aggregates, send_array("<i2", [16, 3000])),
+    (checks.check_sites_send_only_aggregates, send_array("<f4", [400, 16])),
+    (checks.check_audit_logs_list_every_release, remove_audit_entries),
+    (
+        checks.check_only_participants_hear_of_a_run,
+        lambda d: d.append_event(d.find_event("site", "receive", "Step"), node="other"),
+    ),
+]
+
+
+def test_every_check_has_a_doctored_record():
+    assert {check for check, _ in DOCTORED_RECORDS} == set(checks.CHECKS)
+
+
+@pytest.mark.parametrize(("check", "change_record"), DOCTORED_RECORDS, ids=lambda function: function.__name__)
+def test_check_fails_on_a_doctored_record(record, check, change_record):
+    editor = RecordEditor(record)
+    assert not list(check(editor.history))
+    change_record(editor)
+    assert list(check(History(editor.processes)))
