@@ -6,9 +6,9 @@ from pathlib import Path
 import anndata
 import numpy as np
 import pandas as pd
+from msgspec.structs import replace
 
-from fedmatch.cluster.nodes import RESEARCHER_NAME
-from fedmatch.site.policy import WILDCARD, Policy, write_policy
+from fedmatch.site.policy import load_policy, write_policy
 from fedmatch.synthetic.truth import get_links
 from tests.faults.cluster import RecordedCluster
 from tests.system.commands import wait_until
@@ -34,8 +34,9 @@ def read_peak_rss_bytes(cluster):
 def test_concurrent_full_size_runs_queue_instead_of_exhausting_memory(tmp_path):
     with RecordedCluster(tmp_path, ["protein", "rna"], 1, 1, launcher="gate") as cluster:
         for side, names in zip(("protein", "rna"), zip(*get_links(), strict=True), strict=True):
-            policy = Policy((RESEARCHER_NAME,), (WILDCARD,), (WILDCARD,), (WILDCARD,), min_metacell_size=METACELL_SIZE)
-            write_policy(cluster.nodes[side].directory / "policy.toml", policy)
+            policy_path = cluster.nodes[side].directory / "policy.toml"
+            policy = replace(load_policy(policy_path), min_metacell_size=METACELL_SIZE)
+            write_policy(policy_path, policy)
             path = write_cells(tmp_path / f"{side}.h5ad", sorted(set(names)))
             cluster.prepare_site(side, side, path, metacell_count=METACELL_COUNT, min_metacell_size=METACELL_SIZE)
         cluster.start_processes()

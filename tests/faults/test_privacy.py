@@ -22,6 +22,7 @@ from tests.faults.cluster import RecordedCluster
 SITES = ("protein-1", "rna-1")
 CELL_COUNT = 10_000
 FLOOR = 10
+PLANTED_FEATURE_COUNT = 10
 PLANTED_TEXT = "Zq7Planted"
 PLANTED_VALUES = (7_654_321, 8_765_437, 9_876_553)
 
@@ -33,7 +34,7 @@ def write_planted_source(site, path):
     cells = cells[np.argsort(cells.obs["label"].cat.codes.to_numpy(), kind="stable")]
     values = scipy.sparse.lil_array(cells.X, dtype=np.float32) if site.side == "rna" else np.array(cells.X, np.float32)
     for index, value in enumerate(PLANTED_VALUES):
-        values[[index * 1000], :10] = value
+        values[[index * 1000], :PLANTED_FEATURE_COUNT] = value
     annotations = pd.DataFrame(
         {name: pd.Categorical([f"{PLANTED_TEXT}-{value}" for value in cells.obs[name]]) for name in ("donor", "label")},
         index=pd.Index([f"{PLANTED_TEXT}-cell-{index}" for index in range(len(cells))], dtype=object),
@@ -82,13 +83,17 @@ def cluster(tmp_path_factory):
 
 @pytest.fixture(scope="module")
 def runs(cluster):
-    """Two finished runs, and two that a site refuses, so that error messages are part of the traffic."""
+    """Two finished runs, a release of the planted genes, and two refused runs, so that errors are sent too."""
     client = cluster.client
     plans = [client.plan_run(*SITES, seed=seed) for seed in range(4)]
     policy_path = cluster.nodes["rna-1"].directory / "policy.toml"
     statuses = []
     for index, plan in enumerate(plans):
-        if index == 2:
+        if index == 1 and statuses[0].state == "succeeded":
+            write_policy(policy_path, msgspec.structs.replace(load_policy(policy_path), released_genes=("*",)))
+            source = anndata.read_h5ad(load_site_dataset(cluster, "rna-1").source_path)
+            client.impute_genes(statuses[0].run_id, source.var_names[:PLANTED_FEATURE_COUNT])
+        elif index == 2:
             write_policy(policy_path, msgspec.structs.replace(load_policy(policy_path), min_metacell_size=10 * FLOOR))
         elif index == 3:
             policy_path.write_text(f"{PLANTED_TEXT} = 1")  # The parser's error quotes this key.
