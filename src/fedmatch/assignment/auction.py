@@ -2,6 +2,7 @@
 
 import itertools
 import math
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 
@@ -13,8 +14,8 @@ from fedmatch.assignment.tasks import PooledScans, ScanPool
 from fedmatch.assignment.tiles import EXCLUDED_PRICE, allocate_aligned
 
 # journal/assignment-auction.md has the measurements behind these values.
-_ESTIMATE_RADIUS_SCALE = 8
-_SAMPLE_STRIDE = 8
+_ESTIMATE_RADIUS_SCALE = 9
+_DENSE_SAMPLE_SIZE = 20_000  # Up to this size the coarse level takes every 4th vector, beyond it every 8th.
 _COARSEST_SIZE = 1000
 _COARSE_EPSILON = 1536  # A multiple of every quantum.
 _EPSILON_FACTOR = 4
@@ -54,13 +55,16 @@ class Auction:
     def __init__(
         self, left: Array, right: Array, threshold: int, pool: ScanPool | None = None, quantum: int | None = None
     ) -> None:
-        self.rows, self.columns = rows, columns = Side(left, 0), Side(right, 1)
+        if pool is not None and pool.worker_count > 1 and len(left) * len(right) >= _MIN_POOL_PAIRS:
+            with ThreadPoolExecutor(2) as executor:  # The pool waits for both indexes.
+                rows, columns = executor.map(Side, (left, right), (0, 1))
+            pooled_scans = PooledScans(pool, (rows.layout, columns.layout), (rows.index, columns.index))
+        else:
+            rows, columns, pooled_scans = Side(left, 0), Side(right, 1), None
+        self.rows, self.columns, self._pooled_scans = rows, columns, pooled_scans
         quantum = quantum or choose_quantum(max(len(rows.index.packed), len(columns.index.packed)))
         self.settings = ScanSettings(threshold, quantum, _ESTIMATE_RADIUS_SCALE)
         self._scanners = Scanner(rows.index, columns.index), Scanner(columns.index, rows.index)
-        self._pooled_scans = None
-        if pool is not None and pool.worker_count > 1 and len(left) * len(right) >= _MIN_POOL_PAIRS:
-            self._pooled_scans = PooledScans(pool, (rows.layout, columns.layout), (rows.index, columns.index))
 
     def _scan_candidates(self, bidders: Side, targets: Side, entries: Array) -> None:
         scanner, market = self._scanners[bidders.number], bidders.market
@@ -141,7 +145,8 @@ class Auction:
         rows, columns, first_epsilon = self.rows, self.columns, epsilon
         if len(columns.entries) > _COARSEST_SIZE and len(rows.entries) > CANDIDATE_COUNT:
             # Block order makes the sample stratified. A column's first price is its best offer from the sample.
-            left, right = (side.layout["vectors"][_SAMPLE_STRIDE // 2 :: _SAMPLE_STRIDE] for side in (rows, columns))
+            stride = 4 if len(columns.entries) <= _DENSE_SAMPLE_SIZE else 8
+            left, right = (side.layout["vectors"][stride // 2 :: stride] for side in (rows, columns))
             coarse = Auction(left, right, self.settings.threshold, quantum=self.settings.quantum)
             coarse.solve(_COARSE_EPSILON, 0)
             offers = self._scan_maxima(columns, coarse.rows, self.settings, np.zeros(len(columns.entries), np.int32))

@@ -7,10 +7,10 @@ import numpy as np
 from fedmatch.arrays import Array, Arrays
 from fedmatch.assignment.tiles import (
     BLOCK_SIZE,
+    SLAB_AXES,
     SLAB_SIZE,
     compile_borrowing,
     compile_inlined,
-    compute_dot,
     pack_blocks,
     pad_vectors,
 )
@@ -36,6 +36,17 @@ class BlockIndex(NamedTuple):
 
 
 @compile_inlined
+def _compute_dot(first: Array, second: Array) -> int:
+    """Return the dot product of two padded vectors."""
+    total = 0
+    for slab in range(len(first) // SLAB_AXES):
+        for offset in range(SLAB_AXES):
+            axis = np.uint32(slab * SLAB_AXES + offset)
+            total += first[axis] * second[axis]
+    return total
+
+
+@compile_inlined
 def _count_below(values: Array, limit: int) -> int:
     count = np.int32(0)
     for index in range(len(values)):
@@ -51,7 +62,7 @@ def _fit_split(vectors: Array, members: Array, sums: Array, normal: Array) -> in
     for cluster in range(2):
         reference, lowest = vectors[pole], 1 << 40
         for position in range(0, len(members), stride):
-            dot = compute_dot(vectors[members[position]], reference)
+            dot = _compute_dot(vectors[members[position]], reference)
             if dot < lowest:
                 pole, lowest = members[position], dot
         for axis in range(dimension):
@@ -69,7 +80,7 @@ def _fit_split(vectors: Array, members: Array, sums: Array, normal: Array) -> in
         lower_count = upper_count = 0
         for position in range(0, len(members), stride):
             vector = vectors[members[position]]
-            cluster = int(compute_dot(vector, normal) >= offset)
+            cluster = int(_compute_dot(vector, normal) >= offset)
             lower_count, upper_count = lower_count + 1 - cluster, upper_count + cluster
             for axis in range(dimension):
                 sums[cluster, axis] += vector[axis]
@@ -83,7 +94,7 @@ def _split_members(vectors: Array, members: Array, sums: Array, normal: Array, s
     projections, upper_members = scratch[0, :size], scratch[1]
     pivot, high = 1 << 30, -(1 << 30)
     for position in range(size):
-        projection = compute_dot(vectors[members[position]], normal)
+        projection = _compute_dot(vectors[members[position]], normal)
         projections[position], pivot, high = projection, min(pivot, projection), max(high, projection + 1)
     natural_size = _count_below(projections, offset)
     is_separable = 0 < natural_size < size
@@ -93,7 +104,7 @@ def _split_members(vectors: Array, members: Array, sums: Array, normal: Array, s
         middle = (pivot + high) >> 1
         pivot, high = (middle, high) if _count_below(projections, middle) <= lower_size else (pivot, middle)
     # Filling the last block from across a gap between clusters would make its radius useless; pad it instead.
-    if is_separable and 3 * abs(pivot - offset) > compute_dot(normal, normal):
+    if is_separable and 3 * abs(pivot - offset) > _compute_dot(normal, normal):
         pivot, lower_size = offset, natural_size
     tie_count = lower_size - _count_below(projections, pivot)
     lower_count = 0
@@ -145,10 +156,10 @@ def find_entries(block_sizes: Array) -> Array:
 def _measure_distances(vectors: Array, block_sizes: Array, labels: Array, centroids: Array, distances: Array) -> None:
     for block in range(len(block_sizes)):
         centroid = centroids[labels[block]]
-        centroid_square = compute_dot(centroid, centroid)
+        centroid_square = _compute_dot(centroid, centroid)
         for entry in range(block * BLOCK_SIZE, block * BLOCK_SIZE + block_sizes[block]):
             vector = vectors[entry]
-            square = compute_dot(vector, vector) - 2 * compute_dot(vector, centroid) + centroid_square
+            square = _compute_dot(vector, vector) - 2 * _compute_dot(vector, centroid) + centroid_square
             distances[entry] = int(np.sqrt(np.float64(square))) + 1
 
 

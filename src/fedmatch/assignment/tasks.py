@@ -12,10 +12,10 @@ import numpy as np
 from fedmatch.arrays import Array, Arrays
 from fedmatch.assignment.index import BlockIndex, build_index
 from fedmatch.assignment.scan import CANDIDATE_COUNT, Scanner, ScanSettings
-from fedmatch.assignment.tiles import BLOCK_SIZE, EXCLUDED_PRICE, allocate_aligned, compile_borrowing, compute_dot
+from fedmatch.assignment.tiles import BLOCK_SIZE, EXCLUDED_PRICE, allocate_aligned, compile_borrowing
 
 _LAYOUT_NAMES = ("vectors", "block_sizes", "block_groups")
-_MAX_TASK_ENTRIES = 50_000  # Limits a reply to about 5 MB.
+_MAX_TASK_ENTRIES = 50_000  # Limits a reply to about 10 MB.
 
 
 class ScanPool(Protocol):
@@ -41,11 +41,15 @@ def _run_task(indexes: Sequence[BlockIndex], task: Arrays) -> Arrays:
         return {"maxima": scanner.find_maxima(prices, settings, entries, task["floors"])}
     candidates, bounds = np.empty((len(entries), 2 * CANDIDATE_COUNT), np.int32), np.empty(len(entries), np.int32)
     scanner.find_candidates(prices, settings, entries, np.arange(len(entries), dtype=np.int32), candidates, bounds)
-    # A reply is a quarter of the size with ranks among the non-padding targets, and with weights left to the lead.
-    is_used = candidates[:, CANDIDATE_COUNT:] >= 0
-    ranks = np.cumsum(prices < EXCLUDED_PRICE) - 1
-    ranks = ranks.astype(np.min_scalar_type(ranks[-1])).take(candidates[:, :CANDIDATE_COUNT][is_used])
-    return {"counts": is_used.sum(axis=1, dtype=np.uint8), "ranks": ranks, "bounds": bounds}
+    # A reply leaves out the empty slots, and names a target by its rank among the non-padding entries.
+    targets_by_slot, weights = candidates[:, :CANDIDATE_COUNT], candidates[:, CANDIDATE_COUNT:]
+    is_used, ranks = weights >= 0, np.cumsum(prices < EXCLUDED_PRICE) - 1
+    return {
+        "counts": is_used.sum(axis=1, dtype=np.uint8),
+        "ranks": ranks.astype(np.min_scalar_type(ranks[-1])).take(targets_by_slot[is_used]),
+        "weights": weights[is_used],
+        "bounds": bounds,
+    }
 
 
 class ScanWorker:
@@ -60,22 +64,15 @@ class ScanWorker:
 
 @compile_borrowing
 def _restore_candidates(
-    queries: Array,
-    targets: Array,
-    settings: ScanSettings,
-    entries: Array,
-    counts: Array,
-    chosen: Array,
-    candidates: Array,
+    entries: Array, counts: Array, ranks: Array, weights: Array, target_entries: Array, candidates: Array
 ) -> None:
-    """Store the next `counts[i]` of the `chosen` targets, with their weights, as the candidates of `entries[i]`."""
+    """Store the next `counts[i]` of `ranks` and `weights` as the candidates of `entries[i]`."""
     start = 0
     for position in range(len(entries)):
-        query, slots, count = queries[entries[position]], candidates[entries[position]], counts[position]
+        slots, count = candidates[entries[position]], counts[position]
         for slot in range(count):
-            target = np.uint32(chosen[np.uint64(start + slot)])
-            weight = (compute_dot(query, targets[target]) - settings.threshold) & -settings.quantum
-            slots[slot], slots[CANDIDATE_COUNT + slot] = target, weight
+            source = np.uint64(start + slot)
+            slots[slot], slots[CANDIDATE_COUNT + slot] = target_entries[ranks[source]], weights[source]
         for slot in range(count, CANDIDATE_COUNT):
             slots[slot], slots[CANDIDATE_COUNT + slot] = 0, -EXCLUDED_PRICE
         start += count
@@ -114,11 +111,11 @@ class PooledScans:
         self, side: int, prices: Array, settings: ScanSettings, entries: Array, candidates: Array, bounds: Array
     ) -> None:
         """See `Scanner.find_candidates`; the outputs are the `entries`."""
-        queries, targets = (self._indexes[index].words.view(np.int16) for index in (side, 1 - side))
         target_entries = np.flatnonzero(prices < EXCLUDED_PRICE).astype(np.int32)
         for part, reply in self._run_scan(side, settings, {"prices": prices}, {"entries": entries}):
-            counts, chosen = reply["counts"], target_entries.take(reply["ranks"])
-            if counts.shape != part.shape or counts.max() > CANDIDATE_COUNT or counts.sum() != len(chosen):
-                raise ValueError(f"a scan reply's counts do not fit its {len(part)} entries and {len(chosen)} ranks")
-            _restore_candidates(queries, targets, settings, entries[part], counts, chosen, candidates)
+            counts, ranks, weights = reply["counts"], reply["ranks"].astype(np.uint32), reply["weights"]
+            has_valid_sizes = len(counts) == len(part) and counts.sum() == len(ranks) == len(weights)
+            if not has_valid_sizes or counts.max() > CANDIDATE_COUNT or ranks.max(initial=0) >= len(target_entries):
+                raise ValueError(f"a scan reply's counts and ranks do not fit its task of {len(part)} entries")
+            _restore_candidates(entries[part], counts, ranks, weights, target_entries, candidates)
             bounds[entries[part]] = reply["bounds"]

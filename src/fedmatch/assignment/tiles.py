@@ -66,17 +66,6 @@ def pack_blocks(vectors: Array) -> Array:
 
 
 @compile_inlined
-def compute_dot(first: Array, second: Array) -> int:
-    """Return the dot product of two padded vectors."""
-    total = 0
-    for slab in range(len(first) // SLAB_AXES):
-        for offset in range(SLAB_AXES):
-            axis = np.uint32(slab * SLAB_AXES + offset)
-            total += first[axis] * second[axis]
-    return total
-
-
-@compile_inlined
 def load_query(query_words: Array, tile_row: Integer, words: Array) -> None:
     """Repeat the axis pairs `words` in all lanes of `query_words`, an int32[(slab, tile row, axis pair), lane]."""
     for pair in range(len(words)):
