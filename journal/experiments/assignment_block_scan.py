@@ -9,7 +9,8 @@ import numpy as np
 
 from fedmatch.arrays import Array
 from fedmatch.assignment.index import BlockIndex
-from fedmatch.assignment.scan import CANDIDATE_COUNT, EXACT_RADIUS_SCALE, Scanner, ScanSettings
+from fedmatch.assignment.pruning import EXACT_RADIUS_SCALE, ScanSettings
+from fedmatch.assignment.scan import CANDIDATE_COUNT, Scanner
 from fedmatch.assignment.tiles import (
     BLOCK_SIZE,
     EXCLUDED_PRICE,

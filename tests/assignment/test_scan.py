@@ -2,7 +2,8 @@ import numpy as np
 import pytest
 
 from fedmatch.assignment.auction import Side
-from fedmatch.assignment.scan import CANDIDATE_COUNT, EXACT_RADIUS_SCALE, Scanner, ScanSettings
+from fedmatch.assignment.pruning import EXACT_RADIUS_SCALE, ScanSettings
+from fedmatch.assignment.scan import CANDIDATE_COUNT, Scanner
 from fedmatch.assignment.solver import UNIT
 from tests.assignment.instances import generate_clusters
 

@@ -9,7 +9,8 @@ import numpy as np
 from fedmatch.arrays import Array
 from fedmatch.assignment.bidding import Market, offer_targets, place_bids, release_violators
 from fedmatch.assignment.index import build_index, find_entries, partition_vectors
-from fedmatch.assignment.scan import CANDIDATE_COUNT, EXACT_RADIUS_SCALE, Scanner, ScanSettings, choose_quantum
+from fedmatch.assignment.pruning import EXACT_RADIUS_SCALE, ScanSettings
+from fedmatch.assignment.scan import CANDIDATE_COUNT, Scanner, choose_quantum
 from fedmatch.assignment.tasks import PooledScans, ScanPool
 from fedmatch.assignment.tiles import EXCLUDED_PRICE, allocate_aligned
 

@@ -28,6 +28,14 @@ from fedmatch.assignment.tiles import (
     score_blocks,
 )
 
+EXACT_RADIUS_SCALE = 16
+
+
+class ScanSettings(NamedTuple):
+    threshold: int
+    quantum: int  # A power of two that divides all prices. Candidates' weights are rounded down to its multiples.
+    radius_scale: int  # Factor on the Cauchy-Schwarz term of the pruning bound, in sixteenths.
+
 
 class Pruner(NamedTuple):
     """The cached tables and the scratch memory of one thread, for one pair of indexes."""
@@ -138,21 +146,29 @@ def _mark_seeds(seeds: Array, is_seed: Array, value: np.bool_) -> None:
 
 @compile_inlined
 def select_targets(
-    centroid: Array, group: int, targets: BlockIndex, prices: Array, threshold: int, pruner: Pruner, selection: Array
+    centroid: Array,
+    group: int,
+    targets: BlockIndex,
+    prices: Array,
+    settings: ScanSettings,
+    pruner: Pruner,
+    selection: Array,
 ) -> int:
     """Write the targets with a positive margin, except for the seeds, to `selection` and return their count."""
+    # An estimate also skips a block that passes only because of its outer targets.
+    first_margin = BLOCK_SIZE if settings.radius_scale >= EXACT_RADIUS_SCALE else 0
     blocks, flags = pruner.blocks, pruner.flags
     block_count = count = 0
     for chunk in range(len(pruner.margins)):
-        outer_margins = pruner.margins[chunk, BLOCK_SIZE:]
+        block_margins = pruner.margins[chunk, first_margin:]
         for lane in range(BLOCK_SIZE):
             blocks[np.uint32(block_count)] = chunk * BLOCK_SIZE + lane
-            block_count += outer_margins[lane] > 0
+            block_count += block_margins[lane] > 0
     load_query(pruner.centroid_query_words, np.int64(0), centroid)
     _mark_seeds(pruner.seeds[group], pruner.is_seed, np.bool_(True))
     for start in range(0, block_count, RUN_BLOCKS):
         run = blocks[start : min(start + RUN_BLOCKS, block_count)]
-        score_blocks(pruner.centroid_query, targets.packed, prices, threshold, run, pruner.scores)
+        score_blocks(pruner.centroid_query, targets.packed, prices, settings.threshold, run, pruner.scores)
         for position in range(len(run)):
             block, scores = np.uint32(run[position]), pruner.scores[position]
             margins, ranges = pruner.margins[block // BLOCK_SIZE], targets.radius_ranges[block // BLOCK_SIZE]

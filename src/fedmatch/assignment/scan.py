@@ -10,7 +10,15 @@ import numpy as np
 
 from fedmatch.arrays import Array
 from fedmatch.assignment.index import BlockIndex
-from fedmatch.assignment.pruning import Pruner, compute_margins, create_pruner, fill_tables, select_targets
+from fedmatch.assignment.pruning import (
+    EXACT_RADIUS_SCALE,
+    Pruner,
+    ScanSettings,
+    compute_margins,
+    create_pruner,
+    fill_tables,
+    select_targets,
+)
 from fedmatch.assignment.tiles import (
     BLOCK_SIZE,
     EXCLUDED_PRICE,
@@ -31,15 +39,8 @@ from fedmatch.assignment.tiles import (
 )
 
 CANDIDATE_COUNT = 24
-EXACT_RADIUS_SCALE = 16
 _BATCH_TILES = 16
 _ROW_KEY_COUNT = 2 * BLOCK_SIZE
-
-
-class ScanSettings(NamedTuple):
-    threshold: int
-    quantum: int  # A power of two that divides all prices. Candidates' weights are rounded down to its multiples.
-    radius_scale: int  # Factor on the Cauchy-Schwarz term of the pruning bound, in sixteenths.
 
 
 class _Batch(NamedTuple):
@@ -230,7 +231,7 @@ def _scan_entries(
             if stage:
                 compute_margins(targets, group, tiles, batch.distances, batch.cutoffs, pruner)
                 centroid, selection = queries.group_words[group], batch.selection[len(seeds) :]
-                count = select_targets(centroid, group, targets, prices, threshold, pruner, selection)
+                count = select_targets(centroid, group, targets, prices, settings, pruner, selection)
                 span = (len(seeds), len(seeds) + count)
             _score_selection(targets.packed_words, prices, threshold, span, members, tag_mask, pruner, batch)
         for row in range(len(members)):

@@ -11,7 +11,8 @@ import numpy as np
 
 from fedmatch.arrays import Array, Arrays
 from fedmatch.assignment.index import BlockIndex, build_index
-from fedmatch.assignment.scan import CANDIDATE_COUNT, Scanner, ScanSettings
+from fedmatch.assignment.pruning import ScanSettings
+from fedmatch.assignment.scan import CANDIDATE_COUNT, Scanner
 from fedmatch.assignment.tiles import BLOCK_SIZE, EXCLUDED_PRICE, allocate_aligned, compile_borrowing
 
 _LAYOUT_NAMES = ("vectors", "block_sizes", "block_groups")
