@@ -14,10 +14,11 @@ MARKUP = '</style></td><b id="injected">"$\\frac{a$ {{ 7 * 7 }} &amp; T細胞'
 LINKS = (Link("CD3", ("CD3D", "CD3E")), Link("CD4", ("CD4",)), Link("CD19", ("CD19",)))
 
 
-def create_reports(failure=None):
+def create_reports(failure=None, p_value=0.0005):
+    verdict = {"verdict": (0.81, -0.02, 0.33), "verdict_p_value": (p_value, 0.4)}
     metrics = {"mean_correlation": (0.8,), "canonical_correlations": (0.9, 0.6), "metacell_counts": (2000, 1600)}
     return [
-        RoundReport(500, 350, False, metrics={"mean_correlation": (0.5,)}),
+        RoundReport(500, 350, False, metrics=verdict | {"mean_correlation": (0.5,), "mean_link_agreement": (0.3,)}),
         RoundReport(600, 420, False, metrics=metrics),
         RoundReport(1200, 840, True, failure, metrics | {"link_agreement": (0.41, -0.12, 0.73)}),
     ]

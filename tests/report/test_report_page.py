@@ -18,7 +18,7 @@ STATEMENT = Signed(b"", b"", b"")
 
 def test_succeeded_run_shows_the_numbers_behind_each_plot(open_report):
     page = open_report(render_report(summarize_run(SUCCEEDED)))
-    assert page.locator("#verdict h2").inner_text().startswith("Succeeded")
+    assert page.locator("#verdict h2").inner_text() == "Succeeded"
     assert read_rows(page.locator("#links")) == [
         ["CD19", "CD19", "0.73"],
         ["CD3", "CD3D, CD3E", "0.41"],
@@ -29,10 +29,11 @@ def test_succeeded_run_shows_the_numbers_behind_each_plot(open_report):
         ["rna-1", "1,600", "1,200", "840", "75.0%"],
     ]
     assert read_rows(page.locator("#convergence")) == [
-        ["0", "500", "350", "0.500", "\N{EN DASH}"],
-        ["1", "600", "420", "0.800", "0.750"],
-        ["2", "1,200", "840", "0.800", "0.750"],
+        ["0", "500", "0.500", "\N{EN DASH}", "0.300"],
+        ["1", "600", "0.800", "0.750", "\N{EN DASH}"],
+        ["2", "1,200", "0.800", "0.750", "\N{EN DASH}"],
     ]
+    assert [row[1] for row in read_rows(page.locator("#quality"))] == ["0.810", "0.330", "-0.020", "0.0005"]
     assert read_rows(page.locator("#canonical")) == [["1", "0.900"], ["2", "0.600"]]
     assert page.locator("img").count() == 3
 
@@ -55,7 +56,14 @@ def test_run_without_a_matching_says_so(open_report, record, status, expected_te
     verdict = open_report(render_report(summarize_run(record, status))).locator("#verdict")
     assert verdict.get_attribute("data-state") != "succeeded"
     assert "Succeeded" not in verdict.inner_text()
+    assert verdict.page.locator("#coverage").count() == (record.tombstone is not None)
     assert [text for text in expected_texts if text not in verdict.inner_text()] == []
+
+
+def test_success_with_a_large_p_value_is_marked_inconclusive(open_report):
+    page = open_report(render_report(summarize_run(create_record("succeeded", create_reports(p_value=0.3)))))
+    assert "inconclusive" in page.locator("#verdict h2").inner_text()
+    assert page.locator("#verdict").get_attribute("data-state") == "inconclusive"
 
 
 def test_outcome_in_the_record_overrides_an_older_status():

@@ -5,14 +5,13 @@ Only numbers and fixed titles reach matplotlib, which would interpret dollar sig
 
 import io
 import threading
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 
 import matplotlib
+import numpy as np
 from matplotlib.axes import Axes
 from matplotlib.figure import Figure
 from matplotlib.ticker import MaxNLocator, StrMethodFormatter
-
-from fedmatch.protocol.spec import RoundReport
 
 _STYLE: dict = {
     "axes.axisbelow": True,
@@ -20,7 +19,7 @@ _STYLE: dict = {
     "axes.grid": True,
     "axes.grid.axis": "y",
     "axes.labelcolor": "#4b5563",
-    "axes.prop_cycle": "cycler(color=['#1f5fa8', '#e08a1e'])",
+    "axes.prop_cycle": "cycler(color=['#1f5fa8', '#e08a1e', '#2c8c5a'])",
     "axes.spines.right": False,
     "axes.spines.top": False,
     "font.size": 9,
@@ -46,27 +45,18 @@ def _render_chart(x_label: str, y_label: str, draw: Callable[[Axes], object], wi
     return buffer.getvalue()
 
 
-def draw_correlations_by_round(reports: Sequence[RoundReport]) -> bytes:
+def draw_rounds(y_label: str, series: Mapping[str, Sequence[float | None]]) -> bytes:
+    """Plot one line for each entry of `series`; None marks a round without a value."""
+
     def draw(axes: Axes) -> None:
-        for key, label in (("mean_correlation", "Matched pairs"), ("canonical_correlations", "Canonical components")):
-            series = {index: values for index, report in enumerate(reports) if (values := report.metrics.get(key))}
-            axes.plot(list(series), [sum(values) / len(values) for values in series.values()], label=label)
-        axes.set_ylim(0, 1.03)
-        axes.legend(loc="lower right")
+        for label, values in series.items():
+            axes.plot(np.array(values, float), label=label, clip_on=False)
+        axes.update_datalim([(0, 0), (1, 1)])
+        axes.autoscale_view()
+        axes.yaxis.set_major_formatter(StrMethodFormatter("{x:,.10g}"))
+        axes.legend(loc="lower left", bbox_to_anchor=(0, 1), ncols=3, borderaxespad=0.2, columnspacing=1.2)
 
-    return _render_chart("Round", "Mean correlation", draw)
-
-
-def draw_pairs_by_round(reports: Sequence[RoundReport]) -> bytes:
-    def draw(axes: Axes) -> None:
-        axes.plot([report.pair_count for report in reports], label="Pairs")
-        axes.plot([report.pivot_count for report in reports], label="Pivots")
-        axes.set_ylim(0, 1.1 * max(1, *(report.pair_count for report in reports)))
-        axes.yaxis.set_major_locator(MaxNLocator(5, integer=True))
-        axes.yaxis.set_major_formatter(StrMethodFormatter("{x:,.0f}"))
-        axes.legend()
-
-    return _render_chart("Round", "Meta-cell pairs", draw)
+    return _render_chart("Round", y_label, draw)
 
 
 def draw_canonical_correlations(correlations: Sequence[float]) -> bytes:

@@ -2,6 +2,7 @@
 
 import base64
 from datetime import UTC, datetime
+from statistics import fmean
 from typing import TYPE_CHECKING
 
 import jinja2
@@ -16,6 +17,11 @@ if TYPE_CHECKING:
 
 CONTENT_SECURITY_POLICY = "default-src 'none'; img-src data:; style-src 'unsafe-inline'"
 
+_CORRELATION_LABELS = {
+    "mean_correlation": "Paired meta-cells",
+    "canonical_correlations": "Canonical components",
+    "mean_link_agreement": "Links",
+}
 _ENVIRONMENT = jinja2.Environment(
     loader=jinja2.PackageLoader("fedmatch.report", "assets"),
     autoescape=True,
@@ -26,7 +32,7 @@ _ENVIRONMENT = jinja2.Environment(
 _ENVIRONMENT.filters.update(
     data_url=lambda data, media_type: f"data:{media_type};base64,{base64.b64encode(data).decode()}",
     integer="{:,.0f}".format,
-    decimal=lambda value: "\N{EN DASH}" if value is None else f"{value:.2f}",
+    decimal=lambda value, digit_count=2: "\N{EN DASH}" if value is None else f"{value:.{digit_count}f}",
     percent_of=lambda count, total: f"{count / max(total, 1):.1%}",
     utc_time=lambda seconds: f"{datetime.fromtimestamp(seconds, UTC):%Y-%m-%d %H:%M} UTC",
 )
@@ -36,14 +42,20 @@ def render_report(run: RunSummary, cells: "CellSummary | None" = None, maps: "Ce
     """Return the page of `run`. `cells` and `maps` add the sections of one site."""
     reports = run.round_reports
     correlations = reports[-1].metrics.get("canonical_correlations", ()) if reports else ()
+    mean_correlations = {
+        label: [fmean(values) if (values := report.metrics.get(key)) else None for report in reports]
+        for key, label in _CORRELATION_LABELS.items()
+    }
+    pair_counts = {"Pairs": [report.pair_count for report in reports]}
     return _ENVIRONMENT.get_template("report.html").render(
         run=run,
         cells=cells,
         maps=maps,
         content_security_policy=CONTENT_SECURITY_POLICY,
+        mean_correlations=mean_correlations,
         correlations=correlations,
-        correlation_chart=charts.draw_correlations_by_round(reports) if reports else None,
-        pair_chart=charts.draw_pairs_by_round(reports) if reports else None,
+        correlation_chart=charts.draw_rounds("Mean correlation", mean_correlations) if reports else None,
+        pair_chart=charts.draw_rounds("Meta-cell pairs", pair_counts) if reports else None,
         canonical_chart=charts.draw_canonical_correlations(correlations) if correlations else None,
     )
 

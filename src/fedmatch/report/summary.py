@@ -8,6 +8,16 @@ from fedmatch.protocol.records import RunRecord
 from fedmatch.protocol.spec import SIDES, RoundReport, Side, Spec
 
 
+class QualityCheck(msgspec.Struct, frozen=True):
+    """The statistics of the permutation test in `matching.verdict`."""
+
+    agreement: float
+    null_agreement: float
+    required_agreement: float
+    p_value: float
+    max_p_value: float
+
+
 class LinkAgreement(msgspec.Struct, frozen=True):
     protein: str
     genes: tuple[str, ...]
@@ -35,6 +45,7 @@ class RunSummary(msgspec.Struct, frozen=True):
     is_removed: bool
     is_verdict_passed: bool | None
     """None until the final round is committed."""
+    quality_check: QualityCheck | None
     researcher: str
     protein_site: str
     rna_site: str
@@ -43,7 +54,7 @@ class RunSummary(msgspec.Struct, frozen=True):
     round_reports: list[RoundReport]
     links: list[LinkAgreement]
     coverage: list[MetacellCoverage]
-    """Empty until the final round is committed."""
+    """Empty unless the run succeeded."""
 
 
 def fetch_summary(client: Client, run_id: str) -> RunSummary:
@@ -68,6 +79,7 @@ def summarize_run(record: RunRecord, status: RunStatus | None = None) -> RunSumm
         is_cancel_requested=record.cancellation is not None,
         is_removed=record.tombstone is not None,
         is_verdict_passed=final_report.failure is None if final_report else None,
+        quality_check=_find_quality_check(reports),
         researcher=request.researcher,
         protein_site=request.protein_site,
         rna_site=request.rna_site,
@@ -75,8 +87,13 @@ def summarize_run(record: RunRecord, status: RunStatus | None = None) -> RunSumm
         spec=request.spec,
         round_reports=reports,
         links=_list_links(request.spec, final_report),
-        coverage=_list_coverage(final_report) if final_report else [],
+        coverage=_list_coverage(reports[-1]) if outcome and outcome.state == "succeeded" else [],
     )
+
+
+def _find_quality_check(reports: list[RoundReport]) -> QualityCheck | None:
+    metrics = next((report.metrics for report in reports if "verdict" in report.metrics), None)
+    return None if metrics is None else QualityCheck(*metrics["verdict"], *metrics["verdict_p_value"])
 
 
 def _list_links(spec: Spec, final_report: RoundReport | None) -> list[LinkAgreement]:
