@@ -26,6 +26,7 @@ from fedmatch.transport.config import load_node_config
 from fedmatch.transport.signatures import read_identity
 
 _HOST = "127.0.0.1"
+_REFRESH_SECONDS, _MAX_REFRESH_SECONDS = 0.5, 6.0
 _ASSET_TYPES = {"base.css": "text/css", "dashboard.css": "text/css", "dashboard.js": "text/javascript"}
 _ERROR_STATUSES = {NotFoundError: 404, UnavailableError: 503}
 _RESPONSE_HEADERS = {
@@ -57,8 +58,10 @@ class _Dashboard:
         self.token = secrets.token_urlsafe(24)
         self._client, self._researcher = Client(directory), read_identity(directory).name
         server_names = [server.name for server in load_node_config(directory).servers]
-        self._runs = Monitor(lambda: fetch_runs(self._client))
-        self._nodes = Monitor(lambda: merge_overviews(server_names, self._client.get_overviews()))
+        self._runs = Monitor(lambda: fetch_runs(self._client), _REFRESH_SECONDS)
+        # Each server's overview holds every site's catalog, so the interval grows with the number of servers.
+        interval_seconds = min(_REFRESH_SECONDS * len(server_names), _MAX_REFRESH_SECONDS)
+        self._nodes = Monitor(lambda: merge_overviews(server_names, self._client.get_overviews()), interval_seconds)
         self._server_names = server_names
 
     def create_application(self) -> web.Application:

@@ -16,7 +16,7 @@ from fedmatch.protocol.spec import Side
 
 RUN_COUNT = 200
 _OWNER_QUERY_COUNT = 10
-_MIN_REFRESH_SECONDS = 0.5
+_OWNER_QUERY_SECONDS = 0.5
 _Value = TypeVar("_Value")
 
 
@@ -63,8 +63,8 @@ class Snapshot(msgspec.Struct, Generic[_Value], frozen=True):
 class Monitor(Generic[_Value]):
     """Caches a blocking query. It is repeated only on demand, so a dashboard with no open page causes no load."""
 
-    def __init__(self, query: Callable[[], _Value]) -> None:
-        self._query = query
+    def __init__(self, query: Callable[[], _Value], interval_seconds: float) -> None:
+        self._query, self._interval_seconds = query, interval_seconds
         self._value: _Value | None = None
         self._error: str | None = None
         self._success_time: float | None = None
@@ -84,14 +84,14 @@ class Monitor(Generic[_Value]):
             self._success_time, self._error = time.monotonic(), None
         except FedmatchError as error:
             self._error = str(error)
-        await asyncio.sleep(start_time + _MIN_REFRESH_SECONDS - time.monotonic())
+        await asyncio.sleep(start_time + self._interval_seconds - time.monotonic())
 
 
 def fetch_runs(client: Client) -> list[RunStatus]:
     """Return the newest runs. Only a run's own server knows every cause of a pause, so it is asked for the oldest."""
     statuses = {status.run_id: status for status in client.list_runs(RUN_COUNT)}
     unexplained = [status for status in statuses.values() if not status.is_terminal and not status.waiting_for]
-    deadline = time.monotonic() + _MIN_REFRESH_SECONDS
+    deadline = time.monotonic() + _OWNER_QUERY_SECONDS
     for status in reversed(unexplained[-_OWNER_QUERY_COUNT:]):
         with suppress(FedmatchError):
             statuses[status.run_id] = client.get_status(status.run_id)
