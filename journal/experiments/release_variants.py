@@ -10,6 +10,7 @@ from fedmatch.site.annotations import open_verified_source
 from fedmatch.site.half import load_half
 from fedmatch.site.layout import load_layout
 from fedmatch.site.pooling import smooth_values
+from fedmatch.site.transfer import impute_genes
 
 
 def compare_variants(case, measured):
@@ -47,10 +48,16 @@ def compare_variants(case, measured):
     )
     print_score("meta-cell mean, no floor", unpooled[partners])
     print_score("meta-cell mean, no floor, smoothed", smooth_values(unpooled, neighbors)[partners])
+    embedding = result.obsm["X_match"][result.obs["match_pair"] >= 0]
     for count in range(4):
         print_score(f"pool mean, smoothed {count} times", pooled[partners])
         print_score("  half from the own meta-cell", pooled[partners] + average_own_metacell(pooled[partners]))
         print_score("  half from the own neighbourhood", pooled[partners] + average_own_metacell(pooled[partners], 1))
+        centered = embedding - embedding.mean(axis=0)
+        gram, values = centered.T @ centered, np.nan_to_num(pooled[partners])
+        slopes = np.linalg.solve(gram + 0.1 * gram.trace() / len(gram) * np.eye(len(gram)), centered.T @ values)
+        print_score("  half from a ridge regression on the embedding", values + centered @ slopes)
+        print_score("  with landmarks (chosen)", impute_genes(pooled, partners, metacells, embedding))
         pooled = smooth_values(pooled, neighbors)
 
     true_labels = read_labels(directory, "protein")[cells.index].to_numpy()

@@ -68,12 +68,20 @@ def create_node(
     write_node_config(directory, config)
 
 
-def check_node(directory: NodeDirectory, as_json: JsonFlag = False) -> None:
+def check_node(
+    directory: NodeDirectory,
+    awaited_sites: Annotated[
+        list[str] | None,
+        typer.Option("--wait-for", metavar="SITE", help="Researcher: first wait until this site publishes a dataset."),
+    ] = None,
+    timeout_seconds: Annotated[float, typer.Option("--timeout", min=0, help="For --wait-for, in seconds.")] = 300,
+    as_json: JsonFlag = False,
+) -> None:
     """Check a node's certificate, policy and storage, and its route to each server. Exits with 1 on a problem."""
     from fedmatch.cluster.diagnosis import diagnose_node
 
     findings = []
-    for finding in diagnose_node(directory):
+    for finding in diagnose_node(directory, awaited_sites or (), timeout_seconds):
         findings.append(finding)
         if not as_json:
             print(f"{'ok' if finding.is_ok else 'FAILED':<7}{finding.subject}: {finding.detail}", flush=True)

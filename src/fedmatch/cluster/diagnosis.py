@@ -1,6 +1,8 @@
 """Checks a node's configuration, certificate, policy and route to each server."""
 
-from collections.abc import Callable, Iterator
+import time
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import suppress
 from datetime import UTC, datetime
 from functools import partial
 from pathlib import Path
@@ -8,6 +10,7 @@ from tempfile import TemporaryFile
 
 import msgspec
 
+from fedmatch.client import Client
 from fedmatch.errors import FedmatchError, InputError, PolicyError, UnavailableError
 from fedmatch.files import create_directory
 from fedmatch.protocol import api
@@ -24,6 +27,7 @@ from fedmatch.transport.signatures import read_identity
 from fedmatch.transport.tls import create_client_context
 
 _TIMEOUT_SECONDS = 5.0
+_POLL_SECONDS = 0.2
 
 
 class Finding(msgspec.Struct, frozen=True):
@@ -96,13 +100,28 @@ def _check_server(directory: Path, config: NodeConfig, server: ServerAddress) ->
     return f"reached {server.url} {route}; both certificates were accepted"
 
 
-def diagnose_node(directory: Path) -> Iterator[Finding]:
+def _wait_for_sites(directory: Path, sites: Sequence[str], timeout_seconds: float) -> str:
+    client, deadline, pending_sites = Client(directory), time.monotonic() + timeout_seconds, set(sites)
+    while True:
+        with suppress(UnavailableError):
+            infos = (info for overview in client.get_overviews() for info in overview.sites)
+            pending_sites -= {info.name for info in infos if info.is_connected and info.datasets}
+        if not pending_sites:
+            return f"connected and publishing: {', '.join(sites)}"
+        if time.monotonic() >= deadline:
+            raise UnavailableError(f"not connected or without a published dataset: {', '.join(sorted(pending_sites))}")
+        time.sleep(_POLL_SECONDS)
+
+
+def diagnose_node(directory: Path, awaited_sites: Sequence[str], timeout_seconds: float) -> Iterator[Finding]:
     """Yield the result of each check that the earlier ones make possible."""
     config = load_node_config(directory)
     yield (certificate := _run_check("certificate", partial(_check_certificate, directory)))
     if not certificate.is_ok:
         return
     role = read_identity(directory).role
+    if awaited_sites:
+        yield _run_check("sites", partial(_wait_for_sites, directory, awaited_sites, timeout_seconds))
     if role == "site":
         yield _run_check("policy", partial(_check_policy, directory))
         yield _run_check("storage", partial(_check_storage, directory))

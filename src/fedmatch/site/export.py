@@ -19,7 +19,7 @@ from fedmatch.site.catalog import list_registrations
 from fedmatch.site.half import load_half
 from fedmatch.site.layout import load_layout
 from fedmatch.site.release_storage import StoredRelease, read_releases
-from fedmatch.site.transfer import assign_labels, impute_gene
+from fedmatch.site.transfer import assign_labels, impute_genes
 
 _STATUS_NAMES = ("unmatched", "propagated", "pivot")
 _FORMULA_PATTERN = r"^(\s*[=+\-@]|[\t\r])"
@@ -74,8 +74,9 @@ def load_result(directory: Path, run_id: str, label_column: str | None = None) -
     result = anndata.AnnData(obs=pd.DataFrame(columns, index=cell_names), uns={"match": description})
     result.obsm["X_match"] = half.model.embed_cells(half.final_state).take(stored_indices, axis=0)
     if genes := _collect_genes(releases):
-        imputed = {name: impute_gene(values, pairs) for name, values in genes.items()}
-        result.obsm["match_imputed"] = pd.DataFrame(imputed, index=result.obs_names)
+        pair_values = np.column_stack(list(genes.values()))
+        imputed = impute_genes(pair_values, pairs, columns["match_metacell"], result.obsm["X_match"])
+        result.obsm["match_imputed"] = pd.DataFrame(imputed, result.obs_names, list(genes))
     if (coordinates := dataset.read_coordinates()) is not None:
         result.obsm["spatial"] = np.array(coordinates)
     return result

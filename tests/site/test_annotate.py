@@ -1,0 +1,67 @@
+import anndata
+import numpy as np
+import pandas as pd
+import pytest
+
+import fedmatch
+from fedmatch.errors import InputError
+from fedmatch.site.export import _write_csv
+from fedmatch.site.transfer import impute_genes
+
+
+def create_result(cell_names):
+    result = anndata.AnnData(obs=pd.DataFrame({"match_pair": range(len(cell_names))}, index=cell_names))
+    result.obsm["X_match"] = np.arange(2.0 * len(cell_names)).reshape(-1, 2)
+    result.obsm["spatial"] = -result.obsm["X_match"]
+    result.uns["match"] = {"run_id": "0" * 24}
+    return result
+
+
+@pytest.fixture
+def result_path(tmp_path):
+    create_result(["a", "b", "c"]).write_h5ad(tmp_path / "result.h5ad")
+    return tmp_path / "result.h5ad"
+
+
+def test_view_is_annotated_and_its_parent_is_not(result_path):
+    parent = anndata.AnnData(np.eye(3), obs=pd.DataFrame(index=["c", "b", "a"]))
+    view = parent[[0, 2]]
+    fedmatch.annotate(view, result_path)
+    assert view.obs["match_pair"].tolist() == [2, 0]
+    assert view.obsm["spatial"].tolist() == [[-4, -5], [0, -1]]
+    assert "match_pair" not in parent.obs
+    assert "match" not in parent.uns
+
+
+def test_earlier_releases_are_dropped_and_own_fields_are_kept(result_path):
+    data = anndata.AnnData(obs=pd.DataFrame({"match_label": ["T"], "own": [7]}, index=["b"]))
+    data.obsm["match_imputed"], data.obsm["spatial"] = np.ones((1, 1)), np.ones((1, 2))
+    fedmatch.annotate(data, result_path)
+    assert data.obs.to_dict("list") == {"own": [7], "match_pair": [1]}
+    assert set(data.obsm) == {"X_match", "spatial"}
+    assert data.obsm["spatial"].tolist() == [[1, 1]]
+
+
+@pytest.mark.filterwarnings("ignore:Observation names are not unique")
+@pytest.mark.parametrize(("cell_names", "cause"), [(["a", "z"], "such as 'z'"), (["a", "a"], "repeated")])
+def test_unknown_or_repeated_names_change_nothing(result_path, cell_names, cause):
+    data = anndata.AnnData(obs=pd.DataFrame(index=cell_names))
+    with pytest.raises(InputError, match=cause):
+        fedmatch.annotate(data, result_path)
+    assert data.obs.columns.empty
+
+
+def test_csv_keeps_cell_names_as_text(tmp_path):
+    _write_csv(create_result(["=A1", "+1", "-1", "@x", "\tx", " =x", 'a,"b"', "a-1"]), tmp_path / "result.csv")
+    table = pd.read_csv(tmp_path / "result.csv")
+    assert table["cell"].tolist() == ["'=A1", "'+1", "'-1", "'@x", "'\tx", "' =x", 'a,"b"', "a-1"]
+    assert table["y"].iloc[0] == -1
+
+
+def test_imputation_averages_within_a_population_and_keeps_missing_values():
+    embedding = np.repeat(np.array([[1, 0], [-1, 0]], np.float32), 4, axis=0)
+    pair_values = np.array([[1, np.nan], [3, np.nan], [8, 5]], np.float16)
+    pairs = np.array([0, 0, 1, 1, 2, 2, 2, -1])
+    imputed = impute_genes(pair_values, pairs, np.repeat(np.arange(4), 2), embedding)
+    np.testing.assert_allclose(imputed[:, 0], [1.75, 1.75, 2.25, 2.25, 8, 8, 8, np.nan])
+    np.testing.assert_allclose(imputed[:, 1], [*[np.nan] * 4, 5, 5, 5, np.nan])
