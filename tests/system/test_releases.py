@@ -323,10 +323,12 @@ def test_match_transfers_both_ways_whatever_the_option_order(data_directory, tmp
     assert not (tmp_path / "swapped").exists()
 
 
-@pytest.mark.parametrize("option", ["--transfer-label", "--impute-genes"])
-def test_match_checks_the_names_before_it_prepares(data_directory, tmp_path, option):
+@pytest.mark.parametrize(
+    ("option", "name"), [("--transfer-label", "absent"), ("--transfer-label", "barcode"), ("--impute-genes", "absent")]
+)
+def test_match_checks_the_names_before_it_prepares(data_directory, tmp_path, option, name):
     inputs = [argument for side in SIDES for argument in (f"--{side}", data_directory / f"{side}.h5ad")]
-    result = run_command("match", *inputs, "--output", tmp_path / "output", option, "absent", expected_code=2)
-    assert "'absent'" in result.stderr
+    result = run_command("match", *inputs, "--output", tmp_path / "output", option, name, expected_code=2)
+    assert repr(name) in result.stderr
     assert "Reading" not in result.stderr
     assert not (tmp_path / "output").exists()

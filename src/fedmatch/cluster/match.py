@@ -112,12 +112,14 @@ def _check_names(
     from fedmatch.site.aggregation import find_gene_indices
     from fedmatch.site.inspection import read_source_names
 
-    names = {side: read_source_names(paths[side], options[side]) for side in SIDES}
+    names = {side: read_source_names(paths[side], options[side], label_column) for side in SIDES}
     markers, genes = names["protein"].features, names["rna"].features
     _check_sides(markers, genes)
     find_gene_indices(genes, imputed_genes)
-    label_senders = [side for side in SIDES if label_column in names[side].columns]
+    label_senders = [side for side in SIDES if names[side].has_shared_label]
     if label_column is not None and not label_senders:
+        if any(label_column in names[side].columns for side in SIDES):
+            raise InputError(f"no value of column {label_column!r} is shared by enough cells to be transferred")
         columns = "; ".join(f"the {side} file has {list(names[side].columns)}" for side in SIDES)
         raise InputError(f"neither file has the annotation column {label_column!r}: {columns}")
     resolved = resolve_links(markers, genes, requested)

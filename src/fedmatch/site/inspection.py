@@ -37,11 +37,18 @@ class Inspection(msgspec.Struct, frozen=True):
 class SourceNames(NamedTuple):
     features: tuple[str, ...]
     columns: tuple[str, ...]
+    has_shared_label: bool
+    """Whether the label column exists and enough cells share one of its values for a release."""
 
 
-def read_source_names(path: Path, options: PrepareOptions) -> SourceNames:
+def read_source_names(path: Path, options: PrepareOptions, label_column: str | None) -> SourceNames:
     with open_source(path, options.side, options.source) as source:
-        return SourceNames(source.feature_names, source.column_names)
+        has_shared_label = False
+        if label_column is not None and label_column in source.column_names:
+            has_shared_label = bool(
+                (source.read_column(label_column).value_counts() >= options.min_metacell_size).any()
+            )
+        return SourceNames(source.feature_names, source.column_names, has_shared_label)
 
 
 def inspect_source(path: Path, side: Side | None, **options: object) -> Inspection:
