@@ -1,0 +1,75 @@
+# The run report and the dashboard
+
+Figures are CPU time on a 32-core machine with a load average above 30, unless they say otherwise.
+
+## Drawing 3 million cells
+
+A report must be small enough to mail and must not hide rare populations. `journal/experiments/report_maps.py` draws one
+800-pixel map of 3 million uniformly placed cells with 25 labels, the worst case for compression. Three alternating runs:
+
+| Option | CPU seconds | Size | Cells used |
+|---|---|---|---|
+| matplotlib, SVG, a sample | 1.2 to 1.5 | 5.35 MB | 50,000 |
+| matplotlib, PNG, a sample | 0.5 to 0.6 | 1.68 MB | 200,000 |
+| matplotlib, PNG | 3.0 to 3.5 | 1.64 MB | all |
+| Binning into a palette PNG (chosen) | 0.41, 0.43, 1.22 | 0.34 MB | all |
+
+Antialiasing makes matplotlib's PNG five times larger. Drawing one label after another also lets the last label cover
+the others, and drawing in input order does the same for files sorted by donor or type. Each pixel therefore shows a
+random one of its cells. A canvas script with zoom was not built: the page would need the coordinates of every cell and
+could no longer forbid scripts.
+
+Two first attempts failed, and both were seen only in screenshots at full size:
+
+- 25 colours cannot be told apart, so each label also gets a thumbnail. The first version marked every pixel that held a
+  cell of the label. That looked right at 30,000 cells and was solid red at 3 million, with about 70 cells per pixel.
+  Thumbnails now shade by count, rounded up so that a single cell stays visible.
+- Cutting the embedding at the 0.1% quantiles sliced visibly through dense populations. The range is now 30% wider.
+
+The embedding is shown on components 1 to 4 and not as a UMAP. A UMAP adds a large dependency, and a well-mixed UMAP is
+known to mislead (MaxFuse issue 12 reports one whose transferred gene disagrees with the measured one).
+
+## Names never reach matplotlib
+
+Labels and marker names come from files. matplotlib treats `$...$` as mathtext, and its bundled font lacks many scripts.
+Instead of escaping names for it, legends and the per-link and per-population bars are HTML, escaped by Jinja. Those
+bars sit in the tables that hold their numbers. matplotlib draws only the three charts with numeric axes.
+
+## Coverage by transferred label says little
+
+Unmatched cells receive no label, so every transferred label has a coverage of 100%. Only the site's own labels can show
+that a population lacks a partner, which is why `--label-column` exists. It verifies the whole source first: comparing
+cell names alone would be faster, but would not notice reordered rows in a table without ids.
+
+## Where the dashboard keeps its secret
+
+| Option | Result |
+|---|---|
+| Cookie | Rejected. Cookies are not separated by port, so another local user's server on 127.0.0.1 would receive it. |
+| Header set by the script | Rejected. A report could not be an ordinary link. |
+| First path segment (chosen) | Relative links work. It stays in the browser's history, but expires with the process. |
+
+The command does not open a browser, because the URL would appear in the process list.
+
+## Slow servers
+
+The client waits 4 s for a server that hangs, and asks for overviews one server after another. The page therefore reads
+a cache, and a request starts at most one background refresh. Runs and nodes have separate caches. With three servers
+and SIGSTOP, polled every second (wall time, maxima):
+
+| Servers stopped | Reply to the page | Age of the runs | Age of the nodes |
+|---|---|---|---|
+| 0 | 5 ms | 1.0 s | 2.0 s |
+| 1 | 3 ms | 4.0 s | 5.0 s |
+| 3 | 8 ms | reported as an outage | reported as an outage |
+
+Asking the servers concurrently would bound the delay at 4 s for any number of hanging servers; it is not done. Ctrl-C
+waits for a query in progress, which took 8 s with all three stopped.
+
+The run list comes from any one server, but only a run's own server knows of a pause caused by a missing dataset or by
+crashing shards. The dashboard asks that server for the 10 oldest unfinished runs that wait for no site. Pauses of
+further runs with those causes appear as `running` or `queued`.
+
+With a fake client that reports 500 sites, 480 shards and 200 runs, the state is 135 kB, the first view takes 0.55 s and
+an update 25 to 35 ms (wall time). Rows are updated in place, because replacing them would reset the focus and the
+selected dataset every second.
