@@ -42,7 +42,7 @@ the weights too. The lead builds both indexes at once.
 
 **The target of 0.3 s on 8 shards was missed** under this load, and no idle machine was measured. Without a network,
 the lead's own work took 0.19-0.26 core-seconds (indexes, coarse level, bids, small rescans) and the slowest tasks
-0.09-0.14 s together. Sending the 3.8 MB problem to each of seven workers comes on top.
+0.09-0.14 s together. The lead also sends 38 MB (27 MB of it the problem, once to each of seven workers) and receives 9 MB.
 
 ## Results
 
@@ -50,7 +50,7 @@ the lead's own work took 0.19-0.26 core-seconds (indexes, coarse level, bids, sm
 |---|---|---|
 | Shared inputs of 500-1,000 rows | 0.003-0.005 | |
 | skew_round2 samples: 1,000 / 2,000 / 4,000 / 8,000 | 0.005 / 0.013 / 0.028 / 0.055 | 0.17 / 0.88 / 2.1 / 6.1 |
-| skew_round0 samples: 1,000 / 2,000 / 4,000 | 0.020 / 0.019 / 0.083 | 0.15 / 1.1 / 11.8 |
+| skew_round0 samples: 1,000 / 2,000 / 4,000 / 8,000 | 0.020 / 0.019 / 0.083 / 0.27 | 0.15 / 1.1 / 11.8 / 63 |
 | bal_round4 / skew_round2 | 0.61-0.98 / 0.65-1.20 | |
 | bal_round0 / skew_round0 (30 dimensions, nearly full) | 3.7-4.7 / 3.2-5.4 | |
 | Synthetic, 16 dimensions: 6,000 / 20,000 / 60,000 / 200,000 | 0.04 / 0.19 / 1.1 / 4.8 | |
