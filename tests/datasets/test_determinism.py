@@ -12,13 +12,17 @@ import sys
 from pathlib import Path
 from tests.datasets.fixtures import prepare_file
 for side in ("protein", "rna"):
-    print(prepare_file(Path(sys.argv[1]), side).digest)
+    print(prepare_file(Path(sys.argv[1]), side, donor_column="donor", min_metacell_donors=2).digest)
 """
 
 
 def test_digest_is_independent_of_thread_count(tmp_path, monkeypatch):
     monkeypatch.setattr("fedmatch.datasets.blocks._MAX_BLOCK_ROWS", 300)
     monkeypatch.setattr("fedmatch.datasets.scan._MAX_SAMPLE_ENTRIES", 600_000)
+    monkeypatch.setattr("fedmatch.datasets.denoising._MAX_SHARD_CELLS", 3000)
+    monkeypatch.setattr("fedmatch.datasets.denoising._SEARCHED_TILE_BUDGET", 16)
+    monkeypatch.setattr("fedmatch.datasets.denoising._MIN_SEARCHED_TILE_COUNT", 4)
+    monkeypatch.setattr("fedmatch.datasets.partition._METACELLS_PER_REFINEMENT", 300)
     path = write_matrix(tmp_path, generate_counts(8000, 100)[0])
     assert len({prepare_file(path, thread_count=count).digest for count in (1, 2, 8)}) == 1
 
@@ -39,7 +43,7 @@ def test_digest_is_independent_of_storage(tmp_path):
 
 
 def test_digest_is_independent_of_cpu_features(tmp_path, pytestconfig):
-    path = write_matrix(tmp_path, generate_counts(600, 2200)[0])
+    path = write_matrix(tmp_path, generate_counts(600, 5200)[0], donor=["a", "b", "c"] * 200)
     environment = os.environ | {
         "NUMBA_CPU_NAME": "generic",
         "NPY_DISABLE_CPU_FEATURES": " ".join(np.show_config(mode="dicts")["SIMD Extensions"].get("found", [])),
@@ -47,7 +51,8 @@ def test_digest_is_independent_of_cpu_features(tmp_path, pytestconfig):
     }
     command = [sys.executable, "-c", PRINT_DIGESTS, path]
     output = subprocess.check_output(command, env=environment, cwd=pytestconfig.rootpath, text=True)
-    assert output.split() == [prepare_file(path, side).digest for side in ("protein", "rna")]
+    options = {"donor_column": "donor", "min_metacell_donors": 2}
+    assert output.split() == [prepare_file(path, side, **options).digest for side in ("protein", "rna")]
 
 
 def test_digest_depends_on_content_and_options(tmp_path):

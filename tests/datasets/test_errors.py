@@ -1,5 +1,4 @@
 import numpy as np
-import pyarrow as pa
 import pytest
 from scipy.sparse import csr_matrix
 
@@ -43,12 +42,6 @@ def test_unusable_matrix_is_refused(tmp_path, matrix, message):
     assert_refused(write_matrix(tmp_path, matrix), message)
 
 
-def test_duplicate_cell_names_are_refused(tmp_path, monkeypatch):
-    names = pa.array([f"cell-{index % 399}" for index in range(400)])
-    monkeypatch.setattr("fedmatch.datasets.sources.file_source.FileSource.read_cell_names", lambda _: names)
-    assert_refused(write_matrix(tmp_path, COUNTS), "duplicate cell names.*cell-0")
-
-
 def test_unusable_donor_column_is_refused(tmp_path):
     path = write_matrix(tmp_path, COUNTS, donor=["a", "b"] * 200, partial=[1.0, np.nan] * 200)
     assert_refused(path, "too few donors", donor_column="donor", min_metacell_donors=3)
@@ -58,7 +51,13 @@ def test_unusable_donor_column_is_refused(tmp_path):
 
 @pytest.mark.parametrize(
     "options",
-    [{"metacell_count": 19}, {"min_metacell_size": 1}, {"min_metacell_donors": 0}, {"min_metacell_donors": 2}],
+    [
+        {"metacell_count": 19},
+        {"min_metacell_size": 1},
+        {"min_metacell_donors": 0},
+        {"min_metacell_donors": 2},
+        {"correct_donors": True},
+    ],
 )
 def test_invalid_option_is_named(options):
     with pytest.raises(InputError, match=next(iter(options))):

@@ -2,9 +2,10 @@ import numpy as np
 import pytest
 from scipy.spatial.distance import cdist
 
+from fedmatch.datasets.denoising import denoise_cells
 from fedmatch.datasets.graph import find_neighbors
 from fedmatch.datasets.normalization import apply_signed_log1p
-from fedmatch.datasets.partition import partition_cells
+from fedmatch.datasets.partition import compute_centroids, partition_cells, refine_partition
 from fedmatch.datasets.workers import Workers
 from tests.datasets.fixtures import generate_counts, prepare_matrix
 
@@ -32,6 +33,47 @@ def test_neighbors_match_exhaustive_search(point_count):
     distances = cdist(points, points) + np.diag(np.full(point_count, np.inf))
     neighbors = find_neighbors(points, 32, Workers(2))
     np.testing.assert_allclose(np.take_along_axis(distances, neighbors, 1), np.sort(distances)[:, :15], atol=0.02)
+
+
+def test_approximate_neighbors_are_found_in_similar_tiles():
+    points = (np.random.default_rng(0).normal(size=(4000, 3)) * 1000).astype(np.int16)
+    order, offsets = partition_cells(points, 40, 50, Workers())
+    expected = np.argsort(cdist(points[order], points[order]), axis=1)[:, 1:16]
+    actual = find_neighbors(points[order], 12, Workers(), offsets)
+    assert (actual[:, :, None] == expected[:, None, :]).any(axis=2).mean() > 0.95
+
+
+def test_too_few_points_are_refused():
+    with pytest.raises(ValueError, match="15 rows are too few"):
+        find_neighbors(np.eye(15), 1, Workers())
+
+
+def test_refinement_lowers_the_variance_and_keeps_the_sizes():
+    points = (np.random.default_rng(0).normal(size=(2000, 8)) * 1000).astype(np.int16)
+    partition = partition_cells(points, 150, 10, Workers())
+    sizes = np.diff(partition.offsets)
+
+    def compute_variance():
+        return np.square(points - compute_centroids(points, partition)[partition.get_metacells(2000)]).mean()
+
+    initial_variance = compute_variance()
+    refine_partition(points, partition, Workers())
+    assert compute_variance() < 0.95 * initial_variance
+    assert sorted(partition.order) == list(range(2000))
+    np.testing.assert_array_equal(np.diff(partition.offsets), sizes)
+
+
+def test_denoising_separates_overlapping_clusters():
+    generator = np.random.default_rng(0)
+    labels = generator.integers(10, size=3000)
+    centers = generator.normal(size=(10, 40)) * 0.7
+    points = ((centers[labels] + generator.normal(size=(3000, 40))) * 1000).astype(np.int16)
+
+    def compute_label_agreement(coordinates):
+        return (labels[find_neighbors(coordinates, 32, Workers())] == labels[:, None]).mean()
+
+    denoised = denoise_cells(points, np.arange(3000), Workers())
+    assert 1 - compute_label_agreement(denoised) < 0.5 * (1 - compute_label_agreement(points))
 
 
 def test_identical_points_have_distinct_neighbors():

@@ -17,7 +17,7 @@ from tests.datasets.fixtures import (
 )
 
 
-@pytest.mark.parametrize(("side", "feature_count"), [("protein", 8), ("protein", 100), ("rna", 2500)])
+@pytest.mark.parametrize(("side", "feature_count"), [("protein", 8), ("protein", 100), ("rna", 6000)])
 def test_metacells_partition_the_cells_by_type(tmp_path, side, feature_count):
     counts, labels = generate_counts(1003, feature_count)
     dataset = prepare_matrix(tmp_path, counts, side)
@@ -112,6 +112,13 @@ def test_duplicate_cells_keep_the_floor(tmp_path):
     assert compute_purity(dataset, np.repeat(labels, 33)) > 0.9
 
 
+@pytest.mark.filterwarnings("ignore:Observation names are not unique")
+def test_stored_cell_names_are_unique(tmp_path):
+    names = ["a", "b", "a", *(f"é-{index}" for index in range(297))]
+    dataset = prepare_file(write_matrix(tmp_path, generate_counts(300)[0], names))
+    assert dataset.read_cell_names().to_pylist() == ["a", "b", "a-1", *names[3:]]
+
+
 @pytest.mark.parametrize("side", ["protein", "rna"])
 def test_feature_scaled_by_1000_keeps_the_components(tmp_path, side):
     counts, _ = generate_counts(feature_count=60)
@@ -144,6 +151,20 @@ def test_every_metacell_reaches_the_donor_floor(tmp_path, donors_follow_types):
     assert sorted(dataset.cell_order) == list(range(3000))
     assert prepare_file(path, donor_column="donor").min_metacell_donors < 4
     assert prepare_file(path).min_metacell_donors == 0
+
+
+def test_donor_correction_mixes_donors_within_types(tmp_path):
+    counts, labels = generate_counts(3000)
+    generator = np.random.default_rng(1)
+    donors = generator.integers(4, size=3000)
+    values = np.log1p(counts) + generator.uniform(0, 3, (4, 30))[donors]
+    path = write_matrix(tmp_path, values, donor=donors.astype(str))
+    assert compute_purity(prepare_file(path, donor_column="donor"), donors) > 0.95
+    for options in ({"correct_donors": True}, {"min_metacell_donors": 3}):
+        dataset = prepare_file(path, donor_column="donor", **options)
+        assert compute_purity(dataset, donors) < 0.7
+        assert compute_purity(dataset, labels) > 0.95
+        assert dataset.metacell_count > 150
 
 
 def test_verify_source_detects_changed_content(tmp_path):

@@ -61,24 +61,43 @@ def _scale_values(block: Block, factors: Array, centers: Array) -> None:
 
 
 @compile_kernel
-def _add_product(block: Block, matrix: Array, product: Array, is_transposed: bool) -> None:
-    """Add `block @ matrix`, or `block.T @ matrix`, to `product`."""
-    for row in range(len(block.offsets) - 1):
-        for entry in range(block.offsets[row], block.offsets[row + 1]):
-            feature, value = np.int64(block.features[entry]), block.values[entry]
-            operand, target = (matrix[row], product[feature]) if is_transposed else (matrix[feature], product[row])
+def _add_product(block: Block, matrix: Array, product: Array) -> None:
+    """Add `block @ matrix` to `product`. Four entries at a time save loads and stores of `product`."""
+    offsets, features, values = block
+    for row in range(len(offsets) - 1):
+        remainder_start = offsets[row + 1] - (offsets[row + 1] - offsets[row]) % 4
+        for entry in range(offsets[row], remainder_start, 4):
+            value0, value1, value2, value3 = values[entry], values[entry + 1], values[entry + 2], values[entry + 3]
+            row0, row1 = np.uint32(features[entry]), np.uint32(features[entry + 1])
+            row2, row3 = np.uint32(features[entry + 2]), np.uint32(features[entry + 3])
             for column in range(_SUBSPACE_SIZE):
-                target[column] += value * operand[column]
+                product[row, column] += (value0 * matrix[row0, column] + value1 * matrix[row1, column]) + (
+                    value2 * matrix[row2, column] + value3 * matrix[row3, column]
+                )
+        for entry in range(remainder_start, offsets[row + 1]):
+            for column in range(_SUBSPACE_SIZE):
+                product[row, column] += values[entry] * matrix[features[entry], column]
+
+
+@compile_kernel
+def _add_transposed_product(block: Block, matrix: Array, product: Array) -> None:
+    """Add `block.T @ matrix` to `product`."""
+    offsets, features, values = block
+    for row in range(len(offsets) - 1):
+        for entry in range(offsets[row], offsets[row + 1]):
+            feature, value = np.uint32(features[entry]), values[entry]
+            for column in range(_SUBSPACE_SIZE):
+                product[feature, column] += value * matrix[row, column]
 
 
 def _project_block(block: Block, loadings: Array, intercepts: Array) -> Array:
     scores = np.tile(-intercepts, (block.row_count, 1))
-    _add_product(block, loadings, scores, False)
+    _add_product(block, loadings, scores)
     return scores
 
 
 def _pad_columns(matrix: Array) -> Array:
-    """Return `matrix` in float32 with the fixed width that lets `_add_product` unroll its inner loop."""
+    """Return `matrix` in float32 with the fixed width that lets the product kernels unroll their inner loops."""
     padded = np.zeros((*matrix.shape[:-1], _SUBSPACE_SIZE), np.float32)
     padded[..., : matrix.shape[-1]] = matrix
     return padded
@@ -121,7 +140,7 @@ def _find_principal_axes(blocks: list[Block], moments: FeatureMoments, workers: 
 
     def multiply_block(loadings: Array, intercepts: Array, block: Block) -> Array:
         scores, product = _project_block(block, loadings, intercepts), np.zeros_like(loadings)
-        _add_product(block, scores, product, True)
+        _add_transposed_product(block, scores, product)
         return product - np.outer(means, scores.sum(axis=0, dtype=np.float64))
 
     def multiply_covariance(basis: Array) -> Array:

@@ -12,7 +12,7 @@ TILE_SIZE = 256
 
 _MAX_NORM = 2040
 """Keeps every partial sum of a dot product of rounded vectors below 2**24, so float32 BLAS is exact."""
-_CANDIDATES_PER_PRODUCT = 1024
+_CANDIDATES_PER_PRODUCT = 512
 _CANDIDATES_PER_TEST = 32
 
 
@@ -83,6 +83,8 @@ def find_neighbors(
         count = min(searched_tile_count, len(tiles))
         nearest = np.sort(np.partition(keys, count - 1)[:count]) % len(tiles)
         ends = np.cumsum(sizes[nearest])
+        if ends[-1] <= NEIGHBOR_COUNT:
+            raise ValueError(f"{ends[-1]} rows are too few to find {NEIGHBOR_COUNT} neighbours")
         rows = np.arange(ends[-1]) + np.repeat(offsets[nearest + 1] - ends, sizes[nearest])
         return np.append(rows, np.full(-len(rows) % _CANDIDATES_PER_TEST, -1))
 

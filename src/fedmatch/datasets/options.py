@@ -22,6 +22,12 @@ class PrepareOptions(msgspec.Struct, frozen=True):
     extra_genes: tuple[str, ...] = ()
     """Genes to keep linkable in addition to those of the built-in link table."""
     source: SourceOptions = SourceOptions()
+    correct_donors: bool = False
+    """Remove each donor's offset from the components; `min_metacell_donors` above 1 implies it.
+
+    It gains accuracy when batch effects are as large as the differences between related types. It is off because it
+    also removes real differences between samples, such as a treatment. See journal/prepare-donors.md.
+    """
 
     def __post_init__(self) -> None:
         minima = {"metacell_count": MIN_METACELL_COUNT, "min_metacell_size": 2, "min_metacell_donors": 1}
@@ -30,3 +36,5 @@ class PrepareOptions(msgspec.Struct, frozen=True):
                 raise InputError(f"{name} must be at least {minimum}, got {getattr(self, name)}")
         if self.min_metacell_donors > 1 and self.donor_column is None:
             raise InputError(f"min_metacell_donors={self.min_metacell_donors} requires donor_column")
+        if self.correct_donors and self.donor_column is None:
+            raise InputError("correct_donors requires donor_column")

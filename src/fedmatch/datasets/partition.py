@@ -9,11 +9,11 @@ from fedmatch.datasets.graph import find_neighbors
 from fedmatch.datasets.workers import Workers
 from fedmatch.numerics import compile_kernel
 
-_MAX_FIT_CELLS = 2048
+_MAX_FIT_CELLS = 512
 _ITERATION_COUNT = 6
 _PARALLEL_DEPTH = 6
 _SWEEP_COUNT = 3
-_SEARCHED_TILE_COUNT = 32
+_METACELLS_PER_REFINEMENT = 3072
 
 
 class Partition(NamedTuple):
@@ -30,38 +30,38 @@ class Partition(NamedTuple):
 
 
 @compile_kernel
-def _project_point(point: Array, direction: Array) -> int:
+def _project_point(points: Array, row: int, direction: Array) -> int:
     total = 0
-    for column in range(len(point)):
-        total += point[column] * direction[column]
+    for column in range(points.shape[1]):
+        total += points[row, column] * direction[column]
     return total
 
 
 @compile_kernel
 def _fit_hyperplane(points: Array, cells: Array, direction: Array, sums: Array) -> float:
     """Write the normal of a 2-means boundary of `cells` to `direction`, and return its threshold."""
-    width, stride = points.shape[1], len(cells) // _MAX_FIT_CELLS + 1
-    for column in range(width):
+    stride = len(cells) // _MAX_FIT_CELLS + 1
+    for column in range(points.shape[1]):
         direction[column] = (points[cells[0], column] >> 1) - (points[cells[-1], column] >> 1)
     threshold = 0.0
     for index in range(0, len(cells), stride):
-        threshold += _project_point(points[cells[index]], direction)
+        threshold += _project_point(points, cells[index], direction)
     threshold /= (len(cells) + stride - 1) // stride
     for _ in range(_ITERATION_COUNT):
-        for column in range(width):
+        for column in range(points.shape[1]):
             sums[0, column] = sums[1, column] = 0
         lower_count = upper_count = 0
         for index in range(0, len(cells), stride):
-            point = points[cells[index]]
-            is_upper = int(_project_point(point, direction) > threshold)
+            cell = cells[index]
+            is_upper = int(_project_point(points, cell, direction) > threshold)
             upper_count += is_upper
             lower_count += 1 - is_upper
-            for column in range(width):
-                sums[is_upper, column] += point[column]
+            for column in range(points.shape[1]):
+                sums[is_upper, column] += points[cell, column]
         if lower_count == 0 or upper_count == 0:
             break
         threshold = 0.0
-        for column in range(width):
+        for column in range(points.shape[1]):
             lower, upper = sums[0, column] / lower_count, sums[1, column] / upper_count
             direction[column] = np.rint((upper - lower) * 0.49)
             threshold += direction[column] * (upper + lower) / 2
@@ -100,7 +100,7 @@ def _split_nodes(points: Array, partition: Partition, nodes: Array, min_size: in
         threshold = _fit_hyperplane(points, cells, direction, sums)
         lower_size = 0
         for index in range(len(cells)):
-            node_keys[index] = _project_point(points[cells[index]], direction)
+            node_keys[index] = _project_point(points, cells[index], direction)
             lower_size += node_keys[index] <= threshold
         if lower_size == 0 or lower_size == len(cells):
             lower_size = len(cells) // 2
@@ -138,8 +138,9 @@ def partition_cells(points: Array, metacell_count: int, min_size: int, workers: 
 def _sum_members(points: Array, partition: Partition, sums: Array) -> None:
     for metacell in range(len(sums)):
         for index in range(partition.offsets[metacell], partition.offsets[metacell + 1]):
+            cell = partition.order[index]
             for column in range(points.shape[1]):
-                sums[metacell, column] += points[partition.order[index], column]
+                sums[metacell, column] += points[cell, column]
 
 
 def compute_centroids(points: Array, partition: Partition) -> Array:
@@ -157,11 +158,11 @@ def _swap_members(points: Array, partition: Partition, centroids: Array, neighbo
     direction, keys = np.empty(points.shape[1], np.int16), np.empty(len(order), np.int64)
     for metacell in range(len(centroids)):
         for neighbor in neighbors[metacell]:
-            for column in range(len(direction)):
+            for column in range(points.shape[1]):
                 direction[column] = np.rint((centroids[neighbor, column] - centroids[metacell, column]) * 0.49)
             for member in (metacell, np.int64(neighbor)):
                 for index in range(offsets[member], offsets[member + 1]):
-                    keys[index] = _project_point(points[order[index]], direction)
+                    keys[index] = _project_point(points, order[index], direction)
             while True:
                 outgoing, incoming = offsets[metacell], offsets[neighbor]
                 for index in range(offsets[metacell], offsets[metacell + 1]):
@@ -174,8 +175,19 @@ def _swap_members(points: Array, partition: Partition, centroids: Array, neighbo
                 order[outgoing], order[incoming] = order[incoming], order[outgoing]
 
 
-def refine_partition(points: Array, partition: Partition, workers: Workers) -> None:
+def refine_partition(points: Array, partition: Partition, workers: Workers, stage: str | None = None) -> None:
     """Lower the variance within the meta-cells of `partition` in place, keeping their sizes."""
-    neighbors = find_neighbors(compute_centroids(points, partition), _SEARCHED_TILE_COUNT, workers)
-    for _ in range(_SWEEP_COUNT):
-        _swap_members(points, partition, compute_centroids(points, partition), neighbors)
+    metacell_count = len(partition.offsets) - 1
+    range_count = -(-metacell_count // _METACELLS_PER_REFINEMENT)
+
+    def refine_range(index: int) -> None:
+        first, last = (metacell_count * bound // range_count for bound in (index, index + 1))
+        offsets = partition.offsets[first : last + 1]
+        cells = partition.order[offsets[0] : offsets[-1]]
+        members, subset = points[cells], Partition(np.arange(len(cells), dtype=np.int32), offsets - offsets[0])
+        neighbors = find_neighbors(compute_centroids(members, subset), _METACELLS_PER_REFINEMENT, Workers())
+        for _ in range(_SWEEP_COUNT):
+            _swap_members(members, subset, compute_centroids(members, subset), neighbors)
+        cells[:] = cells[subset.order]
+
+    workers.run_items(refine_range, range(range_count), stage)

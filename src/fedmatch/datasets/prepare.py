@@ -5,16 +5,14 @@ import shutil
 import tempfile
 from collections.abc import Callable, Iterator
 from pathlib import Path
-from typing import Any
 
 import numpy as np
-import pyarrow.compute as pc
 
 from fedmatch.arrays import Array
 from fedmatch.datasets.blocks import Block
 from fedmatch.datasets.components import fit_projection, project_cells
 from fedmatch.datasets.denoising import denoise_cells
-from fedmatch.datasets.donors import count_donors, merge_metacells, read_donors
+from fedmatch.datasets.donors import count_donors, merge_metacells, read_donors, remove_donor_offsets
 from fedmatch.datasets.graph import find_neighbors
 from fedmatch.datasets.normalization import (
     Normalization,
@@ -98,17 +96,6 @@ def _check_cell_count(cell_count: int, kind: str, options: PrepareOptions) -> No
         )
 
 
-def _read_cell_names(source: CellSource) -> Any:
-    names = source.read_cell_names()
-    if names.null_count:
-        raise InputError(f"{names.null_count} cells have no name")
-    counts = pc.value_counts(names)
-    if len(counts) < len(names):
-        duplicates = counts.field("values").filter(pc.greater(counts.field("counts"), 1))
-        raise InputError(f"duplicate cell names: {len(duplicates)} occur repeatedly, such as {duplicates[0].as_py()!r}")
-    return names
-
-
 def _get_linkable_indices(source: CellSource, options: PrepareOptions) -> Array:
     if options.side == "protein":
         return np.arange(len(source.feature_names))
@@ -120,10 +107,10 @@ def _build_metacells(
     components: Array, cells: Array, donors: Array | None, options: PrepareOptions, workers: Workers
 ) -> tuple[Partition, Array]:
     """Return the partition of the input rows `cells`, and the neighbours of each meta-cell."""
-    points, cells = denoise_cells(components, cells, workers)
+    points = denoise_cells(components, cells, workers)
     metacell_count = min(options.metacell_count, len(cells) // options.min_metacell_size)
     partition = partition_cells(points, metacell_count, options.min_metacell_size, workers)
-    refine_partition(points, partition, workers)
+    refine_partition(points, partition, workers, "Partitioning")
     if donors is not None and options.min_metacell_donors > 1:
         partition = merge_metacells(partition, donors[cells], options.min_metacell_donors)
         if len(partition.offsets) - 1 < MIN_METACELL_COUNT:
@@ -170,7 +157,7 @@ def _write_arrays(
     _check_cell_count(source.cell_count, "cells", options)
     linkable_indices = _get_linkable_indices(source, options)
     donors = None if options.donor_column is None else read_donors(source, options.donor_column)
-    cell_names = _read_cell_names(source)
+    cell_names = source.read_cell_names()
     name_offsets, name_bytes = encode_cell_names(cell_names)
     store_arrays(cell_name_offsets=name_offsets, cell_name_bytes=name_bytes)
     if (coordinates := source.read_coordinates()) is not None:
@@ -187,6 +174,8 @@ def _write_arrays(
     del sample, cell_names, name_offsets, name_bytes
 
     components = project_cells(source, normalization, projection, workers)
+    if donors is not None and (options.correct_donors or options.min_metacell_donors > 1):
+        remove_donor_offsets(components, cells, donors)
     partition, neighbors = _build_metacells(components, cells, donors, options, workers)
     centroids = (compute_centroids(components, partition) * projection.scale).astype(np.float32)
     # Empty cells are appended to the last meta-cell. They count towards no floor and no mean.

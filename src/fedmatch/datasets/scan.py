@@ -41,6 +41,11 @@ def compute_priorities(rows: slice) -> Array:
     return np.arange(rows.start, rows.stop) * _GOLDEN_RATIO_FRACTION % 1.0
 
 
+def select_sample(cells: Array, sample_size: int) -> Array:
+    """Return about `sample_size` evenly spread elements of `cells`, or all of them if there are fewer."""
+    return cells[compute_priorities(slice(0, len(cells))) < sample_size / len(cells)]
+
+
 def _check_values(block: Block, first_row: int, source: CellSource, value_scale: ValueScale) -> None:
     if len(block.values) == 0:
         return
