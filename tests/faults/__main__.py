@@ -15,7 +15,7 @@ On separate machines, from the repository's root, with node directories from `fe
 4. On each site, while it serves:
        python -m tests.faults.collector --directory NODE >> RECORDS/NAME-collected.jsonl
    When it has ended on all sites, repeat it with --audit-only, because an export can make the partner send arrays.
-5. Copy the records (gzip makes them about ten times smaller) into any directory tree, then:
+5. Copy the records (about 350 KB a run, or 40 KB with gzip) into any directory tree, then:
        python -m tests.faults.checker DIRECTORY [--faults NUMBER_INJECTED]
 
 RECORDS must survive the faults. Before a machine is destroyed, stop its node, run the collector with --audit-only if
@@ -29,6 +29,7 @@ import sys
 import tempfile
 from pathlib import Path
 
+from fedmatch.protocol.spec import DEFAULT_SAMPLE_SIZE
 from tests.faults.checker import print_report
 from tests.faults.experiment import Experiment, run_experiment
 from tests.faults.injector import create_faults
@@ -42,6 +43,7 @@ def main():
     parser.add_argument("--servers", type=int, default=3)
     parser.add_argument("--shards", type=int, default=6)
     parser.add_argument("--cells", type=int, default=4000, help="cells at each site")
+    parser.add_argument("--sample-size", type=int, default=DEFAULT_SAMPLE_SIZE, help="meta-cells in early rounds")
     parser.add_argument("--concurrency", type=int, default=40, help="runs in flight")
     parser.add_argument("--interval-seconds", type=float, default=0.8, help="mean time between faults")
     parser.add_argument("--directory", type=Path, help="keep the cluster and the record in this new directory")
@@ -57,6 +59,7 @@ def main():
         options.cells,
         options.concurrency,
         options.interval_seconds,
+        options.sample_size,
     )
     with tempfile.TemporaryDirectory(prefix="fedmatch-faults-") as temporary_directory:
         record_directory = run_experiment(experiment, options.directory or Path(temporary_directory))

@@ -32,7 +32,7 @@ def list_mid_round_faults(history):
     """Return the faults whose target had just handled a step of a round."""
     times = defaultdict(list)
     for process in history.processes:
-        times[process.node] += [event["time"] for event in process.events if "round" in event]
+        times[process.node] += [event["time"] for event in process.events if "round" in event or "task" in event]
 
     def is_mid_round(fault):
         index = bisect.bisect(times[fault["target"]], fault["start_time"])

@@ -70,14 +70,13 @@ def check_announced_records_survive_restarts(history):
 
 def check_results_come_from_the_last_commit(history):
     finish_times = {}
-    requests = {
-        (e["node"], e["call"], e["records"][0]["version"]): e for e in history.list_events("site", "receive", "Finish")
-    }
-    for event in history.list_events("site", "send", "Finished"):
-        if (request := requests.get((event["node"], event["call"], event["version"]))) is None:
-            yield f"{event['node']} finished version {event['version']}, which was not the last commit of its request"
-        else:
-            finish_times.setdefault((event["node"], *list_commits(request["records"][0])), event["time"])
+    for process in history.list_processes("site"):
+        records = {event["call"]: event["records"][0] for event in process.events if event.get("type") == "Finish"}
+        for event in (event for event in process.events if event.get("type") == "Finished"):
+            if records.get(event["call"], {}).get("version") != event["version"]:
+                yield f"{process.node} finished version {event['version']}, which is not the last commit of its request"
+            else:
+                finish_times.setdefault((process.node, *list_commits(records[event["call"]])), event["time"])
     for run_id, status in history.outcomes.items():
         for site in history.get_sites(run_id) if status["state"] == "succeeded" else ():
             if finish_times.get((site, *list_commits(status)), math.inf) > status["time"] + CLOCK_TOLERANCE_SECONDS:

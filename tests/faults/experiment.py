@@ -5,6 +5,7 @@ import time
 from contextlib import ExitStack
 from typing import NamedTuple
 
+from fedmatch.protocol.spec import DEFAULT_SAMPLE_SIZE
 from tests.faults.cluster import RecordedCluster, list_site_names, start_module
 from tests.faults.collector import collect_audit_log
 from tests.faults.injector import Injector
@@ -22,6 +23,7 @@ class Experiment(NamedTuple):
     cell_count: int
     concurrency: int
     interval_seconds: float
+    sample_size: int = DEFAULT_SAMPLE_SIZE
 
 
 def run_experiment(experiment, directory):
@@ -59,6 +61,7 @@ def run_experiment(experiment, directory):
         cluster.start_processes()
         load_arguments = ["load", "--cluster", cluster.directory, "--seed", experiment.seed]
         load_arguments += ["--concurrency", experiment.concurrency, "--jobs", 3 * experiment.concurrency // 2]
+        load_arguments += ["--sample-size", experiment.sample_size]
         print_stage("running the twins")
         wait_for_tool(start_tool("client", *load_arguments, "--twins"))
         print_stage(f"injecting {len(experiment.faults)} faults")

@@ -32,7 +32,7 @@ ALL_FAULTS = (*itertools.product(KINDS, ROLES), *itertools.product(SITE_KINDS, [
 _MAX_CONCURRENT_FAULTS = 5
 _LONG_OUTAGE_PROBABILITY = 0.2
 _TARGET_TIMEOUT_SECONDS = 20.0
-_ROUND_MESSAGE = re.compile(rb'"time":([0-9.]+),[^\n]*"type":"(?:Step|Solve)"')
+_ROUND_MESSAGE = re.compile(rb'"time":([0-9.]+),[^\n]*"type":"(?:Step|Solve|Scan)"')
 
 
 def is_in_round(node):

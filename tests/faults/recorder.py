@@ -99,7 +99,7 @@ class Recorder:
                 checkpoint_name = f"{message.position.run_id}/{message.version}"
                 fields["is_durable"] = checkpoint_name in self._durable_names
                 self._durable_names.discard(checkpoint_name)
-            if fields.keys() & {"run", "records", "datasets", "version", "reason", "shapes"}:
+            if fields.keys() & {"run", "records", "datasets", "version", "reason", "shapes", "task"}:
                 self._writer.write_event(event, peer=connection.peer.name, call=call_id, **fields)
 
     def record_sync(self, descriptor):
