@@ -1,6 +1,9 @@
+from types import SimpleNamespace
+
 import anndata
 import numpy as np
 import pandas as pd
+import pyarrow as pa
 import pytest
 
 import fedmatch
@@ -52,7 +55,9 @@ def test_unknown_or_repeated_names_change_nothing(result_path, cell_names, cause
 
 
 def test_csv_keeps_cell_names_as_text(tmp_path):
-    _write_csv(create_result(["=A1", "+1", "-1", "@x", "\tx", " =x", 'a,"b"', "a-1"]), tmp_path / "result.csv")
+    cell_names = pa.array(["=A1", "+1", "-1", "@x", "\tx", " =x", 'a,"b"', "a-1"])
+    result = SimpleNamespace(cell_names=cell_names, columns={}, coordinates=-np.ones((8, 2)), imputed_genes={})
+    _write_csv(result, tmp_path / "result.csv")
     table = pd.read_csv(tmp_path / "result.csv")
     assert table["cell"].tolist() == ["'=A1", "'+1", "'-1", "'@x", "'\tx", "' =x", 'a,"b"', "a-1"]
     assert table["y"].iloc[0] == -1

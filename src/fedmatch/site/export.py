@@ -1,10 +1,12 @@
-"""A site's half of a succeeded run, cell by cell, with the releases that it has received. It stays at the site."""
+"""A site's result as an AnnData, or as an h5ad, CSV or Parquet file."""
 
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
 
 import anndata
-import msgspec
+import h5py
 import numpy as np
 import pandas as pd
 import pyarrow as pa
@@ -12,85 +14,57 @@ import pyarrow.compute as pc
 import pyarrow.csv
 import pyarrow.parquet
 
-from fedmatch.arrays import Array, decode_arrays
 from fedmatch.errors import InputError
 from fedmatch.files import replace_file
 from fedmatch.site.catalog import list_registrations
-from fedmatch.site.half import load_half
 from fedmatch.site.layout import load_layout
-from fedmatch.site.release_storage import StoredRelease, read_releases
-from fedmatch.site.transfer import assign_labels, impute_genes
+from fedmatch.site.result import Result
 
-_STATUS_NAMES = ("unmatched", "propagated", "pivot")
 _FORMULA_PATTERN = r"^(\s*[=+\-@]|[\t\r])"
 
 
-def _select_labels(releases: list[StoredRelease], column: str | None) -> StoredRelease | None:
-    """Return the label release of `column`, or by default the newest."""
-    columns = {release.request.names[0]: release for release in releases if release.request.kind == "labels"}
-    if column is not None and column not in columns:
-        raise InputError(f"this site has received no labels of column {column!r}; it has: {list(columns)}")
-    return next(iter(columns.values()), None) if column is None else columns[column]
-
-
-def _collect_genes(releases: list[StoredRelease]) -> dict[str, Array]:
-    """Return each received gene's value for each pair. A slash would nest groups in an h5ad file."""
-    genes: dict[str, Array] = {}
-    for release in reversed(releases):
-        if release.request.kind == "genes":
-            names = (name.replace("/", "_") for name in release.request.names)
-            genes.update(zip(names, decode_arrays(release.content.arrays)["values"].T, strict=True))
-    return genes
+def _build_elements(result: Result) -> dict[str, Any]:
+    """Return the elements of the AnnData."""
+    with ThreadPoolExecutor(1) as executor:
+        arrays = executor.submit(lambda: (result.embedding, result.imputed_genes))
+        cell_names = pd.Index(result.cell_names.to_numpy(zero_copy_only=False), dtype=object)
+        embedding, imputed_genes = arrays.result()
+    matrices = {"X_match": embedding}
+    if imputed_genes:
+        matrices["match_imputed"] = pd.DataFrame(imputed_genes, cell_names)
+    if result.coordinates is not None:
+        matrices["spatial"] = np.array(result.coordinates)
+    return {
+        "obs": pd.DataFrame(result.columns, cell_names),
+        "var": pd.DataFrame(index=pd.Index([], dtype=object)),
+        "obsm": matrices,
+        "uns": {"match": result.description},
+    }
 
 
 def load_result(directory: Path, run_id: str, label_column: str | None = None) -> anndata.AnnData:
     """Return the half of the site in `directory`, in input order and with the input's cell names."""
-    half = load_half(directory, run_id)
-    record, dataset, cells = half.record, half.dataset, half.get_cells()
-    releases = read_releases(load_layout(directory), run_id, record.commits[-1].version)
-    stored_indices = np.empty(dataset.cell_count, np.intp)
-    stored_indices[dataset.cell_order] = np.arange(dataset.cell_count)
-    pairs = cells["pair"][stored_indices]
-    scores = np.where(pairs < 0, np.float32("nan"), cells["score"][stored_indices])
-    columns = {
-        "match_pair": pairs,
-        "match_status": pd.Categorical.from_codes(cells["status"][stored_indices], _STATUS_NAMES),
-        "match_score": scores,
-        "match_metacell": half.get_cell_metacells()[stored_indices],
-    }
-    description = {
-        "run_id": run_id,
-        "round": len(record.commits) - 1,
-        "version": record.commits[-1].version,
-        "spec": msgspec.json.encode(record.request.spec).decode(),
-        "pair_metacells": half.get_pair_metacells(),
-    }
-    if release := _select_labels(releases, label_column):
-        labels, label_scores = assign_labels(release.content, pairs, scores)
-        columns["match_label"] = pd.Categorical.from_codes(labels, release.content.label_names)
-        columns["match_label_score"] = label_scores
-        description["label_column"] = release.request.names[0]
-    cell_names = pd.Index(dataset.read_cell_names().to_numpy(zero_copy_only=False), dtype=object)
-    result = anndata.AnnData(obs=pd.DataFrame(columns, index=cell_names), uns={"match": description})
-    result.obsm["X_match"] = half.model.embed_cells(half.final_state).take(stored_indices, axis=0)
-    if genes := _collect_genes(releases):
-        pair_values = np.column_stack(list(genes.values()))
-        imputed = impute_genes(pair_values, pairs, columns["match_metacell"], result.obsm["X_match"])
-        result.obsm["match_imputed"] = pd.DataFrame(imputed, result.obs_names, list(genes))
-    if (coordinates := dataset.read_coordinates()) is not None:
-        result.obsm["spatial"] = np.array(coordinates)
-    return result
+    return anndata.AnnData(**_build_elements(Result(directory, run_id, label_column)))
 
 
-def _build_table(result: anndata.AnnData) -> pa.Table:
-    columns = {"cell": pa.array(result.obs_names, pa.string()), **result.obs}
-    if "spatial" in result.obsm:
-        columns["x"], columns["y"] = result.obsm["spatial"].T
-    columns |= {f"imputed_{name}": values for name, values in result.obsm.get("match_imputed", {}).items()}
-    return pa.table({name: pa.array(values, from_pandas=True) for name, values in columns.items()})
+def _write_h5ad(result: Result, path: Path) -> None:
+    """Write the elements directly: constructing an AnnData would hash millions of names that are known to be unique."""
+    with h5py.File(path, "w") as file:
+        file.attrs.update({"encoding-type": "anndata", "encoding-version": "0.1.0"})
+        for name, element in _build_elements(result).items():
+            anndata.io.write_elem(file, name, element)
 
 
-def _write_csv(result: anndata.AnnData, path: Path) -> None:
+def _build_table(result: Result) -> pa.Table:
+    columns = dict(result.columns)
+    if result.coordinates is not None:
+        columns["x"], columns["y"] = result.coordinates.T
+    columns |= {f"imputed_{name}": values for name, values in result.imputed_genes.items()}
+    arrays = {name: pa.array(values, from_pandas=True) for name, values in columns.items()}
+    return pa.table({"cell": result.cell_names, **arrays})
+
+
+def _write_csv(result: Result, path: Path) -> None:
     """Text that a spreadsheet would evaluate as a formula gets a leading apostrophe."""
     table = _build_table(result)
     for index, name in enumerate(table.column_names):
@@ -100,16 +74,15 @@ def _write_csv(result: anndata.AnnData, path: Path) -> None:
     pyarrow.csv.write_csv(table, path)
 
 
-def _write_parquet(result: anndata.AnnData, path: Path) -> None:
-    embedding = result.obsm["X_match"]
-    vectors = pa.FixedSizeListArray.from_arrays(embedding.ravel(), embedding.shape[1])
-    metadata = {f"match_{name}": str(value) for name, value in result.uns["match"].items() if name != "pair_metacells"}
+def _write_parquet(result: Result, path: Path) -> None:
+    vectors = pa.FixedSizeListArray.from_arrays(result.embedding.ravel(), result.embedding.shape[1])
+    metadata = {f"match_{name}": str(value) for name, value in result.description.items() if name != "pair_metacells"}
     table = _build_table(result).append_column("X_match", vectors).replace_schema_metadata(metadata)
-    pyarrow.parquet.write_table(table, path, use_dictionary=["match_status", "match_label"])
+    pyarrow.parquet.write_table(table, path, use_dictionary=["match_status", "match_label"], write_statistics=False)
 
 
-_WRITERS: dict[str, Callable[[anndata.AnnData, Path], None]] = {
-    ".h5ad": lambda result, path: result.write_h5ad(path),
+_WRITERS: dict[str, Callable[[Result, Path], None]] = {
+    ".h5ad": _write_h5ad,
     ".csv": _write_csv,
     ".parquet": _write_parquet,
 }
@@ -128,6 +101,6 @@ def _check_output_path(directory: Path, output_path: Path) -> None:
 def export_result(directory: Path, run_id: str, output_path: Path, label_column: str | None = None) -> None:
     """Write the result of `load_result` in the format that the suffix of `output_path` names."""
     _check_output_path(directory, output_path)
-    result = load_result(directory, run_id, label_column)
+    result = Result(directory, run_id, label_column)
     with replace_file(output_path) as temporary_path:
         _WRITERS[output_path.suffix.lower()](result, temporary_path)
