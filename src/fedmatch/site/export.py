@@ -1,6 +1,6 @@
 """A site's result as an AnnData, or as an h5ad, CSV or Parquet file."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -23,35 +23,33 @@ from fedmatch.site.result import Result
 _FORMULA_PATTERN = r"^(\s*[=+\-@]|[\t\r])"
 
 
-def _build_elements(result: Result) -> dict[str, Any]:
-    """Return the elements of the AnnData."""
+def _generate_elements(result: Result) -> Iterator[tuple[str, Any]]:
+    """Yield the named elements of the AnnData. The matrices are computed while the caller handles the others."""
     with ThreadPoolExecutor(1) as executor:
         arrays = executor.submit(lambda: (result.embedding, result.imputed_genes))
         cell_names = pd.Index(result.cell_names.to_numpy(zero_copy_only=False), dtype=object)
+        yield "obs", pd.DataFrame(result.columns, cell_names, copy=False)
+        yield "var", pd.DataFrame(index=pd.Index([], dtype=object))
+        yield "uns", {"match": result.description}
         embedding, imputed_genes = arrays.result()
     matrices = {"X_match": embedding}
     if imputed_genes:
-        matrices["match_imputed"] = pd.DataFrame(imputed_genes, cell_names)
+        matrices["match_imputed"] = pd.DataFrame(imputed_genes, cell_names, copy=False)
     if result.coordinates is not None:
         matrices["spatial"] = np.array(result.coordinates)
-    return {
-        "obs": pd.DataFrame(result.columns, cell_names),
-        "var": pd.DataFrame(index=pd.Index([], dtype=object)),
-        "obsm": matrices,
-        "uns": {"match": result.description},
-    }
+    yield "obsm", matrices
 
 
 def load_result(directory: Path, run_id: str, label_column: str | None = None) -> anndata.AnnData:
     """Return the half of the site in `directory`, in input order and with the input's cell names."""
-    return anndata.AnnData(**_build_elements(Result(directory, run_id, label_column)))
+    return anndata.AnnData(**dict(_generate_elements(Result(directory, run_id, label_column))))
 
 
 def _write_h5ad(result: Result, path: Path) -> None:
     """Write the elements directly: constructing an AnnData would hash millions of names that are known to be unique."""
     with h5py.File(path, "w") as file:
         file.attrs.update({"encoding-type": "anndata", "encoding-version": "0.1.0"})
-        for name, element in _build_elements(result).items():
+        for name, element in _generate_elements(result):
             anndata.io.write_elem(file, name, element)
 
 
