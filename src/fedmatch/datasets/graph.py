@@ -12,7 +12,8 @@ TILE_SIZE = 256
 
 _MAX_NORM = 2040
 """Keeps every partial sum of a dot product of rounded vectors below 2**24, so float32 BLAS is exact."""
-_CANDIDATES_PER_PRODUCT = 512
+_CANDIDATES_PER_PRODUCT = 2048
+"""Smaller products fit the L2 cache, but lose more to contention for the GIL."""
 _CANDIDATES_PER_TEST = 32
 
 
