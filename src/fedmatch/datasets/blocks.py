@@ -23,11 +23,12 @@ class Block(NamedTuple):
     def row_count(self) -> int:
         return len(self.offsets) - 1
 
-    def select_rows(self, rows: Array) -> "Block":
-        lengths = np.diff(self.offsets)[rows]
-        offsets = compute_offsets(lengths)
-        entries = np.arange(offsets[-1]) + np.repeat(self.offsets[rows] - offsets[:-1], lengths)
-        return Block(offsets, self.features[entries], self.values[entries])
+    def select_rows(self, is_selected: Array) -> "Block":
+        if is_selected.all():
+            return self
+        lengths = np.diff(self.offsets)
+        entries = np.repeat(is_selected, lengths)
+        return Block(compute_offsets(lengths[is_selected]), self.features[entries], self.values[entries])
 
 
 def compute_offsets(lengths: Array) -> Array:

@@ -128,18 +128,18 @@ def _build_metacells(
 def _add_to_metacells(block: Block, metacells: Array, sums: Array) -> None:
     for row in range(len(metacells)):
         for entry in range(block.offsets[row], block.offsets[row + 1]):
-            sums[block.features[entry], metacells[row]] += block.values[entry]
+            sums[metacells[row], block.features[entry]] += block.values[entry]
 
 
 def _average_features(
     source: CellSource, normalization: Normalization, feature_indices: Array, partition: Partition, workers: Workers
 ) -> Array:
     metacells, sizes = partition.get_metacells(source.cell_count), np.diff(partition.offsets)
-    sums = np.zeros((len(feature_indices), len(sizes)), np.float32)
+    sums = np.zeros((len(sizes), len(feature_indices)), np.float32)
     for rows, block in read_normalized_blocks(source, normalization, feature_indices, workers):
         _add_to_metacells(block, metacells[rows], sums)
-    sums /= sizes.astype(np.float32)
-    return sums
+    sums /= sizes[:, None].astype(np.float32)
+    return sums.T
 
 
 def _write_arrays(

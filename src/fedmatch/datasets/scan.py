@@ -80,8 +80,8 @@ def scan_source(source: CellSource, cell_names: Any, value_scale: ValueScale, wo
         _check_values(block, rows.start, source, value_scale)
         is_empty[rows] = np.diff(block.offsets) == 0
         priorities = compute_priorities(rows)
-        sampled = np.flatnonzero((priorities < initial_rate) & ~is_empty[rows])
-        return _hash_arrays(*block), block.select_rows(sampled), priorities[sampled]
+        is_sampled = (priorities < initial_rate) & ~is_empty[rows]
+        return _hash_arrays(*block), block.select_rows(is_sampled), priorities[is_sampled]
 
     digest = hashlib.sha256(msgspec.json.encode([source.cell_count, source.feature_names]))
     digest.update(_hash_arrays(*encode_cell_names(cell_names)))
@@ -89,8 +89,7 @@ def scan_source(source: CellSource, cell_names: Any, value_scale: ValueScale, wo
     rate, entry_count = initial_rate, 0
 
     def subsample_block(block: Block, priorities: Array) -> tuple[Block, Array]:
-        rows = np.flatnonzero(priorities < rate)
-        return (block if len(rows) == block.row_count else block.select_rows(rows)), priorities[rows]
+        return block.select_rows(priorities < rate), priorities[priorities < rate]
 
     for block_hash, block, priorities in workers.map_items(scan_block, get_block_ranges(source), "Reading"):
         digest.update(block_hash)

@@ -9,7 +9,7 @@ from typing import TypeVar
 _Item = TypeVar("_Item")
 _Result = TypeVar("_Result")
 
-_MAX_THREAD_COUNT = 12
+_MAX_THREAD_COUNT = 8
 """Bounds memory, because each thread holds a block of the source."""
 
 
@@ -49,4 +49,4 @@ class Workers:
 
     def divide_threads(self, item_count: int) -> "Workers":
         """Return the workers for use inside each of `item_count` concurrent items."""
-        return Workers(max(1, self.thread_count // item_count))
+        return Workers(max(1, min(self.thread_count, _MAX_THREAD_COUNT) // item_count))
