@@ -21,11 +21,14 @@ def test_iterated_federated_pls_converges_to_pooled_regularized_cca():
     protein, rna = (
         latent @ generator.normal(size=(6, width)) + 2 * generator.normal(size=(3000, width)) + 5 for width in (24, 30)
     )
-    protein_block, rna_block = Block(protein), Block(rna)
-    protein_scores = protein_block.encode_scores(np.eye(24, 6))
+    protein_block, rna_block = Block(protein, np.arange(3000)), Block(rna, np.arange(3000))
+    protein_scores, rna_scores = protein_block.encode_scores(np.eye(24, 6)), rna_block.encode_scores(np.eye(30, 6))
     for _ in range(30):
-        rna_scores = rna_block.encode_scores(rna_block.fit_loadings(protein_scores))
-        protein_scores = protein_block.encode_scores(protein_block.fit_loadings(rna_scores))
+        protein_loadings, rna_loadings = protein_block.fit_loadings(rna_scores), rna_block.fit_loadings(protein_scores)
+        protein_scores, rna_scores = (
+            protein_block.encode_scores(protein_loadings),
+            rna_block.encode_scores(rna_loadings),
+        )
     protein_rotation, rna_rotation, correlations = align_scores(protein_scores, rna_scores)
 
     expected_protein, expected_rna = compute_pooled_cca(protein, rna)

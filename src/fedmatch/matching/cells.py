@@ -1,73 +1,106 @@
-"""Placement of single cells in the joint embedding, and their nearest pairs."""
+"""The cell-level finish: each cell's best pair and the confidence in it."""
 
 import numpy as np
 
-from fedmatch.arrays import Array
+from fedmatch.arrays import Array, Arrays
+from fedmatch.matching.candidates import CANDIDATE_COUNT, CandidateSearch
+from fedmatch.matching.dataset import SiteDataset
+from fedmatch.matching.embedding import Embedding
+from fedmatch.matching.vectors import compute_logarithm, normalize_rows
+from fedmatch.matching.wire import COMPONENT_COUNT, UNIT_SCALE
 from fedmatch.numerics import compile_kernel
 
-MAX_CANDIDATE_COUNT = 64
-MAX_VISITED_COUNT = 512
+UNMATCHED, PROPAGATED, PIVOT = 0, 1, 2
+_SHARPNESS = 12
+_FIXED_POINT_SCALE = 2**20
+_INTERCEPT, _SIMILARITY_SLOPE, _CONSENSUS_SLOPE, _SHIFT_SLOPE = -6.7, 3.5, 6.5, -1.5
+"""A logistic regression of accuracy, fitted on the tuning datasets; see journal/method-confidence.md."""
 
 
 @compile_kernel
-def embed_rows(components: Array, offsets: Array, loadings: Array, shifts: Array, embedding: Array) -> None:
-    """Write `components @ loadings` plus the row of `shifts` of each cell's meta-cell to `embedding`."""
-    for metacell in range(len(offsets) - 1):
-        for cell in range(offsets[metacell], offsets[metacell + 1]):
-            for column in range(loadings.shape[1]):
-                embedding[cell, column] = shifts[metacell, column]
-            for component in range(loadings.shape[0]):
-                value = np.float32(components[cell, component])
-                for column in range(loadings.shape[1]):
-                    embedding[cell, column] += value * loadings[component, column]
+def _multiply_vector(vector: Array, matrix: Array, product: Array) -> None:
+    """Write `vector @ matrix`. With constant sizes the inner loop unrolls and the outer one is vectorised."""
+    for candidate in range(CANDIDATE_COUNT):
+        total = np.float32(0)
+        for component in range(COMPONENT_COUNT):
+            total += vector[component] * matrix[component * CANDIDATE_COUNT + candidate]
+        product[candidate] = total
 
 
 @compile_kernel
-def find_nearest_pairs(
-    embedding: Array,
-    offsets: Array,
-    first_metacell: int,
-    neighbors: Array,
-    metacell_pairs: Array,
-    partner_vectors: Array,
-    pairs: Array,
-    scores: Array,
+def _choose_pairs(
+    cells: Array, offsets: Array, candidates: Array, partners: Array, pairs: Array, evidence: Array
 ) -> None:
-    """Give each cell the most correlated pair among those found by a breadth-first search from its meta-cell."""
-    visitors = np.full(len(neighbors), -1, np.int32)
-    queue = np.empty(MAX_VISITED_COUNT + neighbors.shape[1], np.int32)
-    candidates = np.empty(MAX_CANDIDATE_COUNT, np.int32)
-    vectors = np.empty((embedding.shape[1], MAX_CANDIDATE_COUNT), np.float32)
-    dots = np.empty(MAX_CANDIDATE_COUNT, np.float32)
-    for index in range(len(offsets) - 1):
-        metacell = first_metacell + index
-        queue[0], visitors[metacell] = metacell, metacell
-        head, tail, candidate_count = 0, 1, 0
-        while head < tail and candidate_count < MAX_CANDIDATE_COUNT:
-            pair = metacell_pairs[queue[head]]
-            if pair >= 0:
-                candidates[candidate_count] = pair
-                for column in range(len(vectors)):
-                    vectors[column, candidate_count] = partner_vectors[pair, column]
-                candidate_count += 1
-            if tail < MAX_VISITED_COUNT:
-                for neighbor in neighbors[queue[head]]:
-                    if visitors[neighbor] != metacell:
-                        queue[tail], visitors[neighbor] = neighbor, metacell
-                        tail += 1
-            head += 1
-        for cell in range(offsets[index], offsets[index + 1]):
-            square_sum = 0.0
-            for candidate in range(candidate_count):
-                dots[candidate] = 0
-            for column in range(len(vectors)):
-                value = embedding[cell, column]
-                square_sum += value * value
-                for candidate in range(candidate_count):
-                    dots[candidate] += value * vectors[column, candidate]
-            best_pair, best_dot = -1, 0.0
-            for candidate in range(candidate_count):
-                if dots[candidate] > best_dot:
-                    best_pair, best_dot = candidates[candidate], dots[candidate]
-            pairs[cell] = best_pair
-            scores[cell] = best_dot / np.sqrt(square_sum) if best_pair >= 0 else 0.0
+    """Write each cell's candidate of the largest dot product to `pairs`.
+
+    `evidence[0]` receives that product. `evidence[1]` receives the consensus: the mean projection of the candidates
+    on the chosen one, weighted by a softmax of their products. Reductions are in fixed point so that they vectorise.
+    """
+    matrix = np.empty(COMPONENT_COUNT * CANDIDATE_COUNT, np.float32)
+    dots = np.empty(CANDIDATE_COUNT, np.float32)
+    gram = np.empty((CANDIDATE_COUNT, CANDIDATE_COUNT), np.float32)
+    gram_rows = np.full(CANDIDATE_COUNT, -1, np.int64)
+    for row in range(len(candidates)):
+        for candidate in range(CANDIDATE_COUNT):
+            partner = partners[candidates[row, candidate]]
+            for component in range(COMPONENT_COUNT):
+                matrix[component * CANDIDATE_COUNT + candidate] = partner[component]
+        for cell in range(offsets[row], offsets[row + 1]):
+            _multiply_vector(cells[cell], matrix, dots)
+            best_key = np.int32(0)
+            for candidate in range(CANDIDATE_COUNT):
+                key = np.int32(np.int32(dots[candidate] * np.float32(_FIXED_POINT_SCALE)) * CANDIDATE_COUNT + candidate)
+                best_key = max(best_key, key)
+            if best_key < CANDIDATE_COUNT:
+                continue
+            best = best_key % CANDIDATE_COUNT
+            if gram_rows[best] != row:
+                _multiply_vector(partners[candidates[row, best]], matrix, gram[best])
+                gram_rows[best] = row
+            origin, weight_sum, similarity_sum = dots[best] - np.float32(8 / _SHARPNESS), np.int32(0), np.int32(0)
+            for candidate in range(CANDIDATE_COUNT):
+                weight = max((dots[candidate] - origin) * np.float32(_SHARPNESS / 8), np.float32(0.01))
+                weight *= weight
+                weight *= weight
+                weight *= weight * np.float32(_FIXED_POINT_SCALE)
+                weight_sum = np.int32(weight_sum + np.int32(weight))
+                similarity_sum = np.int32(similarity_sum + np.int32(weight * gram[best, candidate]))
+            pairs[cell], evidence[0, cell] = candidates[row, best], dots[best]
+            evidence[1, cell] = min(similarity_sum / (weight_sum * gram[best, best]), 1.0)
+
+
+def _compute_confidence(evidence: Array, shift: float) -> Array:
+    logits = _INTERCEPT + _SHIFT_SLOPE * shift + _SIMILARITY_SLOPE * evidence[0] + _CONSENSUS_SLOPE * evidence[1]
+    odds = 1 + logits / 256
+    for _ in range(8):  # (1 + x / 256) ** 256 replaces exp(x), which differs between CPUs.
+        odds *= odds
+    return odds / (1 + odds)
+
+
+def match_cells(dataset: SiteDataset, embedding: Embedding, pair_metacells: Array, final_state: Arrays) -> Arrays:
+    """Return each cell's "pair", "status" and "score".
+
+    Scaling a partner's direction by its compactness gives the mean cosine with its single cells, so a cell prefers a
+    homogeneous partner to a mixed one that lies in the same direction.
+    """
+    cell_count, support = len(dataset.cell_components), final_state["support"].astype(np.float32)
+    pairs, status = np.full(cell_count, -1, np.int32), np.zeros(cell_count, np.uint8)
+    scores = np.zeros(cell_count, np.float16)
+    metacell_pairs = np.full(len(support), -1, np.int32)
+    metacell_pairs[pair_metacells] = np.arange(len(pair_metacells))
+    pivot_pairs = np.where(metacell_pairs < final_state["pivot_count"][0], metacell_pairs, -1)
+    partners = normalize_rows(final_state["partner_vectors"].astype(np.float32))
+    partners *= final_state["partner_compactness"][:, None] / np.float32(UNIT_SCALE)
+    search = CandidateSearch(dataset.neighbors, metacell_pairs, partners)
+    shift = float(compute_logarithm(support[support > 0]).std())
+
+    for chunk in embedding.embed_cells():
+        candidates = search.find_candidates(chunk.metacells.start, chunk.metacell_vectors)
+        chunk_pairs, sizes = pairs[chunk.cells], np.diff(chunk.offsets)
+        evidence = np.zeros((2, len(chunk_pairs)), np.float32)
+        _choose_pairs(chunk.directions, chunk.offsets, candidates, partners, chunk_pairs, evidence)
+        chunk_pairs[np.repeat(support[chunk.metacells] == 0, sizes)] = -1
+        is_matched, is_pivot = chunk_pairs >= 0, chunk_pairs == np.repeat(pivot_pairs[chunk.metacells], sizes)
+        status[chunk.cells] = np.where(is_matched, np.where(is_pivot, PIVOT, PROPAGATED), UNMATCHED)
+        scores[chunk.cells] = np.where(is_matched, _compute_confidence(evidence, shift), 0)
+    return {"pair": pairs, "status": status, "score": scores}

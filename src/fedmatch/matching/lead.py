@@ -1,18 +1,39 @@
-"""The lead shard's part of a round: the assignment, the pivot filter and the round's report."""
+"""The lead shard's part of a round: the assignment, the two halves and the round's report."""
 
 from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
 
-from fedmatch.arrays import Arrays
-from fedmatch.assignment.solver import UNIT, find_best_dots, solve_assignment
+from fedmatch.arrays import Array, Arrays
+from fedmatch.assignment.solver import UNIT, VECTOR_NORM, find_best_dots, solve_assignment
 from fedmatch.assignment.tasks import ScanPool
-from fedmatch.matching.schedule import FINAL_ROUND_INDEX
-from fedmatch.matching.site_model import CORRELATION_SCALE
+from fedmatch.errors import InputError
+from fedmatch.matching.coupling import Sample, couple_samples
+from fedmatch.matching.support import estimate_support
+from fedmatch.matching.vectors import correlate_columns, normalize_rows
+from fedmatch.matching.verdict import compute_verdict
+from fedmatch.matching.wire import (
+    COMPONENT_COUNT,
+    CORRELATION_SCALE,
+    FINAL_ROUND_INDEX,
+    SUPPORT_SCALE,
+    encode_values,
+    get_array,
+)
 from fedmatch.protocol.spec import Parameters, RoundReport
 
+Metrics = dict[str, tuple[float, ...]]
+
+_MAX_LINK_COUNT = 128
+_MIN_AGREEMENT = 0.1
+_FIRST_LINK_SHARE, _LAST_LINK_SHARE = 0.8, 0.35
+_SUPPORT_LINK_SHARE = 0.7
+_FINAL_DIMENSION = 32
 _THRESHOLD_SAMPLE_SIZE = 1000
+_THRESHOLD_FACTOR = 10.0
+_PIVOT_FRACTION = 0.7
+_NO_PAIRS = "no pair of meta-cells is similar enough to be matched: the datasets are unrelated"
 
 
 class RoundSolution(NamedTuple):
@@ -29,23 +50,129 @@ def solve_round(
     pool: ScanPool | None = None,
 ) -> RoundSolution:
     """Match the two summaries of round `len(previous_reports)`."""
-    round_index = len(previous_reports)
-    protein_vectors, rna_vectors = protein_summary["vectors"], rna_summary["vectors"]
-    median_dot = float(np.median(find_best_dots(protein_vectors[:_THRESHOLD_SAMPLE_SIZE], rna_vectors)))
-    threshold = round(max(0.0, UNIT - (2.5 if round_index else 1.3) * max(UNIT - median_dot, 0.001 * UNIT)))
-    assignment = solve_assignment(protein_vectors, rna_vectors, threshold, pool=pool)
-    order = np.lexsort((assignment.rows, -assignment.dots))
-    protein_slots, rna_slots = assignment.rows[order].astype(np.int32), assignment.columns[order].astype(np.int32)
-    pivot_count = (7 * len(order) + 9) // 10
+    summaries = [protein_summary, rna_summary]
+    if len(previous_reports) < FINAL_ROUND_INDEX:
+        return _solve_early_round(parameters, len(previous_reports), summaries, pool)
+    return _solve_final_round(previous_reports[0], summaries, pool)
 
-    protein_half = {"slots": protein_slots, "pivot_count": np.array([pivot_count], np.int32)}
-    rna_half = protein_half | {"slots": rna_slots}
-    is_final = round_index == FINAL_ROUND_INDEX
-    if is_final:
-        protein_half["partner_vectors"] = rna_vectors[rna_slots]
-        rna_half["partner_vectors"] = protein_vectors[protein_slots]
-    metrics: dict[str, tuple[float, ...]] = {"certified_gap": (assignment.mean_gap,)}
-    metrics["mean_correlation"] = (int(assignment.dots.sum(dtype=np.int64)) / UNIT / max(len(order), 1),)
-    if round_index:
-        metrics["canonical_correlations"] = tuple((protein_summary["correlations"] / CORRELATION_SCALE).tolist())
-    return RoundSolution(protein_half, rna_half, RoundReport(len(order), pivot_count, is_final, metrics=metrics))
+
+def _decode_correlations(summary: Arrays, name: str, length: int | None) -> Array:
+    return get_array(summary, name, np.int16, length) / CORRELATION_SCALE
+
+
+def _round_values(values: Array | Sequence[float]) -> tuple[float, ...]:
+    return tuple(round(float(value), 4) for value in values)
+
+
+def _join_vectors(summaries: list[Arrays], links: list[Array], round_index: int, share: float) -> list[Array]:
+    """Return each side's unit vectors: the weighted links and, after round 0, the joint embedding beside them.
+
+    The links stay in every round, because an embedding fitted to its own matchings drifts.
+    """
+    link_count = links[0].shape[1]
+    if round_index == 0:
+        weights = np.ones(link_count)
+        ranking = np.prod([_decode_correlations(summary, "link_reliabilities", link_count) for summary in summaries], 0)
+    else:
+        ranking = np.maximum(_decode_correlations(summaries[0], "link_agreement", link_count), _MIN_AGREEMENT)
+        weights = ranking * np.sqrt(ranking)
+    selected = np.argsort(-ranking, kind="stable")[:_MAX_LINK_COUNT]
+    vectors = [normalize_rows((values * weights)[:, selected]) for values in links]
+    if round_index == 0:
+        return vectors
+    embeddings = (
+        normalize_rows(get_array(summary, "vectors", np.int8, len(values), COMPONENT_COUNT).astype(np.float64))
+        for summary, values in zip(summaries, links, strict=True)
+    )
+    return [
+        np.hstack([np.sqrt(1 - share) * embedding, np.sqrt(share) * values])
+        for embedding, values in zip(embeddings, vectors, strict=True)
+    ]
+
+
+def _solve_early_round(
+    parameters: Parameters, round_index: int, summaries: list[Arrays], pool: ScanPool | None
+) -> RoundSolution:
+    link_count = get_array(summaries[0], "links", np.int8, None, None).shape[1]
+    links = [get_array(summary, "links", np.int8, None, link_count) for summary in summaries]
+    masses = [get_array(summaries[index], "masses", np.uint16, len(links[index])) for index in range(2)]
+    if not all(values.size for values in links) or not all(values.all() for values in masses):
+        raise InputError("a summary has no link, no row or a row of mass 0")
+
+    metrics: Metrics = {"metacell_counts": (len(links[0]), len(links[1]))}
+    failure = None
+    if round_index == 0:
+        reliabilities = [_decode_correlations(summary, "link_reliabilities", link_count) for summary in summaries]
+        verdict = compute_verdict(links, masses, reliabilities, parameters.seed)
+        metrics |= {"verdict": _round_values(verdict[:3]), "verdict_p_value": _round_values(verdict[3:])}
+        failure = verdict.get_failure()
+    else:
+        correlations = _decode_correlations(summaries[0], "correlations", COMPONENT_COUNT)
+        metrics["canonical_correlations"] = _round_values(correlations)
+
+    share = _FIRST_LINK_SHARE + (_LAST_LINK_SHARE - _FIRST_LINK_SHARE) * round_index / (FINAL_ROUND_INDEX - 1)
+    vectors = _join_vectors(summaries, links, round_index, share)
+    samples = [Sample(vectors[index], masses[index]) for index in range(2)]
+    rows, mean_gap = couple_samples(samples, parameters, round_index, pool)
+    metrics["certified_gap"] = (mean_gap,)
+    pair_count = len(rows[0])
+    if pair_count == 0:
+        return RoundSolution({}, {}, RoundReport(0, 0, True, failure or _NO_PAIRS, metrics))
+    metrics["mean_correlation"] = _round_values([(vectors[0][rows[0]] * vectors[1][rows[1]]).sum(axis=1).mean()])
+    agreement = correlate_columns(links[0][rows[0]], links[1][rows[1]])
+    metrics["mean_link_agreement"] = _round_values([agreement.mean()])
+
+    pivots = [np.unique(side_rows, return_inverse=True) for side_rows in rows]
+    pivot_count = min(len(pivot_rows) for pivot_rows, _ in pivots)
+    if failure is not None:
+        metrics["link_agreement"] = _round_values(agreement)
+        return RoundSolution({}, {}, RoundReport(pivot_count, pivot_count, True, failure, metrics))
+    halves = [
+        {
+            "pivot_rows": pivots[index][0].astype(np.int32),
+            "pair_pivots": pivots[index][1].astype(np.int32),
+            "partner_pivots": pivots[1 - index][1].astype(np.int32),
+            "link_agreement": encode_values(agreement, CORRELATION_SCALE, np.int16),
+        }
+        for index in range(2)
+    ]
+    if round_index == FINAL_ROUND_INDEX - 1:
+        samples = list(map(Sample, _join_vectors(summaries, links, round_index, _SUPPORT_LINK_SHARE), masses))
+        for index, half in enumerate(halves):
+            support, threshold = estimate_support(samples[index], samples[1 - index])
+            half["support"] = encode_values(support, SUPPORT_SCALE, np.int16)
+            half["min_support"] = encode_values(np.array([threshold]), SUPPORT_SCALE, np.int16)
+    return RoundSolution(halves[0], halves[1], RoundReport(pivot_count, pivot_count, False, None, metrics))
+
+
+def _solve_final_round(first_report: RoundReport, summaries: list[Arrays], pool: ScanPool | None) -> RoundSolution:
+    embeddings = [get_array(summary, "vectors", np.int8, None, COMPONENT_COUNT) for summary in summaries]
+    protein, rna = (
+        encode_values(normalize_rows(values[:, :_FINAL_DIMENSION].astype(np.float32)), VECTOR_NORM, np.int16)
+        for values in embeddings
+    )
+    best_dots = find_best_dots(protein[:_THRESHOLD_SAMPLE_SIZE], rna)
+    median_dot = float(np.median(best_dots))
+    threshold = round(max(0.0, UNIT - _THRESHOLD_FACTOR * max(UNIT - median_dot, 0.01 * UNIT)))
+    assignment = solve_assignment(protein, rna, threshold, pool=pool)
+    order = np.lexsort((assignment.rows, -assignment.dots))
+    slots = assignment.rows[order].astype(np.int32), assignment.columns[order].astype(np.int32)
+    pivot_count = round(_PIVOT_FRACTION * len(order))
+
+    halves = []
+    for own, partner in ((0, 1), (1, 0)):
+        compactness = get_array(summaries[partner], "compactness", np.int8, len(embeddings[partner]))
+        half = {"slots": slots[own], "pivot_count": np.array([pivot_count], np.int32)}
+        half["partner_vectors"] = embeddings[partner][slots[partner]]
+        half["partner_compactness"] = compactness[slots[partner]]
+        halves.append(half)
+    metrics: Metrics = {name: first_report.metrics[name] for name in ("verdict", "verdict_p_value")}
+    metrics |= {
+        "metacell_counts": (len(protein), len(rna)),
+        "certified_gap": (assignment.mean_gap,),
+        "mean_correlation": _round_values([int(assignment.dots.sum(dtype=np.int64)) / UNIT / max(len(order), 1)]),
+        "canonical_correlations": _round_values(_decode_correlations(summaries[0], "correlations", COMPONENT_COUNT)),
+        "link_agreement": _round_values(_decode_correlations(summaries[0], "link_agreement", None)),
+    }
+    report = RoundReport(len(order), pivot_count, True, None if len(order) else _NO_PAIRS, metrics)
+    return RoundSolution(halves[0], halves[1], report)

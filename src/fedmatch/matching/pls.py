@@ -3,18 +3,24 @@
 import numpy as np
 
 from fedmatch.arrays import Array
-from fedmatch.matching.vectors import divide_safely, quantize_block, standardize_columns
-from fedmatch.numerics import decompose_symmetric, multiply_matrices
+from fedmatch.matching.vectors import correlate_columns, divide_safely, transform_rows
+from fedmatch.matching.wire import encode_values
+from fedmatch.numerics import decompose_symmetric
 
-COMPONENT_COUNT = 16
-RIDGE = 0.1
-"""The ridge added to a block's covariance, as a fraction of its mean variance."""
+RIDGE = 0.08
+SCORE_TYPE = np.int16
+
+
+def compute_whitening(centered: Array, ridge: float) -> Array:
+    """Return the matrix that whitens `centered.T @ centered` after adding `ridge` times its mean eigenvalue."""
+    variances, axes = decompose_symmetric(transform_rows(centered.T, centered))
+    return divide_safely(axes, np.sqrt(np.maximum(variances, 0) + ridge * variances.mean()))
 
 
 def orthonormalize_columns(matrix: Array) -> Array:
     """Return the Gram-Schmidt basis of the columns; a linearly dependent column becomes zero."""
     basis = np.array(matrix.T, np.float64, order="C")
-    tolerance = 1e-9 * np.sqrt((basis * basis).sum(axis=1).max())
+    tolerance = 1e-5 * np.sqrt((basis * basis).sum(axis=1).max())
     for index, vector in enumerate(basis):
         norm = np.sqrt((vector * vector).sum())
         vector *= 1 / norm if norm > tolerance else 0.0
@@ -23,31 +29,34 @@ def orthonormalize_columns(matrix: Array) -> Array:
 
 
 class Block:
-    """The features of a site's pivots, in pair order."""
+    """The `features` of a site's pivots. `pair_pivots[pair]` is the pivot of each pair; a pivot may be in several."""
 
-    def __init__(self, features: Array) -> None:
-        self.mean = features.sum(axis=0, dtype=np.float64) / max(len(features), 1)
+    def __init__(self, features: Array, pair_pivots: Array) -> None:
+        self.mean = features[pair_pivots].mean(axis=0, dtype=np.float64).astype(np.float32)
         self._centered = features - self.mean
-        variances, axes = decompose_symmetric(multiply_matrices(self._centered.T, self._centered))
-        self._whitening = divide_safely(axes, np.sqrt(np.maximum(variances, 0) + RIDGE * variances.mean()))
+        self._paired = self._centered[pair_pivots]
+        self._whitening = compute_whitening(self._paired, RIDGE)
 
     def fit_loadings(self, partner_scores: Array) -> Array:
-        """Return the loadings that covary most with `partner_scores` and are orthonormal after whitening."""
-        covariance = multiply_matrices(self._whitening.T, multiply_matrices(self._centered.T, partner_scores))
-        return multiply_matrices(self._whitening, orthonormalize_columns(covariance))
+        """Return the loadings, orthonormal after whitening, that covary most with `partner_scores` in pair order."""
+        covariance = transform_rows(self._whitening.T, transform_rows(self._paired.T, partner_scores))
+        return transform_rows(self._whitening, orthonormalize_columns(covariance))
 
-    def compute_scores(self, loadings: Array) -> Array:
-        return multiply_matrices(self._centered, loadings)
+    def compute_deviations(self, loadings: Array) -> Array:
+        """Return the standard deviation of each score over the pairs."""
+        return transform_rows(self._paired, loadings).std(axis=0, dtype=np.float64)
 
     def encode_scores(self, loadings: Array) -> Array:
-        return quantize_block(self.compute_scores(loadings))
+        """Return the pivots' scores as integers, with one scale for the whole block."""
+        scores = transform_rows(self._centered, loadings)
+        return encode_values(divide_safely(scores, np.abs(scores).max()), np.iinfo(SCORE_TYPE).max, SCORE_TYPE)
 
 
 def align_scores(protein_scores: Array, rna_scores: Array) -> tuple[Array, Array, Array]:
-    """Return the rotations of both score blocks that diagonalise their covariance, and the resulting correlations."""
-    covariance = multiply_matrices(protein_scores.T, rna_scores)
-    _, protein_rotation = decompose_symmetric(multiply_matrices(covariance, covariance.T))
-    rna_rotation = orthonormalize_columns(multiply_matrices(covariance.T, protein_rotation))
-    protein_rotated = standardize_columns(multiply_matrices(protein_scores, protein_rotation))
-    rna_rotated = standardize_columns(multiply_matrices(rna_scores, rna_rotation))
-    return protein_rotation, rna_rotation, np.clip((protein_rotated * rna_rotated).mean(axis=0), 0, 1)
+    """Return the rotations of two blocks in pair order that diagonalise their covariance, and the correlations."""
+    covariance = protein_scores.T.astype(np.float64) @ rna_scores.astype(np.float64)  # Exact: below 2**30 a term.
+    covariance = divide_safely(covariance, np.abs(covariance).max())
+    _, protein_rotation = decompose_symmetric(transform_rows(covariance, covariance.T))
+    rna_rotation = orthonormalize_columns(transform_rows(covariance.T, protein_rotation))
+    rotated = transform_rows(protein_scores, protein_rotation), transform_rows(rna_scores, rna_rotation)
+    return protein_rotation, rna_rotation, np.clip(correlate_columns(*rotated), 0, 1)

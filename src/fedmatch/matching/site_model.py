@@ -1,27 +1,43 @@
 """A site's part of the method: its messages in each round, and the cell-level result."""
 
-from collections.abc import Generator, Iterator
+from collections.abc import Generator
 from typing import NamedTuple
 
 import numpy as np
 
 from fedmatch.arrays import Array, Arrays
-from fedmatch.matching.cells import embed_rows, find_nearest_pairs
+from fedmatch.errors import InputError
+from fedmatch.matching.cells import match_cells
 from fedmatch.matching.dataset import SiteDataset
-from fedmatch.matching.pls import COMPONENT_COUNT, Block, align_scores
-from fedmatch.matching.schedule import FINAL_ROUND_INDEX
-from fedmatch.matching.vectors import divide_safely, normalize_rows, quantize_rows, smooth_rows, standardize_columns
-from fedmatch.numerics import multiply_matrices
+from fedmatch.matching.embedding import Embedding
+from fedmatch.matching.frame import EMBEDDING_OWN_WEIGHT, Frame
+from fedmatch.matching.graph import Graph
+from fedmatch.matching.pls import SCORE_TYPE, Block, align_scores
+from fedmatch.matching.sampling import draw_sample
+from fedmatch.matching.vectors import divide_safely, normalize_rows, standardize_columns, transform_rows
+from fedmatch.matching.wire import (
+    COMPONENT_COUNT,
+    CORRELATION_SCALE,
+    FINAL_ROUND_INDEX,
+    LINK_SCALE,
+    SUPPORT_SCALE,
+    UNIT_SCALE,
+    encode_values,
+    get_array,
+    get_indices,
+)
 from fedmatch.protocol.spec import Side, Spec
 
-UNMATCHED, PROPAGATED, PIVOT = 0, 1, 2
-CORRELATION_SCALE = 10_000
-_METACELLS_PER_CHUNK = 2048
+_INTERPOLATION_STEP_COUNT = 6
+_WEIGHT_POLE = 1.01
 
 
 class Message(NamedTuple):
     arrays: Arrays
     is_summary: bool
+
+
+Steps = Generator[Message, Arrays, Arrays]
 
 
 class SiteModel:
@@ -32,96 +48,133 @@ class SiteModel:
         self._side = side
         self._spec = spec
         self._slot_order = slot_order
+        self._frame: Frame | None = None
 
-    def run_round(self, round_index: int, state: Arrays) -> Generator[Message, Arrays, Arrays]:
+    def run_round(self, round_index: int, state: Arrays) -> Steps:
         """Yield the messages of one round and return the next state.
 
         The caller sends the partner's arrays after each step, and this site's half after the summary.
         """
-        sample = self._slot_order
+        model = (yield from self._refine_model(state)) if round_index else {}
         if round_index < FINAL_ROUND_INDEX:
-            sample = sample[: self._spec.parameters.sample_size]
-        if round_index == 0:
-            half = yield Message({"vectors": quantize_rows(self._summarize_links()[sample])}, True)
-            return half
-
-        model = yield from self._refine_model(state)
-        embedding = smooth_rows(self._embed_metacells(model), self._dataset.neighbors, 0.7)
-        correlations = np.rint(model["correlations"] * CORRELATION_SCALE).astype(np.int16)
-        half = yield Message({"vectors": quantize_rows(embedding[sample]), "correlations": correlations}, True)
-        return model | half
+            return model | (yield from self._match_sample(round_index, state, model))
+        self._frame = None
+        return model | (yield from self._match_all(state, model))
 
     def get_pair_metacells(self, final_state: Arrays) -> Array:
         return self._slot_order[final_state["slots"]].astype(np.int32)
 
     def match_cells(self, final_state: Arrays) -> Arrays:
         """Return each cell's pair (-1 if unmatched), status and score, in the dataset's stored cell order."""
-        offsets, neighbors = self._dataset.metacell_offsets, np.array(self._dataset.neighbors, np.int32)
-        metacell_pairs = np.full(len(neighbors), -1, np.int32)
-        metacell_pairs[self.get_pair_metacells(final_state)] = np.arange(len(final_state["slots"]))
-        partner_vectors = normalize_rows(final_state["partner_vectors"].astype(np.float32))
-        pairs, scores = np.empty(offsets[-1], np.int32), np.empty(offsets[-1], np.float32)
-        for first, chunk_offsets, embedding in self._embed_chunks(final_state):
-            cells = slice(offsets[first], offsets[first] + len(embedding))
-            find_nearest_pairs(
-                embedding, chunk_offsets, first, neighbors, metacell_pairs, partner_vectors, pairs[cells], scores[cells]
-            )
-        is_pivot = (pairs == np.repeat(metacell_pairs, np.diff(offsets))) & (pairs < final_state["pivot_count"][0])
-        status = np.where(pairs < 0, UNMATCHED, np.where(is_pivot, PIVOT, PROPAGATED)).astype(np.uint8)
-        return {"pair": pairs, "status": status, "score": scores.astype(np.float16)}
+        embedding = self._get_embedding(final_state)
+        return match_cells(self._dataset, embedding, self.get_pair_metacells(final_state), final_state)
 
     def embed_cells(self, final_state: Arrays) -> Array:
         """Return each cell's coordinates in the joint embedding, in the dataset's stored cell order."""
-        return np.concatenate([embedding for _, _, embedding in self._embed_chunks(final_state)])
+        coordinates = np.zeros((len(self._dataset.cell_components), COMPONENT_COUNT), np.float32)
+        for chunk in self._get_embedding(final_state).embed_cells():
+            coordinates[chunk.cells] = chunk.directions * chunk.norms[:, None]
+        return coordinates
 
-    def _summarize_links(self) -> Array:
-        feature_indices = {name: index for index, name in enumerate(self._dataset.linkable_features)}
-        columns = [
-            self._dataset.linkable_values[[feature_indices[name] for name in link.get_features(self._side)]].sum(axis=0)
-            for link in self._spec.links
-        ]
-        values = standardize_columns(smooth_rows(np.stack(columns, axis=1), self._dataset.neighbors, 0.3))
-        return values - values.mean(axis=1, keepdims=True)
+    def _get_frame(self) -> Frame:
+        frame = self._frame = self._frame or Frame(self._dataset, self._side, self._spec, self._slot_order)
+        return frame
 
-    def _refine_model(self, state: Arrays) -> Generator[Message, Arrays, Arrays]:
-        """Run one PLS pass on the pivots of `state` and return the affine map into the joint embedding."""
+    def _get_embedding(self, model: Arrays) -> Embedding:
+        return Embedding(self._dataset, model["mean"], model["loadings"] * model["weights"])
+
+    def _refine_model(self, state: Arrays) -> Steps:
+        """Run one PLS pass on the pairs of `state`; both sites update their loadings at the same time."""
         components = self._dataset.metacell_components
-        block = Block(components[self._slot_order[state["slots"][: state["pivot_count"][0]]]])
+        block = Block(components[self._slot_order[state["pivot_slots"]]], state["pair_pivots"])
+        partner_shape = int(state["partner_pivots"].max()) + 1, COMPONENT_COUNT
+
+        loadings = state.get("loadings", np.eye(components.shape[1], COMPONENT_COUNT))
+        received = yield Message({"scores": block.encode_scores(loadings)}, False)
+        loadings = block.fit_loadings(
+            get_array(received, "scores", SCORE_TYPE, *partner_shape)[state["partner_pivots"]]
+        )
+        scores = block.encode_scores(loadings)
+        received = yield Message({"scores": scores}, False)
+        own_scores = scores[state["pair_pivots"]]
+        partner_scores = get_array(received, "scores", SCORE_TYPE, *partner_shape)[state["partner_pivots"]]
+
         if self._side == "protein":
-            initial_loadings = state.get("loadings", np.eye(components.shape[1], COMPONENT_COUNT))
-            yield Message({"scores": block.encode_scores(initial_loadings)}, False)
-            rna_scores = (yield Message({}, False))["scores"]
-            loadings = block.fit_loadings(rna_scores)
-            protein_scores = block.encode_scores(loadings)
-            yield Message({"scores": protein_scores}, False)
+            rotation, _, correlations = align_scores(own_scores, partner_scores)
         else:
-            loadings = block.fit_loadings((yield Message({}, False))["scores"])
-            rna_scores = block.encode_scores(loadings)
-            yield Message({"scores": rna_scores}, False)
-            protein_scores = (yield Message({}, False))["scores"]
-        protein_rotation, rna_rotation, correlations = align_scores(protein_scores, rna_scores)
-        loadings = multiply_matrices(loadings, protein_rotation if self._side == "protein" else rna_rotation)
+            _, rotation, correlations = align_scores(partner_scores, own_scores)
+        loadings = transform_rows(loadings, rotation)
         weights = divide_safely(
-            np.sqrt(correlations / (1.02 - correlations)), block.compute_scores(loadings).std(axis=0)
+            np.sqrt(correlations / (_WEIGHT_POLE - correlations)), block.compute_deviations(loadings)
         )
-        return {"loadings": loadings, "weights": weights, "mean": block.mean, "correlations": correlations}
+        return {
+            "mean": block.mean,
+            "loadings": loadings,
+            "weights": weights.astype(np.float32),
+            "correlations": encode_values(correlations, CORRELATION_SCALE, np.int16),
+        }
 
-    def _embed_metacells(self, model: Arrays) -> Array:
-        return multiply_matrices(
-            self._dataset.metacell_components - model["mean"], model["loadings"] * model["weights"]
-        )
+    def _match_sample(self, round_index: int, state: Arrays, model: Arrays) -> Steps:
+        frame = self._get_frame()
+        slots, masses = frame.draw_slots(round_index)
+        summary = {"masses": masses}
+        if round_index == 0:
+            reference = frame.links[slots[draw_sample(masses, 2 * len(slots), 0.5)]]
+            summary["link_reliabilities"] = encode_values(reference.std(axis=0), CORRELATION_SCALE, np.int16)
+        else:
+            # The pairs have the same composition at both sites, so their moments are comparable.
+            reference = frame.links[state["pivot_slots"][state["pair_pivots"]]]
+            embedding = self._get_embedding(model).embed_components(frame.components[slots])
+            summary["vectors"] = encode_values(normalize_rows(embedding), UNIT_SCALE, np.int8)
+            summary |= {"correlations": model["correlations"], "link_agreement": state["link_agreement"]}
+        summary["links"] = encode_values(standardize_columns(frame.links[slots], reference), LINK_SCALE, np.int8)
 
-    def _embed_chunks(self, model: Arrays) -> Iterator[tuple[int, Array, Array]]:
-        """Yield each chunk's first meta-cell, its cell offsets from 0 and its cells' embedding."""
-        loadings = model["loadings"] * model["weights"]
-        shifts = (0.5 * self._embed_metacells(model) - multiply_matrices(model["mean"][None], loadings)).astype(
-            np.float32
+        half = yield Message(summary, True)
+        if not half:  # The run has failed its verdict.
+            return {"slots": np.zeros(0, np.int32)}
+        pivot_slots = slots[get_indices(half, "pivot_rows", len(slots))].astype(np.int32)
+        pair_pivots = get_indices(half, "pair_pivots", len(pivot_slots))
+        next_state = {
+            "pivot_slots": pivot_slots,
+            "pair_pivots": pair_pivots,
+            "partner_pivots": get_indices(half, "partner_pivots", len(pair_pivots), len(pair_pivots)),
+            "link_agreement": get_array(half, "link_agreement", np.int16, len(self._spec.links)),
+        }
+        if round_index == FINAL_ROUND_INDEX - 1:
+            support = get_array(half, "support", np.int16, None)[: len(slots)]
+            next_state |= {"support": support, "support_slots": slots[: len(support)].astype(np.int32)}
+            next_state["min_support"] = get_array(half, "min_support", np.int16, 1)
+        return next_state
+
+    def _match_all(self, state: Arrays, model: Arrays) -> Steps:
+        summary, support = self._summarize_all(state, model)
+        half = yield Message(summary, True)
+        slots = get_indices(half, "slots", len(self._slot_order))
+        if np.bincount(slots, minlength=1).max() > 1:
+            raise InputError("the received array 'slots' repeats a slot")
+        return {
+            "slots": slots,
+            "pivot_count": get_indices(half, "pivot_count", len(slots) + 1, 1),
+            "partner_vectors": get_array(half, "partner_vectors", np.int8, len(slots), COMPONENT_COUNT),
+            "partner_compactness": get_array(half, "partner_compactness", np.int8, len(slots)),
+            "support": support,
+        }
+
+    def _summarize_all(self, state: Arrays, model: Arrays) -> tuple[Arrays, Array]:
+        """Return the final summary, and each meta-cell's support, which is 0 if the partner lacks its population."""
+        dataset, embedding = self._dataset, self._get_embedding(model)
+        graph = Graph(dataset.metacell_components, dataset.neighbors, np.arange(len(self._slot_order)))
+        sampled_metacells = self._slot_order[state["support_slots"]]
+        support = graph.interpolate_values(
+            sampled_metacells, state["support"] / SUPPORT_SCALE, 1.0, _INTERPOLATION_STEP_COUNT
         )
-        cell_loadings = (loadings * self._dataset.component_scales[:, None]).astype(np.float32)
-        for first in range(0, len(shifts), _METACELLS_PER_CHUNK):
-            offsets = self._dataset.metacell_offsets[first : first + _METACELLS_PER_CHUNK + 1]
-            components = np.array(self._dataset.cell_components[offsets[0] : offsets[-1]])
-            chunk_offsets = np.array(offsets - offsets[0], np.int64)
-            embedding = np.empty((len(components), loadings.shape[1]), np.float32)
-            embed_rows(components, chunk_offsets, cell_loadings, shifts[first:], embedding)
-            yield first, chunk_offsets, embedding
+        support[support < state["min_support"][0] / SUPPORT_SCALE] = 0
+        vectors = graph.smooth_rows(embedding.embed_components(self._dataset.metacell_components), EMBEDDING_OWN_WEIGHT)
+        vectors[support == 0] = 0
+        summary = {
+            "vectors": encode_values(normalize_rows(vectors), UNIT_SCALE, np.int8)[self._slot_order],
+            "compactness": encode_values(embedding.compute_compactness(), UNIT_SCALE, np.int8)[self._slot_order],
+            "correlations": model["correlations"],
+            "link_agreement": state["link_agreement"],
+        }
+        return summary, support.astype(np.float16)

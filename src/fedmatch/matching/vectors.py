@@ -1,30 +1,18 @@
-"""Row-wise operations on meta-cell vectors: smoothing, standardisation and quantisation."""
+"""Deterministic operations on rows of vectors."""
 
 import numpy as np
 
 from fedmatch.arrays import Array
-from fedmatch.assignment.solver import VECTOR_NORM
 from fedmatch.numerics import compile_kernel
 
 _MIN_SCALE = 1e-12
 
 
-@compile_kernel
-def _mix_neighbors(values: Array, neighbors: Array, own_weight: float, smoothed: Array) -> None:
-    neighbor_weight = (1 - own_weight) / neighbors.shape[1]
-    for row in range(values.shape[0]):
-        for neighbor in neighbors[row]:
-            for column in range(values.shape[1]):
-                smoothed[row, column] += values[neighbor, column]
-        for column in range(values.shape[1]):
-            smoothed[row, column] = own_weight * values[row, column] + neighbor_weight * smoothed[row, column]
-
-
-def smooth_rows(values: Array, neighbors: Array, own_weight: float) -> Array:
-    """Return `own_weight` times each row plus `1 - own_weight` times the mean of its neighbours."""
-    smoothed = np.zeros(values.shape)
-    _mix_neighbors(np.array(values, np.float64, order="C"), np.array(neighbors, np.int32), own_weight, smoothed)
-    return smoothed
+def freeze_array(values: Array, data_type: type[np.generic]) -> Array:
+    """Return a read-only C-ordered view or copy, so that memory maps and temporaries share one kernel signature."""
+    view = np.ascontiguousarray(values, data_type).view()
+    view.flags.writeable = False
+    return view
 
 
 def divide_safely(values: Array, scales: Array) -> Array:
@@ -32,20 +20,49 @@ def divide_safely(values: Array, scales: Array) -> Array:
     return values / np.where(scales > _MIN_SCALE, scales, np.inf)
 
 
-def standardize_columns(values: Array) -> Array:
-    centered = values - values.mean(axis=0)
-    return divide_safely(centered, np.sqrt((centered * centered).mean(axis=0)))
+def standardize_columns(values: Array, reference: Array | None = None) -> Array:
+    """Centre and scale `values` by the column means and standard deviations of `reference` (default: `values`)."""
+    reference = values if reference is None else reference
+    return divide_safely(values - reference.mean(axis=0, dtype=np.float64), reference.std(axis=0, dtype=np.float64))
+
+
+def correlate_columns(left: Array, right: Array) -> Array:
+    """Return the Pearson correlation of each column of `left` with the same column of `right`."""
+    return (standardize_columns(left) * standardize_columns(right)).mean(axis=0)
+
+
+def compute_norms(values: Array) -> Array:
+    return np.sqrt((values * values).sum(axis=1))
 
 
 def normalize_rows(values: Array) -> Array:
-    return divide_safely(values, np.sqrt((values * values).sum(axis=1, keepdims=True)))
+    return divide_safely(values, compute_norms(values)[:, None])
 
 
-def quantize_rows(values: Array) -> Array:
-    """Return int16 rows of norm VECTOR_NORM, up to rounding; zero rows stay zero."""
-    return np.rint(normalize_rows(values) * VECTOR_NORM).astype(np.int16)
+def compute_logarithm(values: Array) -> Array:
+    """Approximate `log(values)` by square roots, which every CPU rounds alike; within 3% from 0.02 to 50."""
+    root = np.sqrt(np.sqrt(np.sqrt(np.sqrt(values))))
+    return 8 * (root - 1 / root)
 
 
-def quantize_block(values: Array) -> Array:
-    """Return `values` as int16, with one scale for the whole block."""
-    return np.rint(divide_safely(values, np.abs(values).max(initial=0.0)) * np.iinfo(np.int16).max).astype(np.int16)
+@compile_kernel
+def _multiply_rows(left: Array, right: Array, product: Array) -> None:
+    """Add `left @ right` to `product`; all are C-ordered float32. Four terms at a time save loads and stores."""
+    inner_count = len(right)
+    for row in range(len(left)):
+        target = product[row]
+        for inner in range(0, inner_count - 3, 4):
+            a, b, c, d = left[row, inner], left[row, inner + 1], left[row, inner + 2], left[row, inner + 3]
+            first, second, third, fourth = right[inner], right[inner + 1], right[inner + 2], right[inner + 3]
+            for column in range(len(target)):
+                target[column] += (a * first[column] + b * second[column]) + (c * third[column] + d * fourth[column])
+        for inner in range(inner_count - inner_count % 4, inner_count):
+            for column in range(len(target)):
+                target[column] += left[row, inner] * right[inner, column]
+
+
+def transform_rows(rows: Array, matrix: Array) -> Array:
+    """Return `rows @ matrix` in float32, with a fixed operation order."""
+    product = np.zeros((len(rows), matrix.shape[1]), np.float32)
+    _multiply_rows(freeze_array(rows, np.float32), freeze_array(matrix, np.float32), product)
+    return product

@@ -9,7 +9,7 @@ ALGORITHM_VERSION = 1
 
 MIN_LINK_COUNT = 5
 MAX_LINK_COUNT = 512
-DEFAULT_SAMPLE_SIZE = 8000
+DEFAULT_SAMPLE_SIZE = 4000
 
 Side = Literal["protein", "rna"]
 SIDES: tuple[Side, Side] = ("protein", "rna")

@@ -1,0 +1,89 @@
+"""The quality verdict: a permutation test of whether held-out links agree between the sites."""
+
+import itertools
+from typing import NamedTuple
+
+import numpy as np
+
+from fedmatch.arrays import Array
+from fedmatch.matching.sampling import draw_sample, draw_uniform
+from fedmatch.matching.vectors import divide_safely
+from fedmatch.numerics import compile_kernel
+
+_MAX_LINK_COUNT = 40
+_ROW_COUNT = 3000
+_PERMUTATION_COUNT = 1999
+_MAX_P_VALUES = ((16, 0.01), (12, 0.05), (9, 0.1), (7, 0.3), (0, 1.0))
+"""By minimum link count. Few links have few permutations, and correct ones cannot reach a small p-value."""
+_VALUE_SCALE = 16
+_CONSTANT = 0.5
+"""In standard deviations; its products with two links are the second moments."""
+
+
+class Verdict(NamedTuple):
+    agreement: float
+    """The cosine between the two sites' moments."""
+    null_agreement: float
+    """The median of the same statistic with shuffled links."""
+    required_agreement: float
+    p_value: float
+    max_p_value: float
+
+    def get_failure(self) -> str | None:
+        if self.p_value <= self.max_p_value:
+            return None
+        return (
+            f"held-out links agree no better than shuffled links (agreement {self.agreement:.3f}, required "
+            f"{self.required_agreement:.3f}, p = {self.p_value:.3f}): the links are wrong or the datasets are unrelated"
+        )
+
+
+def _compute_moments(links: Array, masses: Array, reliabilities: Array) -> Array:
+    """Return the means of all products of three columns, one of which may be a constant that follows the links."""
+    values = links[draw_sample(masses, _ROW_COUNT, 0.5)].astype(np.float64)
+    values = divide_safely((values - values.mean(axis=0)) * reliabilities, np.sqrt(np.square(reliabilities).mean()))
+    values = np.column_stack([values, np.full(len(values), _CONSTANT * values.std())])
+    values = np.rint(divide_safely(values, values.std()) * _VALUE_SCALE)  # Integers make the products below exact.
+    return np.stack([(values.T * column) @ values for column in values.T])
+
+
+@compile_kernel
+def _score_permutations(left: Array, right: Array, triples: Array, permutations: Array, scores: Array) -> None:
+    for index in range(len(permutations)):
+        order, total = permutations[index], 0.0
+        for term in range(len(triples)):
+            total += left[term] * right[order[triples[term, 0]], order[triples[term, 1]], order[triples[term, 2]]]
+        scores[index] = total
+
+
+def compute_verdict(links: list[Array], masses: list[Array], reliabilities: list[Array], seed: int) -> Verdict:
+    """Test the standardised `links` of the protein and RNA samples against random re-pairings of markers and genes.
+
+    Hold out one link, and couple all pairs of meta-cells with weight `(c + similarity on the other links) ** 2`. The
+    covariance of the held-out link under that coupling is a sum of products of the two sites' second and third moments,
+    so all links can be held out in turn, under thousands of permutations, without solving an assignment.
+    """
+    # Selecting by one side alone keeps the genes exchangeable under the null hypothesis.
+    selected = np.sort(np.argsort(-reliabilities[0], kind="stable")[:_MAX_LINK_COUNT])
+    count = len(selected)
+    moments = [_compute_moments(links[i][:, selected], masses[i], reliabilities[i][selected]) for i in range(2)]
+    triples = np.array(list(itertools.combinations_with_replacement(range(count + 1), 3)), np.uint8)
+    first, second, third = triples.T
+    triples = triples[
+        np.where(third == count, (first < second) & (second < count), first < third)
+    ]  # Two links or more.
+    multiplicities = np.where((triples[:, 0] < triples[:, 1]) & (triples[:, 1] < triples[:, 2]), 6, 3)
+    protein_terms, rna_terms = (values[tuple(triples.T)] for values in moments)
+
+    permutations = np.tile(np.arange(count + 1, dtype=np.uint8), (_PERMUTATION_COUNT + 1, 1))
+    permutations[1:, :count] = np.argsort(draw_uniform([seed], _PERMUTATION_COUNT, count), axis=1, kind="stable")
+    scores = np.empty(len(permutations))
+    _score_permutations(protein_terms * multiplicities, moments[1], triples, permutations, scores)
+    protein_norm, rna_norm = (np.sqrt((multiplicities * terms * terms).sum()) for terms in (protein_terms, rna_terms))
+    scores = divide_safely(scores, protein_norm * rna_norm)
+
+    max_p_value = next(value for min_count, value in _MAX_P_VALUES if count >= min_count)
+    ranked = np.sort(scores[1:])[::-1]
+    required = ranked[min(int(max_p_value * len(scores)) - 1, len(ranked) - 1)]
+    p_value = float((scores >= scores[0] - 1e-12).mean())
+    return Verdict(float(scores[0]), float(np.median(ranked)), float(required), p_value, max_p_value)

@@ -1,0 +1,50 @@
+"""What the sites and the lead agree on: the round schedule, and the scales and shapes of transmitted arrays."""
+
+import numpy as np
+
+from fedmatch.arrays import Array, Arrays
+from fedmatch.errors import InputError
+
+FINAL_ROUND_INDEX = 10
+"""Earlier rounds match samples and only fit the model; this one matches every meta-cell."""
+
+COMPONENT_COUNT = 32
+UNIT_SCALE = 127
+"""The int8 value of 1 in unit vectors and fractions."""
+LINK_SCALE = 12
+"""The int8 value of one standard deviation of a linked feature."""
+SUPPORT_SCALE = 1000
+"""The int16 value of a support of 1."""
+CORRELATION_SCALE = 10_000
+"""The int16 value of a correlation of 1."""
+
+
+def encode_values(values: Array, scale: float, data_type: type[np.integer]) -> Array:
+    """Return `values * scale`, rounded and clipped to the range of `data_type`."""
+    limits = np.iinfo(data_type)
+    return np.clip(np.rint(values * scale), max(limits.min, -limits.max), limits.max).astype(data_type)
+
+
+def get_array(arrays: Arrays, name: str, data_type: type[np.integer], *shape: int | None) -> Array:
+    """Return the received array `name` after checking its type and `shape`, in which None allows any length."""
+    if name not in arrays:
+        raise InputError(f"the received arrays {sorted(arrays)} lack {name!r}")
+    array = arrays[name]
+    if (
+        array.dtype != data_type
+        or array.ndim != len(shape)
+        or any(expected not in (None, actual) for expected, actual in zip(shape, array.shape, strict=True))
+    ):
+        raise InputError(
+            f"the received array {name!r} is {array.dtype}{list(array.shape)}; "
+            f"expected {np.dtype(data_type)}{list(shape)}"
+        )
+    return array
+
+
+def get_indices(arrays: Arrays, name: str, limit: int, length: int | None = None) -> Array:
+    """Return the received int32 array `name` after checking that its values are in `range(limit)`."""
+    indices = get_array(arrays, name, np.int32, length)
+    if len(indices) and (indices.min() < 0 or indices.max() >= limit):
+        raise InputError(f"the received array {name!r} has a value outside range({limit})")
+    return indices

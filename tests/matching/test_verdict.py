@@ -1,0 +1,42 @@
+import dataclasses
+
+import msgspec
+import numpy as np
+import pytest
+
+from fedmatch.protocol.spec import Link
+from tests.matching.harness import run_in_process
+
+
+def assert_failed_in_first_round(run):
+    (report,) = run.reports
+    assert report.is_final
+    assert "no better than shuffled links" in report.failure
+
+
+def test_correct_links_pass(small_run, spec):
+    report = small_run.reports[-1]
+    assert report.failure is None
+    agreement, null_agreement, required_agreement = report.metrics["verdict"]
+    assert agreement > required_agreement > null_agreement
+    assert len(report.metrics["link_agreement"]) == len(spec.links)
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_shuffled_links_fail(small_case, spec, seed):
+    order = np.random.default_rng(seed).permutation(len(spec.links))
+    links = tuple(Link(link.protein, spec.links[index].genes) for link, index in zip(spec.links, order, strict=True))
+    assert_failed_in_first_round(run_in_process(*small_case.datasets, msgspec.structs.replace(spec, links=links)))
+
+
+@pytest.mark.parametrize("noise_scale", [0, 1])
+def test_constant_or_unrelated_genes_fail(small_case, spec, noise_scale):
+    protein, rna = small_case.datasets
+    values = noise_scale * np.random.default_rng(0).random(rna.linkable_values.shape, np.float32)
+    assert_failed_in_first_round(run_in_process(protein, dataclasses.replace(rna, linkable_values=values), spec))
+
+
+@pytest.mark.parametrize("link_count", [5, 8, 12])
+def test_few_correct_links_pass(small_case, spec, link_count):
+    run = run_in_process(*small_case.datasets, msgspec.structs.replace(spec, links=spec.links[:link_count]))
+    assert run.reports[-1].failure is None
