@@ -106,7 +106,7 @@ def test_the_lead_refuses_a_malformed_summary(first_round, spec, name, corrupt):
         solve_round(spec.parameters, [], protein, rna | {name: corrupt(rna[name])})
 
 
-@pytest.mark.parametrize("name", ["pivot_rows", "pair_pivots", "partner_pivots"])
+@pytest.mark.parametrize("name", ["pair_rows", "partner_pivots"])
 @pytest.mark.parametrize("offset", [-10_000, 10_000])
 def test_a_site_refuses_indices_out_of_range(first_round, name, offset):
     steps, _, half = first_round

@@ -89,4 +89,5 @@ def couple_samples(samples: list[Sample], parameters: Parameters, round_index: i
     left = encode_values(np.column_stack([vectors[0], left_bias, ones]), _NORM, np.int16)
     right = encode_values(np.column_stack([vectors[1], ones, right_bias]), _NORM, np.int16)
     assignment = solve_assignment(left, right, round(-2 * center * _NORM**2), pool=pool)
-    return Coupling((rows[0][assignment.rows], rows[1][assignment.columns]), assignment.mean_gap)
+    order = np.argsort(-assignment.dots, kind="stable")
+    return Coupling((rows[0][assignment.rows[order]], rows[1][assignment.columns[order]]), assignment.mean_gap)

@@ -18,18 +18,20 @@ _REGRESSION_WEIGHT = 0.3
 _REGRESSION_RIDGE = 0.1
 _FRAME_FACTOR = 4
 _LINKS_PER_CHUNK = 32
+_OUTLIER_COUNT = 2
+_METACELLS_PER_OUTLIER = 1000
 _MASS_SCALE = 64
 _GOLDEN_RATIO = 0.6180339887498949
 
 
 class Frame:
-    """The first `4 * sample_size` slots. Row `i` of each attribute belongs to slot `i`."""
+    """The first `4 * sample_size` slots. Row `i` of each attribute belongs to slot `i`; float16 halves their memory."""
 
     def __init__(self, dataset: SiteDataset, side: Side, spec: Spec, slot_order: Array) -> None:
         self._sample_size = spec.parameters.sample_size or len(slot_order)
         metacells = slot_order[: _FRAME_FACTOR * self._sample_size]
         graph = Graph(dataset.metacell_components, dataset.neighbors, metacells)
-        self.components = graph.smooth_rows(dataset.metacell_components, EMBEDDING_OWN_WEIGHT)
+        self.components = graph.smooth_rows(dataset.metacell_components, EMBEDDING_OWN_WEIGHT).astype(np.float16)
         self._weights = compute_sampling_weights(graph.smooth_rows(dataset.metacell_components, _OWN_WEIGHT))
 
         centered = dataset.metacell_components[metacells]
@@ -55,7 +57,12 @@ def _denoise_links(
 ) -> Array:
     """Mix two estimates of each link's signal: its mean on the graph, and its ridge regression on the components."""
     values = np.array([dataset.linkable_values[indices].sum(axis=0) for indices in features], np.float32)
+    # A few extreme meta-cells, such as antibody aggregates, would otherwise determine the scale.
+    outlier_count = min(_OUTLIER_COUNT + values.shape[1] // _METACELLS_PER_OUTLIER, values.shape[1] // 4)
+    limits = np.partition(values, [outlier_count, -1 - outlier_count], axis=1)[:, [outlier_count, -1 - outlier_count]]
+    np.clip(values, limits[:, :1], limits[:, 1:], out=values)
     values -= values.mean(axis=1, keepdims=True, dtype=np.float64)
     values = np.ascontiguousarray(divide_safely(values, values.std(axis=1, keepdims=True)).T)
     regression = transform_rows(basis, transform_rows(basis.T, values[metacells]))
-    return (1 - _REGRESSION_WEIGHT) * graph.smooth_rows(values, _OWN_WEIGHT) + _REGRESSION_WEIGHT * regression
+    denoised = (1 - _REGRESSION_WEIGHT) * graph.smooth_rows(values, _OWN_WEIGHT) + _REGRESSION_WEIGHT * regression
+    return denoised.astype(np.float16)

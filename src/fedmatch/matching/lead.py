@@ -99,7 +99,7 @@ def _solve_early_round(
     if not all(values.size for values in links) or not all(values.all() for values in masses):
         raise InputError("a summary has no link, no row or a row of mass 0")
 
-    metrics: Metrics = {"metacell_counts": (len(links[0]), len(links[1]))}
+    metrics: Metrics = {"metacell_counts": _round_values([len(values) for values in links])}
     failure = None
     if round_index == 0:
         reliabilities = [_decode_correlations(summary, "link_reliabilities", link_count) for summary in summaries]
@@ -114,7 +114,7 @@ def _solve_early_round(
     vectors = _join_vectors(summaries, links, round_index, share)
     samples = [Sample(vectors[index], masses[index]) for index in range(2)]
     rows, mean_gap = couple_samples(samples, parameters, round_index, pool)
-    metrics["certified_gap"] = (mean_gap,)
+    metrics["certified_gap"] = (float(mean_gap),)
     pair_count = len(rows[0])
     if pair_count == 0:
         return RoundSolution({}, {}, RoundReport(0, 0, True, failure or _NO_PAIRS, metrics))
@@ -129,8 +129,7 @@ def _solve_early_round(
         return RoundSolution({}, {}, RoundReport(pivot_count, pivot_count, True, failure, metrics))
     halves = [
         {
-            "pivot_rows": pivots[index][0].astype(np.int32),
-            "pair_pivots": pivots[index][1].astype(np.int32),
+            "pair_rows": rows[index].astype(np.int32),
             "partner_pivots": pivots[1 - index][1].astype(np.int32),
             "link_agreement": encode_values(agreement, CORRELATION_SCALE, np.int16),
         }
@@ -168,8 +167,8 @@ def _solve_final_round(first_report: RoundReport, summaries: list[Arrays], pool:
         halves.append(half)
     metrics: Metrics = {name: first_report.metrics[name] for name in ("verdict", "verdict_p_value")}
     metrics |= {
-        "metacell_counts": (len(protein), len(rna)),
-        "certified_gap": (assignment.mean_gap,),
+        "metacell_counts": _round_values([len(protein), len(rna)]),
+        "certified_gap": (float(assignment.mean_gap),),
         "mean_correlation": _round_values([int(assignment.dots.sum(dtype=np.int64)) / UNIT / max(len(order), 1)]),
         "canonical_correlations": _round_values(_decode_correlations(summaries[0], "correlations", COMPONENT_COUNT)),
         "link_agreement": _round_values(_decode_correlations(summaries[0], "link_agreement", None)),

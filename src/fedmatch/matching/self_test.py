@@ -13,8 +13,8 @@ from fedmatch.matching.site_model import SiteModel
 from fedmatch.matching.wire import COMPONENT_COUNT, FINAL_ROUND_INDEX
 from fedmatch.protocol.spec import SIDES, Link, Parameters, Spec
 
-_SITE_DIGEST = "432b95a7a0f8de72"
-_SHARD_DIGEST = "0f459b5b7b1a1f3c"
+_SITE_DIGEST = "772641de9fdb118b"
+_SHARD_DIGEST = "86a4d10308b52e68"
 _ROW_COUNT = 150
 _FEATURES = tuple("abcdef")
 
@@ -62,7 +62,7 @@ def _create_model() -> SiteModel:
 def check_site_kernels() -> None:
     """Run the first and the last two rounds, and the cell-level finish, against fixed replies."""
     model, rows = _create_model(), np.arange(100, dtype=np.int32)
-    reply: Arrays = dict.fromkeys(("pivot_rows", "pair_pivots", "partner_pivots", "slots"), rows)
+    reply: Arrays = dict.fromkeys(("pair_rows", "partner_pivots", "slots"), rows)
     reply |= {
         "scores": _generate_integers("scores", len(rows), COMPONENT_COUNT).astype(np.int16),
         "link_agreement": np.zeros(len(_FEATURES), np.int16),

@@ -120,7 +120,9 @@ class SiteModel:
         summary = {"masses": masses}
         if round_index == 0:
             reference = frame.links[slots[draw_sample(masses, 2 * len(slots), 0.5)]]
-            summary["link_reliabilities"] = encode_values(reference.std(axis=0), CORRELATION_SCALE, np.int16)
+            summary["link_reliabilities"] = encode_values(
+                reference.std(axis=0, dtype=float), CORRELATION_SCALE, np.int16
+            )
         else:
             # The pairs have the same composition at both sites, so their moments are comparable.
             reference = frame.links[state["pivot_slots"][state["pair_pivots"]]]
@@ -132,11 +134,10 @@ class SiteModel:
         half = yield Message(summary, True)
         if not half:  # The run has failed its verdict.
             return {"slots": np.zeros(0, np.int32)}
-        pivot_slots = slots[get_indices(half, "pivot_rows", len(slots))].astype(np.int32)
-        pair_pivots = get_indices(half, "pair_pivots", len(pivot_slots))
+        pivot_slots, pair_pivots = np.unique(slots[get_indices(half, "pair_rows", len(slots))], return_inverse=True)
         next_state = {
-            "pivot_slots": pivot_slots,
-            "pair_pivots": pair_pivots,
+            "pivot_slots": pivot_slots.astype(np.int32),
+            "pair_pivots": pair_pivots.astype(np.int32),
             "partner_pivots": get_indices(half, "partner_pivots", len(pair_pivots), len(pair_pivots)),
             "link_agreement": get_array(half, "link_agreement", np.int16, len(self._spec.links)),
         }

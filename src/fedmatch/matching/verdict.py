@@ -7,7 +7,7 @@ import numpy as np
 
 from fedmatch.arrays import Array
 from fedmatch.matching.sampling import draw_sample, draw_uniform
-from fedmatch.matching.vectors import divide_safely
+from fedmatch.matching.vectors import compute_norms, divide_safely
 from fedmatch.numerics import compile_kernel
 
 _MAX_LINK_COUNT = 40
@@ -16,6 +16,8 @@ _PERMUTATION_COUNT = 1999
 _MAX_P_VALUES = ((16, 0.01), (12, 0.05), (9, 0.1), (7, 0.3), (0, 1.0))
 """By minimum link count. Few links have few permutations, and correct ones cannot reach a small p-value."""
 _VALUE_SCALE = 16
+_MAX_RELATIVE_NORM = 2.0
+"""Relative to the median row; a few outliers would otherwise dominate the third moments."""
 _CONSTANT = 0.5
 """In standard deviations; its products with two links are the second moments."""
 
@@ -42,6 +44,8 @@ def _compute_moments(links: Array, masses: Array, reliabilities: Array) -> Array
     """Return the means of all products of three columns, one of which may be a constant that follows the links."""
     values = links[draw_sample(masses, _ROW_COUNT, 0.5)].astype(np.float64)
     values = divide_safely((values - values.mean(axis=0)) * reliabilities, np.sqrt(np.square(reliabilities).mean()))
+    norms = compute_norms(values)
+    values *= np.minimum(1, divide_safely(_MAX_RELATIVE_NORM * np.median(norms), norms))[:, None]
     values = np.column_stack([values, np.full(len(values), _CONSTANT * values.std())])
     values = np.rint(divide_safely(values, values.std()) * _VALUE_SCALE)  # Integers make the products below exact.
     return np.stack([(values.T * column) @ values for column in values.T])
