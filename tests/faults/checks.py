@@ -41,6 +41,21 @@ def check_servers_commit_after_both_acknowledgements(history):
                         yield f"{commit} was announced after acknowledgements from {acknowledging_sites[commit]} only"
 
 
+def check_servers_store_commits_before_using_them(history):
+    for process in history.list_processes("server"):
+        stored_counts = defaultdict(int)
+        for event in process.events:
+            counts = event["rounds"] if event["event"] == "store" else {}
+            if event["event"] == "send" and event["type"] in ("Open", "Accept", "Finish"):
+                record = event["records"][0]
+                if event["type"] == "Open":  # It may have been read from the disk that an earlier process wrote.
+                    counts = {record["run"]: record["rounds"]}
+                elif record["rounds"] > stored_counts[record["run"]]:
+                    yield f"{process.node} sent {record} before its ledger held that commit"
+            for run_id, count in counts.items():
+                stored_counts[run_id] = max(stored_counts[run_id], count)
+
+
 def check_each_round_has_one_version(history):
     versions = defaultdict(set)
     for run_id, round_index, version in [*history.acknowledgements, *(c for c, _ in history.list_announced_commits())]:

@@ -32,7 +32,9 @@ _RUN_TIMEOUT_SECONDS = 90.0
 def start_module(module, *arguments, **options):
     environment = os.environ | {"OPENBLAS_NUM_THREADS": "1"}
     command = [sys.executable, "-m", f"tests.faults.{module}", *map(str, arguments)]
-    return subprocess.Popen(command, cwd=REPOSITORY_DIRECTORY, env=environment, stdin=subprocess.DEVNULL, **options)
+    # In the caller's session, a stopped process can get SIGHUP when the caller's shell exits.
+    options |= {"stdin": subprocess.DEVNULL, "start_new_session": True}
+    return subprocess.Popen(command, cwd=REPOSITORY_DIRECTORY, env=environment, **options)
 
 
 class RecordedNode:

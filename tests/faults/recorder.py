@@ -144,6 +144,13 @@ class Recorder:
                 with suppress(FileNotFoundError):
                     self.record_sync(descriptor)
 
+        def record_store(ledger, *arguments):
+            changes = store_records(ledger, *arguments)
+            if not self._is_site:
+                self._writer.write_event("store", rounds={record.run_id: len(record.commits) for _, record in changes})
+            return changes
+
+        store_records, Ledger.store_records = Ledger.store_records, record_store
         Connection.call, Connection.notify, Connection.serve = record_call, record_notify, record_serve
         os.fsync = record_fsync
 

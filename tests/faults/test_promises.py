@@ -92,6 +92,11 @@ class RecordEditor:
         return self.find_event("client", "status", state="succeeded")
 
 
+def remove_ledger_writes(editor):
+    for event in editor.history.list_events("server", "store"):
+        event["rounds"] = {}
+
+
 def restart_without_records(editor):
     process = editor.get_process(editor.find_event("server", "send", "Accept"))
     successor = copy.copy(process)
@@ -166,6 +171,7 @@ DOCTORED_RECORDS = [
         checks.check_each_round_has_one_version,
         lambda d: d.find_event("site", "send", "Accepted").update(version=OTHER_DIGEST),
     ),
+    (checks.check_servers_store_commits_before_using_them, remove_ledger_writes),
     (checks.check_checkpoints_are_flushed, lambda d: d.find_event("site", "send", "Accepted").update(is_durable=False)),
     (checks.check_announced_records_survive_restarts, restart_without_records),
     (
