@@ -37,6 +37,9 @@ def prepare_file(
     name: Annotated[str, typer.Option(help="The dataset's name: lower-case letters, digits and hyphens.")],
     metacell_count: MetacellCount = DEFAULT_METACELL_COUNT,
     donor_column: Annotated[str | None, typer.Option(help="The column that identifies each cell's donor.")] = None,
+    correct_donors: Annotated[
+        bool, typer.Option("--correct-donors", help="Remove each donor's offset; for strong batch effects.")
+    ] = False,
     value_scale: ValueScaleOption = None,
     layer: inspect.LayerOption = None,
     compartment: inspect.CompartmentOption = None,
@@ -63,6 +66,7 @@ def prepare_file(
         min_metacell_size=policy.min_metacell_size,
         min_metacell_donors=policy.min_metacell_donors,
         donor_column=donor_column,
+        correct_donors=correct_donors,
         value_scale=value_scale,
         extra_genes=tuple(gene for _, gene in read_links(links_path)) if links_path else (),
         source={
