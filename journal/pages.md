@@ -41,6 +41,14 @@ Unmatched cells receive no label, so every transferred label has a coverage of 1
 that a population lacks a partner, which is why `--label-column` exists. It verifies the whole source first: comparing
 cell names alone would be faster, but would not notice reordered rows in a table without ids.
 
+## Agreement per link is not a verdict
+
+With 30 shuffled links on 40,000 simulated cells a side, the quality check failed (agreement -0.007, p = 0.59), yet the
+agreement per link ranged from 0.13 to 0.70, with CD163 and IL2RA at the top. The assignment maximises exactly that
+quantity. The first wording called the values "optimistic", which was too weak; the page now says that wrong links can
+score high, and that a failed run's values are no evidence. With 6 links or fewer the check cannot fail, so a pass with
+p > 0.05 is shown in amber as inconclusive.
+
 ## Where the dashboard keeps its secret
 
 | Option | Result |

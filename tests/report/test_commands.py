@@ -1,5 +1,6 @@
 """`fedmatch run report` and `fedmatch dashboard` on a cluster of real processes."""
 
+import random
 import re
 import signal
 import subprocess
@@ -61,6 +62,13 @@ def test_researchers_report_has_every_plot_and_no_cells(cluster, run, open_repor
     page = open_report(path.read_text())
     assert len(read_rows(page.locator("#convergence"))) == run.rounds
     assert page.locator("#canonical img").count() == 1
+    assert "passed its quality check" in page.locator("#verdict").inner_text()
+    assert summary["quality_check"]["agreement"] > summary["quality_check"]["required_agreement"]
+    assert [len(row) for row in read_rows(page.locator("#links"))] == [3] * len(summary["spec"]["links"])
+    metacell_count = list_registrations(load_layout(get_node_directory(cluster.directory, "rna-1")))[
+        0
+    ].info.metacell_count
+    assert read_rows(page.locator("#coverage"))[1][:2] == ["rna-1", f"{metacell_count:,}"]
     assert page.locator("#embedding, #tissue, #populations").count() == 0
 
 
@@ -82,11 +90,16 @@ def test_sites_report_counts_own_and_transferred_labels(cluster, client, run, op
     assert (page.locator("#tissue .columns img").count(), page.locator("#embedding img").count()) == (2, 2)
 
 
-def test_refused_run_has_a_report_at_its_site(cluster, client, tmp_path):
-    status = client.wait_for_run(client.submit_run("protein-1", "rna-1", links=get_links()[:2]).run_id)
+def test_run_with_wrong_links_has_a_report_without_cells(cluster, client, open_report, tmp_path):
+    markers, genes = zip(*get_links(), strict=True)
+    links = zip(markers, random.Random(1).sample(genes, len(genes)), strict=True)
+    status = client.wait_for_run(client.submit_run("protein-1", "rna-1", links=links).run_id)
     options = ("--site-directory", get_node_directory(cluster.directory, "protein-1"), "--output", tmp_path / "r.html")
     summary = run_json_command("run", "report", status.run_id, *options)
-    assert (summary["state"], summary["reason"], summary["cells"]) == ("refused", status.reason, None)
+    assert (summary["state"], summary["reason"], summary["cells"]) == ("failed", status.reason, None)
+    page = open_report((tmp_path / "r.html").read_text())
+    assert "Failed the quality check" in page.locator("#verdict").inner_text()
+    assert "no evidence" in page.locator("#links").inner_text()
 
 
 def test_invalid_options_name_the_cause_and_write_nothing(cluster, run, tmp_path):
