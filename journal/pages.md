@@ -29,6 +29,11 @@ Two first attempts failed, and both were seen only in screenshots at full size:
 The embedding is shown on components 1 to 4 and not as a UMAP. A UMAP adds a large dependency, and a well-mixed UMAP is
 known to mislead (MaxFuse issue 12 reports one whose transferred gene disagrees with the measured one).
 
+The whole command, for 3 million simulated cells with transferred labels and coordinates, wrote 1.39 MB in 15, 18 and
+23 s of wall time (9 s of user time each) and used 1.8 GiB. In a separate run, loading the result took 6.7 CPU seconds and
+1.8 GiB, and the tables and all images 2.5 CPU seconds. Loading also builds cell names and all 32 components, of which the
+report needs only four components; that is the next thing to cut.
+
 ## Names never reach matplotlib
 
 Labels and marker names come from files. matplotlib treats `$...$` as mathtext, and its bundled font lacks many scripts.
