@@ -13,6 +13,8 @@ _MAX_FIT_CELLS = 512
 _ITERATION_COUNT = 6
 _PARALLEL_DEPTH = 6
 _SWEEP_COUNT = 3
+_MAX_SWAPS_PER_PAIR = 32
+"""Each swap scans both meta-cells, so without a limit the time would be quadratic in their size."""
 _METACELLS_PER_REFINEMENT = 3072
 
 
@@ -163,7 +165,7 @@ def _swap_members(points: Array, partition: Partition, centroids: Array, neighbo
             for member in (metacell, np.int64(neighbor)):
                 for index in range(offsets[member], offsets[member + 1]):
                     keys[index] = _project_point(points, order[index], direction)
-            while True:
+            for _ in range(_MAX_SWAPS_PER_PAIR):
                 outgoing, incoming = offsets[metacell], offsets[neighbor]
                 for index in range(offsets[metacell], offsets[metacell + 1]):
                     outgoing = index if keys[index] > keys[outgoing] else outgoing
