@@ -10,6 +10,7 @@ from fedmatch.numerics import compile_kernel
 CANDIDATE_COUNT = 64
 _LOCAL_COUNT = 40
 _EXEMPLAR_COUNT = 192
+_INDEX_MASK = 0xFFFF
 _EXEMPLAR_SAMPLE_SIZE = 4000
 _MAX_VISITED_COUNT = 256
 
@@ -30,23 +31,15 @@ def _select_exemplars(partners: Array) -> Array:
     return (np.unique(compute_similarities(normalize_rows(sums), sample).argmax(axis=1)) * step).astype(np.int32)
 
 
-@compile_kernel
-def _add_exemplars(dots: Array, exemplars: Array, candidates: Array) -> None:
-    """Fill each row of `candidates` with the `exemplars` of the largest `dots`, the best one last."""
-    best_dots = np.empty(CANDIDATE_COUNT, np.float32)
-    for row in range(len(candidates)):
-        for index in range(CANDIDATE_COUNT):
-            best_dots[index], candidates[row, index] = -np.inf, exemplars[0]
-        for exemplar in range(len(exemplars)):
-            dot, index = dots[row, exemplar], _LOCAL_COUNT
-            if dot > best_dots[index]:
-                while index + 1 < CANDIDATE_COUNT and dot > best_dots[index + 1]:
-                    best_dots[index], candidates[row, index] = best_dots[index + 1], candidates[row, index + 1]
-                    index += 1
-                best_dots[index], candidates[row, index] = dot, exemplars[exemplar]
-        for index in range(CANDIDATE_COUNT):
-            if best_dots[index] == -np.inf:
-                candidates[row, index] = candidates[row, -1]
+def _rank_exemplars(dots: Array) -> Array:
+    """Return the exemplar of each candidate: the best ones in ascending order at the end, and the best elsewhere."""
+    # The low bits of a key hold its index, so keys are distinct and every sorting algorithm gives the same order.
+    keys = dots.astype(np.float64)
+    keys.view(np.int64)[:] |= _INDEX_MASK - np.arange(dots.shape[1])
+    keys.sort(axis=1)
+    ranks = np.arange(-CANDIDATE_COUNT, 0)
+    ranks[: -min(CANDIDATE_COUNT - _LOCAL_COUNT, dots.shape[1])] = -1
+    return ~keys.view(np.int64).take(ranks, axis=1) & _INDEX_MASK
 
 
 @compile_kernel
@@ -78,13 +71,12 @@ class CandidateSearch:
 
     def __init__(self, neighbors: Array, metacell_pairs: Array, partners: Array) -> None:
         self._neighbors, self._metacell_pairs = np.array(neighbors, np.int32), metacell_pairs
-        self._visitors = np.full(len(neighbors), -1, np.int32)
         self._exemplars = _select_exemplars(partners)
         self._exemplar_columns = np.ascontiguousarray(partners[self._exemplars].T)
 
     def find_candidates(self, start: int, vectors: Array) -> Array:
-        """Return the candidates of the meta-cells from `start` on, given their `vectors`. Pass each only once."""
-        candidates = np.empty((len(vectors), CANDIDATE_COUNT), np.int32)
-        _add_exemplars(transform_rows(vectors, self._exemplar_columns), self._exemplars, candidates)
-        _add_local_pairs(start, self._neighbors, self._metacell_pairs, self._visitors, candidates)
+        """Return the candidates of the meta-cells from `start` on, given their `vectors`."""
+        candidates = self._exemplars[_rank_exemplars(transform_rows(vectors, self._exemplar_columns))]
+        visitors = np.full(len(self._neighbors), -1, np.int32)
+        _add_local_pairs(start, self._neighbors, self._metacell_pairs, visitors, candidates)
         return candidates

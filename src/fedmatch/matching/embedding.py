@@ -1,15 +1,16 @@
 """The joint embedding of a site's meta-cells and cells."""
 
-from collections.abc import Iterator
+from collections.abc import Callable
+from concurrent.futures import Executor
 from typing import NamedTuple
 
 import numpy as np
 
 from fedmatch.arrays import Array
+from fedmatch.assignment.tiles import allocate_aligned, compile_borrowing
 from fedmatch.matching.dataset import SiteDataset
 from fedmatch.matching.vectors import compute_norms, freeze_array, transform_rows
 from fedmatch.matching.wire import COMPONENT_COUNT
-from fedmatch.numerics import compile_kernel
 
 _METACELL_WEIGHT = 0.5
 _METACELLS_PER_CHUNK = 512
@@ -29,35 +30,52 @@ class Chunk(NamedTuple):
     norms: Array
 
 
-@compile_kernel
-def _embed_cells(cells: Array, offsets: Array, loadings: Array, shifts: Array, directions: Array, norms: Array) -> None:
-    """Normalise `cells @ loadings + shifts[metacell]`; `loadings` is padded to a multiple of `_TERM_COUNT` rows."""
-    values = np.zeros(len(loadings) // COMPONENT_COUNT, np.float32)
-    sums = np.empty(COMPONENT_COUNT, np.float32)
+@compile_borrowing
+def _normalize_cells(directions: Array, norms: Array) -> None:
+    """Scale each cell of the flat `directions` to unit length, and write its previous length to `norms`."""
+    for cell in range(len(norms)):
+        square_sum = np.float32(0)
+        for column in range(COMPONENT_COUNT):
+            value = directions[cell * COMPONENT_COUNT + column]
+            square_sum += value * value
+        norms[cell] = np.sqrt(square_sum)
+    for cell in range(len(norms)):
+        scale = np.float32(1) / max(norms[cell], np.float32(1e-12))
+        for column in range(COMPONENT_COUNT):
+            directions[cell * COMPONENT_COUNT + column] *= scale
+
+
+@compile_borrowing
+def _embed_cells(
+    cells: Array, offsets: Array, loadings: Array, shifts: Array, values: Array, directions: Array, norms: Array
+) -> None:
+    """Normalise `cells @ loadings + shifts[metacell]`; all but `shifts` are flat.
+
+    `loadings` is padded with zeros to a multiple of `_TERM_COUNT` rows. `values` is finite scratch memory for the
+    cells of one meta-cell and that padding. Each step is a separate loop over cells, so that the CPU overlaps them.
+    """
+    width = len(cells) // max(len(norms), 1)
     for row in range(len(shifts)):
-        for cell in range(offsets[row], offsets[row + 1]):
-            source, target = cells[cell], directions[cell]
-            for component in range(len(source)):
-                values[component] = source[component]
+        first, stop = offsets[row], offsets[row + 1]
+        source, sums = cells[first * width : stop * width], directions[first * COMPONENT_COUNT :]
+        for index in range(len(source)):
+            values[index] = source[index]
+        for cell in range(stop - first):
             for column in range(COMPONENT_COUNT):
-                sums[column] = shifts[row, column]
-            for start in range(0, len(values), _TERM_COUNT):
-                terms, factors = values[start:], loadings[start * COMPONENT_COUNT :]
+                sums[cell * COMPONENT_COUNT + column] = shifts[row, column]
+        for start in range(0, width, _TERM_COUNT):
+            factors = loadings[start * COMPONENT_COUNT :]
+            for cell in range(stop - first):
+                terms, totals = values[cell * width + start :], sums[cell * COMPONENT_COUNT :]
                 for column in range(COMPONENT_COUNT):
-                    total = sums[column]
+                    total = totals[column]
                     for term in range(_TERM_COUNT):
                         total += terms[term] * factors[term * COMPONENT_COUNT + column]
-                    sums[column] = total
-            square_sum = np.float32(0)
-            for column in range(COMPONENT_COUNT):
-                square_sum += sums[column] * sums[column]
-            norms[cell] = np.sqrt(square_sum)
-            scale = np.float32(1) / max(norms[cell], np.float32(1e-12))
-            for column in range(COMPONENT_COUNT):
-                target[column] = sums[column] * scale
+                    totals[column] = total
+        _normalize_cells(sums, norms[first:stop])
 
 
-@compile_kernel
+@compile_borrowing
 def _sum_directions(directions: Array, offsets: Array, sums: Array) -> None:
     for row in range(len(sums)):
         target = sums[row]
@@ -67,10 +85,10 @@ def _sum_directions(directions: Array, offsets: Array, sums: Array) -> None:
 
 
 class Embedding:
-    """The affine map `(components - mean) @ loadings`."""
+    """The affine map `(components - mean) @ loadings`. An `executor` processes chunks of cells in parallel."""
 
-    def __init__(self, dataset: SiteDataset, mean: Array, loadings: Array) -> None:
-        self._dataset, self._loadings = dataset, loadings
+    def __init__(self, dataset: SiteDataset, mean: Array, loadings: Array, executor: Executor | None) -> None:
+        self._dataset, self._loadings, self._executor = dataset, loadings, executor
         self._intercept = transform_rows(mean[None], loadings)
 
     def embed_components(self, components: Array) -> Array:
@@ -78,27 +96,41 @@ class Embedding:
         vectors -= self._intercept
         return vectors
 
-    def embed_cells(self, metacell_weight: float = _METACELL_WEIGHT) -> Iterator[Chunk]:
-        """Yield each cell's scores plus `metacell_weight` times its meta-cell's. Empty cells are left out."""
+    def embed_cells(self, consume_chunk: Callable[[Chunk], None], metacell_weight: float = _METACELL_WEIGHT) -> None:
+        """Pass each cell's scores plus `metacell_weight` times its meta-cell's to `consume_chunk`.
+
+        Chunks arrive in any order and on any thread. Empty cells are left out.
+        """
         dataset = self._dataset
         all_offsets = np.array(dataset.metacell_offsets, np.int64)
         all_offsets[-1] -= dataset.empty_cell_count
-        loadings = (self._loadings * dataset.component_scales[:, None]).astype(np.float32)
-        loadings = np.pad(loadings, ((0, -len(loadings) % _TERM_COUNT), (0, 0))).ravel()
-        for start in range(0, len(all_offsets) - 1, _METACELLS_PER_CHUNK):
+        padded = np.pad(self._loadings * dataset.component_scales[:, None], ((0, _TERM_COUNT), (0, 0)))
+        loadings = allocate_aligned((padded.size,), np.float32)
+        loadings[:] = padded.ravel()
+
+        def embed_chunk(start: int) -> None:
             offsets = all_offsets[start : start + _METACELLS_PER_CHUNK + 1]
             metacells, cells = slice(start, start + len(offsets) - 1), slice(offsets[0], offsets[-1])
             vectors = self.embed_components(dataset.metacell_components[metacells])
             components, offsets = freeze_array(dataset.cell_components[cells], np.int16), offsets - offsets[0]
-            directions, norms = np.empty((offsets[-1], COMPONENT_COUNT), np.float32), np.empty(offsets[-1], np.float32)
-            _embed_cells(components, offsets, loadings, metacell_weight * vectors - self._intercept, directions, norms)
-            yield Chunk(metacells, cells, offsets, vectors, directions, norms)
+            directions = allocate_aligned((len(components), COMPONENT_COUNT), np.float32)
+            norms = np.empty(len(components), np.float32)
+            values = np.zeros(np.diff(offsets).max() * components.shape[1] + _TERM_COUNT, np.float32)
+            shifts = metacell_weight * vectors - self._intercept
+            _embed_cells(components.ravel(), offsets, loadings, shifts, values, directions.ravel(), norms)
+            consume_chunk(Chunk(metacells, cells, offsets, vectors, directions, norms))
+
+        starts = range(0, len(all_offsets) - 1, _METACELLS_PER_CHUNK)
+        list(self._executor.map(embed_chunk, starts) if self._executor else map(embed_chunk, starts))
 
     def compute_compactness(self) -> Array:
         """Return the length of the mean direction of each meta-cell's cells; it is lower if they are of mixed types."""
         compactness = np.empty(len(self._dataset.neighbors), np.float32)
-        for chunk in self.embed_cells(0.0):
+
+        def measure_chunk(chunk: Chunk) -> None:
             sums = np.zeros_like(chunk.metacell_vectors)
             _sum_directions(chunk.directions, chunk.offsets, sums)
             compactness[chunk.metacells] = compute_norms(sums) / np.diff(chunk.offsets)
+
+        self.embed_cells(measure_chunk, 0.0)
         return compactness

@@ -12,10 +12,13 @@ _FULL_WEIGHT_COUNT = 3
 @compile_kernel
 def _weigh_edges(components: Array, metacells: Array, neighbors: Array, weights: Array) -> None:
     for row in range(len(metacells)):
-        for component in range(components.shape[1]):
-            for edge in range(neighbors.shape[1]):
-                difference = components[metacells[row], component] - components[neighbors[row, edge], component]
-                weights[row, edge] += difference * difference
+        origin = components[metacells[row]]
+        for edge in range(neighbors.shape[1]):
+            neighbor, square_sum = components[neighbors[row, edge]], np.float32(0)
+            for component in range(len(origin)):
+                difference = origin[component] - neighbor[component]
+                square_sum += difference * difference
+            weights[row, edge] = square_sum
         reference = weights[row, min(_FULL_WEIGHT_COUNT, neighbors.shape[1]) - 1]
         total = 0.0
         for edge in range(neighbors.shape[1]):

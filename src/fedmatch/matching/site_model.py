@@ -1,6 +1,7 @@
 """A site's part of the method: its messages in each round, and the cell-level result."""
 
 from collections.abc import Generator
+from concurrent.futures import Executor
 from typing import NamedTuple
 
 import numpy as np
@@ -9,7 +10,7 @@ from fedmatch.arrays import Array, Arrays
 from fedmatch.errors import InputError
 from fedmatch.matching.cells import match_cells
 from fedmatch.matching.dataset import SiteDataset
-from fedmatch.matching.embedding import Embedding
+from fedmatch.matching.embedding import Chunk, Embedding
 from fedmatch.matching.frame import EMBEDDING_OWN_WEIGHT, Frame
 from fedmatch.matching.graph import Graph
 from fedmatch.matching.pls import SCORE_TYPE, Block, align_scores
@@ -41,13 +42,19 @@ Steps = Generator[Message, Arrays, Arrays]
 
 
 class SiteModel:
-    """The computation of one site in one run. `slot_order[slot]` is the meta-cell at that slot."""
+    """The computation of one site in one run. `slot_order[slot]` is the meta-cell at that slot.
 
-    def __init__(self, dataset: SiteDataset, side: Side, spec: Spec, slot_order: Array) -> None:
+    An `executor` runs the passes over cells in parallel. Its size does not affect any result.
+    """
+
+    def __init__(
+        self, dataset: SiteDataset, side: Side, spec: Spec, slot_order: Array, executor: Executor | None = None
+    ) -> None:
         self._dataset = dataset
         self._side = side
         self._spec = spec
         self._slot_order = slot_order
+        self._executor = executor
         self._frame: Frame | None = None
 
     def run_round(self, round_index: int, state: Arrays) -> Steps:
@@ -72,8 +79,11 @@ class SiteModel:
     def embed_cells(self, final_state: Arrays) -> Array:
         """Return each cell's coordinates in the joint embedding, in the dataset's stored cell order."""
         coordinates = np.zeros((len(self._dataset.cell_components), COMPONENT_COUNT), np.float32)
-        for chunk in self._get_embedding(final_state).embed_cells():
-            coordinates[chunk.cells] = chunk.directions * chunk.norms[:, None]
+
+        def store_chunk(chunk: Chunk) -> None:
+            np.multiply(chunk.directions, chunk.norms[:, None], out=coordinates[chunk.cells])
+
+        self._get_embedding(final_state).embed_cells(store_chunk)
         return coordinates
 
     def _get_frame(self) -> Frame:
@@ -81,7 +91,7 @@ class SiteModel:
         return frame
 
     def _get_embedding(self, model: Arrays) -> Embedding:
-        return Embedding(self._dataset, model["mean"], model["loadings"] * model["weights"])
+        return Embedding(self._dataset, model["mean"], model["loadings"] * model["weights"], self._executor)
 
     def _refine_model(self, state: Arrays) -> Steps:
         """Run one PLS pass on the pairs of `state`; both sites update their loadings at the same time."""

@@ -2,6 +2,7 @@
 
 import hashlib
 import hmac
+from concurrent.futures import Executor
 
 import numpy as np
 
@@ -19,8 +20,8 @@ def compute_slot_order(dataset: PreparedDataset, spec: Spec) -> Array:
     return np.argsort(sort_keys, kind="stable").astype(np.int32)
 
 
-def create_model(dataset: PreparedDataset, spec: Spec) -> SiteModel:
-    return SiteModel(dataset, dataset.side, spec, compute_slot_order(dataset, spec))
+def create_model(dataset: PreparedDataset, spec: Spec, executor: Executor | None) -> SiteModel:
+    return SiteModel(dataset, dataset.side, spec, compute_slot_order(dataset, spec), executor)
 
 
 class EncodedRound:

@@ -1,5 +1,6 @@
 """A site's half of a succeeded run, as it is stored."""
 
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from dataclasses import dataclass
 from pathlib import Path
@@ -15,6 +16,7 @@ from fedmatch.protocol.records import RunRecord
 from fedmatch.site.computation import create_model
 from fedmatch.site.layout import SiteLayout, load_layout
 from fedmatch.site.storage import RunStorage
+from fedmatch.system import get_default_thread_count
 from fedmatch.transport.signatures import read_identity
 
 
@@ -76,4 +78,5 @@ def load_half(directory: Path, run_id: str) -> Half:
     dataset, storage = load_dataset(layout.get_dataset_directory(spec.get_dataset(side))), RunStorage(layout)
     verify_dataset(dataset)
     stored_cells = storage.read_result(run_id, record.commits[-1].version)
-    return Half(record, dataset, create_model(dataset, spec), _read_final_state(storage, record), stored_cells)
+    model = create_model(dataset, spec, ThreadPoolExecutor(get_default_thread_count()))
+    return Half(record, dataset, model, _read_final_state(storage, record), stored_cells)

@@ -3,6 +3,7 @@
 import logging
 import threading
 from collections.abc import Callable, Sequence
+from concurrent.futures import Executor
 from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any
@@ -43,6 +44,8 @@ class SiteHost:
     verifier: RecordVerifier
     on_milestone: Callable[[], None]
     """Called when a record gains what every server has to learn: a request, a command or an outcome."""
+    cell_executor: Executor | None = None
+    """Shared by the passes over cells of all runs, so that the first one to start ends first."""
 
     def __post_init__(self) -> None:
         result_run_ids = self.ledger.list_result_run_ids()
@@ -136,7 +139,8 @@ class SiteHost:
     def _get_model(self, context: RunContext, record: RunRecord) -> SiteModel:
         if context.model is None:
             self._check_request(record)
-            context.model = create_model(self.library.authorize_run(record.request), record.request.spec)
+            dataset = self.library.authorize_run(record.request)
+            context.model = create_model(dataset, record.request.spec, self.cell_executor)
         return context.model
 
     def _write_result(self, context: RunContext, record: RunRecord, checkpoint: instructions.Checkpoint) -> None:

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -22,14 +23,13 @@ from fedmatch.site.library import DatasetLibrary
 from fedmatch.site.releases import ReleaseHandler
 from fedmatch.site.runs import RunQueue
 from fedmatch.site.storage import RunStorage
-from fedmatch.system import count_cores
+from fedmatch.system import get_default_thread_count
 from fedmatch.transport.connection import Connection, LinkOptions
 from fedmatch.transport.endpoints import maintain_connection
 from fedmatch.transport.signatures import read_identity
 
 _LOGGER = logging.getLogger(__name__)
 _SERVER_LINK = LinkOptions(messages.ServerToSite, messages.MAX_MESSAGE_BYTES, heartbeat_seconds=1.0)
-_MAX_DEFAULT_THREADS = 8
 _STATUS_INTERVAL_SECONDS = 1.0
 _MIN_STATUS_INTERVAL_SECONDS = 0.05
 
@@ -49,7 +49,7 @@ class _Site:
         self._links: dict[str, _ServerLink] = {}
         self._is_changed = asyncio.Event()
         self._loop = asyncio.get_running_loop()
-        thread_count = layout.config.thread_count or min(count_cores(), _MAX_DEFAULT_THREADS)
+        thread_count = layout.config.thread_count or get_default_thread_count()
         site = read_identity(layout.directory).name
         library = DatasetLibrary(layout, site, thread_count)
         self._audit_log = AuditLog(layout)
@@ -61,6 +61,7 @@ class _Site:
             Egress(site, library, self._audit_log),
             RecordVerifier(layout.directory),
             on_milestone=lambda: self._call_on_loop(self._mark_records_changed),
+            cell_executor=ThreadPoolExecutor(thread_count),
         )
         self._releases = ReleaseHandler(layout, self._host)
         self._queue = RunQueue(self._host, thread_count)
