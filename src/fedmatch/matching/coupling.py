@@ -15,12 +15,12 @@ from fedmatch.protocol.spec import DEFAULT_SAMPLE_SIZE, Parameters
 _NORM = 1400
 """The norm of an encoded unit vector. With its two bias coordinates it stays within the solver's limit."""
 _MAX_BIAS = 1.3
-_COPIES_PER_ROW = 4
+_COPIES_PER_ROW = 6
 _NOMINAL_LEVEL = 0.4
 """The fraction of a meta-cell's copies that are matched if both sites have the same composition."""
 _MIN_LEVEL = 0.02
-_FIRST_PENALTY, _LAST_PENALTY = 0.3, 0.03
-_JITTER = 0.4
+_FIRST_PENALTY, _LAST_PENALTY = 0.2, 0.03
+_JITTER = 0.35
 _LOCAL_THRESHOLD_WEIGHT = 0.8
 _REFERENCE_COUNT = 1000
 _THRESHOLD_MARGIN = 0.03

@@ -14,7 +14,7 @@ from fedmatch.protocol.spec import Side, Spec
 EMBEDDING_OWN_WEIGHT = 0.65
 """The weight of a meta-cell itself when its embedding is smoothed on the graph."""
 _OWN_WEIGHT = 0.5
-_REGRESSION_WEIGHT = 0.3
+_REGRESSION_WEIGHT = 0.4
 _REGRESSION_RIDGE = 0.1
 _FRAME_FACTOR = 4
 _LINKS_PER_CHUNK = 32

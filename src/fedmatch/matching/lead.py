@@ -27,11 +27,12 @@ Metrics = dict[str, tuple[float, ...]]
 
 _MAX_LINK_COUNT = 128
 _MIN_AGREEMENT = 0.1
-_FIRST_LINK_SHARE, _LAST_LINK_SHARE = 0.8, 0.35
-_SUPPORT_LINK_SHARE = 0.7
-_FINAL_DIMENSION = 32
+_FIRST_LINK_SHARE, _LAST_LINK_SHARE = 0.8, 0.33
+_SUPPORT_LINK_SHARE = 0.5
+_FINAL_DIMENSION = 16
+"""Cells choose among the pairs with all components, so the final assignment needs only the leading ones."""
 _THRESHOLD_SAMPLE_SIZE = 1000
-_THRESHOLD_FACTOR = 10.0
+_THRESHOLD_FACTOR = 15
 _PIVOT_FRACTION = 0.7
 _NO_PAIRS = "no pair of meta-cells is similar enough to be matched: the datasets are unrelated"
 
