@@ -112,7 +112,7 @@ def test_absent_site_does_not_block_the_replay_of_other_runs(cluster, twin):
 
 
 def test_site_that_rejoins_with_stale_scores_catches_up(cluster, twin):
-    """The site returns with checkpoints that are older than the last commit, which it had acknowledged."""
+    """The site returns with checkpoint files that are intact, but hold the state of another round."""
     site = cluster.nodes["protein-1"]
     with site.hold_messages("reply", "Accept") as list_held_runs:
         run_id = submit_run(cluster)

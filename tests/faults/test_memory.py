@@ -44,13 +44,20 @@ def test_concurrent_full_size_runs_queue_instead_of_exhausting_memory(tmp_path):
         def submit_runs(seeds):
             return [cluster.client.submit_run("protein", "rna", seed=seed, sample_size="all").run_id for seed in seeds]
 
+        def list_admitted_runs():
+            return {event["records"][0]["run"] for event in cluster.read_events("server-1", "send", "Open")}
+
         def list_started_runs(site):
             return {event["run"] for event in cluster.read_events(site, "send", "StepOutput")}
 
         # While no solve ends, every admitted run keeps its model at the sites and its summaries at the server.
         with cluster.nodes["shard-1"].hold_messages("request", "Solve", first_round_index=0) as list_held_runs:
             run_ids = submit_runs(range(40))
-            wait_until(lambda: list_held_runs() and list_started_runs("protein") == list_started_runs("rna"))
+            wait_until(
+                lambda: (
+                    list_held_runs() and list_admitted_runs() == list_started_runs("protein") & list_started_runs("rna")
+                )
+            )
             initial_bytes = read_peak_rss_bytes(cluster)
             run_ids += submit_runs(range(40, 200))
             final_bytes, started_run_ids = read_peak_rss_bytes(cluster), list_started_runs("protein")
