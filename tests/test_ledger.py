@@ -232,6 +232,16 @@ def test_damage_outside_the_records_is_found_at_the_start(open_ledger, tmp_path,
     assert ledger.list_unsettled_records() == [record]
 
 
+def test_corrupt_record_is_found_at_the_start_without_being_asked_for(open_ledger, tmp_path):
+    ledger = open_ledger()
+    ledger.store_records([create_ended_run(0)])
+    ledger.close()
+    flip_record_byte(tmp_path / "ledger")
+    with pytest.raises(LedgerError):
+        open_ledger().read_cursor("peer")
+    assert list((tmp_path / "ledger").glob("*.corrupt-*"))
+
+
 def test_quarantine_during_a_pull_does_not_skip_the_earlier_records(open_ledger, tmp_path):
     source, ledger, first, second = open_ledger("source"), open_ledger(), create_run(0), create_run(1)
     source.store_records([first])

@@ -89,8 +89,9 @@ class Client:
             else:
                 raise InputError(data.decode(errors="replace"))
         if len(errors) == len(self._servers):
-            is_missing = all(isinstance(error, NotFoundError) for error in errors)
-            raise (NotFoundError if is_missing else UnavailableError)("; ".join(dict.fromkeys(map(str, errors))))
+            missing = [error for error in errors if isinstance(error, NotFoundError)]
+            error_type = NotFoundError if len(missing) == len(errors) else UnavailableError
+            raise error_type("; ".join(dict.fromkeys(map(str, errors)))) from next(iter(missing), None)
 
     def _query_server(self, request: api.Request, reply_type: type[_Reply], key: str | None = None) -> _Reply:
         return next(self._query_servers(request, reply_type, key or secrets.token_hex(4)))[1]
@@ -105,13 +106,14 @@ class Client:
                 if status.is_terminal or status.server == name:
                     return status
                 statuses.append(status)
-        except NotFoundError as error:
+        except (NotFoundError, UnavailableError) as error:
             return self._repeat_requests(run_id, error)
         return max(statuses, key=lambda status: (status.rounds, -len(status.waiting_for)))
 
-    def _repeat_requests(self, run_id: str, error: NotFoundError) -> api.RunStatus:
-        """Restore a run that every server has lost, or raise `error` if this client has no copy of it."""
-        if (requests := self._confirmed_requests.get(run_id)) is None:
+    def _repeat_requests(self, run_id: str, error: NotFoundError | UnavailableError) -> api.RunStatus:
+        """Restore a run that is unknown to the servers that answered; otherwise, or without a copy, raise `error`."""
+        requests = self._confirmed_requests.get(run_id)
+        if requests is None or not isinstance(error.__cause__, NotFoundError):
             raise error
         return [self._query_server(request, api.RunStatus, run_id) for request in requests][-1]
 
@@ -217,7 +219,7 @@ class Client:
         request = api.CommandRun(self._sign_statement(RunCommand(action, _validate_run_id(run_id))))
         try:
             status = self._query_server(request, api.RunStatus, run_id)
-        except NotFoundError as error:
+        except (NotFoundError, UnavailableError) as error:
             self._repeat_requests(run_id, error)
             status = self._query_server(request, api.RunStatus, run_id)
         self._confirmed_requests.get(run_id, []).append(request)

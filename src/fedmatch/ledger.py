@@ -217,7 +217,7 @@ class Ledger:
 
 
 def _verify_database(database: sqlite3.Connection, version: int) -> None:
-    """Find the damage that record checksums miss: a corrupt index hides records, and a corrupt schema fails queries."""
+    """Find damage now: a corrupt index hides records, and a corrupt record that only an export reads is never fixed."""
     query = "SELECT sql FROM sqlite_master ORDER BY name"
     with closing(sqlite3.connect(":memory:")) as empty:
         expected_schema = empty.executescript(_SCHEMA).execute(query).fetchall()
@@ -229,11 +229,17 @@ def _verify_database(database: sqlite3.Connection, version: int) -> None:
         is_valid = False
     if not is_valid or database.execute("PRAGMA integrity_check(1)").fetchone() != ("ok",):
         raise _ChecksumError("the database fails its integrity check")
+    for checksum, data in database.execute("SELECT checksum, record FROM runs"):
+        _verify_checksum(checksum, data)
+
+
+def _verify_checksum(checksum: int, data: bytes) -> None:
+    if not isinstance(data, bytes) or zlib.crc32(data) != checksum:
+        raise _ChecksumError("a run record does not match its checksum")
 
 
 def _decode_record(checksum: int, data: bytes) -> RunRecord:
-    if not isinstance(data, bytes) or zlib.crc32(data) != checksum:
-        raise _ChecksumError("a run record does not match its checksum")
+    _verify_checksum(checksum, data)
     return _DECODER.decode(data)
 
 

@@ -18,7 +18,7 @@ import msgspec
 
 from fedmatch.cli.main import main as run_fedmatch
 from fedmatch.files import create_directory, write_file
-from fedmatch.ledger import LEDGER_FILE_NAME, Ledger
+from fedmatch.ledger import LEDGER_FILE_NAME, Ledger, LedgerError
 from fedmatch.protocol import messages
 from fedmatch.protocol.api import MAX_LIST_COUNT
 from fedmatch.protocol.records import RunRecord
@@ -160,7 +160,7 @@ def _read_disk(data_directory):
 
     The ledger is read from a copy, so that the node itself recovers the original.
     """
-    with suppress(OSError), tempfile.TemporaryDirectory() as copy_directory:
+    with suppress(OSError, LedgerError), tempfile.TemporaryDirectory() as copy_directory:
         previous_process_id = (data_directory / MARKER_FILE_NAME).read_text()
         for name in (LEDGER_FILE_NAME, f"{LEDGER_FILE_NAME}-wal"):
             with suppress(FileNotFoundError):
