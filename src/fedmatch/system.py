@@ -1,8 +1,11 @@
 """Properties of this machine."""
 
+import ctypes
 import os
 
 _MAX_DEFAULT_THREADS = 8
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
+"""Parameters of glibc's mallopt."""
 
 
 def count_cores() -> int:
@@ -13,3 +16,9 @@ def count_cores() -> int:
 def get_default_thread_count() -> int:
     """Return the size of a site's thread pools; beyond it, the GIL limits the gain."""
     return min(count_cores(), _MAX_DEFAULT_THREADS)
+
+
+def configure_allocator() -> None:
+    """Let all threads reuse each other's freed arrays, instead of faulting in new pages; see journal/speed-sites.md."""
+    for parameter, value in ((_M_ARENA_MAX, 1), (_M_MMAP_THRESHOLD, 32 << 20), (_M_TRIM_THRESHOLD, 128 << 20)):
+        ctypes.CDLL(None).mallopt(parameter, value)

@@ -10,12 +10,14 @@ from fedmatch.files import lock_directory
 
 
 def _run_node(directory: Path, role: str, serve: Callable[[Path], Coroutine[Any, Any, None]]) -> None:
+    from fedmatch.system import configure_allocator
     from fedmatch.transport.service import run_service
     from fedmatch.transport.signatures import read_identity
 
     if (identity := read_identity(directory)).role != role:
         raise InputError(f"the certificate in {directory} is that of {identity}, expected a {role}")
     lock_directory(directory)
+    configure_allocator()
     run_service(directory, serve(directory))
 
 
