@@ -5,14 +5,19 @@ Example: python -m benchmarks.burst --directory .cache/burst --wide-area
 
 import argparse
 import json
+import os
 import random
 import re
 import statistics
+import subprocess
 import sys
 import tempfile
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
+
+import psutil
 
 from benchmarks.load import draw_site_pairs, execute_runs, find_record_violations, get_percentile, plan_runs
 from benchmarks.scoring import MIN_ACCURACY, ResultScorer
@@ -31,6 +36,7 @@ from fedmatch.system import count_cores
 from fedmatch.transport.config import NodeConfig
 
 _SINGLE_RUN_COUNT = 3
+_ROLES = ("site", "server", "shard")
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -42,6 +48,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--metacells", type=int, default=60_000)
     parser.add_argument("--servers", type=int, default=1)
     parser.add_argument("--shards", type=int, default=max(count_cores() * 3 // 4, 1))
+    parser.add_argument("--active-shards", type=int, help="stop the other shards before the runs; default: all")
     parser.add_argument("--runs", type=int, default=40)
     parser.add_argument("--sample-size", type=parse_sample_size, default=DEFAULT_SAMPLE_SIZE)
     parser.add_argument("--seed", type=int, default=0, help="selects the site pairs and the runs' seeds")
@@ -63,17 +70,36 @@ def prepare_cluster(directory: Path, arguments: argparse.Namespace) -> LocalClus
     return cluster
 
 
+def list_running_processes(cluster: LocalCluster, role: str) -> list[psutil.Process]:
+    return list(filter(None, map(cluster.find_process, cluster.list_names(role))))
+
+
 def read_core_seconds(cluster: LocalCluster) -> dict[str, float]:
     """Return the CPU time of each role's processes."""
     return {
-        role: sum(sum(cluster.find_process(name).cpu_times()[:2]) for name in cluster.list_names(role))
-        for role in ("site", "server", "shard")
+        role: sum(sum(process.cpu_times()[:2]) for process in list_running_processes(cluster, role)) for role in _ROLES
     }
 
 
-def read_peak_rss_bytes(cluster: LocalCluster, name: str) -> int:
-    status = Path(f"/proc/{cluster.find_process(name).pid}/status").read_text()
-    return int(re.search(r"VmHWM:\s+(\d+) kB", status)[1]) * 1024
+def read_peak_rss_bytes(process: psutil.Process) -> int:
+    return int(re.search(r"VmHWM:\s+(\d+) kB", Path(f"/proc/{process.pid}/status").read_text())[1]) * 1024
+
+
+def measure_restart_seconds(cluster: LocalCluster, name: str) -> float:
+    """Return the time from starting the stopped node `name` until the whole cluster is ready again."""
+    cluster.stop_processes([name])
+    start_time = time.monotonic()
+    cluster.start_processes()
+    cluster.wait_until_ready()
+    return round(time.monotonic() - start_time, 2)
+
+
+def measure_status_seconds(cluster: LocalCluster, run_id: str) -> float:
+    """Return the duration of `fedmatch run status`, process start included."""
+    command = [sys.executable, "-m", "fedmatch", "run", "status", run_id, "--cluster", cluster.directory]
+    start_time = time.monotonic()
+    subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+    return round(time.monotonic() - start_time, 2)
 
 
 def read_max_upload_bytes(cluster: LocalCluster, run_ids: set[str]) -> int:
@@ -90,6 +116,7 @@ def measure_burst(cluster: LocalCluster, arguments: argparse.Namespace) -> dict[
     client, sites = Client(cluster.directory), cluster.list_names("site")
     pairs = draw_site_pairs(sites[0::2], sites[1::2], _SINGLE_RUN_COUNT + arguments.runs, arguments.seed)
     plans = plan_runs(client, pairs, 1000 * arguments.seed, arguments.sample_size, links=get_links())
+    load_average = os.getloadavg()[0]
     single_runs = [execute_runs(client, [plan])[0] for plan in plans[:_SINGLE_RUN_COUNT]]
     start_seconds = read_core_seconds(cluster)
     burst = execute_runs(client, plans[_SINGLE_RUN_COUNT:])
@@ -105,9 +132,8 @@ def measure_burst(cluster: LocalCluster, arguments: argparse.Namespace) -> dict[
     violations += [f"a run has the accuracy {accuracy:.3f}" for accuracy in accuracies if accuracy < MIN_ACCURACY]
     for violation in violations:
         print(violation, file=sys.stderr)
-    peak_bytes = {
-        role: max(read_peak_rss_bytes(cluster, name) for name in cluster.list_names(role)) for role in core_seconds
-    }
+    peak_bytes = {role: max(map(read_peak_rss_bytes, list_running_processes(cluster, role))) for role in _ROLES}
+    status_seconds = measure_status_seconds(cluster, plans[0].run_id)
     for plan, record in zip(plans, records, strict=True):
         if record.is_settled:
             client.remove_run(plan.run_id)
@@ -120,6 +146,8 @@ def measure_burst(cluster: LocalCluster, arguments: argparse.Namespace) -> dict[
         "peak_rss_bytes": max(peak_bytes.values()),
         "core_seconds_by_role": {role: round(seconds, 2) for role, seconds in core_seconds.items()},
         "peak_rss_bytes_by_role": peak_bytes,
+        "run_status_seconds": status_seconds,
+        "load_average_before": round(load_average, 1),
         "mean_accuracy": round(statistics.fmean(accuracies or [0.0]), 3),
         "min_accuracy": round(min(accuracies, default=0.0), 3),
         "runs": len(burst),
@@ -136,7 +164,10 @@ def main() -> int:
             stack.enter_context(limit_link(get_node_directory(cluster.directory, site), 0.04, 100e6))
         stack.callback(cluster.stop_processes)
         start_cluster(cluster)
-        figures = measure_burst(cluster, arguments)
+        restart_seconds = {role: measure_restart_seconds(cluster, cluster.list_names(role)[0]) for role in _ROLES}
+        if arguments.active_shards:
+            cluster.stop_processes(cluster.list_names("shard")[arguments.active_shards :])
+        figures = measure_burst(cluster, arguments) | {"restart_seconds_by_role": restart_seconds}
     print(json.dumps(figures))
     return int(figures["violations"] != 0)
 
