@@ -72,6 +72,7 @@ def _hash_arrays(*arrays: Array) -> bytes:
 
 def scan_source(source: CellSource, cell_names: Any, value_scale: ValueScale, workers: Workers) -> SourceScan:
     """Validate, hash and sample `source`. The hash covers the feature names, `cell_names` and the values."""
+    pa.default_memory_pool().release_unused()  # Reading 5 million names leaves over 1 GB of freed pages in the pool.
     initial_rate = min(1.0, _MAX_SAMPLE_CELLS / source.cell_count)
     is_empty = np.empty(source.cell_count, bool)
 
