@@ -15,9 +15,9 @@ from fedmatch.protocol.spec import ALGORITHM_VERSION
 from fedmatch.transport.connection import Connection
 
 _LOGGER = logging.getLogger(__name__)
-_MAX_ATTEMPTS = 3
+_MAX_FAILURES = 3
 _MAX_SILENCE_SECONDS = 1.2
-"""A shard that is silent for longer loses its solve, well before its connection times out."""
+"""The solve of a shard that is silent for longer also starts on another one, well before the connection times out."""
 _SILENCE_CHECK_SECONDS = 0.2
 _MAX_SCAN_SHARDS = 7
 _MIN_SHARED_SUMMARY_BYTES = 400_000
@@ -99,30 +99,39 @@ class ShardPool:
         return shards
 
     async def solve_round(self, message: messages.Solve, run_count: int) -> messages.Solved:
-        """Return the solution from any shard. `run_count` runs, this one included, share the shards."""
-        for _ in range(_MAX_ATTEMPTS):
-            lead = await self._acquire_shard()
-            scan_shards = self._reserve_scan_shards(message, run_count)
-            try:
-                return await _call_lead(lead, replace(message, scan_shards=tuple(s.address for s in scan_shards)))
-            except UnavailableError as error:
-                cause = f"shard {lead.address.name}: {error}"
-                _LOGGER.warning("a solve failed on %s", cause, extra={"run_id": message.position.run_id})
-            finally:
-                self._release_shards([lead, *scan_shards])
+        """Return the solution from any shard. `run_count` runs, this one included, share the shards.
+
+        A silent lead may only be overloaded, so it keeps its solve while a second attempt starts; the first reply wins.
+        """
+        attempts: dict[asyncio.Task[messages.Solved], list[Shard]] = {}
+        causes: list[str] = []
+        try:
+            while len(causes) < _MAX_FAILURES:
+                if all(shards and not shards[0].is_responsive for shards in attempts.values()):
+                    reserved: list[Shard] = []
+                    attempts[asyncio.create_task(self._attempt_solve(message, run_count, reserved))] = reserved
+                done, _ = await asyncio.wait(attempts, timeout=_SILENCE_CHECK_SECONDS, return_when="FIRST_COMPLETED")
+                for attempt in done:
+                    lead = attempts.pop(attempt)[0]
+                    try:
+                        return attempt.result()
+                    except UnavailableError as error:
+                        causes.append(f"shard {lead.address.name}: {error}")
+                        _LOGGER.warning("a solve failed on %s", causes[-1], extra={"run_id": message.position.run_id})
+        finally:
+            for attempt in attempts:
+                attempt.cancel()
         round_index = message.position.round_index
-        raise RejectionError("unavailable", f"{_MAX_ATTEMPTS} solves of round {round_index} failed, last on {cause}")
+        raise RejectionError("unavailable", f"{len(causes)} solves of round {round_index} failed, last on {causes[-1]}")
 
-
-async def _call_lead(lead: Shard, message: messages.Solve) -> messages.Solved:
-    call = asyncio.create_task(lead.connection.call(message))
-    try:
-        while not (await asyncio.wait([call], timeout=_SILENCE_CHECK_SECONDS))[0]:
-            if not lead.is_responsive:
-                raise UnavailableError(f"silent for {lead.connection.silence_seconds:.1f} s")
-    finally:
-        call.cancel()
-    reply = call.result()
-    if not isinstance(reply, messages.Solved):
-        raise UnavailableError(f"expected Solved, got {type(reply).__name__}")
-    return reply
+    async def _attempt_solve(self, message: messages.Solve, run_count: int, reserved: list[Shard]) -> messages.Solved:
+        """Fill `reserved` with a lead and its scan shards. They stay busy until the lead replies, even if cancelled."""
+        reserved.append(await self._acquire_shard())
+        reserved += self._reserve_scan_shards(message, run_count)
+        request = replace(message, scan_shards=tuple(shard.address for shard in reserved[1:]))
+        call = asyncio.create_task(reserved[0].connection.call(request))
+        call.add_done_callback(lambda _: self._release_shards(reserved))
+        reply = await asyncio.shield(call)
+        if not isinstance(reply, messages.Solved):
+            raise UnavailableError(f"expected Solved, got {type(reply).__name__}")
+        return reply
