@@ -1,0 +1,71 @@
+# The fault experiment and its checker
+
+## Problem
+
+The simulator runs the state machines, but not the schedulers, sockets, threads, SQLite files or the client. The
+promises needed a check on real processes, by a model that had not written the system.
+
+## The list that the checks were written from
+
+| Source | Promise |
+|---|---|
+| Promises 1 to 5 | See docs/guarantees.md |
+| Protocol | One version for each round; a checkpoint is flushed before its acknowledgement; success means that both sites hold their halves; a repeated submit is harmless; a confirmed submit is never lost; a reported outcome never changes; a cancellation stops the work |
+| Recovery | A server with an old disk merges before it answers and names unreported sites; a site with an empty disk replays; the audit log survives in the mirror; every server has the full run list; three shard crashes pause a run |
+| Load | A slow or absent site delays only its own runs; runs queue instead of exhausting memory |
+| Privacy | Only meta-cell-level arrays leave, after their audit entry; errors hold no name, value or path; no server file holds a slot; a server cannot lower a floor; identity comes from the certificate |
+
+The checks were written after reading the message types and the code, which the recorder needs, but each one restates a
+line of this list. The pause after stalled work is not checked on real processes.
+
+## Design choices
+
+| Question | Options | Choice and reason |
+|---|---|---|
+| Where to record | Hooks in the product; a TLS-terminating proxy; a launcher that wraps `Connection` | The launcher. It needs no product change, and it also sees `fsync` and ledger writes |
+| Ordering | Wall clocks; order within a process | Both. A commit follows its acknowledgements by about a millisecond, far below the 0.2 s clock tolerance, so the sharp checks use one process's order |
+| Full disk | A small tmpfs; `RLIMIT_FSIZE` | The limit: it needs no root, leaves no mount behind, and keeps `fsync` real. It would stop the record too, so that passes through a pipe |
+| Twins | One for each run; a pool of specs | 60 specs, each run once before the faults. One twin for each run would double the cost |
+| Aim | Random times; wait for a round | The injector reads the end of the target's record and strikes within 0.1 s of a step. The checker confirms it: 298 and 300 of 300 in the first two long runs |
+| Named tests | Sleep and hope; hold a message | A second launcher holds a chosen request or reply while heartbeats continue |
+
+## Errors of the checker
+
+Each was traced in the record before the checker changed. No limit, seed or workload changed. No second reader has
+reviewed these corrections.
+
+| False report | Cause | Correction |
+|---|---|---|
+| 17 unflushed checkpoints | Flushes were keyed by version, and two runs of one spec share versions | Keyed by run and version |
+| 1,116 missing audit entries | The entries saved before a site lost both disks were not read | Read them |
+| 297 late pauses | The virtual machine was suspended for 16 s: no process has an event then, the wall clock stepped and the monotonic clock did not | The client records clock steps, and durations start after the last one |
+| 6 missing audit entries | One site's log was collected while another site's export was still causing a replay | Logs are collected after the sites have stopped |
+| 11 results before their `Finish` | Call ids restart with the process, so a later replay overwrote the request | Requests and replies are paired within a process |
+| A shard "exited by itself" | It got SIGHUP while stopped, in the second in which the shell that had started the experiment exited. The product never sends that signal | Nodes start in their own session. The same seed was then run again |
+| A server exited at every start | The launcher's own read of the ledger raised an exception on a corrupt record | The launcher treats that disk as changed. The incident also exposed two product bugs |
+| 71 MiB of growth in the memory test | The baseline was read after two of the four admitted runs had computed | It is read after all of them |
+
+## Can the checks fail?
+
+`test_promises.py` edits a real record in 33 ways, at least one for each of the 22 checks. Three defects were also put
+into the product:
+
+| Defect | Violations |
+|---|---|
+| No `fsync` of a checkpoint | 299 in 6 runs |
+| Score blocks leave without an audit entry | 504 in 8 runs |
+| The driver does not store its commits | **0** at first: the only check compared announcements with the disk after a kill, which few of the faults are. A new check orders ledger writes and sends: 182 in 8 runs |
+
+## Results
+
+14 sites of 4,000 cells, 3 servers, 6 shards and 40 runs in flight, on 8 cores of a busy shared machine. Every row
+covers all 36 pairs of fault kind and role in mid-round. [faults-bugs.md](faults-bugs.md) describes the product's bugs.
+
+| Code | Seed | Faults | Runs | Violations |
+|---|---|---|---|---|
+| First version | 0 | 300 | 714 | One lost run and one stale status, besides false reports |
+| After the fixes | 0 | 300 | 1,155 | 0, once the pairing of `Finish` was corrected (same record) |
+| The same, with 4 sites of 200,000 cells, 8 shards that scan for each other, and 2 runs in flight | 2 | 72 | 19, then 14 | The SIGHUP, then 0 |
+| The same | 1 | 300 | Not counted | Stopped by hand: the launcher kept a server down, and three lost runs were not restored |
+| With the 11-round method (ce00945) | 0 | 300 | 682 | 0 |
+| With all fixes (dea4548) | 1 | 300 | 544 | 0 |
