@@ -27,7 +27,7 @@ Metrics = dict[str, tuple[float, ...]]
 
 _MAX_LINK_COUNT = 128
 _MIN_AGREEMENT = 0.1
-_FIRST_LINK_SHARE, _LAST_LINK_SHARE = 0.8, 0.33
+_FIRST_LINK_SHARE, _LAST_LINK_SHARE = 0.9, 0.33
 _SUPPORT_LINK_SHARE = 0.5
 _FINAL_DIMENSION = 16
 """Cells choose among the pairs with all components, so the final assignment needs only the leading ones."""

@@ -13,12 +13,12 @@ from fedmatch.numerics import compile_kernel
 _MAX_LINK_COUNT = 40
 _ROW_COUNT = 3000
 _PERMUTATION_COUNT = 1999
-_MAX_P_VALUES = ((16, 0.01), (12, 0.05), (9, 0.1), (7, 0.3), (0, 1.0))
+_MAX_P_VALUES = ((16, 0.02), (13, 0.05), (9, 0.1), (7, 0.3), (0, 1.0))
 """By minimum link count. Few links have few permutations, and correct ones cannot reach a small p-value."""
 _VALUE_SCALE = 16
 _MAX_RELATIVE_NORM = 2.0
 """Relative to the median row; a few outliers would otherwise dominate the third moments."""
-_CONSTANT = 0.5
+_CONSTANT = 0.7
 """In standard deviations; its products with two links are the second moments."""
 
 
@@ -43,7 +43,7 @@ class Verdict(NamedTuple):
 def _compute_moments(links: Array, masses: Array, reliabilities: Array) -> Array:
     """Return the means of all products of three columns, one of which may be a constant that follows the links."""
     values = links[draw_sample(masses, _ROW_COUNT, 0.5)].astype(np.float64)
-    values = divide_safely((values - values.mean(axis=0)) * reliabilities, np.sqrt(np.square(reliabilities).mean()))
+    values = (values - values.mean(axis=0)) * (reliabilities * np.sqrt(reliabilities))
     norms = compute_norms(values)
     values *= np.minimum(1, divide_safely(_MAX_RELATIVE_NORM * np.median(norms), norms))[:, None]
     values = np.column_stack([values, np.full(len(values), _CONSTANT * values.std())])
@@ -76,14 +76,13 @@ def compute_verdict(links: list[Array], masses: list[Array], reliabilities: list
     triples = triples[
         np.where(third == count, (first < second) & (second < count), first < third)
     ]  # Two links or more.
-    multiplicities = np.where((triples[:, 0] < triples[:, 1]) & (triples[:, 1] < triples[:, 2]), 6, 3)
     protein_terms, rna_terms = (values[tuple(triples.T)] for values in moments)
 
     permutations = np.tile(np.arange(count + 1, dtype=np.uint8), (_PERMUTATION_COUNT + 1, 1))
     permutations[1:, :count] = np.argsort(draw_uniform([seed], _PERMUTATION_COUNT, count), axis=1, kind="stable")
     scores = np.empty(len(permutations))
-    _score_permutations(protein_terms * multiplicities, moments[1], triples, permutations, scores)
-    protein_norm, rna_norm = (np.sqrt((multiplicities * terms * terms).sum()) for terms in (protein_terms, rna_terms))
+    _score_permutations(protein_terms, moments[1], triples, permutations, scores)
+    protein_norm, rna_norm = (np.sqrt((terms * terms).sum()) for terms in (protein_terms, rna_terms))
     scores = divide_safely(scores, protein_norm * rna_norm)
 
     max_p_value = next(value for min_count, value in _MAX_P_VALUES if count >= min_count)
