@@ -3,8 +3,7 @@
 import numpy as np
 
 from fedmatch.arrays import Array
-from fedmatch.matching.coupling import compute_similarities
-from fedmatch.matching.vectors import normalize_rows, transform_rows
+from fedmatch.matching.vectors import compute_similarities, normalize_rows, transform_rows
 from fedmatch.numerics import compile_kernel
 
 CANDIDATE_COUNT = 64

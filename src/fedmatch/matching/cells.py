@@ -15,7 +15,7 @@ from fedmatch.matching.wire import COMPONENT_COUNT, UNIT_SCALE
 UNMATCHED, PROPAGATED, PIVOT = 0, 1, 2
 _SHARPNESS = 12
 _FIXED_POINT_SCALE = 2**20
-_INTERCEPT, _SIMILARITY_SLOPE, _CONSENSUS_SLOPE, _SHIFT_SLOPE = -6.7, 3.5, 6.5, -1.5
+_INTERCEPT, _SIMILARITY_SLOPE, _CONSENSUS_SLOPE, _SHIFT_SLOPE = -6.2, 3.45, 5.9, -1.4
 """A logistic regression of accuracy, fitted on the tuning datasets; see journal/method-confidence.md."""
 
 

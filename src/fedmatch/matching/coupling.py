@@ -8,7 +8,7 @@ from fedmatch.arrays import Array
 from fedmatch.assignment.solver import solve_assignment
 from fedmatch.assignment.tasks import ScanPool
 from fedmatch.matching.sampling import draw_sample, draw_uniform
-from fedmatch.matching.vectors import compute_logarithm, normalize_rows
+from fedmatch.matching.vectors import compute_logarithm, compute_similarities, normalize_rows
 from fedmatch.matching.wire import FINAL_ROUND_INDEX, encode_values
 from fedmatch.protocol.spec import DEFAULT_SAMPLE_SIZE, Parameters
 
@@ -38,14 +38,6 @@ class Coupling(NamedTuple):
 
     rows: tuple[Array, Array]
     mean_gap: float
-
-
-def compute_similarities(left: Array, right: Array) -> Array:
-    """Return the dot products of unit vectors. Rounding them first makes the float32 product exact on any BLAS."""
-    left, right = (np.rint(vectors * _NORM).astype(np.float32) for vectors in (left, right))
-    similarities = left @ right.T
-    similarities /= _NORM**2
-    return similarities
 
 
 def _find_best_similarities(vectors: Array, references: Array) -> Array:

@@ -33,6 +33,7 @@ _FINAL_DIMENSION = 16
 """Cells choose among the pairs with all components, so the final assignment needs only the leading ones."""
 _THRESHOLD_SAMPLE_SIZE = 1000
 _THRESHOLD_FACTOR = 15
+"""A pair may be this many times as distant as the median best pair. Only paired meta-cells can be chosen by cells."""
 _PIVOT_FRACTION = 0.7
 _NO_PAIRS = "no pair of meta-cells is similar enough to be matched: the datasets are unrelated"
 
@@ -61,19 +62,24 @@ def _decode_correlations(summary: Arrays, name: str, length: int | None) -> Arra
     return get_array(summary, name, np.int16, length) / CORRELATION_SCALE
 
 
+def _decode_reliabilities(summaries: list[Arrays], link_count: int) -> list[Array]:
+    return [np.abs(_decode_correlations(summary, "link_reliabilities", link_count)) for summary in summaries]
+
+
 def _round_values(values: Array | Sequence[float]) -> tuple[float, ...]:
     return tuple(round(float(value), 4) for value in values)
 
 
-def _join_vectors(summaries: list[Arrays], links: list[Array], round_index: int, share: float) -> list[Array]:
+def _join_vectors(summaries: list[Arrays], links: list[Array], round_index: int, link_share: float) -> list[Array]:
     """Return each side's unit vectors: the weighted links and, after round 0, the joint embedding beside them.
 
-    The links stay in every round, because an embedding fitted to its own matchings drifts.
+    `link_share` is the links' part of a dot product. They stay in every round, because an embedding that is
+    fitted only to its own matchings drifts.
     """
     link_count = links[0].shape[1]
     if round_index == 0:
         weights = np.ones(link_count)
-        ranking = np.prod([_decode_correlations(summary, "link_reliabilities", link_count) for summary in summaries], 0)
+        ranking = np.prod(_decode_reliabilities(summaries, link_count), axis=0)
     else:
         ranking = np.maximum(_decode_correlations(summaries[0], "link_agreement", link_count), _MIN_AGREEMENT)
         weights = ranking * np.sqrt(ranking)
@@ -86,63 +92,69 @@ def _join_vectors(summaries: list[Arrays], links: list[Array], round_index: int,
         for summary, values in zip(summaries, links, strict=True)
     )
     return [
-        np.hstack([np.sqrt(1 - share) * embedding, np.sqrt(share) * values])
+        np.hstack([np.sqrt(1 - link_share) * embedding, np.sqrt(link_share) * values])
         for embedding, values in zip(embeddings, vectors, strict=True)
     ]
 
 
-def _solve_early_round(
-    parameters: Parameters, round_index: int, summaries: list[Arrays], pool: ScanPool | None
-) -> RoundSolution:
+def _read_samples(summaries: list[Arrays]) -> tuple[list[Array], list[Array]]:
+    """Return the links and the masses of both sides."""
     link_count = get_array(summaries[0], "links", np.int8, None, None).shape[1]
     links = [get_array(summary, "links", np.int8, None, link_count) for summary in summaries]
     masses = [get_array(summaries[index], "masses", np.uint16, len(links[index])) for index in range(2)]
     if not all(values.size for values in links) or not all(values.all() for values in masses):
         raise InputError("a summary has no link, no row or a row of mass 0")
+    return links, masses
 
+
+def _encode_support(own: Sample, partner: Sample) -> Arrays:
+    support, min_support = estimate_support(own, partner)
+    return {
+        "support": encode_values(support, SUPPORT_SCALE, np.int16),
+        "min_support": encode_values(np.array([min_support]), SUPPORT_SCALE, np.int16),
+    }
+
+
+def _solve_early_round(
+    parameters: Parameters, round_index: int, summaries: list[Arrays], pool: ScanPool | None
+) -> RoundSolution:
+    links, masses = _read_samples(summaries)
     metrics: Metrics = {"metacell_counts": _round_values([len(values) for values in links])}
     failure = None
     if round_index == 0:
-        reliabilities = [_decode_correlations(summary, "link_reliabilities", link_count) for summary in summaries]
+        reliabilities = _decode_reliabilities(summaries, links[0].shape[1])
         verdict = compute_verdict(links, masses, reliabilities, parameters.seed)
-        metrics |= {"verdict": _round_values(verdict[:3]), "verdict_p_value": _round_values(verdict[3:])}
+        metrics["verdict"] = _round_values([verdict.agreement, verdict.null_agreement, verdict.required_agreement])
+        metrics["verdict_p_value"] = _round_values([verdict.p_value, verdict.max_p_value])
         failure = verdict.get_failure()
     else:
         correlations = _decode_correlations(summaries[0], "correlations", COMPONENT_COUNT)
         metrics["canonical_correlations"] = _round_values(correlations)
 
-    share = _FIRST_LINK_SHARE + (_LAST_LINK_SHARE - _FIRST_LINK_SHARE) * round_index / (FINAL_ROUND_INDEX - 1)
-    vectors = _join_vectors(summaries, links, round_index, share)
-    samples = [Sample(vectors[index], masses[index]) for index in range(2)]
-    rows, mean_gap = couple_samples(samples, parameters, round_index, pool)
+    link_share = _FIRST_LINK_SHARE + (_LAST_LINK_SHARE - _FIRST_LINK_SHARE) * round_index / (FINAL_ROUND_INDEX - 1)
+    vectors = _join_vectors(summaries, links, round_index, link_share)
+    rows, mean_gap = couple_samples(list(map(Sample, vectors, masses)), parameters, round_index, pool)
     metrics["certified_gap"] = (float(mean_gap),)
-    pair_count = len(rows[0])
-    if pair_count == 0:
+    if len(rows[0]) == 0:
         return RoundSolution({}, {}, RoundReport(0, 0, True, failure or _NO_PAIRS, metrics))
     metrics["mean_correlation"] = _round_values([(vectors[0][rows[0]] * vectors[1][rows[1]]).sum(axis=1).mean()])
     agreement = correlate_columns(links[0][rows[0]], links[1][rows[1]])
     metrics["mean_link_agreement"] = _round_values([agreement.mean()])
 
-    pivots = [np.unique(side_rows, return_inverse=True) for side_rows in rows]
-    pivot_count = min(len(pivot_rows) for pivot_rows, _ in pivots)
+    # A site's pivots are its distinct paired rows, in ascending order; its scores are sent in that order.
+    pair_pivots = [np.unique(side_rows, return_inverse=True)[1].astype(np.int32) for side_rows in rows]
+    pivot_count = min(int(pivots.max()) + 1 for pivots in pair_pivots)
     if failure is not None:
         metrics["link_agreement"] = _round_values(agreement)
         return RoundSolution({}, {}, RoundReport(pivot_count, pivot_count, True, failure, metrics))
-    halves = [
-        {
-            "pair_rows": rows[index].astype(np.int32),
-            "partner_pivots": pivots[1 - index][1].astype(np.int32),
-            "link_agreement": encode_values(agreement, CORRELATION_SCALE, np.int16),
-        }
-        for index in range(2)
-    ]
+    shared = {"link_agreement": encode_values(agreement, CORRELATION_SCALE, np.int16)}
+    protein_half = shared | {"pair_rows": rows[0].astype(np.int32), "partner_pivots": pair_pivots[1]}
+    rna_half = shared | {"pair_rows": rows[1].astype(np.int32), "partner_pivots": pair_pivots[0]}
     if round_index == FINAL_ROUND_INDEX - 1:
-        samples = list(map(Sample, _join_vectors(summaries, links, round_index, _SUPPORT_LINK_SHARE), masses))
-        for index, half in enumerate(halves):
-            support, threshold = estimate_support(samples[index], samples[1 - index])
-            half["support"] = encode_values(support, SUPPORT_SCALE, np.int16)
-            half["min_support"] = encode_values(np.array([threshold]), SUPPORT_SCALE, np.int16)
-    return RoundSolution(halves[0], halves[1], RoundReport(pivot_count, pivot_count, False, None, metrics))
+        protein, rna = map(Sample, _join_vectors(summaries, links, round_index, _SUPPORT_LINK_SHARE), masses)
+        protein_half |= _encode_support(protein, rna)
+        rna_half |= _encode_support(rna, protein)
+    return RoundSolution(protein_half, rna_half, RoundReport(pivot_count, pivot_count, False, None, metrics))
 
 
 def _solve_final_round(first_report: RoundReport, summaries: list[Arrays], pool: ScanPool | None) -> RoundSolution:

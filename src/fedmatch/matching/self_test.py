@@ -13,8 +13,8 @@ from fedmatch.matching.site_model import SiteModel
 from fedmatch.matching.wire import COMPONENT_COUNT, FINAL_ROUND_INDEX
 from fedmatch.protocol.spec import SIDES, Link, Parameters, Spec
 
-_SITE_DIGEST = "8b2f5bc9ed65c7f3"
-_SHARD_DIGEST = "0b853de3b021de8e"
+_SITE_DIGEST = "017fc64a2e86680d"
+_SHARD_DIGEST = "c922947388af4310"
 _ROW_COUNT = 150
 _FEATURES = tuple("abcdef")
 

@@ -31,6 +31,7 @@ from fedmatch.protocol.spec import Side, Spec
 
 _INTERPOLATION_STEP_COUNT = 6
 _WEIGHT_POLE = 1.01
+"""A component of correlation r has the weight sqrt(r / (_WEIGHT_POLE - r)), a bounded signal-to-noise ratio."""
 
 
 class Message(NamedTuple):
@@ -39,6 +40,11 @@ class Message(NamedTuple):
 
 
 Steps = Generator[Message, Arrays, Arrays]
+
+
+def _read_partner_scores(received: Arrays, partner_pivots: Array) -> Array:
+    """Return the partner's scores in pair order."""
+    return get_array(received, "scores", SCORE_TYPE, int(partner_pivots.max()) + 1, COMPONENT_COUNT)[partner_pivots]
 
 
 class SiteModel:
@@ -97,17 +103,13 @@ class SiteModel:
         """Run one PLS pass on the pairs of `state`; both sites update their loadings at the same time."""
         components = self._dataset.metacell_components
         block = Block(components[self._slot_order[state["pivot_slots"]]], state["pair_pivots"])
-        partner_shape = int(state["partner_pivots"].max()) + 1, COMPONENT_COUNT
-
         loadings = state.get("loadings", np.eye(components.shape[1], COMPONENT_COUNT))
         received = yield Message({"scores": block.encode_scores(loadings)}, False)
-        loadings = block.fit_loadings(
-            get_array(received, "scores", SCORE_TYPE, *partner_shape)[state["partner_pivots"]]
-        )
+        loadings = block.fit_loadings(_read_partner_scores(received, state["partner_pivots"]))
         scores = block.encode_scores(loadings)
         received = yield Message({"scores": scores}, False)
         own_scores = scores[state["pair_pivots"]]
-        partner_scores = get_array(received, "scores", SCORE_TYPE, *partner_shape)[state["partner_pivots"]]
+        partner_scores = _read_partner_scores(received, state["partner_pivots"])
 
         if self._side == "protein":
             rotation, _, correlations = align_scores(own_scores, partner_scores)
@@ -144,7 +146,10 @@ class SiteModel:
         half = yield Message(summary, True)
         if not half:  # The run has failed its verdict.
             return {"slots": np.zeros(0, np.int32)}
-        pivot_slots, pair_pivots = np.unique(slots[get_indices(half, "pair_rows", len(slots))], return_inverse=True)
+        pair_rows = get_indices(half, "pair_rows", len(slots))
+        if len(pair_rows) == 0:
+            raise InputError("the received array 'pair_rows' is empty")
+        pivot_slots, pair_pivots = np.unique(slots[pair_rows], return_inverse=True)
         next_state = {
             "pivot_slots": pivot_slots.astype(np.int32),
             "pair_pivots": pair_pivots.astype(np.int32),

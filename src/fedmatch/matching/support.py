@@ -3,9 +3,9 @@
 import numpy as np
 
 from fedmatch.arrays import Array
-from fedmatch.matching.coupling import Sample, compute_similarities
+from fedmatch.matching.coupling import Sample
 from fedmatch.matching.graph import Graph
-from fedmatch.matching.vectors import transform_rows
+from fedmatch.matching.vectors import compute_similarities, transform_rows
 
 MAX_ROW_COUNT = 2000
 _NEIGHBOR_COUNT = 15

@@ -6,6 +6,7 @@ from fedmatch.arrays import Array
 from fedmatch.numerics import compile_kernel
 
 _MIN_SCALE = 1e-12
+_SIMILARITY_SCALE = 1400
 
 
 def freeze_array(values: Array, data_type: type[np.generic]) -> Array:
@@ -37,6 +38,14 @@ def compute_norms(values: Array) -> Array:
 
 def normalize_rows(values: Array) -> Array:
     return divide_safely(values, compute_norms(values)[:, None])
+
+
+def compute_similarities(left: Array, right: Array) -> Array:
+    """Return the dot products of unit vectors. Rounding them first makes the float32 product exact on any BLAS."""
+    left, right = (np.rint(vectors * _SIMILARITY_SCALE).astype(np.float32) for vectors in (left, right))
+    similarities = left @ right.T
+    similarities /= _SIMILARITY_SCALE**2
+    return similarities
 
 
 def compute_logarithm(values: Array) -> Array:

@@ -13,7 +13,7 @@ from fedmatch.numerics import compile_kernel
 _MAX_LINK_COUNT = 40
 _ROW_COUNT = 3000
 _PERMUTATION_COUNT = 1999
-_MAX_P_VALUES = ((16, 0.02), (13, 0.05), (9, 0.1), (7, 0.3), (0, 1.0))
+_MAX_P_VALUES = ((16, 0.015), (13, 0.05), (9, 0.1), (7, 0.3), (0, 1.0))
 """By minimum link count. Few links have few permutations, and correct ones cannot reach a small p-value."""
 _VALUE_SCALE = 16
 _MAX_RELATIVE_NORM = 2.0
@@ -41,7 +41,7 @@ class Verdict(NamedTuple):
 
 
 def _compute_moments(links: Array, masses: Array, reliabilities: Array) -> Array:
-    """Return the means of all products of three columns, one of which may be a constant that follows the links."""
+    """Return the sum of each product of three columns. The columns are the links, followed by a constant."""
     values = links[draw_sample(masses, _ROW_COUNT, 0.5)].astype(np.float64)
     values = (values - values.mean(axis=0)) * (reliabilities * np.sqrt(reliabilities))
     norms = compute_norms(values)
@@ -73,9 +73,8 @@ def compute_verdict(links: list[Array], masses: list[Array], reliabilities: list
     moments = [_compute_moments(links[i][:, selected], masses[i], reliabilities[i][selected]) for i in range(2)]
     triples = np.array(list(itertools.combinations_with_replacement(range(count + 1), 3)), np.uint8)
     first, second, third = triples.T
-    triples = triples[
-        np.where(third == count, (first < second) & (second < count), first < third)
-    ]  # Two links or more.
+    has_two_links = np.where(third == count, (first < second) & (second < count), first < third)
+    triples = triples[has_two_links]
     protein_terms, rna_terms = (values[tuple(triples.T)] for values in moments)
 
     permutations = np.tile(np.arange(count + 1, dtype=np.uint8), (_PERMUTATION_COUNT + 1, 1))
