@@ -18,6 +18,6 @@ def test_cell_results_do_not_depend_on_chunks_or_threads(small_case, small_run, 
         return encode_arrays(model.match_cells(state) | arrays)
 
     expected = compute_results(None)
-    monkeypatch.setattr(embedding, "_METACELLS_PER_CHUNK", 7)
+    monkeypatch.setattr(embedding, "_CELLS_PER_CHUNK", 70)
     with ThreadPoolExecutor(4) as executor:
         assert compute_results(executor) == expected

@@ -13,7 +13,8 @@ from fedmatch.matching.vectors import compute_norms, freeze_array, transform_row
 from fedmatch.matching.wire import COMPONENT_COUNT
 
 _METACELL_WEIGHT = 0.5
-_METACELLS_PER_CHUNK = 512
+_CELLS_PER_CHUNK = 80_000
+"""With smaller chunks, threads mostly wait for the GIL; see journal/speed-sites.md."""
 _TERM_COUNT = 25
 """Components per pass of the kernel. A constant lets the compiler keep the sums in registers."""
 
@@ -108,9 +109,9 @@ class Embedding:
         loadings = allocate_aligned((padded.size,), np.float32)
         loadings[:] = padded.ravel()
 
-        def embed_chunk(start: int) -> None:
-            offsets = all_offsets[start : start + _METACELLS_PER_CHUNK + 1]
-            metacells, cells = slice(start, start + len(offsets) - 1), slice(offsets[0], offsets[-1])
+        def embed_chunk(start: int, stop: int) -> None:
+            offsets = all_offsets[start : stop + 1]
+            metacells, cells = slice(start, stop), slice(offsets[0], offsets[-1])
             vectors = self.embed_components(dataset.metacell_components[metacells])
             components, offsets = freeze_array(dataset.cell_components[cells], np.int16), offsets - offsets[0]
             directions = allocate_aligned((len(components), COMPONENT_COUNT), np.float32)
@@ -120,8 +121,9 @@ class Embedding:
             _embed_cells(components.ravel(), offsets, loadings, shifts, values, directions.ravel(), norms)
             consume_chunk(Chunk(metacells, cells, offsets, vectors, directions, norms))
 
-        starts = range(0, len(all_offsets) - 1, _METACELLS_PER_CHUNK)
-        list(self._executor.map(embed_chunk, starts) if self._executor else map(embed_chunk, starts))
+        starts = np.unique(all_offsets[:-1] // _CELLS_PER_CHUNK, return_index=True)[1].tolist()
+        stops = [*starts[1:], len(all_offsets) - 1]
+        list(self._executor.map(embed_chunk, starts, stops) if self._executor else map(embed_chunk, starts, stops))
 
     def compute_compactness(self) -> Array:
         """Return the length of the mean direction of each meta-cell's cells; it is lower if they are of mixed types."""
