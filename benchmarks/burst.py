@@ -47,7 +47,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--max-cells", type=int, default=3_000_000)
     parser.add_argument("--metacells", type=int, default=60_000)
     parser.add_argument("--servers", type=int, default=1)
-    parser.add_argument("--shards", type=int, default=max(count_cores() * 3 // 4, 1))
+    parser.add_argument("--shards", type=int, default=count_cores())
     parser.add_argument("--active-shards", type=int, help="stop the other shards before the runs; default: all")
     parser.add_argument("--runs", type=int, default=40)
     parser.add_argument("--sample-size", type=parse_sample_size, default=DEFAULT_SAMPLE_SIZE)

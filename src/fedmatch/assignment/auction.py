@@ -15,7 +15,7 @@ from fedmatch.assignment.tasks import PooledScans, ScanPool
 from fedmatch.assignment.tiles import EXCLUDED_PRICE, allocate_aligned
 
 # journal/assignment-auction.md has the measurements behind these values.
-_ESTIMATE_RADIUS_SCALE = 9
+_ESTIMATE_RADIUS_SCALES = (9, 7, 5)  # For 1, 2 and more slabs: the Cauchy-Schwarz bound loosens with the dimension.
 _DENSE_SAMPLE_SIZE = 20_000  # Up to this size the coarse level takes every 4th vector, beyond it every 8th.
 _COARSEST_SIZE = 1000
 _COARSE_EPSILON = 1536  # A multiple of every quantum.
@@ -64,7 +64,8 @@ class Auction:
             rows, columns, pooled_scans = Side(left, 0), Side(right, 1), None
         self.rows, self.columns, self._pooled_scans = rows, columns, pooled_scans
         quantum = quantum or choose_quantum(max(len(rows.index.packed), len(columns.index.packed)))
-        self.settings = ScanSettings(threshold, quantum, _ESTIMATE_RADIUS_SCALE)
+        slab_count = rows.index.packed.shape[1]
+        self.settings = ScanSettings(threshold, quantum, _ESTIMATE_RADIUS_SCALES[:slab_count][-1])
         self._scanners = Scanner(rows.index, columns.index), Scanner(columns.index, rows.index)
 
     def _scan_candidates(self, bidders: Side, targets: Side, entries: Array) -> None:

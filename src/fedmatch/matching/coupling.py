@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fedmatch.arrays import Array
-from fedmatch.assignment.solver import solve_assignment
+from fedmatch.assignment.solver import find_best_dots, solve_assignment
 from fedmatch.assignment.tasks import ScanPool
 from fedmatch.matching.sampling import draw_sample, draw_uniform
 from fedmatch.matching.vectors import compute_logarithm, compute_similarities, normalize_rows
@@ -41,8 +41,8 @@ class Coupling(NamedTuple):
 
 
 def _find_best_similarities(vectors: Array, references: Array) -> Array:
-    chunks = np.array_split(vectors, len(vectors) // 512 + 1)
-    return np.concatenate([compute_similarities(chunk, references).max(axis=1) for chunk in chunks])
+    best_dots = find_best_dots(*(encode_values(values, _NORM, np.int16) for values in (vectors, references)))
+    return best_dots.astype(np.float32) / _NORM**2
 
 
 def couple_samples(samples: list[Sample], parameters: Parameters, round_index: int, pool: ScanPool | None) -> Coupling:

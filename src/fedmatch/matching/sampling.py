@@ -35,4 +35,6 @@ def draw_sample(weights: Array, count: int, offset: float) -> Array:
 
 def draw_uniform(seed: list[int], *shape: int) -> Array:
     """Return values from 0 to 1. Unlike the distributions of numpy, its raw stream is stable across versions."""
-    return (np.random.PCG64(seed).random_raw(shape) >> 40).astype(np.float32) / 2**24
+    bits = np.random.PCG64(seed).random_raw(shape)
+    bits >>= 40
+    return bits.astype(np.int32).astype(np.float32) / 2**24  # numpy converts uint64 to float several times slower.

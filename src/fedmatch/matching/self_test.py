@@ -14,7 +14,7 @@ from fedmatch.matching.wire import COMPONENT_COUNT, FINAL_ROUND_INDEX
 from fedmatch.protocol.spec import SIDES, Link, Parameters, Spec
 
 _SITE_DIGEST = "017fc64a2e86680d"
-_SHARD_DIGEST = "c922947388af4310"
+_SHARD_DIGEST = "383e7ce2873f3ee5"
 _ROW_COUNT = 150
 _FEATURES = tuple("abcdef")
 

@@ -21,8 +21,9 @@ CORRELATION_SCALE = 10_000
 
 def encode_values(values: Array, scale: float, data_type: type[np.integer]) -> Array:
     """Return `values * scale`, rounded and clipped to the range of `data_type`."""
-    limits = np.iinfo(data_type)
-    return np.clip(np.rint(values * scale), max(limits.min, -limits.max), limits.max).astype(data_type)
+    limits, scaled = np.iinfo(data_type), values * float(scale)
+    np.rint(scaled, out=scaled)
+    return np.clip(scaled, max(limits.min, -limits.max), limits.max, out=scaled).astype(data_type)
 
 
 def get_array(arrays: Arrays, name: str, data_type: type[np.integer], *shape: int | None) -> Array:
