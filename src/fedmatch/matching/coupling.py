@@ -8,7 +8,7 @@ from fedmatch.arrays import Array
 from fedmatch.assignment.solver import find_best_dots, solve_assignment
 from fedmatch.assignment.tasks import ScanPool
 from fedmatch.matching.sampling import draw_sample, draw_uniform
-from fedmatch.matching.vectors import compute_logarithm, compute_similarities, normalize_rows
+from fedmatch.matching.vectors import compute_logarithm, normalize_rows
 from fedmatch.matching.wire import FINAL_ROUND_INDEX, encode_values
 from fedmatch.protocol.spec import DEFAULT_SAMPLE_SIZE, Parameters
 
