@@ -49,3 +49,16 @@ a busy shared machine, three alternating trials. A run alone took 1.21 to 1.28 s
 The p95 of 40 runs at once was 8.35, 8.48 and 10.01 s, and 9.70, 10.00 and 12.38 s with a server and a shard killed after
 a quarter of the rounds. A stopped shard costs the 1.2 s silence limit. A stopped server costs the 3 to 4 s in which the
 sites notice, or the client's own timeout of 4 to 5.5 s if that is longer.
+
+The same command at 9c241c4, with the 11-round method and a load average of 30 to 44 on the machine's 32 cores. A run
+alone took 1.71 to 2.04 s.
+
+| Failure | SIGKILL | SIGSTOP | Target |
+|---|---|---|---|
+| The solving shard: added seconds | 0.32, 0.00, 0.15 | 1.30, **2.06**, 1.37 | 2 |
+| The driving server: added seconds | 0.23, 0.11, 0.65 | 4.09, 4.35, 4.44 | 10 |
+| A site: seconds to the next commit | 1.88, 1.78, 1.83 | 0.32, 0.30, 0.30 | 5 |
+
+One stopped shard missed the target. Detection takes up to 1.4 s, which leaves 0.6 s for the repeated solve and for
+noise. The burst's p95 was 12.18, 14.64 and 11.68 s, and 21.67, 22.12 and 19.96 s with the failures. That increase was
+not profiled. A likely cause: the two remaining servers get equal shares of the runs, but not of the five shards.
