@@ -20,5 +20,5 @@ def get_default_thread_count() -> int:
 
 def configure_allocator() -> None:
     """Let all threads reuse each other's freed arrays, instead of faulting in new pages; see journal/speed-sites.md."""
-    for parameter, value in ((_M_ARENA_MAX, 1), (_M_MMAP_THRESHOLD, 32 << 20), (_M_TRIM_THRESHOLD, 128 << 20)):
+    for parameter, value in ((_M_ARENA_MAX, 1), (_M_MMAP_THRESHOLD, 32 << 20), (_M_TRIM_THRESHOLD, 512 << 20)):
         ctypes.CDLL(None).mallopt(parameter, value)

@@ -68,10 +68,11 @@ class SiteModel:
 
         The caller sends the partner's arrays after each step, and this site's half after the summary.
         """
-        model = (yield from self._refine_model(state)) if round_index else {}
         if round_index < FINAL_ROUND_INDEX:
+            model = (yield from self._refine_model(state)) if round_index else {}
             return model | (yield from self._match_sample(round_index, state, model))
         self._frame = None
+        model = yield from self._refine_model(state)
         return model | (yield from self._match_all(state, model))
 
     def get_pair_metacells(self, final_state: Arrays) -> Array:
@@ -126,7 +127,8 @@ class SiteModel:
             "correlations": encode_values(correlations, CORRELATION_SCALE, np.int16),
         }
 
-    def _match_sample(self, round_index: int, state: Arrays, model: Arrays) -> Steps:
+    def _summarize_sample(self, round_index: int, state: Arrays, model: Arrays) -> tuple[Arrays, Array]:
+        """Return the summary of an early round, and the slot of each of its rows."""
         frame = self._get_frame()
         slots, masses = frame.draw_slots(round_index)
         summary = {"masses": masses}
@@ -142,7 +144,10 @@ class SiteModel:
             summary["vectors"] = encode_values(normalize_rows(embedding), UNIT_SCALE, np.int8)
             summary |= {"correlations": model["correlations"], "link_agreement": state["link_agreement"]}
         summary["links"] = encode_values(standardize_columns(frame.links[slots], reference), LINK_SCALE, np.int8)
+        return summary, slots
 
+    def _match_sample(self, round_index: int, state: Arrays, model: Arrays) -> Steps:
+        summary, slots = self._summarize_sample(round_index, state, model)
         half = yield Message(summary, True)
         if not half:  # The run has failed its verdict.
             return {"slots": np.zeros(0, np.int32)}
@@ -179,6 +184,7 @@ class SiteModel:
     def _summarize_all(self, state: Arrays, model: Arrays) -> tuple[Arrays, Array]:
         """Return the final summary, and each meta-cell's support, which is 0 if the partner lacks its population."""
         dataset, embedding = self._dataset, self._get_embedding(model)
+        compactness = embedding.compute_compactness()  # First, because it may wait for the passes of other runs.
         graph = Graph(dataset.metacell_components, dataset.neighbors, np.arange(len(self._slot_order)))
         sampled_metacells = self._slot_order[state["support_slots"]]
         support = graph.interpolate_values(
@@ -189,7 +195,7 @@ class SiteModel:
         vectors[support == 0] = 0
         summary = {
             "vectors": encode_values(normalize_rows(vectors), UNIT_SCALE, np.int8)[self._slot_order],
-            "compactness": encode_values(embedding.compute_compactness(), UNIT_SCALE, np.int8)[self._slot_order],
+            "compactness": encode_values(compactness, UNIT_SCALE, np.int8)[self._slot_order],
             "correlations": model["correlations"],
             "link_agreement": state["link_agreement"],
         }

@@ -112,8 +112,10 @@ def _compute_round(
             raise RejectionError("unavailable", f"only one site sent its summary in round {round_index}")
         if outputs["protein"].is_summary:
             break
-        steps = {side: messages.Step(position, outputs[PARTNER_SIDES[side]].arrays) for side in SIDES}
-        outputs = yield from _call_sites(record, steps, StepOutput)
+        # In place and without a variable for the requests, so that no score block stays in memory during the solve.
+        outputs |= yield from _call_sites(
+            record, {side: messages.Step(position, outputs[PARTNER_SIDES[side]].arrays) for side in SIDES}, StepOutput
+        )
 
     spec = record.request.spec
     reports = tuple(commit.report for commit in record.commits[:round_index])

@@ -33,8 +33,9 @@ class RunQueue:
         self.max_open_runs = min(4 + 2 * thread_count, 16)
         self._host = host
         self._runs: dict[str, _OpenRun] = {}
+        # Passes over cells have their own threads, and further steps at once would add more memory than speed.
         # The second thread on a single core computes while the first one waits for the disk.
-        self._executor = ThreadPoolExecutor(max(thread_count, 2))
+        self._executor = ThreadPoolExecutor(max(thread_count // 2, 2))
         self._start_times: dict[str, float] = {}
         _OPEN_RUNS.set_function(lambda: len(self._runs))
 
