@@ -1,5 +1,6 @@
 """Named arrays and their canonical encoding, shared by messages and checkpoints."""
 
+import mmap
 from typing import Any, Literal
 
 import msgspec
@@ -26,3 +27,12 @@ def decode_arrays(data: bytes) -> Arrays:
         name: np.frombuffer(buffer, data_type).reshape(shape).copy()
         for name, (data_type, shape, buffer) in _DECODER.decode(data).items()
     }
+
+
+def release_pages(array: Array) -> None:
+    """If `array` views a mapped file, remove that file from the resident set. It stays in the page cache."""
+    owner: object = array
+    while isinstance(owner, np.ndarray):
+        owner = owner.base
+    if isinstance(owner, mmap.mmap):
+        owner.madvise(mmap.MADV_DONTNEED)

@@ -33,6 +33,8 @@ app.add_typer(certs.app, name="certs")
 def main() -> None:
     # Parallelism comes from this product's own threads and processes.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    # Huge pages inflate the heap, and a virtual machine is slow to provide new ones; see journal/speed-sites.md.
+    os.environ.setdefault("NUMPY_MADVISE_HUGEPAGE", "0")
     # Unwind on SIGTERM, so that child processes are stopped and temporary files are removed.
     signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))
     try:

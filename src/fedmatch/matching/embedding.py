@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fedmatch.arrays import Array
+from fedmatch.arrays import Array, release_pages
 from fedmatch.assignment.tiles import allocate_aligned, compile_borrowing
 from fedmatch.matching.dataset import SiteDataset
 from fedmatch.matching.vectors import compute_norms, freeze_array, transform_rows
@@ -119,6 +119,7 @@ class Embedding:
             values = np.zeros(np.diff(offsets).max() * components.shape[1] + _TERM_COUNT, np.float32)
             shifts = metacell_weight * vectors - self._intercept
             _embed_cells(components.ravel(), offsets, loadings, shifts, values, directions.ravel(), norms)
+            release_pages(components)
             consume_chunk(Chunk(metacells, cells, offsets, vectors, directions, norms))
 
         starts = np.unique(all_offsets[:-1] // _CELLS_PER_CHUNK, return_index=True)[1].tolist()

@@ -21,6 +21,8 @@ _LEAD_LINK = LinkOptions(messages.ShardToLead, messages.MAX_MESSAGE_BYTES)
 _MIN_WAIT_SECONDS = 0.3
 _WAIT_FACTOR = 3
 """The lead waits this many times the duration of its own tasks for a scan shard, and then does the work itself."""
+_MIN_BYTES_PER_SECOND = 50e6
+"""That wait starts only once the problem could have reached every scan shard at this rate."""
 
 
 class _ScanShard:
@@ -69,6 +71,7 @@ class RemoteScanPool:
         self._shards = [_ScanShard(directory, address) for address in addresses]
         self._usable_shards = list(self._shards)
         self._problem_digest = ""
+        self._load_deadline = 0.0
         self.worker_count = 1 + len(addresses)
 
     def close(self) -> None:
@@ -83,6 +86,7 @@ class RemoteScanPool:
         for shard in self._usable_shards:
             self._call_shard(shard, message)
         self._problem_digest = compute_digest(message.problem)
+        self._load_deadline = time.monotonic() + len(self._usable_shards) * len(message.problem) / _MIN_BYTES_PER_SECOND
 
     def run_tasks(self, tasks: Sequence[Arrays], run_locally: Callable[[Arrays], Arrays]) -> list[Arrays]:
         calls = {}
@@ -93,7 +97,8 @@ class RemoteScanPool:
                 calls[index] = shard, request, self._call_shard(shard, request)
         start_time = time.monotonic()
         results = {index: run_locally(task) for index, task in enumerate(tasks) if index not in calls}
-        deadline = time.monotonic() + max(_MIN_WAIT_SECONDS, _WAIT_FACTOR * (time.monotonic() - start_time))
+        end_time = time.monotonic()
+        deadline = max(end_time, self._load_deadline) + max(_MIN_WAIT_SECONDS, _WAIT_FACTOR * (end_time - start_time))
         for index, (shard, request, call) in calls.items():
             result = _get_scan_result(request, call, deadline)
             if result is None and shard in self._usable_shards:
