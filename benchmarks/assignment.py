@@ -4,15 +4,26 @@ Each measurement is one line of JSON. The solver's times are the minimum, median
 """
 
 import argparse
+import asyncio
 import json
 import resource
+import tempfile
 import time
+from contextlib import closing
 from functools import partial
 from pathlib import Path
 
 import numpy as np
+import uvloop
 
 from fedmatch.assignment.solver import UNIT, find_best_dots, solve_assignment
+from fedmatch.cluster.consortium import start_cluster
+from fedmatch.cluster.local import LocalCluster
+from fedmatch.cluster.nodes import get_node_directory
+from fedmatch.protocol.messages import ShardAddress
+from fedmatch.shard.scans import RemoteScanPool
+from fedmatch.system import configure_allocator
+from fedmatch.transport.config import NodeConfig
 from tests.assignment.instances import (
     SHARED_INPUT_NAMES,
     ThreadPool,
@@ -25,6 +36,7 @@ from tests.assignment.instances import (
 from tests.conftest import SHARED_DATA_DIRECTORY
 
 _CHECKED_ROW_COUNT = 500
+_SHARD_COUNTS = (1, 2, 4, 8)
 
 
 def measure_calls(function, repeat_count):
@@ -72,6 +84,39 @@ def measure_pool(options):
         yield {"threads": worker_count} | summary | {name: total // options.repeats for name, total in totals.items()}
 
 
+def find_shard_address(cluster, name):
+    (listener,) = (socket for socket in cluster.find_process(name).net_connections() if socket.status == "LISTEN")
+    return ShardAddress(name, f"https://{listener.laddr.ip}:{listener.laddr.port}")
+
+
+async def solve_as_lead(directory, addresses, problem):
+    with closing(RemoteScanPool(directory, addresses)) as pool:
+        result = await asyncio.to_thread(solve_assignment, *problem, pool=pool)
+    if pool.worker_count <= len(addresses):
+        raise RuntimeError(f"only {pool.worker_count} of {1 + len(addresses)} shards took part")
+    return result
+
+
+def measure_shards(options):
+    """This process is the lead, and the CPU times are its own. Connecting to the other shards is included."""
+    problem = load_shared_input(options.data, "skew_round2")
+    expected = compute_digest(solve_assignment(*problem))
+    with tempfile.TemporaryDirectory(prefix="fedmatch-") as directory:
+        cluster = LocalCluster.create(Path(directory), [], 1, max(_SHARD_COUNTS), NodeConfig())
+        start_cluster(cluster)
+        try:
+            lead, *others = cluster.list_names("shard")
+            addresses = [find_shard_address(cluster, name) for name in others]
+            for shard_count in _SHARD_COUNTS:
+                arguments = get_node_directory(cluster.directory, lead), addresses[: shard_count - 1], problem
+                result, times = measure_calls(lambda a=arguments: uvloop.run(solve_as_lead(*a)), options.repeats)
+                if compute_digest(result) != expected:
+                    raise RuntimeError(f"{shard_count} shards changed the result")
+                yield {"shards": shard_count} | times
+        finally:
+            cluster.stop_processes()
+
+
 def compare_with_scipy(options):
     for name in ("skew_round2", "skew_round0"):
         left, right, threshold = load_shared_input(options.data, name)
@@ -94,6 +139,7 @@ SECTIONS = {
     "kernel": measure_kernel,
     "shared": measure_shared_inputs,
     "pool": measure_pool,
+    "shards": measure_shards,
     "growth": measure_growth,
     "scipy": compare_with_scipy,
 }
@@ -109,6 +155,7 @@ def main():
     options = parser.parse_args()
     if unknown_sections := set(options.sections) - set(SECTIONS):
         parser.error(f"unknown sections: {', '.join(sorted(unknown_sections))}")
+    configure_allocator()
     warm_up_sides = generate_clusters(np.random.default_rng(0), (18_000, 18_000), 2)
     solve_assignment(*warm_up_sides, UNIT - 2000, pool=ThreadPool(2))
     find_best_dots(*warm_up_sides)
