@@ -19,7 +19,8 @@ _MAX_FAILURES = 3
 _MAX_SILENCE_SECONDS = 1.2
 """The solve of a shard that is silent for longer also starts on another one, well before the connection times out."""
 _SILENCE_CHECK_SECONDS = 0.2
-_MAX_SCAN_SHARDS = 7
+_MAX_SCAN_SHARDS = 3
+"""Seven make a run no faster, and cost more CPU time and memory; see journal/speed-fan-out.md."""
 _MIN_SHARED_SUMMARY_BYTES = 400_000
 """Smaller solves do not use scan shards, so none is reserved for them."""
 
