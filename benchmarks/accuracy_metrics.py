@@ -59,6 +59,8 @@ def _evaluate_run(case: Case, directory: Path) -> Metrics:
     metrics: Metrics = {"failed": float(run.reports[-1].failure is not None), "rounds": len(run.reports)}
     if case.is_negative_control:
         return metrics
+    if metrics["failed"]:  # A failed run exports no matching, so every cell is an error.
+        return metrics | dict.fromkeys(("accuracy", "macro_recall", "rare_recall", "coverage"), 0.0)
 
     cells = {side: run.models[side].match_cells(run.states[side]) for side in SIDES}
     metrics["cpu_seconds"] = time.process_time() - start_seconds
