@@ -4,6 +4,7 @@ import msgspec
 import numpy as np
 import pytest
 
+from fedmatch.matching import verdict
 from fedmatch.protocol.spec import Link
 from tests.matching.harness import run_in_process
 
@@ -22,11 +23,30 @@ def test_correct_links_pass(small_run, spec):
     assert len(report.metrics["link_agreement"]) == len(spec.links)
 
 
-@pytest.mark.parametrize("seed", range(10))
-def test_shuffled_links_fail(small_case, spec, seed):
+def shuffle_links(spec, seed):
     order = np.random.default_rng(seed).permutation(len(spec.links))
     links = tuple(Link(link.protein, spec.links[index].genes) for link, index in zip(spec.links, order, strict=True))
-    assert_failed_in_first_round(run_in_process(*small_case.datasets, msgspec.structs.replace(spec, links=links)))
+    return msgspec.structs.replace(spec, links=links)
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_shuffled_links_fail(small_case, spec, seed):
+    assert_failed_in_first_round(run_in_process(*small_case.datasets, shuffle_links(spec, seed)))
+
+
+def test_shuffled_links_fail_the_fit_test(site_only_case, spec):
+    reports = [run_in_process(*site_only_case.datasets, shuffle_links(spec, seed)).reports[-1] for seed in range(5)]
+    assert all(report.failure and report.is_final for report in reports)
+    assert any("fit" in report.metrics for report in reports)
+
+
+def test_a_close_fit_accepts_links_that_are_not_significant(site_only_case, spec, monkeypatch):
+    monkeypatch.setattr(verdict, "_MAX_P_VALUES", ((0, 0.0),))
+    reports = run_in_process(*site_only_case.datasets, spec).reports
+    p_value, max_p_value = reports[-1].metrics["verdict_p_value"]
+    assert p_value > max_p_value
+    assert "fit" in reports[-2].metrics
+    assert reports[-1].failure is None
 
 
 @pytest.mark.parametrize("noise_scale", [0, 1])

@@ -12,7 +12,7 @@ from fedmatch.errors import InputError
 from fedmatch.matching.coupling import Sample, couple_samples
 from fedmatch.matching.support import estimate_support
 from fedmatch.matching.vectors import correlate_columns, normalize_rows
-from fedmatch.matching.verdict import compute_verdict
+from fedmatch.matching.verdict import Verdict, compute_verdict, measure_fit
 from fedmatch.matching.wire import (
     COMPONENT_COUNT,
     CORRELATION_SCALE,
@@ -54,8 +54,8 @@ def solve_round(
     """Match the two summaries of round `len(previous_reports)`."""
     summaries = [protein_summary, rna_summary]
     if len(previous_reports) < FINAL_ROUND_INDEX:
-        return _solve_early_round(parameters, len(previous_reports), summaries, pool)
-    return _solve_final_round(previous_reports[0], summaries, pool)
+        return _solve_early_round(parameters, previous_reports, summaries, pool)
+    return _solve_final_round(_decode_verdict(previous_reports[0]), summaries, pool)
 
 
 def _decode_correlations(summary: Arrays, name: str, length: int | None) -> Array:
@@ -107,27 +107,26 @@ def _read_samples(summaries: list[Arrays]) -> tuple[list[Array], list[Array]]:
     return links, masses
 
 
-def _encode_support(own: Sample, partner: Sample) -> Arrays:
-    support, min_support = estimate_support(own, partner)
-    return {
-        "support": encode_values(support, SUPPORT_SCALE, np.int16),
-        "min_support": encode_values(np.array([min_support]), SUPPORT_SCALE, np.int16),
-    }
+def _encode_verdict(verdict: Verdict) -> Metrics:
+    values = _round_values(verdict)
+    return {"verdict": values[:3], "verdict_p_value": values[3:]}
+
+
+def _decode_verdict(first_report: RoundReport) -> Verdict:
+    return Verdict(*first_report.metrics["verdict"], *first_report.metrics["verdict_p_value"])
 
 
 def _solve_early_round(
-    parameters: Parameters, round_index: int, summaries: list[Arrays], pool: ScanPool | None
+    parameters: Parameters, previous_reports: Sequence[RoundReport], summaries: list[Arrays], pool: ScanPool | None
 ) -> RoundSolution:
+    round_index = len(previous_reports)
     links, masses = _read_samples(summaries)
     metrics: Metrics = {"metacell_counts": _round_values([len(values) for values in links])}
-    failure = None
     if round_index == 0:
-        reliabilities = _decode_reliabilities(summaries, links[0].shape[1])
-        verdict = compute_verdict(links, masses, reliabilities, parameters.seed)
-        metrics["verdict"] = _round_values([verdict.agreement, verdict.null_agreement, verdict.required_agreement])
-        metrics["verdict_p_value"] = _round_values([verdict.p_value, verdict.max_p_value])
-        failure = verdict.get_failure()
+        verdict = compute_verdict(links, masses, _decode_reliabilities(summaries, links[0].shape[1]), parameters.seed)
+        metrics |= _encode_verdict(verdict)
     else:
+        verdict = _decode_verdict(previous_reports[0])
         correlations = _decode_correlations(summaries[0], "correlations", COMPONENT_COUNT)
         metrics["canonical_correlations"] = _round_values(correlations)
 
@@ -136,7 +135,7 @@ def _solve_early_round(
     rows, mean_gap = couple_samples(list(map(Sample, vectors, masses)), parameters, round_index, pool)
     metrics["certified_gap"] = (float(mean_gap),)
     if len(rows[0]) == 0:
-        return RoundSolution({}, {}, RoundReport(0, 0, True, failure or _NO_PAIRS, metrics))
+        return RoundSolution({}, {}, RoundReport(0, 0, True, _NO_PAIRS, metrics))
     metrics["mean_correlation"] = _round_values([(vectors[0][rows[0]] * vectors[1][rows[1]]).sum(axis=1).mean()])
     agreement = correlate_columns(links[0][rows[0]], links[1][rows[1]])
     metrics["mean_link_agreement"] = _round_values([agreement.mean()])
@@ -144,20 +143,26 @@ def _solve_early_round(
     # A site's pivots are its distinct paired rows, in ascending order; its scores are sent in that order.
     pair_pivots = [np.unique(side_rows, return_inverse=True)[1].astype(np.int32) for side_rows in rows]
     pivot_count = min(int(pivots.max()) + 1 for pivots in pair_pivots)
-    if failure is not None:
-        metrics["link_agreement"] = _round_values(agreement)
-        return RoundSolution({}, {}, RoundReport(pivot_count, pivot_count, True, failure, metrics))
     shared = {"link_agreement": encode_values(agreement, CORRELATION_SCALE, np.int16)}
-    protein_half = shared | {"pair_rows": rows[0].astype(np.int32), "partner_pivots": pair_pivots[1]}
-    rna_half = shared | {"pair_rows": rows[1].astype(np.int32), "partner_pivots": pair_pivots[0]}
+    halves = [shared | {"pair_rows": rows[i].astype(np.int32), "partner_pivots": pair_pivots[1 - i]} for i in range(2)]
+    is_acceptable = verdict.is_significant or round_index > 0 or verdict.allows_fit_test(min(map(len, links)))
     if round_index == FINAL_ROUND_INDEX - 1:
-        protein, rna = map(Sample, _join_vectors(summaries, links, round_index, _SUPPORT_LINK_SHARE), masses)
-        protein_half |= _encode_support(protein, rna)
-        rna_half |= _encode_support(rna, protein)
-    return RoundSolution(protein_half, rna_half, RoundReport(pivot_count, pivot_count, False, None, metrics))
+        samples = list(map(Sample, _join_vectors(summaries, links, round_index, _SUPPORT_LINK_SHARE), masses))
+        supports = [estimate_support(samples[index], samples[1 - index]) for index in range(2)]
+        for half, support in zip(halves, supports, strict=True):
+            half["support"] = encode_values(support.values, SUPPORT_SCALE, np.int16)
+            half["min_support"] = encode_values(np.array([support.threshold]), SUPPORT_SCALE, np.int16)
+        if not verdict.is_significant:
+            embeddings = [sample.vectors[:, :COMPONENT_COUNT] for sample in samples]
+            fit = measure_fit(embeddings, [support.values for support in supports])
+            metrics["fit"], is_acceptable = _round_values(fit), fit.is_close
+    if not is_acceptable:
+        metrics |= _encode_verdict(verdict) | {"link_agreement": _round_values(agreement)}
+        return RoundSolution({}, {}, RoundReport(pivot_count, pivot_count, True, verdict.describe_failure(), metrics))
+    return RoundSolution(halves[0], halves[1], RoundReport(pivot_count, pivot_count, False, None, metrics))
 
 
-def _solve_final_round(first_report: RoundReport, summaries: list[Arrays], pool: ScanPool | None) -> RoundSolution:
+def _solve_final_round(verdict: Verdict, summaries: list[Arrays], pool: ScanPool | None) -> RoundSolution:
     embeddings = [get_array(summary, "vectors", np.int8, None, COMPONENT_COUNT) for summary in summaries]
     protein, rna = (
         encode_values(normalize_rows(values[:, :_FINAL_DIMENSION].astype(np.float32)), VECTOR_NORM, np.int16)
@@ -178,8 +183,7 @@ def _solve_final_round(first_report: RoundReport, summaries: list[Arrays], pool:
         half["partner_vectors"] = embeddings[partner][slots[partner]]
         half["partner_compactness"] = compactness[slots[partner]]
         halves.append(half)
-    metrics: Metrics = {name: first_report.metrics[name] for name in ("verdict", "verdict_p_value")}
-    metrics |= {
+    metrics = _encode_verdict(verdict) | {
         "metacell_counts": _round_values([len(protein), len(rna)]),
         "certified_gap": (float(assignment.mean_gap),),
         "mean_correlation": _round_values([int(assignment.dots.sum(dtype=np.int64)) / UNIT / max(len(order), 1)]),

@@ -1,5 +1,7 @@
 """Detection of populations that exist at only one site."""
 
+from typing import NamedTuple
+
 import numpy as np
 
 from fedmatch.arrays import Array
@@ -15,6 +17,14 @@ _SMOOTHING_STEP_COUNT = 10
 _REFERENCE_QUANTILE = 0.35
 _SUPPORT_FACTOR = 0.38
 _MIN_THRESHOLD = 0.05
+_MIN_GROUP_SIZE, _MIN_GROUP_SHARE = 6, 0.008
+_GROUP_NEIGHBOR_COUNT = 5
+
+
+class Support(NamedTuple):
+    values: Array
+    threshold: float
+    """Rows below it belong to a population that the partner lacks."""
 
 
 def _build_graph(vectors: Array) -> Graph:
@@ -39,8 +49,21 @@ def _compute_likelihoods(partner_vectors: Array, own_vectors: Array) -> Array:
     return values
 
 
-def estimate_support(own: Sample, partner: Sample) -> tuple[Array, float]:
-    """Return the support of the first `MAX_ROW_COUNT` rows of `own`, and the value below which a row has none.
+def _count_group_sizes(graph: Graph, is_member: Array) -> Array:
+    """Return the size of each row's connected component among the members, along the shortest edges."""
+    sources = np.repeat(np.arange(len(is_member)), graph.neighbors[:, :_GROUP_NEIGHBOR_COUNT].shape[1])
+    targets = graph.neighbors[:, :_GROUP_NEIGHBOR_COUNT].ravel()
+    is_inside = is_member[sources] & is_member[targets]
+    sources, targets = sources[is_inside], targets[is_inside]
+    groups = np.arange(len(is_member))
+    while (groups[sources] != groups[targets]).any():
+        np.minimum.at(groups, sources, groups[targets])
+        np.minimum.at(groups, targets, groups[sources])
+    return np.bincount(groups)[groups]
+
+
+def estimate_support(own: Sample, partner: Sample) -> Support:
+    """Return the support of the first `MAX_ROW_COUNT` rows of `own`.
 
     Support is the ratio of a population's mass at the partner to its mass here. It is estimated by treating the
     partner's rows as a mixture of the rows of `own`, with an EM algorithm whose weights are smoothed on a graph. The
@@ -57,4 +80,9 @@ def estimate_support(own: Sample, partner: Sample) -> tuple[Array, float]:
         for _ in range(_SMOOTHING_STEP_COUNT):
             support = graph.smooth_rows(support[:, None], 0.3)[:, 0]
     reference = float(np.sort(support)[int(_REFERENCE_QUANTILE * len(support))])
-    return support, max(_SUPPORT_FACTOR * reference * reference, _MIN_THRESHOLD)
+    threshold = max(_SUPPORT_FACTOR * reference * reference, _MIN_THRESHOLD)
+    # A few rows without votes are no evidence, and they are often the rarest type of both sites.
+    is_low = support < threshold
+    is_small = _count_group_sizes(graph, is_low) < max(_MIN_GROUP_SIZE, _MIN_GROUP_SHARE * len(support))
+    support[is_low & is_small] = 1.5 * threshold
+    return Support(support, threshold)

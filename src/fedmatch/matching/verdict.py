@@ -1,4 +1,4 @@
-"""The quality verdict: a permutation test of whether held-out links agree between the sites."""
+"""The quality verdict: a permutation test of whether held-out links agree, and else the closeness of the fit."""
 
 import itertools
 from typing import NamedTuple
@@ -7,14 +7,19 @@ import numpy as np
 
 from fedmatch.arrays import Array
 from fedmatch.matching.sampling import draw_sample, draw_uniform
-from fedmatch.matching.vectors import compute_norms, divide_safely
+from fedmatch.matching.vectors import compute_norms, compute_similarities, divide_safely, normalize_rows
 from fedmatch.numerics import compile_kernel
 
 _MAX_LINK_COUNT = 40
 _ROW_COUNT = 3000
 _PERMUTATION_COUNT = 1999
-_MAX_P_VALUES = ((16, 0.015), (13, 0.05), (9, 0.1), (7, 0.3), (0, 1.0))
+_MAX_P_VALUES = ((16, 0.01), (13, 0.05), (9, 0.1), (7, 0.3), (0, 1.0))
 """By minimum link count. Few links have few permutations, and correct ones cannot reach a small p-value."""
+_MAX_FIT_P_VALUE = 0.5
+_MIN_FIT_ROW_COUNT = 500
+"""Fewer rows coincide under any matching."""
+_MIN_OVERLAP = 0.82
+_MAX_DISTANCE_RATIO = 2.0
 _VALUE_SCALE = 16
 _MAX_RELATIVE_NORM = 2.0
 """Relative to the median row; a few outliers would otherwise dominate the third moments."""
@@ -31,13 +36,51 @@ class Verdict(NamedTuple):
     p_value: float
     max_p_value: float
 
-    def get_failure(self) -> str | None:
-        if self.p_value <= self.max_p_value:
-            return None
+    @property
+    def is_significant(self) -> bool:
+        return self.p_value <= self.max_p_value
+
+    def describe_failure(self) -> str:
         return (
             f"held-out links agree no better than shuffled links (agreement {self.agreement:.3f}, required "
             f"{self.required_agreement:.3f}, p = {self.p_value:.3f}): the links are wrong or the datasets are unrelated"
         )
+
+    def allows_fit_test(self, row_count: int) -> bool:
+        """Return whether `Fit` can still accept a run whose links are not significant, with samples of `row_count`."""
+        return self.p_value <= _MAX_FIT_P_VALUE and row_count >= _MIN_FIT_ROW_COUNT
+
+
+class Fit(NamedTuple):
+    """How closely the two samples coincide in the joint embedding after the early rounds.
+
+    A few good links among many useless ones do not reach significance, yet they can lead to the right matching. That
+    one aligns the sizes and the inner structure of the populations, which wrong ones do not; the limits are empirical
+    (journal/method-verdict.md).
+    """
+
+    overlap: float
+    """The share of both samples that the partner supports."""
+    distance_ratio: float
+    """The distance to the nearest partner row, relative to the distance to the nearest row of the same site."""
+
+    @property
+    def is_close(self) -> bool:
+        return self.overlap >= _MIN_OVERLAP and self.distance_ratio <= _MAX_DISTANCE_RATIO
+
+
+def measure_fit(embeddings: list[Array], supports: list[Array]) -> Fit:
+    """Compare the rows of both sides' `embeddings` that have an entry in `supports`."""
+    vectors = [normalize_rows(embeddings[index][: len(supports[index])]) for index in range(2)]
+    similarities = compute_similarities(*vectors)
+    partner_distance = sum(1 - similarities.max(axis=axis).mean(dtype=float) for axis in range(2))
+    own_distance = 0.0
+    for rows in vectors:
+        similarities = compute_similarities(rows, rows)
+        np.fill_diagonal(similarities, -1)
+        own_distance += 1 - similarities.max(axis=1).mean(dtype=float)
+    overlap = sum(np.minimum(support, 1).mean(dtype=float) for support in supports) / 2
+    return Fit(float(overlap), float(partner_distance / max(own_distance, 1e-6)))
 
 
 def _compute_moments(links: Array, masses: Array, reliabilities: Array) -> Array:
