@@ -1,9 +1,11 @@
 import dataclasses
 
+import anndata
 import msgspec
 import numpy as np
 import pytest
 
+from fedmatch.datasets.prepare import prepare_dataset
 from fedmatch.matching import verdict
 from fedmatch.protocol.spec import Link
 from tests.matching.harness import run_in_process
@@ -38,6 +40,17 @@ def test_shuffled_links_fail_the_fit_test(site_only_case, spec):
     reports = [run_in_process(*site_only_case.datasets, shuffle_links(spec, seed)).reports[-1] for seed in range(5)]
     assert all(report.failure and report.is_final for report in reports)
     assert any("fit" in report.metrics for report in reports)
+
+
+def test_a_site_without_populations_gets_no_fit_test(site_only_case, spec, monkeypatch, tmp_path):
+    monkeypatch.setattr(verdict, "_MAX_P_VALUES", ((0, 0.0),))
+    monkeypatch.setattr(verdict, "_MAX_FIT_P_VALUE", 1.0)
+    protein, rna = site_only_case.datasets
+    cells = anndata.read_h5ad(protein.source_path)
+    cells.X = np.random.default_rng(0).permuted(cells.X, axis=0)
+    cells.write_h5ad(tmp_path / "noise.h5ad")
+    noise = prepare_dataset(tmp_path / "noise.h5ad", tmp_path / "noise", protein.options, thread_count=1)
+    assert_failed_in_first_round(run_in_process(noise, rna, spec))
 
 
 def test_a_close_fit_accepts_links_that_are_not_significant(site_only_case, spec, monkeypatch):

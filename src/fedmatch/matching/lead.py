@@ -145,7 +145,7 @@ def _solve_early_round(
     pivot_count = min(int(pivots.max()) + 1 for pivots in pair_pivots)
     shared = {"link_agreement": encode_values(agreement, CORRELATION_SCALE, np.int16)}
     halves = [shared | {"pair_rows": rows[i].astype(np.int32), "partner_pivots": pair_pivots[1 - i]} for i in range(2)]
-    is_acceptable = verdict.is_significant or round_index > 0 or verdict.allows_fit_test(min(map(len, links)))
+    is_acceptable = verdict.is_significant or round_index > 0 or verdict.allows_fit_test(links)
     if round_index == FINAL_ROUND_INDEX - 1:
         samples = list(map(Sample, _join_vectors(summaries, links, round_index, _SUPPORT_LINK_SHARE), masses))
         supports = [estimate_support(samples[index], samples[1 - index]) for index in range(2)]
