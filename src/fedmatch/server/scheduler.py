@@ -25,8 +25,8 @@ from fedmatch.transport.connection import ConnectionClosedError
 _LOGGER = logging.getLogger(__name__)
 _TICK_SECONDS = 0.1
 _RUNS_PER_SHARD = 8
-_MAX_DRIVER_COUNT = 96
-"""Bounds memory: a driver holds at most two summaries and two halves."""
+_MAX_DRIVER_COUNT = 48
+"""Bounds memory and traffic. With more, a one-core server gains no throughput, and its links time out."""
 _MIN_RETRY_SECONDS = 0.1
 _MAX_SITE_RETRY_SECONDS = 2.0
 _MAX_SHARD_RETRY_SECONDS = 60.0
