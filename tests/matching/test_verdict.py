@@ -11,10 +11,10 @@ from fedmatch.protocol.spec import Link
 from tests.matching.harness import run_in_process
 
 
-def assert_failed_in_first_round(run):
+def assert_failed_in_first_round(run, reason="no better than shuffled links"):
     (report,) = run.reports
     assert report.is_final
-    assert "no better than shuffled links" in report.failure
+    assert reason in report.failure
 
 
 def test_correct_links_pass(small_run, spec):
@@ -42,15 +42,13 @@ def test_shuffled_links_fail_the_fit_test(site_only_case, spec):
     assert any("fit" in report.metrics for report in reports)
 
 
-def test_a_site_without_populations_gets_no_fit_test(site_only_case, spec, monkeypatch, tmp_path):
-    monkeypatch.setattr(verdict, "_MAX_P_VALUES", ((0, 0.0),))
-    monkeypatch.setattr(verdict, "_MAX_FIT_P_VALUE", 1.0)
+def test_a_site_without_populations_fails(site_only_case, spec, tmp_path):
     protein, rna = site_only_case.datasets
     cells = anndata.read_h5ad(protein.source_path)
     cells.X = np.random.default_rng(0).permuted(cells.X, axis=0)
     cells.write_h5ad(tmp_path / "noise.h5ad")
     noise = prepare_dataset(tmp_path / "noise.h5ad", tmp_path / "noise", protein.options, thread_count=1)
-    assert_failed_in_first_round(run_in_process(noise, rna, spec))
+    assert_failed_in_first_round(run_in_process(noise, rna, spec), "no populations")
 
 
 def test_a_close_fit_accepts_links_that_are_not_significant(site_only_case, spec, monkeypatch):
@@ -62,11 +60,13 @@ def test_a_close_fit_accepts_links_that_are_not_significant(site_only_case, spec
     assert reports[-1].failure is None
 
 
-@pytest.mark.parametrize("noise_scale", [0, 1])
-def test_constant_or_unrelated_genes_fail(small_case, spec, noise_scale):
+@pytest.mark.parametrize(("noise_scale", "reason"), [(0, "no populations"), (1, "no better than shuffled links")])
+def test_constant_or_unrelated_genes_fail(small_case, spec, noise_scale, reason):
     protein, rna = small_case.datasets
     values = noise_scale * np.random.default_rng(0).random(rna.linkable_values.shape, np.float32)
-    assert_failed_in_first_round(run_in_process(protein, dataclasses.replace(rna, linkable_values=values), spec))
+    assert_failed_in_first_round(
+        run_in_process(protein, dataclasses.replace(rna, linkable_values=values), spec), reason
+    )
 
 
 @pytest.mark.parametrize("link_count", [5, 8, 12])

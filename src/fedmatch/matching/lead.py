@@ -12,7 +12,7 @@ from fedmatch.errors import InputError
 from fedmatch.matching.coupling import Sample, couple_samples
 from fedmatch.matching.support import estimate_support
 from fedmatch.matching.vectors import correlate_columns, normalize_rows
-from fedmatch.matching.verdict import Verdict, compute_verdict, measure_fit
+from fedmatch.matching.verdict import Verdict, compute_verdict, is_unstructured, measure_fit
 from fedmatch.matching.wire import (
     COMPONENT_COUNT,
     CORRELATION_SCALE,
@@ -35,6 +35,7 @@ _THRESHOLD_SAMPLE_SIZE = 1000
 _THRESHOLD_FACTOR = 15
 """A pair may be this many times as distant as the median best pair. Only paired meta-cells can be chosen by cells."""
 _PIVOT_FRACTION = 0.7
+_NO_POPULATIONS = "the linked features of one site are constant or mutually independent, so they define no populations"
 _NO_PAIRS = "no pair of meta-cells is similar enough to be matched: the datasets are unrelated"
 
 
@@ -145,7 +146,7 @@ def _solve_early_round(
     pivot_count = min(int(pivots.max()) + 1 for pivots in pair_pivots)
     shared = {"link_agreement": encode_values(agreement, CORRELATION_SCALE, np.int16)}
     halves = [shared | {"pair_rows": rows[i].astype(np.int32), "partner_pivots": pair_pivots[1 - i]} for i in range(2)]
-    is_acceptable = verdict.is_significant or round_index > 0 or verdict.allows_fit_test(links)
+    is_acceptable = verdict.is_significant or round_index > 0 or verdict.allows_fit_test(min(map(len, links)))
     if round_index == FINAL_ROUND_INDEX - 1:
         samples = list(map(Sample, _join_vectors(summaries, links, round_index, _SUPPORT_LINK_SHARE), masses))
         supports = [estimate_support(samples[index], samples[1 - index]) for index in range(2)]
@@ -156,9 +157,12 @@ def _solve_early_round(
             embeddings = [sample.vectors[:, :COMPONENT_COUNT] for sample in samples]
             fit = measure_fit(embeddings, [support.values for support in supports])
             metrics["fit"], is_acceptable = _round_values(fit), fit.is_close
-    if not is_acceptable:
+    failure = None if is_acceptable else verdict.describe_failure()
+    if round_index == 0 and any(map(is_unstructured, links)):
+        failure = _NO_POPULATIONS
+    if failure is not None:
         metrics |= _encode_verdict(verdict) | {"link_agreement": _round_values(agreement)}
-        return RoundSolution({}, {}, RoundReport(pivot_count, pivot_count, True, verdict.describe_failure(), metrics))
+        return RoundSolution({}, {}, RoundReport(pivot_count, pivot_count, True, failure, metrics))
     return RoundSolution(halves[0], halves[1], RoundReport(pivot_count, pivot_count, False, None, metrics))
 
 

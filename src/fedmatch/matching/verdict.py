@@ -24,8 +24,9 @@ _MAX_P_VALUES = ((16, 0.01), (13, 0.05), (9, 0.1), (7, 0.3), (0, 1.0))
 _MAX_FIT_P_VALUE = 0.5
 _MIN_FIT_ROW_COUNT = 500
 """Fewer rows coincide under any matching."""
-_MIN_CORRELATION_SPREAD = 0.12
-"""Noise without populations coincides with anything. Its spread is under 0.08; that of real data is over 0.17."""
+_MIN_SPREAD_LINK_COUNT = 9
+_MIN_CORRELATION_SPREAD = 0.09
+"""Noise coincides with any partner. Its spread measured under 0.08, and that of real and simulated data over 0.17."""
 _MIN_OVERLAP = 0.82
 _MAX_DISTANCE_RATIO = 2.0
 _VALUE_SCALE = 16
@@ -54,12 +55,9 @@ class Verdict(NamedTuple):
             f"{self.required_agreement:.3f}, p = {self.p_value:.3f}): the links are wrong or the datasets are unrelated"
         )
 
-    def allows_fit_test(self, links: list[Array]) -> bool:
-        """Return whether `Fit` may decide a run that is not significant, given the `links` of both samples."""
-        return self.p_value <= _MAX_FIT_P_VALUE and all(
-            len(values) >= _MIN_FIT_ROW_COUNT and _compute_correlation_spread(values) >= _MIN_CORRELATION_SPREAD
-            for values in links
-        )
+    def allows_fit_test(self, row_count: int) -> bool:
+        """Return whether `Fit` may decide a run that is not significant, if the smaller sample has `row_count` rows."""
+        return self.p_value <= _MAX_FIT_P_VALUE and row_count >= _MIN_FIT_ROW_COUNT
 
 
 class Fit(NamedTuple):
@@ -80,11 +78,13 @@ class Fit(NamedTuple):
         return self.overlap >= _MIN_OVERLAP and self.distance_ratio <= _MAX_DISTANCE_RATIO
 
 
-def _compute_correlation_spread(links: Array) -> float:
-    """Return the standard deviation of the correlations between different links."""
+def is_unstructured(links: Array) -> bool:
+    """Return whether the correlations between a site's `links` vary too little for it to have populations."""
+    if links.shape[1] < _MIN_SPREAD_LINK_COUNT:
+        return False
     values = np.rint(standardize_columns(links[:_ROW_COUNT]) * _VALUE_SCALE)  # Integers make the product exact.
     correlations = values.T @ values / (len(values) * _VALUE_SCALE**2)
-    return float(correlations[np.triu_indices(len(correlations), 1)].std())
+    return bool(correlations[np.triu_indices(len(correlations), 1)].std() < _MIN_CORRELATION_SPREAD)
 
 
 def measure_fit(embeddings: list[Array], supports: list[Array]) -> Fit:
