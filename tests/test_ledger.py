@@ -214,6 +214,7 @@ def test_sql_error_is_reported_without_a_quarantine(open_ledger, tmp_path):
     "damage_content",
     [
         lambda data, run_id: data.replace(b"checksum INTEGER", b"checksun INTEGER"),
+        lambda data, run_id: data[:18] + b"\x03" + data[19:],  # The write version.
         lambda data, run_id: data[:44] + b"\0\0\0\x09" + data[48:],  # The schema format number.
         lambda data, run_id: data[:60] + b"\x7f" + data[61:],  # user_version.
         lambda data, run_id: bytes(len(run_id)).join(data.rsplit(run_id, 1)),  # The key in the index of run ids.
@@ -228,8 +229,42 @@ def test_damage_outside_the_records_is_found_at_the_start(open_ledger, tmp_path,
     ledger = open_ledger()
     with pytest.raises(LedgerError):
         ledger.read_record(record.run_id)
+    assert list(path.parent.glob(f"{LEDGER_FILE_NAME}.corrupt-*"))
     ledger.store_records([record])
     assert ledger.list_unsettled_records() == [record]
+
+
+def test_flipped_bit_causes_a_quarantine_or_changes_no_answer(open_ledger, tmp_path):
+    def query_ledger(ledger):
+        return (
+            [ledger.read_record(record.run_id) for record in records],
+            ledger.list_unsettled_records(),
+            ledger.list_newest_records(10),
+            ledger.list_result_run_ids(),
+            ledger.read_page(Cursor(), SITE).records,
+        )
+
+    ledger, generator = open_ledger(), Random(0)
+    records = [create_run(0), create_ended_run(1), create_run(2, "rna-2"), create_ended_run(3, state="failed")]
+    ledger.store_records(records)
+    expected = query_ledger(ledger)
+    ledger.close()
+    content = (tmp_path / "ledger" / LEDGER_FILE_NAME).read_bytes()
+    # A flip in byte 63, the low byte of user_version, is refused as a newer format.
+    used_offsets = [offset for offset, value in enumerate(content) if value and offset != 63]
+    for offset in generator.sample(used_offsets, 300):
+        directory, damaged = tmp_path / str(offset), bytearray(content)
+        damaged[offset] ^= 1 << generator.randrange(8)
+        directory.mkdir()
+        (directory / LEDGER_FILE_NAME).write_bytes(damaged)
+        with closing(Ledger(directory)) as ledger:
+            try:
+                answers = query_ledger(ledger)
+            except LedgerError:
+                assert list(directory.glob(f"{LEDGER_FILE_NAME}.corrupt-*")), offset
+                ledger.store_records(records)
+                answers = query_ledger(ledger)
+        assert answers == expected, offset
 
 
 def test_corrupt_record_is_found_at_the_start_without_being_asked_for(open_ledger, tmp_path):

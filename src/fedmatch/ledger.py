@@ -98,13 +98,16 @@ class Ledger:
 
     def _open_database(self) -> sqlite3.Connection:
         create_directory(self._path.parent)
+        is_first_open = self._is_owner and not self._epoch
+        if is_first_open and self._path.exists():
+            _verify_write_version(self._path)
         self._database = database = sqlite3.connect(self._path, check_same_thread=False)
         database.text_factory = bytes.decode  # Raises UnicodeDecodeError, where the default raises OperationalError.
         (version,) = database.execute("PRAGMA user_version").fetchone()
         if FORMAT_VERSION < version <= _MAX_FORMAT_VERSION:
             self.close()
             raise InputError(f"the ledger has format version {version}; this release reads up to {FORMAT_VERSION}")
-        if version and self._is_owner and not self._epoch:
+        if version and is_first_open:
             _verify_database(database, version)
         database.executescript("PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;")
         if version == 0:
@@ -214,6 +217,16 @@ class Ledger:
                 return {site: msgspec.msgpack.decode(data, type=Catalog) for site, data in rows}
             except msgspec.DecodeError as error:
                 raise _ChecksumError("a catalog is corrupt") from error
+
+
+def _verify_write_version(path: Path) -> None:
+    """SQLite treats a file whose header byte 18 exceeds 2 as read-only, and reports no corruption.
+
+    Call this before connecting: closing any descriptor of the file releases the process's POSIX locks on it.
+    """
+    with path.open("rb") as file:
+        if file.read(19)[18:] > b"\x02":
+            raise _ChecksumError("the database header has an invalid write version")
 
 
 def _verify_database(database: sqlite3.Connection, version: int) -> None:
