@@ -59,6 +59,7 @@ def print_report(record_directory, external_fault_count=0):
         "mid_round_kind_role_pairs": len({(fault["kind"], fault["role"]) for fault in mid_round_faults}),
         "replies_past_deadline": sum(1 for _ in list_overdue_replies(history)),
         "restarts_with_intact_disk": sum("previous_process_id" in process.start for process in history.processes),
+        "clock_steps": len(history.list_events("client", "clock-step")),
         "exported_halves": len(history.list_events("collector", "export")),
         "events": sum(len(process.events) for process in history.processes),
     }

@@ -60,9 +60,9 @@ class History:
         return self.twin_run_ids.get(tuple(self.plans[run_id]["job"]))
 
     def get_elapsed_seconds(self, start_time, end_time):
-        """Return the time that has certainly passed between two wall-clock times."""
-        step_times = [event["time"] for event in self.list_events("client", "clock-step")]
-        return end_time - max([start_time, *(time for time in step_times if time <= end_time + 1.0)])
+        """Return the time between two wall-clock times without the clock's steps, which are noticed within 1 s."""
+        steps = self.list_events("client", "clock-step")
+        return end_time - start_time - sum(s["seconds"] for s in steps if start_time <= s["time"] <= end_time + 1.0)
 
     def list_announced_commits(self):
         """Yield each (run, round, version) that any node sent or any client got as committed, with its event."""

@@ -146,7 +146,7 @@ class Load:
     def execute_load(self):
         with ThreadPoolExecutor(self._options.concurrency) as executor:
             list(executor.map(self._execute_jobs, range(self._options.concurrency)))
-        self._stop_time = time.monotonic()
+        self.stop_submitting()
         for status in self._retry_call(self._list_ended_runs) or ():
             self._writer.write_event("status", operation="list", start_time=time.time(), **describe_status(status))
 

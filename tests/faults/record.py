@@ -42,8 +42,8 @@ class RecordWriter:
             events = [{"event": event, "time": round(now, 3), **fields}]
             # The wall clock steps when it is corrected, or when a suspended virtual machine resumes.
             previous_offset, self._clock_offset = self._clock_offset, now - time.monotonic()
-            if self._clock_offset - previous_offset > _MIN_CLOCK_STEP_SECONDS and event != "start":
-                events.append({"event": "clock-step", "time": now})
+            if (step_seconds := self._clock_offset - previous_offset) > _MIN_CLOCK_STEP_SECONDS and event != "start":
+                events.append({"event": "clock-step", "time": now, "seconds": step_seconds})
             line = b"".join(msgspec.json.encode(item) + b"\n" for item in events)
             while line:
                 line = line[os.write(self._descriptor, line) :]

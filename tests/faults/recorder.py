@@ -158,14 +158,16 @@ class Recorder:
 def _read_disk(data_directory):
     """Return the previous process on this disk and the records that it left, or nothing if the disk was changed.
 
-    The ledger is read from a copy, so that the node itself recovers the original.
+    The ledger is read from a copy, so that the node itself recovers the original. An unreadable ledger on an unchanged
+    disk counts as empty, which is a violation if the previous process announced any record.
     """
-    with suppress(OSError, LedgerError), tempfile.TemporaryDirectory() as copy_directory:
+    with suppress(OSError), tempfile.TemporaryDirectory() as copy_directory:
         previous_process_id = (data_directory / MARKER_FILE_NAME).read_text()
         for name in (LEDGER_FILE_NAME, f"{LEDGER_FILE_NAME}-wal"):
             with suppress(FileNotFoundError):
                 shutil.copy(data_directory / name, copy_directory)
-        with closing(Ledger(Path(copy_directory), is_owner=False)) as ledger:
+        records = []
+        with suppress(LedgerError), closing(Ledger(Path(copy_directory), is_owner=False)) as ledger:
             records = ledger.list_newest_records(MAX_LIST_COUNT)
         return {"previous_process_id": previous_process_id, "records": list(map(describe_record, records))}
     return {}

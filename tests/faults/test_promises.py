@@ -142,6 +142,13 @@ def report_running_without_site(editor):
     editor.append_event(reply, state="running", start_time=start_time + 30, time=start_time + 30)
 
 
+def report_running_after_clock_step(editor):
+    """A clock step excuses only its own duration."""
+    report_running_without_site(editor)
+    reply = editor.get_process(editor.find_event("client", "reply", state="succeeded")).events[-1]
+    editor.append_event(reply, event="clock-step", time=reply["time"] - 1, seconds=2.0)
+
+
 def send_array(data_type, shape):
     return lambda editor: editor.find_event("site", "send", "StepOutput").update(shapes=[[data_type, shape]])
 
@@ -216,6 +223,7 @@ DOCTORED_RECORDS = [
     (checks.check_cancellations_stop_the_work, acknowledge_after_cancellation),
     (checks.check_processes_keep_running, lambda d: d.append_event(d.history.faults[0], event="exit", code=1)),
     (checks.check_absent_sites_pause_their_runs, report_running_without_site),
+    (checks.check_absent_sites_pause_their_runs, report_running_after_clock_step),
     (checks.check_sites_send_only_aggregates, send_array("<i4", [4000])),
     (checks.check_sites_send_only_aggregates, send_array("<i2", [16, 3000])),
     (checks.check_sites_send_only_aggregates, send_array("<f4", [400, 16])),
