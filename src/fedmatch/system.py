@@ -3,6 +3,8 @@
 import ctypes
 import os
 
+PARENT_PID_VARIABLE = "FEDMATCH_PARENT_PID"
+"""A node that has this environment variable stops once the process with that id is no longer its parent."""
 _MAX_DEFAULT_THREADS = 8
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
 """Parameters of glibc's mallopt."""

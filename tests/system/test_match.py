@@ -1,14 +1,20 @@
 """`fedmatch match`, from files to files."""
 
 import json
+import os
+import signal
+import subprocess
+import sys
 
 import anndata
 import numpy as np
 import pandas as pd
+import psutil
 import pytest
 
+from fedmatch.files import LOCK_FILE_NAME
 from fedmatch.synthetic.scoring import compute_accuracy
-from tests.system.commands import run_command
+from tests.system.commands import run_command, wait_until
 
 CELL_COUNT = 6000
 
@@ -109,3 +115,29 @@ def test_output_never_overwrites_the_input(data_directory):
     content = (data_directory / "protein.h5ad").read_bytes()
     assert "would overwrite" in run_match(data_directory, data_directory, expected_code=2).stderr
     assert (data_directory / "protein.h5ad").read_bytes() == content
+
+
+def is_running(process):
+    try:
+        return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
+    except psutil.NoSuchProcess:
+        return False
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGHUP, signal.SIGKILL])
+def test_interrupted_command_leaves_no_process(data_directory, tmp_path, signal_number):
+    inputs = ["--protein", data_directory / "protein.h5ad", "--rna", data_directory / "rna.h5ad"]
+    command = [sys.executable, "-m", "fedmatch", "match", *inputs, "--output", tmp_path / "output"]
+    with subprocess.Popen(
+        command,
+        env=os.environ | {"TMPDIR": str(tmp_path)},
+        preexec_fn=lambda: signal.signal(signal.SIGHUP, signal.SIG_DFL),  # The tests may run under nohup.
+    ) as process:
+        wait_until(lambda: len(list(tmp_path.glob(f"*/nodes/*/{LOCK_FILE_NAME}"))) == 4)
+        nodes = psutil.Process(process.pid).children()
+        process.send_signal(signal_number)
+    assert len(nodes) == 4
+    wait_until(lambda: not any(map(is_running, nodes)))
+    assert not (tmp_path / "output").exists()
+    if signal_number == signal.SIGHUP:
+        assert not list(tmp_path.iterdir())

@@ -35,8 +35,10 @@ def main() -> None:
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     # Huge pages inflate the heap, and a virtual machine is slow to provide new ones; see journal/speed-sites.md.
     os.environ.setdefault("NUMPY_MADVISE_HUGEPAGE", "0")
-    # Unwind on SIGTERM, so that child processes are stopped and temporary files are removed.
-    signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))
+    # Unwind on these signals, so that child processes are stopped and temporary files are removed.
+    for signal_number in (signal.SIGTERM, signal.SIGHUP):
+        if signal.getsignal(signal_number) != signal.SIG_IGN:  # nohup ignores SIGHUP.
+            signal.signal(signal_number, lambda number, _: sys.exit(128 + number))
     try:
         app(prog_name="fedmatch")
     except (FedmatchError, OSError) as error:

@@ -1,5 +1,6 @@
 """`fedmatch match`: one run from files to files."""
 
+import os
 from pathlib import Path
 from typing import Annotated
 
@@ -23,6 +24,7 @@ from fedmatch.cli.options import (
 from fedmatch.cli.progress import show_progress
 from fedmatch.cli.site import ValueScaleOption
 from fedmatch.protocol.spec import DEFAULT_SAMPLE_SIZE
+from fedmatch.system import PARENT_PID_VARIABLE
 
 EPILOG = "Example: fedmatch match --protein codex.csv --rna rna.h5ad --output matched --transfer-label cell_type"
 
@@ -60,6 +62,7 @@ def match_datasets(
     from fedmatch.cluster.match import match_files
     from fedmatch.site.catalog import create_options
 
+    os.environ[PARENT_PID_VARIABLE] = str(os.getpid())  # The nodes then also stop after a SIGKILL of this process.
     protein_source = {
         "layer": protein_layer,
         "compartment": compartment,

@@ -4,6 +4,7 @@ import asyncio
 import gc
 import json
 import logging
+import os
 import signal
 from collections.abc import Coroutine
 from contextlib import closing, suppress
@@ -15,6 +16,7 @@ import prometheus_client
 import uvloop
 
 from fedmatch.errors import InputError, UnavailableError
+from fedmatch.system import PARENT_PID_VARIABLE
 from fedmatch.transport.certificates import read_certificate
 from fedmatch.transport.config import NodeConfig, load_node_config
 from fedmatch.transport.identity import CERTIFICATE_FILE, Identity
@@ -24,6 +26,7 @@ logger = logging.getLogger(__name__)
 
 _EXPIRY_WARNING_PERIOD = timedelta(days=30)
 _EXPIRY_CHECK_SECONDS = 3600
+_PARENT_CHECK_SECONDS = 1.0
 _STANDARD_RECORD_FIELDS = {*vars(logging.makeLogRecord({})), "message"}
 _CERTIFICATE_EXPIRY = prometheus_client.Gauge(
     "fedmatch_certificate_expiry_timestamp_seconds", "Unix time at which this node's certificate expires."
@@ -76,14 +79,23 @@ def _start_metrics_server(config: NodeConfig) -> None:
 
 
 async def _run_until_signal(directory: Path, main: Coroutine[Any, Any, None]) -> None:
-    expiry_task = asyncio.create_task(_monitor_expiry(directory))
+    monitors = [asyncio.create_task(_monitor_expiry(directory))]
+    if parent_pid := os.environ.get(PARENT_PID_VARIABLE):
+        monitors.append(asyncio.create_task(_monitor_parent(int(parent_pid))))
     main_task = asyncio.create_task(main)
     for signal_number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(signal_number, main_task.cancel)
     with suppress(asyncio.CancelledError):
         await main_task
-    expiry_task.cancel()
+    for monitor in monitors:
+        monitor.cancel()
     logger.info("stopped")
+
+
+async def _monitor_parent(parent_pid: int) -> None:
+    while os.getppid() == parent_pid:
+        await asyncio.sleep(_PARENT_CHECK_SECONDS)
+    signal.raise_signal(signal.SIGTERM)
 
 
 async def _monitor_expiry(directory: Path) -> None:
