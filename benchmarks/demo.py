@@ -20,7 +20,7 @@ _METACELL_COUNT = 60_000
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
-    parser.add_argument("--cells", type=int, default=600_000, help="cells per site")
+    parser.add_argument("--cells", type=int, default=400_000, help="cells per site")
     parser.add_argument("--output", type=Path, default=Path("output"))
     arguments = parser.parse_args()
     sites = describe_sites([arguments.cells] * 2)

@@ -83,12 +83,13 @@ class SiteModel:
         embedding = self._get_embedding(final_state)
         return match_cells(self._dataset, embedding, self.get_pair_metacells(final_state), final_state)
 
-    def embed_cells(self, final_state: Arrays) -> Array:
-        """Return each cell's coordinates in the joint embedding, in the dataset's stored cell order."""
+    def embed_cells(self, final_state: Arrays, cell_rows: Array | None = None) -> Array:
+        """Return each cell's coordinates in the joint embedding, in row `cell_rows[cell]` or in the stored order."""
         coordinates = np.zeros((len(self._dataset.cell_components), COMPONENT_COUNT), np.float32)
 
         def store_chunk(chunk: Chunk) -> None:
-            np.multiply(chunk.directions, chunk.norms[:, None], out=coordinates[chunk.cells])
+            rows = chunk.cells if cell_rows is None else cell_rows[chunk.cells]
+            coordinates[rows] = np.multiply(chunk.directions, chunk.norms[:, None], out=chunk.directions)
 
         self._get_embedding(final_state).embed_cells(store_chunk)
         return coordinates

@@ -44,7 +44,7 @@ class Result:
         record, dataset, cells = half.record, half.dataset, half.get_cells()
         releases = read_releases(load_layout(directory), run_id, record.commits[-1].version)
         self._genes = _collect_genes(releases)
-        self._stored_indices = indices = np.empty(dataset.cell_count, np.intp)
+        indices = np.empty(dataset.cell_count, np.intp)
         indices[dataset.cell_order] = np.arange(dataset.cell_count)
         pairs = cells["pair"][indices]
         scores = np.where(pairs < 0, np.float32("nan"), cells["score"][indices].astype(np.float32))
@@ -71,7 +71,7 @@ class Result:
 
     @cached_property
     def embedding(self) -> Array:
-        return self._half.model.embed_cells(self._half.final_state).take(self._stored_indices, axis=0)
+        return self._half.model.embed_cells(self._half.final_state, self._half.dataset.cell_order)
 
     @cached_property
     def imputed_genes(self) -> dict[str, Array]:
