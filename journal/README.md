@@ -1,0 +1,17 @@
+# Journal
+
+One file for each design decision: the problem, the options that were tried with their numbers, and the choice. Figures
+here date from the decision; the current ones are in [benchmarks](../docs/benchmarks.md) and
+[accuracy](../docs/accuracy.md). `experiments/` holds the code of rejected designs.
+
+| Area | Entries |
+|---|---|
+| Reference | [The baseline commit](baseline.md), [the accuracy measure](synthetic-accuracy-measure.md), [the synthetic generator](synthetic-generator.md) |
+| Input | [Readers](input-readers.md), [built-in links](input-links.md) |
+| Preparation | [Meta-cell purity](prepare-purity.md), [scale](prepare-scale.md), [donors](prepare-donors.md) |
+| Method | [The refinement loop](method-refinement.md), [from pairs to cells](method-finish.md), [confidence](method-confidence.md), [site-only populations](method-site-only.md), [the verdict](method-verdict.md) |
+| Assignment | [The auction](assignment-auction.md), [the scan kernel](assignment-kernel.md), [pruning](assignment-pruning.md) |
+| Protocol | [State machines](protocol-state-machines.md), [who decides the outcome](protocol-outcome.md), [ledger catch-up](ledger-catch-up.md) |
+| Transport | [Framing](transport-framing.md), [certificates](transport-certificates.md) |
+| Fault tests | [The simulator](simulator.md), [the checker](faults-checker.md), [bugs found](faults-bugs.md) |
+| Results | [Pooling](release-pooling.md), [imputation](release-imputation.md), [export](release-export.md), [report and dashboard](pages.md) |
