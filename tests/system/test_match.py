@@ -43,7 +43,7 @@ def output_directory(data_directory):
 
 def test_halves_follow_the_input_and_match_the_planted_types(data_directory, output_directory):
     run = json.loads((output_directory / "run.json").read_text())
-    assert run["state"] == "succeeded"
+    assert (run["state"], run["warning"]) == ("succeeded", None)
     halves, labels = [], []
     for side in ("protein", "rna"):
         source, half = (anndata.read_h5ad(path / f"{side}.h5ad") for path in (data_directory, output_directory))
@@ -109,6 +109,16 @@ def test_bad_links_give_their_cause_and_no_output(data_directory, tmp_path, modi
     result = run_match(data_directory, tmp_path / "output", links=tmp_path / "links.csv", expected_code=2)
     assert cause in result.stderr
     assert not (tmp_path / "output").exists()
+
+
+def test_wrong_links_that_are_too_few_to_test_give_a_warning(data_directory, tmp_path):
+    links = pd.read_csv(data_directory / "links.csv")[:6]
+    links.assign(gene=np.roll(links["gene"], 1)).to_csv(tmp_path / "links.csv", index=False)
+    result = run_match(data_directory, tmp_path / "output", links=tmp_path / "links.csv")
+    warning = json.loads((tmp_path / "output" / "run.json").read_text())["warning"]
+    assert "cannot rule out wrong links" in warning
+    assert f"warning: {warning}" in result.stderr
+    assert anndata.read_h5ad(tmp_path / "output" / "protein.h5ad").uns["match"]["warning"] == warning
 
 
 def test_output_never_overwrites_the_input(data_directory):

@@ -94,6 +94,8 @@ def match_datasets(
     for side, value_scale in value_scales.items():
         typer.echo(f"The {side} values were read as {value_scale}; --{side}-scale overrides that.", err=True)
     print_links(plan.links)
+    if status.warning:
+        typer.echo(f"warning: {status.warning}", err=True)
     if as_json:
         print_json(status)
     else:

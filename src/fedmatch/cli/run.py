@@ -39,7 +39,7 @@ def _print_status(status: RunStatus, as_json: bool) -> None:
         print_json(status)
         return
     fields = msgspec.structs.asdict(status) | {"waiting_for": ", ".join(status.waiting_for)}
-    for name in ("run_id", "state", "rounds", "version", "run_seconds", "reason", "waiting_for"):
+    for name in ("run_id", "state", "rounds", "version", "run_seconds", "reason", "warning", "waiting_for"):
         if fields[name] not in (None, ""):
             print(f"{name}: {fields[name]}")
     if status.is_cancel_requested and not status.is_terminal:

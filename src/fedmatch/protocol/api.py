@@ -77,6 +77,8 @@ class RunStatus(msgspec.Struct, frozen=True):
     submitted_at: float
     server: str | None
     """The server that drives the run, as far as the replying server knows."""
+    warning: str | None = None
+    """Set if the run succeeded with an inconclusive quality verdict."""
 
     @property
     def is_terminal(self) -> bool:

@@ -14,6 +14,7 @@ from fedmatch.protocol.spec import SIDES, RoundReport, Side, Spec
 from fedmatch.protocol.versions import compute_digest, compute_spec_digest
 
 MAX_ROUND_COUNT = 64
+_MAX_CONCLUSIVE_P_VALUE = 0.05
 RUN_ID_LENGTH = 24
 RUN_ID_PATTERN = rf"\A[0-9a-f]{{{RUN_ID_LENGTH}}}\Z"
 
@@ -129,6 +130,19 @@ class RunRecord(msgspec.Struct, frozen=True):
     def is_stopped(self) -> bool:
         """Whether no round may be computed. A run with a result is not stopped, because a site may replay it."""
         return not self.has_result and (self.has_conflict or (self.outcome or self.cancellation) is not None)
+
+    @property
+    def warning(self) -> str | None:
+        """Why the matching of a succeeded run needs confirmation; None if its quality verdict is conclusive."""
+        if not (self.has_result and self.commits):
+            return None
+        p_value = self.commits[0].report.metrics.get("verdict_p_value", (0.0,))[0]
+        if p_value <= _MAX_CONCLUSIVE_P_VALUE:
+            return None
+        return (
+            f"With {len(self.request.spec.links)} links, the quality check cannot rule out wrong links or unrelated "
+            f"samples (p = {p_value:.3f}). Confirm the result with known biology, or add links."
+        )
 
     def get_parent_version(self, round_index: int) -> str:
         return self.commits[round_index - 1].version if round_index else compute_spec_digest(self.request.spec)

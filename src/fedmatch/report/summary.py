@@ -40,6 +40,7 @@ class RunSummary(msgspec.Struct, frozen=True):
     version: str | None
     run_seconds: float | None
     reason: str | None
+    warning: str | None
     waiting_for: tuple[str, ...]
     is_cancel_requested: bool
     is_removed: bool
@@ -75,6 +76,7 @@ def summarize_run(record: RunRecord, status: RunStatus | None = None) -> RunSumm
         version=record.commits[-1].version if reports else None,
         run_seconds=round(state_source.run_seconds, 3) if state_source else None,
         reason=state_source.reason if state_source else None,
+        warning=record.warning,
         waiting_for=status.waiting_for if status and not outcome else (),
         is_cancel_requested=record.cancellation is not None,
         is_removed=record.tombstone is not None,

@@ -31,6 +31,7 @@ def get_run_status(record: RunRecord, scheduler: Scheduler, deadline_seconds: fl
         seed=request.spec.parameters.seed,
         submitted_at=record.submitted_at,
         server=owner,
+        warning=record.warning,
     )
 
 

@@ -63,6 +63,8 @@ class Result:
             "spec": msgspec.json.encode(record.request.spec).decode(),
             "pair_metacells": half.get_pair_metacells(),
         }
+        if record.warning:
+            self.description["warning"] = record.warning
         if release := _select_labels(releases, label_column):
             labels, label_scores = assign_labels(release.content, pairs, scores)
             self.columns["match_label"] = pd.Categorical.from_codes(labels, release.content.label_names)
