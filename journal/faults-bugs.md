@@ -1,7 +1,7 @@
 # Bugs that the fault tests found
 
 No test produced a wrong version or a mixed round. One bug exported wrong data; the others lost a run, gave a stale or
-false status, or blocked runs.
+false status, blocked runs or left processes behind.
 
 | Found by | Bug | Fix |
 |---|---|---|
@@ -14,7 +14,10 @@ false status, or blocked runs.
 | Reading, then a test | Runs with one slow site took all of the partner's capacity. A run with a third site stayed `queued` for the test's 90 s | A pair gets two thirds of a site's capacity, and a site two thirds of a server's |
 | Reading, then a test | A site reported only 16 lost results, so 16 with an absent partner blocked all other replays | 4 for each partner |
 | Access test | A deeply nested request gave status 500 | Status 400, also for invalid UTF-8 |
-| The trace of the stale status; the simulator's author saw it too | The scheduler cancelled and reopened a driver when it stored the decided outcome | Only a cancellation or a conflict interrupts a driver |
+| The trace of the stale status | The scheduler cancelled and reopened a driver when it stored the decided outcome | Only a cancellation or a conflict interrupts a driver |
+| 11,045 single bit flips, with every bit of the header | 7 flips of the header's write version made SQLite treat the ledger as read-only for ever, without a corruption error. The 3,000 random flips had missed that byte | The owner checks the byte at start. Another 7 turn `user_version` into a newer format, which is refused with a message; docs/recovery.md has the remedy |
+| Signals to `fedmatch match` | After SIGHUP or SIGKILL its four nodes ran for ever, and the prepared data stayed in `TMPDIR` | SIGHUP unwinds like SIGTERM, and the nodes stop when their parent has exited. After SIGKILL the directory still remains |
+| `fedmatch match` with six wrong links | It printed only "Matched". Six links cannot fail the verdict, and only the HTML report said so | The status, `run.json` and the export carry the report's warning |
 
 ## Options
 

@@ -31,8 +31,8 @@ line of this list. The pause after stalled work is not checked on real processes
 
 ## Errors of the checker
 
-Each was traced in the record before the checker changed. No limit, seed or workload changed. No second reader has
-reviewed these corrections.
+Each was traced in the record before the checker changed. No limit, seed or workload changed. The next section reviews
+these corrections.
 
 | False report | Cause | Correction |
 |---|---|---|
@@ -45,9 +45,27 @@ reviewed these corrections.
 | A server exited at every start | The launcher's own read of the ledger raised an exception on a corrupt record | The launcher treats that disk as changed. The incident also exposed two product bugs |
 | 71 MiB of growth in the memory test | The baseline was read after two of the four admitted runs had computed | It is read after all of them |
 
+## Independent review of the corrections
+
+A model that wrote neither the system nor the tests read each change. The first two corrections precede the checker's
+first commit, so they were judged from the current code.
+
+| Change | Finding |
+|---|---|
+| Flushes keyed by run and version | Stricter: one run's flush no longer covers another's |
+| Saved audit entries are read | As strict. Only a fault that destroys both disks saves them, and an entry must still precede its message |
+| Clock steps | **Weaker.** A step of 0.5 s excused all the time before it. Now only the step's own duration is subtracted, the totals count the steps, and a doctored record tests it |
+| Audit logs collected last | As strict: the comparison of times is unchanged |
+| `Finish` paired within a process | Stricter: a request to an earlier process no longer matches |
+| Own process session, and seed 2 run again | Valid. The signal came from outside the experiment, an exit is still a violation, and the seed was kept |
+| An unreadable ledger counts as a changed disk | **Weaker.** A node that corrupted its own ledger would have skipped `announced_records_survive_restarts`. It now counts as empty, which is a violation if the previous process announced a record |
+| Memory baseline | As strict. The baseline is higher, but 160 more runs must still add under 64 MiB, and the limits of 1 GiB and 16 started runs are absolute |
+| Not listed above: the final run list got its own drain period | **Weaker** by up to 240 s. It shares the load's period again |
+| `test_sql_error_is_reported_without_a_quarantine` rewritten | As strict for a defective query. Its old input, a damaged column name, must now be recovered from, but that test did not assert the quarantine; it does now. [faults-bugs.md](faults-bugs.md) has the bug that a wider version found |
+
 ## Can the checks fail?
 
-`test_promises.py` edits a real record in 33 ways, at least one for each of the 22 checks. Three defects were also put
+`test_promises.py` edits a real record in 34 ways, at least one for each of the 22 checks. Three defects were also put
 into the product:
 
 | Defect | Violations |

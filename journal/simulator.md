@@ -68,6 +68,16 @@ check and its limit of 12 passes did not change.
 Quarantining on every `SQLITE_ERROR` would also cover a damaged column name (12 of the 3,000 flips). It was rejected,
 because a release with a wrong SQL statement would then quarantine the ledger of every node at once.
 
+## Independent review of the changes to these tests
+
+A model that wrote neither the system nor the tests read each change.
+
+| Change | Finding |
+|---|---|
+| A paused run skips one pass | As strict. No check changed, and the real backoff is at least 0.14 s against at most 0.1 s of waiting between passes, so the simulator retries no later than the scheduler. Nothing tested that assumption; `tests/server/test_scheduler.py` does now |
+| The ledger corruption test left out a damaged column name | It was weaker: such a ledger stayed unavailable. The later check of the schema text at start recovers it, and a test requires the quarantine. The bit flips, which were not in the repository, are now a seeded test of 300 |
+| Repeated requests favour the last 4, and crash countdowns run to 8 or 40 writes instead of 24 | The workload changed with the fix of the first three bugs. The countdown's range is wider, older requests are still drawn, and `test_crash_points.py` covers every write, so nothing was lost |
+
 ## The checks can fail
 
 `test_mutations.py` edits the source of one production function at a time, expects a specific violation, and then checks
