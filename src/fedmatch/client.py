@@ -1,5 +1,6 @@
 """The researcher's client. The `fedmatch run` commands are thin wrappers around it."""
 
+import itertools
 import os
 import re
 import secrets
@@ -14,7 +15,7 @@ from fedmatch.errors import InputError, NotFoundError, PolicyError, UnavailableE
 from fedmatch.protocol import api
 from fedmatch.protocol.messages import DatasetInfo
 from fedmatch.protocol.ownership import rank_servers
-from fedmatch.protocol.records import RUN_ID_PATTERN, RunCommand, RunRecord, RunRequest, Signed
+from fedmatch.protocol.records import RUN_ID_PATTERN, RunCommand, RunRecord, RunRequest, Signed, compute_run_id
 from fedmatch.protocol.releases import ReleaseKind, ReleaseRequest, create_release_request
 from fedmatch.protocol.spec import DEFAULT_SAMPLE_SIZE, Parameters, Side, Spec
 from fedmatch.transport.config import load_node_config
@@ -55,6 +56,7 @@ class Client:
         if not self._servers:
             raise InputError(f"the configuration in {directory} lists no servers")
         self._context = create_client_context(self._directory)
+        self._server_cycle = itertools.cycle(rank_servers(secrets.token_hex(16), self._servers))
         self._pools = {name: ConnectionPool() for name in self._servers}
         self._failure_times: dict[str, float] = {}
         self._confirmed_requests: dict[str, list[api.SubmitRun | api.CommandRun]] = {}
@@ -123,6 +125,13 @@ class Client:
         body = msgspec.msgpack.encode(statement)
         return Signed(body, *sign_message(self._directory, body))
 
+    def _balance_request(self, request: RunRequest) -> RunRequest:
+        """Draw nonces until the first server of the run is the next in turn. Random ids load servers unevenly."""
+        server = next(self._server_cycle)
+        while rank_servers(compute_run_id(msgspec.msgpack.encode(request)), self._servers)[0] != server:
+            request = msgspec.structs.replace(request, nonce=secrets.token_hex(16))
+        return request
+
     def plan_run(
         self,
         protein_site: str,
@@ -157,7 +166,7 @@ class Client:
         spec = Spec(protein.digest, rna.digest, resolved.links, parameters)
         researcher = read_identity(self._directory).name
         request = _validate_fields(RunRequest(secrets.token_hex(16), researcher, protein_site, rna_site, spec))
-        signed_request = self._sign_statement(request)
+        signed_request = self._sign_statement(self._balance_request(request))
         return RunPlan(RunRecord(signed_request, 0.0).run_id, signed_request, resolved)
 
     def submit_plan(self, plan: RunPlan) -> api.RunStatus:

@@ -148,9 +148,13 @@ class RunRecord(msgspec.Struct, frozen=True):
         return self.commits[round_index - 1].version if round_index else compute_spec_digest(self.request.spec)
 
 
+def compute_run_id(request_body: bytes) -> str:
+    return compute_digest(request_body)[:RUN_ID_LENGTH]
+
+
 @lru_cache(maxsize=4096)
 def _decode_request(body: bytes) -> tuple[str, RunRequest]:
-    return compute_digest(body)[:RUN_ID_LENGTH], msgspec.msgpack.decode(body, type=RunRequest)
+    return compute_run_id(body), msgspec.msgpack.decode(body, type=RunRequest)
 
 
 def merge_records(stored: RunRecord | None, received: RunRecord) -> RunRecord:
