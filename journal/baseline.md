@@ -17,6 +17,9 @@ from end to end, plus the multiscale solver. `benchmarks/accuracy_baseline.json`
 | Mean accuracy | 0.677 |
 | One run with `--sample-size all` | 11.7 s and 27 core-seconds; 454 MB at a shard |
 
+Its figures on the idle machine, beside the current ones, are in
+[benchmarks](../docs/benchmarks.md#against-the-baseline).
+
 `fedmatch match` at seed 0 on the real datasets:
 
 | Dataset | Accuracy |
