@@ -11,7 +11,7 @@ here date from the decision; the current ones are in [benchmarks](../docs/benchm
 | Preparation | [Meta-cell purity](prepare-purity.md), [scale](prepare-scale.md), [donors](prepare-donors.md) |
 | Method | [The refinement loop](method-refinement.md), [from pairs to cells](method-finish.md), [confidence](method-confidence.md), [site-only populations](method-site-only.md), [the verdict](method-verdict.md) |
 | Assignment | [The auction](assignment-auction.md), [the scan kernel](assignment-kernel.md), [pruning](assignment-pruning.md) |
-| Speed | [The roofline](speed-roofline.md), [CPU time and memory at the sites](speed-sites.md), [scans on several shards](speed-fan-out.md) |
+| Speed | [The roofline](speed-roofline.md), [CPU time and memory at the sites](speed-sites.md), [scans on several shards](speed-fan-out.md), [many machines](scale.md) |
 | Protocol | [State machines](protocol-state-machines.md), [who decides the outcome](protocol-outcome.md), [ledger catch-up](ledger-catch-up.md) |
 | Transport | [Framing](transport-framing.md), [certificates](transport-certificates.md) |
 | Fault tests | [The simulator](simulator.md), [the checker](faults-checker.md), [bugs found](faults-bugs.md) |
