@@ -13,6 +13,7 @@ here date from the decision; the current ones are in [benchmarks](../docs/benchm
 | Assignment | [The auction](assignment-auction.md), [the scan kernel](assignment-kernel.md), [pruning](assignment-pruning.md) |
 | Speed | [The roofline](speed-roofline.md), [CPU time and memory at the sites](speed-sites.md), [scans on several shards](speed-fan-out.md), [many machines](scale.md) |
 | Protocol | [State machines](protocol-state-machines.md), [who decides the outcome](protocol-outcome.md), [ledger catch-up](ledger-catch-up.md) |
+| Scale | [From one machine to 1,000](scale.md) |
 | Transport | [Framing](transport-framing.md), [certificates](transport-certificates.md) |
 | Fault tests | [The simulator](simulator.md), [the checker](faults-checker.md), [bugs found](faults-bugs.md) |
 | Results | [Pooling](release-pooling.md), [imputation](release-imputation.md), [export](release-export.md), [report and dashboard](pages.md) |

@@ -33,6 +33,10 @@ the half, and the commit notice. Two are folded away:
 - The acknowledgement carries step 0 of the next round. The server holds it back until it has committed.
 - There is no commit notice. The record travels with the next `Accept` or `Finish`.
 
+The first was measured by switching it off: one run of 60,000 meta-cells at 40 ms and 100 Mbit/s, alternately, at a load
+of 26. It took 5.35, 5.55 and 5.37 s with the fold and 5.81, 6.43 and 5.43 s without, where ten round trips predict 0.4 s.
+Updating both sites' loadings at once later saved ten more (`method-refinement.md`).
+
 The second has a price: sites hear of a commit one round late, so after the loss of a server's disk the reported `rounds`
 can step back until the round is recomputed. The version of a round never changes.
 
