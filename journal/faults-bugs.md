@@ -65,3 +65,19 @@ alone took 1.71 to 2.04 s.
 One stopped shard missed the target. Detection takes up to 1.4 s, which leaves 0.6 s for the repeated solve and for
 noise. The burst's p95 was 12.18, 14.64 and 11.68 s, and 21.67, 22.12 and 19.96 s with the failures. That increase was
 not profiled. A likely cause: the two remaining servers get equal shares of the runs, but not of the five shards.
+
+## The repeated check
+
+At commit 3728fcd, after the last fix and with the [tightened checker](faults-checker.md), run by a model that wrote
+neither the protocol nor the original tests. Each command ran once.
+
+| Command | Result | Violations |
+|---|---|---|
+| `python -m tests.faults --seed 2` | 300 faults, all in mid-round and covering all 36 pairs of kind and role. 707 runs: 645 succeeded, 62 cancelled. 1,410 exported halves and no clock step | 0 |
+| `python -m tests.simulator --seeds 0:50000 --jobs 8` | 60,142 runs, 8,312,428 steps and 8,081 crashes at a durable write. 32 runs were outside the fault model | 0 |
+
+One defect remains. The servers logged "Task exception was never retrieved" with a traceback 8 times, for calls to a
+shard whose connection had closed. No run was affected.
+
+At b130cef, `fedmatch match` on 2 million simulated cells a side gave the same version, pairs, scores and embedding with
+1 shard and with 8 shards on 8 cores, and with `NUMBA_CPU_NAME=generic` on one core.
