@@ -67,5 +67,5 @@ busy until it replies. Together with a final assignment in 16 instead of 32 dime
 ## A check that had to be repeated
 
 The first fault test on separate machines ran 35 faults, but one server's record was not copied before the machines were
-released, so the checker could not judge it. The repetition, at b7846da, had 14 faults and a replaced machine,
+shut down, so the checker could not judge it. The repetition, at b7846da, had 14 faults and a replaced machine,
 and no violation.

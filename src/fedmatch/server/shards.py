@@ -130,9 +130,12 @@ class ShardPool:
         reserved.append(await self._acquire_shard())
         reserved += self._reserve_scan_shards(message, run_count)
         request = replace(message, scan_shards=tuple(shard.address for shard in reserved[1:]))
-        call = asyncio.create_task(reserved[0].connection.call(request))
+        # gather returns a failure as a value, so that asyncio does not log it when this attempt has been cancelled.
+        call = asyncio.gather(reserved[0].connection.call(request), return_exceptions=True)
         call.add_done_callback(lambda _: self._release_shards(reserved))
-        reply = await asyncio.shield(call)
+        (reply,) = await asyncio.shield(call)
+        if isinstance(reply, BaseException):
+            raise reply
         if not isinstance(reply, messages.Solved):
             raise UnavailableError(f"expected Solved, got {type(reply).__name__}")
         return reply
