@@ -81,3 +81,11 @@ shard whose connection had closed. No run was affected.
 
 At b130cef, `fedmatch match` on 2 million simulated cells a side gave the same version, pairs, scores and embedding with
 1 shard and with 8 shards on 8 cores, and with `NUMBA_CPU_NAME=generic` on one core.
+
+## A lost SIGHUP
+
+On 2 cores, `match` once ran to its end after a SIGHUP. The handler raises `SystemExit` in whatever code is running, and
+the likely cause is that library code swallowed it; the place was not identified. The handler now also records the signal,
+and each progress report raises the exception again.
+
+The fault check at 2d19230, with seed 3, had 300 faults (299 in mid-round), 829 runs and no violation.

@@ -151,3 +151,20 @@ def test_interrupted_command_leaves_no_process(data_directory, tmp_path, signal_
     assert not (tmp_path / "output").exists()
     if signal_number == signal.SIGHUP:
         assert not list(tmp_path.iterdir())
+
+
+def test_swallowed_signal_ends_the_work_at_its_next_progress_report():
+    script = """
+import signal
+from fedmatch.cli.progress import show_progress
+from fedmatch.cli.signals import install_signal_handlers
+
+install_signal_handlers()
+with show_progress() as report_progress:
+    try:
+        signal.raise_signal(signal.SIGTERM)
+    except SystemExit:
+        pass
+    report_progress("stage", 0.5)
+"""
+    assert subprocess.run([sys.executable, "-c", script], check=False).returncode == 128 + signal.SIGTERM

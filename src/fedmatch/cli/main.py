@@ -1,13 +1,13 @@
 """The `fedmatch` command. Each command imports its heavy modules itself, so that short commands start quickly."""
 
 import os
-import signal
 import sys
 
 import typer
 
 from fedmatch.cli import certs, cluster, dashboard, match, node, run, serve, simulate, site
 from fedmatch.cli.exit_codes import ExitCode, get_exit_code
+from fedmatch.cli.signals import install_signal_handlers
 from fedmatch.errors import FedmatchError
 
 app = typer.Typer(
@@ -35,10 +35,7 @@ def main() -> None:
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     # Huge pages inflate the heap, and a virtual machine is slow to provide new ones; see journal/speed-sites.md.
     os.environ.setdefault("NUMPY_MADVISE_HUGEPAGE", "0")
-    # Unwind on these signals, so that child processes are stopped and temporary files are removed.
-    for signal_number in (signal.SIGTERM, signal.SIGHUP):
-        if signal.getsignal(signal_number) != signal.SIG_IGN:  # nohup ignores SIGHUP.
-            signal.signal(signal_number, lambda number, _: sys.exit(128 + number))
+    install_signal_handlers()
     try:
         app(prog_name="fedmatch")
     except (FedmatchError, OSError) as error:

@@ -4,6 +4,8 @@ import threading
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
+from fedmatch.cli.signals import exit_if_signalled
+
 
 @contextmanager
 def show_progress() -> Iterator[Callable[[str, float], None]]:
@@ -20,6 +22,7 @@ def show_progress() -> Iterator[Callable[[str, float], None]]:
     lock = threading.Lock()
 
     def report_progress(stage: str, fraction: float) -> None:
+        exit_if_signalled()
         with lock:
             if not task_ids:
                 progress.start()
