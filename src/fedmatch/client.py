@@ -167,7 +167,7 @@ class Client:
         researcher = read_identity(self._directory).name
         request = _validate_fields(RunRequest(secrets.token_hex(16), researcher, protein_site, rna_site, spec))
         signed_request = self._sign_statement(self._balance_request(request))
-        return RunPlan(RunRecord(signed_request, 0.0).run_id, signed_request, resolved)
+        return RunPlan(compute_run_id(signed_request.body), signed_request, resolved)
 
     def submit_plan(self, plan: RunPlan) -> api.RunStatus:
         """Return once a server and one of the run's sites have stored the request durably."""
