@@ -18,7 +18,7 @@ $(INSTALLED): requirements.txt pyproject.toml
 
 # Compile the numba kernels once, so that concurrent processes do not each compile them.
 $(WARMED): $(INSTALLED) $(shell find src -name '*.py')
-	$(BIN)/python -m fedmatch.cluster.warm_up
+	$(BIN)/python -m fedmatch.deploy.warm_up
 	touch $@
 
 # loadfile keeps a file's tests on one worker, so that its module-scoped fixtures are built once.

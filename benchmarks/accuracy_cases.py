@@ -14,7 +14,7 @@ import pandas as pd
 import fedmatch
 from benchmarks.accuracy_generator import simulate_independent_pair
 from fedmatch.datasets.options import PrepareOptions
-from fedmatch.datasets.prepare import prepare_dataset
+from fedmatch.datasets.preparation.prepare import prepare_dataset
 from fedmatch.links.resolve import read_links
 from fedmatch.protocol.spec import SIDES
 from fedmatch.synthetic.writer import simulate_pair
@@ -94,8 +94,10 @@ def shuffle_links(links: list[tuple[str, str]], seed: int) -> list[tuple[str, st
 def hash_source_code() -> str:
     """Return a digest of the code that generates and prepares the inputs."""
     package = Path(fedmatch.__file__).parent
-    paths = [path for name in ("synthetic", "datasets", "links") for path in sorted((package / name).rglob("*"))]
-    paths += [package / "numerics.py", Path(__file__), Path(__file__).with_name("accuracy_generator.py")]
+    paths = [
+        path for name in ("synthetic", "datasets", "links", "numerics") for path in sorted((package / name).rglob("*"))
+    ]
+    paths += [Path(__file__), Path(__file__).with_name("accuracy_generator.py")]
     contents = [path.read_bytes() for path in paths if path.is_file() and "__pycache__" not in path.parts]
     return hashlib.sha256(b"\0".join(contents)).hexdigest()[:12]
 

@@ -16,7 +16,7 @@ from fedmatch.datasets.prepared import PreparedDataset, load_dataset
 from fedmatch.links.resolve import read_links, resolve_links
 from fedmatch.protocol.spec import SIDES, Parameters, Spec
 from fedmatch.synthetic.scoring import compute_accuracy, score_cells
-from tests.matching.harness import run_in_process
+from tests.method.harness import run_in_process
 
 Metrics = dict[str, float | None]
 

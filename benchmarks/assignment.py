@@ -17,9 +17,9 @@ import numpy as np
 import uvloop
 
 from fedmatch.assignment.solver import UNIT, find_best_dots, solve_assignment
-from fedmatch.cluster.consortium import start_cluster
-from fedmatch.cluster.local import LocalCluster
-from fedmatch.cluster.nodes import get_node_directory
+from fedmatch.deploy.consortium import start_cluster
+from fedmatch.deploy.local import LocalCluster
+from fedmatch.deploy.nodes import get_node_directory
 from fedmatch.protocol.messages import ShardAddress
 from fedmatch.shard.scans import RemoteScanPool
 from fedmatch.system import configure_allocator

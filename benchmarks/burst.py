@@ -25,12 +25,12 @@ from benchmarks.wide_area import limit_link
 from fedmatch.cli.options import parse_sample_size
 from fedmatch.cli.progress import show_progress
 from fedmatch.client import Client
-from fedmatch.cluster.consortium import describe_sites, prepare_sites, start_cluster
-from fedmatch.cluster.local import MANIFEST_NAME, LocalCluster
-from fedmatch.cluster.nodes import get_node_directory
+from fedmatch.deploy.consortium import describe_sites, prepare_sites, start_cluster
+from fedmatch.deploy.local import MANIFEST_NAME, LocalCluster
+from fedmatch.deploy.nodes import get_node_directory
 from fedmatch.protocol.spec import DEFAULT_SAMPLE_SIZE
-from fedmatch.site.audit import read_audit_entries
-from fedmatch.site.layout import load_layout
+from fedmatch.site.governance.audit import read_audit_entries
+from fedmatch.site.storage.layout import load_layout
 from fedmatch.synthetic.truth import get_links
 from fedmatch.system import count_cores
 from fedmatch.transport.config import NodeConfig

@@ -8,9 +8,9 @@ from benchmarks.scoring import ResultScorer
 from fedmatch.cli.options import RoundPrinter
 from fedmatch.cli.progress import show_progress
 from fedmatch.client import Client
-from fedmatch.cluster.consortium import describe_sites, prepare_sites, start_cluster
-from fedmatch.cluster.local import LocalCluster
-from fedmatch.cluster.nodes import get_node_directory
+from fedmatch.deploy.consortium import describe_sites, prepare_sites, start_cluster
+from fedmatch.deploy.local import LocalCluster
+from fedmatch.deploy.nodes import get_node_directory
 from fedmatch.site.export import export_result
 from fedmatch.synthetic.truth import get_links
 from fedmatch.transport.config import NodeConfig

@@ -12,9 +12,9 @@ import time
 from pathlib import Path
 
 from fedmatch import Client
-from fedmatch.cluster.consortium import describe_sites, prepare_sites, start_cluster
-from fedmatch.cluster.local import MANIFEST_NAME, LocalCluster
-from fedmatch.cluster.nodes import get_node_directory
+from fedmatch.deploy.consortium import describe_sites, prepare_sites, start_cluster
+from fedmatch.deploy.local import MANIFEST_NAME, LocalCluster
+from fedmatch.deploy.nodes import get_node_directory
 from fedmatch.synthetic.truth import get_links
 from fedmatch.transport.config import NodeConfig
 

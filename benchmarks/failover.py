@@ -19,8 +19,8 @@ from pathlib import Path
 
 from benchmarks.load import draw_site_pairs, execute_runs, get_percentile, plan_runs
 from fedmatch.client import Client
-from fedmatch.cluster.consortium import describe_sites, prepare_sites, start_cluster
-from fedmatch.cluster.local import LocalCluster
+from fedmatch.deploy.consortium import describe_sites, prepare_sites, start_cluster
+from fedmatch.deploy.local import LocalCluster
 from fedmatch.protocol.api import RunStatus
 from fedmatch.protocol.spec import DEFAULT_SAMPLE_SIZE
 from fedmatch.transport.config import NodeConfig

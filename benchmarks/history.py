@@ -12,13 +12,13 @@ import msgspec
 from msgspec.structs import replace
 
 from fedmatch.client import Client
-from fedmatch.cluster.consortium import describe_sites, prepare_sites, start_cluster
-from fedmatch.cluster.local import LocalCluster
+from fedmatch.deploy.consortium import describe_sites, prepare_sites, start_cluster
+from fedmatch.deploy.local import LocalCluster
 from fedmatch.errors import FedmatchError
-from fedmatch.ledger import Ledger
+from fedmatch.pki.signatures import sign_message
 from fedmatch.protocol.records import Outcome, RunRecord, Signed
+from fedmatch.storage.ledger import Ledger
 from fedmatch.transport.config import NodeConfig
-from fedmatch.transport.signatures import sign_message
 
 _BATCH_SIZE = 1000
 

@@ -16,15 +16,15 @@ import numpy as np
 import pandas as pd
 
 from fedmatch import Client
-from fedmatch.cluster.consortium import start_cluster
-from fedmatch.cluster.local import LocalCluster
-from fedmatch.cluster.nodes import get_node_directory
+from fedmatch.deploy.consortium import start_cluster
+from fedmatch.deploy.local import LocalCluster
+from fedmatch.deploy.nodes import get_node_directory
 from fedmatch.links.resolve import read_links
 from fedmatch.protocol.releases import MAX_GENE_COUNT
 from fedmatch.protocol.spec import SIDES
-from fedmatch.site.catalog import create_options, register_dataset
 from fedmatch.site.export import load_result
-from fedmatch.site.layout import load_layout
+from fedmatch.site.storage.catalog import create_options, register_dataset
+from fedmatch.site.storage.layout import load_layout
 from fedmatch.transport.config import NodeConfig
 
 DATA_DIRECTORY = Path(__file__).absolute().parents[2] / "shared" / "data"

@@ -14,7 +14,7 @@ from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 from fedmatch.datasets.options import PrepareOptions
-from fedmatch.datasets.prepare import prepare_dataset
+from fedmatch.datasets.preparation.prepare import prepare_dataset
 from fedmatch.protocol.spec import SIDES
 from fedmatch.synthetic.sites import SyntheticSite
 from fedmatch.synthetic.writer import write_site

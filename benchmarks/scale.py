@@ -15,8 +15,8 @@ from pathlib import Path
 from benchmarks.burst import read_core_seconds
 from benchmarks.load import add_load_arguments, measure_load
 from fedmatch.client import Client
-from fedmatch.cluster.consortium import describe_sites, prepare_sites, start_cluster
-from fedmatch.cluster.local import LocalCluster
+from fedmatch.deploy.consortium import describe_sites, prepare_sites, start_cluster
+from fedmatch.deploy.local import LocalCluster
 from fedmatch.transport.config import NodeConfig
 
 _DISTINCT_SITE_COUNT = 4

@@ -4,11 +4,11 @@ from pathlib import Path
 
 import numpy as np
 
-from fedmatch.cluster.nodes import get_node_directory
+from fedmatch.deploy.nodes import get_node_directory
 from fedmatch.protocol.records import RunRecord
-from fedmatch.site.catalog import list_registrations
 from fedmatch.site.half import load_half
-from fedmatch.site.layout import load_layout
+from fedmatch.site.storage.catalog import list_registrations
+from fedmatch.site.storage.layout import load_layout
 from fedmatch.synthetic.scoring import Scores, compute_accuracy
 from fedmatch.synthetic.truth import generate_labels
 

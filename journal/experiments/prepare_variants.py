@@ -1,11 +1,10 @@
 """Rejected options of dataset preparation; see journal/prepare-purity.md and journal/prepare-scale.md."""
 
 import numpy as np
-from scipy import sparse
-from scipy.sparse.linalg import eigsh
-
 from fedmatch.datasets.graph import TILE_SIZE, find_neighbors
 from fedmatch.datasets.partition import partition_cells, refine_partition
+from scipy import sparse
+from scipy.sparse.linalg import eigsh
 
 
 def shrink_components(components, variances, exponent=0.5):

@@ -2,15 +2,15 @@
 
 import numpy as np
 import pandas as pd
-
-from benchmarks.imputation import CASES, DATA_DIRECTORY, read_labels, read_measured_genes, run_releases, start_sites
 from fedmatch.cluster.nodes import get_node_directory
 from fedmatch.site.aggregation import Aggregator
 from fedmatch.site.annotations import open_verified_source
-from fedmatch.site.half import load_half
 from fedmatch.site.layout import load_layout
 from fedmatch.site.pooling import smooth_values
 from fedmatch.site.transfer import impute_genes
+
+from benchmarks.imputation import CASES, DATA_DIRECTORY, read_labels, read_measured_genes, run_releases, start_sites
+from fedmatch.site.half import load_half
 
 
 def compare_variants(case, measured):

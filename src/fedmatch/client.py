@@ -12,6 +12,7 @@ from typing import TYPE_CHECKING, Any, Literal, TypeVar
 import msgspec
 
 from fedmatch.errors import InputError, NotFoundError, PolicyError, UnavailableError
+from fedmatch.pki.tls import create_client_context
 from fedmatch.protocol import api
 from fedmatch.protocol.messages import DatasetInfo
 from fedmatch.protocol.ownership import rank_servers
@@ -20,7 +21,6 @@ from fedmatch.protocol.releases import ReleaseKind, ReleaseRequest, create_relea
 from fedmatch.protocol.spec import DEFAULT_SAMPLE_SIZE, Parameters, Side, Spec
 from fedmatch.transport.config import load_node_config
 from fedmatch.transport.https import ConnectionPool, post_request
-from fedmatch.transport.tls import create_client_context
 
 if TYPE_CHECKING:
     from fedmatch.links.resolve import ResolvedLinks
@@ -120,7 +120,7 @@ class Client:
         return [self._query_server(request, api.RunStatus, run_id) for request in requests][-1]
 
     def _sign_statement(self, statement: RunRequest | RunCommand | ReleaseRequest) -> Signed:
-        from fedmatch.transport.signatures import sign_message  # Slow to import, and `run status` does not need it.
+        from fedmatch.pki.signatures import sign_message  # Slow to import, and `run status` does not need it.
 
         body = msgspec.msgpack.encode(statement)
         return Signed(body, *sign_message(self._directory, body))
@@ -149,7 +149,7 @@ class Client:
         by default the built-in table links the markers.
         """
         from fedmatch.links.resolve import read_links, resolve_links
-        from fedmatch.transport.signatures import read_identity
+        from fedmatch.pki.signatures import read_identity
 
         parameters = create_parameters(seed, sample_size)
         if protein_site == rna_site:

@@ -6,7 +6,7 @@ import pytest
 
 from fedmatch.datasets.prepared import load_dataset, verify_dataset
 from fedmatch.errors import InputError
-from tests.datasets.fixtures import generate_counts, prepare_matrix
+from tests.datasets.preparation.fixtures import generate_counts, prepare_matrix
 
 
 @pytest.fixture

@@ -4,7 +4,7 @@ On one machine:
 
     python -m tests.faults [--faults 300] [--seed 0] [--sites 14] [--cells 4000] [--directory KEPT_DIRECTORY]
 
-On separate machines, from the repository's root, with node directories from `fedmatch.cluster.nodes.create_nodes`:
+On separate machines, from the repository's root, with node directories from `fedmatch.deploy.nodes.create_nodes`:
 
 1. On each node, at every start:
        python -m tests.faults.recorder server --directory NODE >> RECORDS/NAME.jsonl    # or: shard, site serve

@@ -13,13 +13,13 @@ import msgspec
 from msgspec.structs import replace
 
 from fedmatch.client import Client
-from fedmatch.cluster.consortium import describe_sites, prepare_sites
-from fedmatch.cluster.local import LOG_NAME, LocalCluster
-from fedmatch.cluster.nodes import get_start_arguments
-from fedmatch.cluster.warm_up import warm_up_kernels
-from fedmatch.files import write_file
-from fedmatch.site.catalog import create_options, register_dataset
-from fedmatch.site.layout import load_layout
+from fedmatch.deploy.consortium import describe_sites, prepare_sites
+from fedmatch.deploy.local import LOG_NAME, LocalCluster
+from fedmatch.deploy.nodes import get_start_arguments
+from fedmatch.deploy.warm_up import warm_up_kernels
+from fedmatch.site.storage.catalog import create_options, register_dataset
+from fedmatch.site.storage.layout import load_layout
+from fedmatch.storage.files import write_file
 from fedmatch.transport.config import NodeConfig, load_node_config, write_node_config
 from tests.faults.gate import HELD_FILE_NAME
 from tests.faults.network import Network

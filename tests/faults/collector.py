@@ -14,11 +14,11 @@ from pathlib import Path
 import numpy as np
 
 from fedmatch.errors import FedmatchError, UnavailableError
-from fedmatch.ledger import Ledger
+from fedmatch.pki.signatures import read_identity
 from fedmatch.protocol.api import MAX_LIST_COUNT
-from fedmatch.site.audit import read_audit_entries
-from fedmatch.site.layout import load_layout
-from fedmatch.transport.signatures import read_identity
+from fedmatch.site.governance.audit import read_audit_entries
+from fedmatch.site.storage.layout import load_layout
+from fedmatch.storage.ledger import Ledger
 from tests.faults.record import RecordWriter, compute_short_digest, shorten_digest
 
 _QUIET_SECONDS = 3.0

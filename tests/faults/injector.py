@@ -8,7 +8,7 @@ import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from fedmatch.ledger import LEDGER_FILE_NAME
+from fedmatch.storage.ledger import LEDGER_FILE_NAME
 from tests.faults.cluster import CLIENT_NAME
 from tests.faults.collector import collect_audit_log
 from tests.faults.recorder import MARKER_FILE_NAME

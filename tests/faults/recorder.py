@@ -17,15 +17,15 @@ from pathlib import Path
 import msgspec
 
 from fedmatch.cli.main import main as run_fedmatch
-from fedmatch.files import create_directory, write_file
-from fedmatch.ledger import LEDGER_FILE_NAME, Ledger, LedgerError
+from fedmatch.pki.signatures import read_identity
 from fedmatch.protocol import messages
 from fedmatch.protocol.api import MAX_LIST_COUNT
 from fedmatch.protocol.records import RunRecord
 from fedmatch.protocol.spec import RoundReport
+from fedmatch.storage.files import create_directory, write_file
+from fedmatch.storage.ledger import LEDGER_FILE_NAME, Ledger, LedgerError
 from fedmatch.transport.config import load_node_config
 from fedmatch.transport.connection import Connection
-from fedmatch.transport.signatures import read_identity
 from tests.faults.record import RecordWriter, compute_short_digest, shorten_digest
 
 MARKER_FILE_NAME = "last-recorded-process"

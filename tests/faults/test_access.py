@@ -11,16 +11,16 @@ from msgspec.structs import replace
 
 from fedmatch.client import Client
 from fedmatch.errors import InputError, NotFoundError, UnavailableError
+from fedmatch.pki.authority import create_authority, issue_node
+from fedmatch.pki.identity import Identity
+from fedmatch.pki.signatures import sign_message
+from fedmatch.pki.tls import create_client_context
 from fedmatch.protocol import api, messages
 from fedmatch.protocol.records import Outcome, OutcomeStage, RunCommand, RunRecord, Signed
-from fedmatch.transport.authority import create_authority, issue_node
 from fedmatch.transport.config import load_node_config, write_node_config
 from fedmatch.transport.connection import LinkOptions
 from fedmatch.transport.endpoints import accept, dial, start_listener
 from fedmatch.transport.https import post_request
-from fedmatch.transport.identity import Identity
-from fedmatch.transport.signatures import sign_message
-from fedmatch.transport.tls import create_client_context
 from tests.faults.cluster import RecordedCluster, list_site_names
 from tests.system.commands import wait_until
 

@@ -9,8 +9,8 @@ import pytest
 
 from fedmatch.assignment.solver import UNIT, solve_assignment
 from fedmatch.errors import FedmatchError, UnavailableError
-from fedmatch.ledger import LEDGER_FILE_NAME
 from fedmatch.site.export import load_result
+from fedmatch.storage.ledger import LEDGER_FILE_NAME
 from tests.faults.cluster import RecordedCluster, list_site_names
 from tests.faults.collector import describe_half
 from tests.system.commands import wait_until

@@ -8,7 +8,7 @@ import numpy as np
 import pandas as pd
 from msgspec.structs import replace
 
-from fedmatch.site.policy import load_policy, write_policy
+from fedmatch.site.governance.policy import load_policy, write_policy
 from fedmatch.synthetic.truth import get_links
 from tests.faults.cluster import RecordedCluster
 from tests.system.commands import wait_until

@@ -12,12 +12,12 @@ from playwright.sync_api import expect
 
 from fedmatch import Client
 from fedmatch.cli.report import write_report
-from fedmatch.cluster.local import LocalCluster
-from fedmatch.cluster.nodes import get_node_directory
+from fedmatch.deploy.local import LocalCluster
+from fedmatch.deploy.nodes import get_node_directory
 from fedmatch.errors import InputError
-from fedmatch.site.catalog import list_registrations
 from fedmatch.site.export import load_result
-from fedmatch.site.layout import load_layout
+from fedmatch.site.storage.catalog import list_registrations
+from fedmatch.site.storage.layout import load_layout
 from fedmatch.synthetic.truth import TYPE_NAMES, generate_labels, get_links
 from tests.report.samples import read_rows
 from tests.system.commands import run_command, run_json_command

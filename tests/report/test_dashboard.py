@@ -10,7 +10,7 @@ import psutil
 import pytest
 from playwright.sync_api import expect
 
-from fedmatch.cluster.local import LocalCluster
+from fedmatch.deploy.local import LocalCluster
 from fedmatch.errors import UnavailableError
 from fedmatch.protocol.api import Overview, ShardInfo, SiteInfo
 from fedmatch.protocol.messages import DatasetInfo

@@ -1,4 +1,4 @@
-"""An in-memory file system for the production code of `fedmatch.files` and `fedmatch.site.storage`.
+"""An in-memory file system for the production code of `fedmatch.storage.files` and `fedmatch.site.storage.runs`.
 
 It promises only what POSIX does: a power loss may drop a file's content unless the file was synced, and a directory
 entry unless the directory was synced.

@@ -1,7 +1,7 @@
 """What simulated sites and servers share: a process that can crash, and a ledger that can be lost."""
 
-from fedmatch.ledger import LedgerError
 from fedmatch.protocol.records import merge_records
+from fedmatch.storage.ledger import LedgerError
 
 
 class CrashError(BaseException):
@@ -9,7 +9,7 @@ class CrashError(BaseException):
 
 
 class MemoryLedger:
-    """The interface of `Ledger`. A transaction is atomic and durable; tests/test_ledger.py tests the real one."""
+    """The interface of `Ledger`. A transaction is atomic and durable; tests/storage tests the real one."""
 
     def __init__(self, node):
         self.node, self.records = node, {}

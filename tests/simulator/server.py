@@ -4,11 +4,11 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from fedmatch.ledger import LedgerError
 from fedmatch.protocol import instructions, messages
 from fedmatch.protocol.driver import drive_run
 from fedmatch.protocol.ownership import select_owner
 from fedmatch.protocol.spec import SIDES
+from fedmatch.storage.ledger import LedgerError
 from tests.simulator.method import solve_round
 from tests.simulator.node import Node
 

@@ -8,10 +8,11 @@ from unittest.mock import patch
 
 import msgspec
 
-from fedmatch import files
-from fedmatch.ledger import LedgerError
 from fedmatch.protocol.records import RunRecord, RunRequest, Signed
-from fedmatch.site import host, storage
+from fedmatch.site.daemon import host
+from fedmatch.site.storage import runs as storage
+from fedmatch.storage import files
+from fedmatch.storage.ledger import LedgerError
 from tests.simulator.checker import RunChecker
 from tests.simulator.disk import MEMORY_OS, MEMORY_SHUTIL
 from tests.simulator.link import Link

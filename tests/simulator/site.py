@@ -6,11 +6,11 @@ from types import SimpleNamespace
 from fedmatch.errors import UnavailableError
 from fedmatch.protocol import messages
 from fedmatch.protocol.instructions import RejectionError
-from fedmatch.site.egress import Egress
+from fedmatch.site.daemon.host import SiteHost
+from fedmatch.site.daemon.runs import RunQueue
+from fedmatch.site.governance.egress import Egress
 from fedmatch.site.half import _read_final_state
-from fedmatch.site.host import SiteHost
-from fedmatch.site.runs import RunQueue
-from fedmatch.site.storage import RunStorage
+from fedmatch.site.storage.runs import RunStorage
 from tests.simulator.disk import Inode, MemoryPath
 from tests.simulator.method import Dataset, State, unpack_values
 from tests.simulator.node import Node
@@ -54,7 +54,7 @@ class Site(Node):
     def start_process(self):
         super().start_process()
         self._run_id = None
-        egress = Egress(self.name, library=self, audit_log=self)
+        egress = Egress(self.name, registry=self, audit_log=self)
         self.host = SiteHost(self.name, self.ledger, RunStorage(self.layout), self, egress, _VERIFIER, lambda: None)
         self.queue = _SynchronousQueue(self.host, 1)
         self.queue.max_open_runs = self._max_open_runs
@@ -85,7 +85,7 @@ class Site(Node):
         return reply
 
     def authorize_run(self, request):
-        """The interface of `DatasetLibrary`."""
+        """The interface of `DatasetRegistry`."""
         checker = self.simulation.checkers[self._run_id]
         if kind := "refused" if request.researcher == FORBIDDEN_RESEARCHER else self.objection:
             checker.has_objection |= kind == "refused"

@@ -5,10 +5,10 @@ import textwrap
 
 import pytest
 
-from fedmatch import files
 from fedmatch.protocol import driver, participant, records
-from fedmatch.site.host import SiteHost
-from fedmatch.site.storage import RunStorage
+from fedmatch.site.daemon.host import SiteHost
+from fedmatch.site.storage.runs import RunStorage
+from fedmatch.storage import files
 from tests.simulator.runner import simulate_seeds
 
 # Name: the function, a fragment of its source, the replacement, and a fragment of the expected violation.

@@ -8,8 +8,8 @@ import pytest
 
 import fedmatch
 from fedmatch.errors import InputError
+from fedmatch.releases.transfer import impute_genes
 from fedmatch.site.export import _write_csv
-from fedmatch.site.transfer import impute_genes
 
 
 def create_result(cell_names):

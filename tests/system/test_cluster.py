@@ -12,7 +12,7 @@ import psutil
 import pytest
 
 from fedmatch import Client
-from fedmatch.cluster.local import LocalCluster
+from fedmatch.deploy.local import LocalCluster
 from fedmatch.errors import InputError, NotFoundError, UnavailableError
 from fedmatch.site.export import load_result
 from fedmatch.synthetic.truth import get_links

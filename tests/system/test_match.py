@@ -12,7 +12,7 @@ import pandas as pd
 import psutil
 import pytest
 
-from fedmatch.files import LOCK_FILE_NAME
+from fedmatch.storage.files import LOCK_FILE_NAME
 from fedmatch.synthetic.scoring import compute_accuracy
 from tests.system.commands import run_command, wait_until
 

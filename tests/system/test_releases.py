@@ -11,21 +11,21 @@ import pandas as pd
 import pytest
 
 import fedmatch
-from fedmatch.cluster.consortium import start_cluster
-from fedmatch.cluster.local import LocalCluster
-from fedmatch.cluster.nodes import get_node_directory
+from fedmatch.deploy.consortium import start_cluster
+from fedmatch.deploy.local import LocalCluster
+from fedmatch.deploy.nodes import get_node_directory
 from fedmatch.errors import InputError, PolicyError, UnavailableError
+from fedmatch.pki.authority import issue_node
 from fedmatch.protocol import api
 from fedmatch.protocol.releases import ReleaseRequest
 from fedmatch.protocol.spec import SIDES
-from fedmatch.site.audit import read_audit_entries
-from fedmatch.site.catalog import create_options, register_dataset
 from fedmatch.site.export import export_result, load_result
-from fedmatch.site.layout import load_layout
-from fedmatch.site.policy import load_policy, write_policy
+from fedmatch.site.governance.audit import read_audit_entries
+from fedmatch.site.governance.policy import load_policy, write_policy
+from fedmatch.site.storage.catalog import create_options, register_dataset
+from fedmatch.site.storage.layout import load_layout
 from fedmatch.synthetic.truth import get_links
 from fedmatch.synthetic.writer import simulate_pair
-from fedmatch.transport.authority import issue_node
 from fedmatch.transport.config import NodeConfig
 from tests.system.commands import run_command, run_json_command, wait_until
 

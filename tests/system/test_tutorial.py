@@ -11,7 +11,7 @@ from pathlib import Path
 import anndata
 import pandas as pd
 
-from fedmatch.cluster.local import _find_free_ports
+from fedmatch.deploy.local import _find_free_ports
 
 TUTORIAL_PATH = Path(__file__).parents[2] / "docs" / "tutorial.md"
 

@@ -9,13 +9,13 @@ import msgspec
 import uvloop
 from aiohttp import web
 
-from fedmatch.transport.authority import create_authority, issue_node
+from fedmatch.pki.authority import create_authority, issue_node
+from fedmatch.pki.identity import Identity
+from fedmatch.pki.tls import create_client_context
 from fedmatch.transport.config import ServerAddress
 from fedmatch.transport.connection import LinkOptions
 from fedmatch.transport.endpoints import accept, dial, get_request_identity, start_listener
 from fedmatch.transport.https import post_request
-from fedmatch.transport.identity import Identity
-from fedmatch.transport.tls import create_client_context
 
 TEST_TIMEOUT_SECONDS = 60
 SERVER = Identity("server-1", "server")

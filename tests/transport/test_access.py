@@ -15,10 +15,10 @@ import msgspec
 import pytest
 
 from fedmatch.errors import UnavailableError
-from fedmatch.transport.authority import create_authority, install_crl, issue_node, revoke_node
+from fedmatch.pki.authority import create_authority, install_crl, issue_node, revoke_node
+from fedmatch.pki.tls import create_client_context
 from fedmatch.transport.connection import ConnectionClosedError
 from fedmatch.transport.framing import CHUNK_BYTES, HEADER, SUBPROTOCOL, FrameKind
-from fedmatch.transport.tls import create_client_context
 from tests.transport.consortium import OPTIONS, SERVER, Echo, Unexpected, run_async, wait_until
 
 MARKER = "private-marker"
@@ -220,7 +220,7 @@ async def test_expiry_closes_an_open_connection(consortium, monkeypatch):
     directory = consortium.add_node("site-2", "site", validity=timedelta(days=1))
     async with consortium.listen(), consortium.connect(directory) as connection:
         clock = SimpleNamespace(monotonic=time.monotonic, time=lambda: time.time() + 2 * 86400)
-        monkeypatch.setattr("fedmatch.transport.credentials.time", clock)
+        monkeypatch.setattr("fedmatch.pki.credentials.time", clock)
         await wait_until(lambda: connection.is_closed)
         assert consortium.connections[0].close_reason == "the certificate of site site-2 has expired"
 

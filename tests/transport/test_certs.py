@@ -8,8 +8,8 @@ from typer.testing import CliRunner
 
 from fedmatch.cli.certs import app
 from fedmatch.errors import InputError
-from fedmatch.transport.authority import install_crl, revoke_node
-from fedmatch.transport.signatures import SignatureError, SignatureVerifier, read_identity, sign_message
+from fedmatch.pki.authority import install_crl, revoke_node
+from fedmatch.pki.signatures import SignatureError, SignatureVerifier, read_identity, sign_message
 from tests.transport.consortium import Consortium, run_async
 
 

@@ -7,11 +7,11 @@ import pytest
 from aiohttp import web
 
 from fedmatch.errors import UnavailableError
+from fedmatch.pki.identity import Identity
 from fedmatch.transport.config import ServerAddress
 from fedmatch.transport.connection import ConnectionClosedError, RemoteError
 from fedmatch.transport.endpoints import maintain_connection, start_listener
 from fedmatch.transport.framing import CHUNK_BYTES
-from fedmatch.transport.identity import Identity
 from tests.transport.consortium import OPTIONS, SERVER, Echo, echo_message, run_async, wait_until
 
 

@@ -12,7 +12,8 @@ from fedmatch.assignment.index import build_index, find_entries, partition_vecto
 from fedmatch.assignment.pruning import EXACT_RADIUS_SCALE, ScanSettings
 from fedmatch.assignment.scan import CANDIDATE_COUNT, Scanner, choose_quantum
 from fedmatch.assignment.tasks import PooledScans, ScanPool
-from fedmatch.assignment.tiles import EXCLUDED_PRICE, allocate_aligned
+from fedmatch.assignment.tiles import EXCLUDED_PRICE
+from fedmatch.numerics.kernels import allocate_aligned
 
 # journal/assignment-auction.md has the measurements behind these values.
 _ESTIMATE_RADIUS_SCALES = (9, 7, 5)  # For 1, 2 and more slabs: the Cauchy-Schwarz bound loosens with the dimension.

@@ -6,7 +6,8 @@ import numpy as np
 
 from fedmatch.arrays import Array
 from fedmatch.assignment.scan import CANDIDATE_COUNT
-from fedmatch.assignment.tiles import EXCLUDED_PRICE, compile_borrowing, compile_inlined
+from fedmatch.assignment.tiles import EXCLUDED_PRICE
+from fedmatch.numerics.kernels import compile_borrowing, compile_inlined
 
 _SLOT_BITS = 6
 

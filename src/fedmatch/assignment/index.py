@@ -5,15 +5,8 @@ from typing import NamedTuple
 import numpy as np
 
 from fedmatch.arrays import Array, Arrays
-from fedmatch.assignment.tiles import (
-    BLOCK_SIZE,
-    SLAB_AXES,
-    SLAB_SIZE,
-    compile_borrowing,
-    compile_inlined,
-    pack_blocks,
-    pad_vectors,
-)
+from fedmatch.assignment.tiles import BLOCK_SIZE, SLAB_AXES, SLAB_SIZE, pack_blocks, pad_vectors
+from fedmatch.numerics.kernels import compile_borrowing, compile_inlined
 
 _GROUP_SIZE = 192
 _GROUP_COUNT_TARGET = 512  # Groups grow beyond `_GROUP_SIZE` to keep the group-by-block bound table small.

@@ -21,12 +21,11 @@ from fedmatch.assignment.tiles import (
     SLAB_SIZE,
     TILE_ROWS,
     TILE_SIZE,
-    allocate_aligned,
-    compile_inlined,
     find_lane_maximum,
     load_query,
     score_blocks,
 )
+from fedmatch.numerics.kernels import allocate_aligned, compile_inlined
 
 EXACT_RADIUS_SCALE = 16
 

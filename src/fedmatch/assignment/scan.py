@@ -28,15 +28,13 @@ from fedmatch.assignment.tiles import (
     SLAB_SIZE,
     TILE_ROWS,
     TILE_SIZE,
-    allocate_aligned,
-    compile_borrowing,
-    compile_inlined,
     find_lane_maximum,
     load_query,
     merge_keys,
     merge_maxima,
     score_blocks,
 )
+from fedmatch.numerics.kernels import allocate_aligned, compile_borrowing, compile_inlined
 
 CANDIDATE_COUNT = 24
 _BATCH_TILES = 16

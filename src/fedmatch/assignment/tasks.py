@@ -13,7 +13,8 @@ from fedmatch.arrays import Array, Arrays
 from fedmatch.assignment.index import BlockIndex, build_index
 from fedmatch.assignment.pruning import ScanSettings
 from fedmatch.assignment.scan import CANDIDATE_COUNT, Scanner
-from fedmatch.assignment.tiles import BLOCK_SIZE, EXCLUDED_PRICE, allocate_aligned, compile_borrowing
+from fedmatch.assignment.tiles import BLOCK_SIZE, EXCLUDED_PRICE
+from fedmatch.numerics.kernels import allocate_aligned, compile_borrowing
 
 _LAYOUT_NAMES = ("vectors", "block_sizes", "block_groups")
 _MAX_TASK_ENTRIES = 50_000  # Limits a reply to about 10 MB.

@@ -5,14 +5,12 @@ make them ten times slower without changing a result; `benchmarks/assignment.py`
 journal/assignment-kernel.md lists the shapes that failed.
 """
 
-from collections.abc import Callable
-from math import prod
-from typing import Any, TypeVar, cast
+from typing import Any
 
 import numpy as np
-from numba import njit
 
 from fedmatch.arrays import Array
+from fedmatch.numerics.kernels import allocate_aligned, compile_borrowing, compile_inlined
 
 BLOCK_SIZE = 64
 TILE_ROWS = 4
@@ -27,26 +25,6 @@ KEY_SHIFT = 8  # A key holds a 24-bit score above its low bits.
 
 # Kernels pass np.int64(0) for 0, because numba compiles a callee again for each literal argument.
 Integer = int | np.integer[Any]
-_Function = TypeVar("_Function", bound=Callable[..., Any])
-
-
-def compile_borrowing(function: _Function) -> _Function:
-    """Compile a kernel that allocates nothing, so that its array views need no atomic reference counts."""
-    return cast(_Function, njit(cache=True, nogil=True, error_model="numpy", _nrt=False)(function))
-
-
-def compile_inlined(function: _Function) -> _Function:
-    """Like `compile_borrowing`, for a helper that only kernels call and whose call would cost more than its body."""
-    options = {"error_model": "numpy", "_nrt": False, "forceinline": True, "no_cpython_wrapper": True}
-    return cast(_Function, njit(no_cfunc_wrapper=True, **options)(function))
-
-
-def allocate_aligned(shape: tuple[int, ...], data_type: type) -> Array:
-    """Return an uninitialised array that starts on a cache line, so that no vector load spans two lines."""
-    byte_count = prod(shape) * np.dtype(data_type).itemsize
-    storage = np.empty(byte_count + 64, np.uint8)
-    start = -storage.ctypes.data % 64
-    return storage[start : start + byte_count].view(data_type).reshape(shape)
 
 
 def pad_vectors(vectors: Array, row_count: int, rows: Array | slice) -> Array:

@@ -7,7 +7,7 @@ from typing import Annotated
 
 import typer
 
-from fedmatch.transport.identity import CA_FILE, CERTIFICATE_FILE, CRL_FILE, ROLES
+from fedmatch.pki.identity import CA_FILE, CERTIFICATE_FILE, CRL_FILE, ROLES
 
 app = typer.Typer(
     help="Create, sign, install, renew and revoke the certificates that identify nodes.", no_args_is_help=True
@@ -22,7 +22,7 @@ _Role = Annotated[str, typer.Option(help=f"Role of the node: {', '.join(ROLES)}.
 @app.command("init", epilog="Example: fedmatch certs init --authority ca")
 def create_ca(authority_directory: _AuthorityDirectory) -> None:
     """Create the consortium's CA. Run once, by the operator."""
-    from fedmatch.transport.authority import create_authority
+    from fedmatch.pki.authority import create_authority
 
     create_authority(authority_directory)
     print(f"Created the CA in {authority_directory}. Back it up and keep it private.")
@@ -32,8 +32,8 @@ def create_ca(authority_directory: _AuthorityDirectory) -> None:
 @app.command("request", epilog="Example: fedmatch certs request --directory site --name protein-1 --role site")
 def request_certificate(node_directory: _NodeDirectory, name: _Name, role: _Role) -> None:
     """Create a node's private key, if it has none, and a signing request. The key never leaves the directory."""
-    from fedmatch.transport.authority import create_signing_request
-    from fedmatch.transport.certificates import compute_key_fingerprint, read_signing_request
+    from fedmatch.pki.authority import create_signing_request
+    from fedmatch.pki.certificates import compute_key_fingerprint, read_signing_request
 
     request_path = create_signing_request(node_directory, name, role)
     print(f"Send {request_path} to the operator of the CA.")
@@ -53,8 +53,8 @@ def sign_certificate(
     days: Annotated[int, typer.Option(min=1, max=3650, help="Validity period in days.")] = 365,
 ) -> None:
     """Sign a request. --name and --role decide the node's identity; those in the request are ignored."""
-    from fedmatch.transport.authority import sign_request
-    from fedmatch.transport.certificates import compute_key_fingerprint
+    from fedmatch.pki.authority import sign_request
+    from fedmatch.pki.certificates import compute_key_fingerprint
 
     certificate = sign_request(authority_directory, request_path, name, role, bundle_path, timedelta(days))
     print(f"Certified {role} {name} until {certificate.not_valid_after_utc:%Y-%m-%d}.")
@@ -68,8 +68,8 @@ def install_certificate(
     node_directory: _NodeDirectory,
 ) -> None:
     """Verify and install a new or renewed certificate. A running node loads it without a restart."""
-    from fedmatch.transport.authority import install_bundle
-    from fedmatch.transport.signatures import read_identity
+    from fedmatch.pki.authority import install_bundle
+    from fedmatch.pki.signatures import read_identity
 
     install_bundle(node_directory, bundle_path)
     print(f"Installed the certificate of {read_identity(node_directory)}.")
@@ -79,7 +79,7 @@ def install_certificate(
 @app.command("renew", epilog="Example: fedmatch certs renew --directory site")
 def renew_certificate(node_directory: _NodeDirectory) -> None:
     """Create a signing request for the node's current key, name and role. Continue with `sign` and `install`."""
-    from fedmatch.transport.signatures import read_identity
+    from fedmatch.pki.signatures import read_identity
 
     request_certificate(node_directory, *read_identity(node_directory))
 
@@ -87,7 +87,7 @@ def renew_certificate(node_directory: _NodeDirectory) -> None:
 @app.command("revoke", epilog="Example: fedmatch certs revoke --authority ca --name protein-1")
 def revoke_certificates(authority_directory: _AuthorityDirectory, name: _Name) -> None:
     """Revoke every certificate of a node. This takes effect on each node that installs the new revocation list."""
-    from fedmatch.transport.authority import revoke_node
+    from fedmatch.pki.authority import revoke_node
 
     revoked_count = revoke_node(authority_directory, name)
     print(f"Revoked {revoked_count} certificate(s) of {name}.")
@@ -99,7 +99,7 @@ def install_revocation_list(
     crl_path: Annotated[Path, typer.Argument(metavar="CRL", help="The CA's crl.pem.")], node_directory: _NodeDirectory
 ) -> None:
     """Verify and install a revocation list. A running node disconnects the revoked peers within seconds."""
-    from fedmatch.transport.authority import install_crl
+    from fedmatch.pki.authority import install_crl
 
     install_crl(node_directory, crl_path)
     print(f"Installed the revocation list in {node_directory}.")
@@ -111,8 +111,8 @@ def show_certificates(
     as_json: Annotated[bool, typer.Option("--json", help="Print JSON.")] = False,
 ) -> None:
     """Show a node's certificate, or every certificate that the CA has issued."""
-    from fedmatch.transport.authority import CA_KEY_FILE, get_certificate_status, list_certificates
-    from fedmatch.transport.certificates import compute_key_fingerprint, get_identity, read_certificate, read_crl
+    from fedmatch.pki.authority import CA_KEY_FILE, get_certificate_status, list_certificates
+    from fedmatch.pki.certificates import compute_key_fingerprint, get_identity, read_certificate, read_crl
 
     ca_certificate = read_certificate(directory / CA_FILE)
     crl = read_crl(directory / CRL_FILE, ca_certificate)
@@ -138,6 +138,6 @@ def show_certificates(
 
 
 def _print_ca_fingerprint(directory: Path) -> None:
-    from fedmatch.transport.certificates import compute_key_fingerprint, read_certificate
+    from fedmatch.pki.certificates import compute_key_fingerprint, read_certificate
 
     print(f"CA key fingerprint: {compute_key_fingerprint(read_certificate(directory / CA_FILE))}")

@@ -29,8 +29,8 @@ def start_consortium(
     ] = NodeConfig().round_deadline_seconds,
 ) -> None:
     """Create a cluster and return when it is ready. For an existing cluster, start the nodes that are not running."""
-    from fedmatch.cluster.consortium import describe_sites, prepare_sites, start_cluster
-    from fedmatch.cluster.local import MANIFEST_NAME, LocalCluster
+    from fedmatch.deploy.consortium import describe_sites, prepare_sites, start_cluster
+    from fedmatch.deploy.local import MANIFEST_NAME, LocalCluster
 
     sites = describe_sites([cell_count] * site_count, seed)
     if (directory / MANIFEST_NAME).exists():
@@ -51,7 +51,7 @@ def start_consortium(
 @app.command("down", epilog="Example: fedmatch cluster down --directory cluster")
 def stop_consortium(directory: _Directory) -> None:
     """Stop the cluster's processes. Its data stays, and `cluster up` starts it again."""
-    from fedmatch.cluster.local import LocalCluster
+    from fedmatch.deploy.local import LocalCluster
 
     print(f"Stopped {LocalCluster(directory).stop_processes()} processes.")
 
@@ -64,7 +64,7 @@ def deploy_consortium(
     directory: _Directory,
 ) -> None:
     """Write each machine's configuration, certificate, start script and systemd unit. Repeat it to add nodes."""
-    from fedmatch.cluster.deployment import load_inventory, write_deployment
+    from fedmatch.deploy.deployment import load_inventory, write_deployment
 
     inventory = load_inventory(inventory_path)
     write_deployment(inventory, directory)

@@ -9,11 +9,11 @@ import typer
 
 from fedmatch.cli.options import GeneList, JsonFlag, LabelColumn, NodeDirectory, parse_genes, print_json
 from fedmatch.cli.progress import show_progress
+from fedmatch.pki.identity import validate_name
 from fedmatch.protocol.releases import ReleaseKind
-from fedmatch.transport.identity import validate_name
 
 if TYPE_CHECKING:
-    from fedmatch.site.audit import AuditEntry, AuditSummary
+    from fedmatch.site.governance.audit import AuditEntry, AuditSummary
 
 app = typer.Typer()
 
@@ -42,8 +42,8 @@ def show_audit_log(
     as_json: Annotated[bool, typer.Option("--json", help="Print every message as a line of JSON.")] = False,
 ) -> None:
     """Show what left this site, to whom, and for which run."""
-    from fedmatch.site.audit import read_audit_entries, summarize_entries
-    from fedmatch.site.layout import load_layout
+    from fedmatch.site.governance.audit import read_audit_entries, summarize_entries
+    from fedmatch.site.storage.layout import load_layout
 
     entries = (entry for entry in read_audit_entries(load_layout(directory)) if run_id in (None, entry.run_id))
     if as_json:
@@ -72,9 +72,9 @@ def show_dry_run(
     as_json: JsonFlag = False,
 ) -> None:
     """Show every message that a run would send, without sending any. Exits with 6 if the site would refuse."""
-    from fedmatch.site.audit import summarize_entries
-    from fedmatch.site.dry_run import simulate_run
-    from fedmatch.site.layout import load_layout
+    from fedmatch.site.governance.audit import summarize_entries
+    from fedmatch.site.governance.dry_run import simulate_run
+    from fedmatch.site.storage.layout import load_layout
 
     validate_name(researcher)
     validate_name(partner)
@@ -97,10 +97,10 @@ def show_dry_run(
 @app.command("datasets", epilog="Example: fedmatch site datasets --directory site")
 def list_datasets(directory: NodeDirectory, as_json: JsonFlag = False) -> None:
     """List the prepared datasets, whether the policy publishes each, and how many runs refer to it."""
-    from fedmatch.site.catalog import list_registrations
-    from fedmatch.site.layout import load_layout
-    from fedmatch.site.policy import is_allowed, load_policy
-    from fedmatch.site.removal import list_runs, select_dataset_runs
+    from fedmatch.site.governance.policy import is_allowed, load_policy
+    from fedmatch.site.governance.removal import list_runs, select_dataset_runs
+    from fedmatch.site.storage.catalog import list_registrations
+    from fedmatch.site.storage.layout import load_layout
 
     layout = load_layout(directory)
     records, policy = list_runs(layout), load_policy(layout.policy_path)
@@ -122,8 +122,8 @@ def list_datasets(directory: NodeDirectory, as_json: JsonFlag = False) -> None:
 @app.command("runs", epilog="Example: fedmatch site runs --directory site")
 def list_site_runs(directory: NodeDirectory, as_json: JsonFlag = False) -> None:
     """List the runs that this site holds, newest first."""
-    from fedmatch.site.layout import load_layout
-    from fedmatch.site.removal import list_runs
+    from fedmatch.site.governance.removal import list_runs
+    from fedmatch.site.storage.layout import load_layout
 
     rows = [
         {
@@ -154,8 +154,8 @@ def remove_site_runs(
     directory: NodeDirectory,
 ) -> None:
     """Delete this site's half of runs and the releases it received, for good. The audit log stays."""
-    from fedmatch.site.layout import load_layout
-    from fedmatch.site.removal import remove_runs
+    from fedmatch.site.governance.removal import remove_runs
+    from fedmatch.site.storage.layout import load_layout
 
     remove_runs(load_layout(directory), run_ids)
     print(f"Removed {len(run_ids)} run(s) from this site.")
@@ -167,8 +167,8 @@ def remove_site_dataset(
     directory: NodeDirectory,
 ) -> None:
     """Delete a prepared dataset that no run refers to. Its source file stays."""
-    from fedmatch.site.layout import load_layout
-    from fedmatch.site.removal import remove_dataset
+    from fedmatch.site.governance.removal import remove_dataset
+    from fedmatch.site.storage.layout import load_layout
 
     remove_dataset(load_layout(directory), name)
     print(f"Removed dataset {name}.")

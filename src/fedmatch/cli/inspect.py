@@ -66,7 +66,7 @@ def inspect_file(
     from rich.console import Console
     from rich.table import Table
 
-    from fedmatch.site.inspection import inspect_source
+    from fedmatch.datasets.inspection import inspect_source
 
     with Console(stderr=True).status("Reading the file"):
         result = inspect_source(

@@ -59,8 +59,8 @@ def match_datasets(
 
     --compartment, --id-column, --drop-feature and --keep-feature apply to the protein file.
     """
-    from fedmatch.cluster.match import match_files
-    from fedmatch.site.catalog import create_options
+    from fedmatch.deploy.match import match_files
+    from fedmatch.site.storage.catalog import create_options
 
     os.environ[PARENT_PID_VARIABLE] = str(os.getpid())  # The nodes then also stop after a SIGKILL of this process.
     protein_source = {

@@ -9,9 +9,9 @@ from fedmatch.cli.certs import request_certificate
 from fedmatch.cli.exit_codes import ExitCode
 from fedmatch.cli.options import JsonFlag, NodeDirectory, print_json
 from fedmatch.errors import InputError
-from fedmatch.files import create_directory, write_file
+from fedmatch.pki.identity import Role, validate_name
+from fedmatch.storage.files import create_directory, write_file
 from fedmatch.transport.config import CONFIG_FILE, NodeConfig, ServerAddress, write_node_config
-from fedmatch.transport.identity import Role, validate_name
 
 INIT_EPILOG = "Example: fedmatch init site --directory site --name hospital-a --server hub=https://hub.example:8443"
 CHECK_EPILOG = "Example: fedmatch check --directory site"
@@ -40,8 +40,8 @@ def create_node(
     advertise_host: Annotated[str | None, typer.Option(help="Shard: the host at which other shards reach it.")] = None,
 ) -> None:
     """Create a node's directory: node.toml, a private key, a signing request and, for a site, a closed policy."""
-    from fedmatch.site.layout import SiteLayout
-    from fedmatch.site.policy import POLICY_TEMPLATE
+    from fedmatch.site.governance.policy import POLICY_TEMPLATE
+    from fedmatch.site.storage.layout import SiteLayout
 
     validate_name(name)
     if (directory / CONFIG_FILE).exists():
@@ -78,7 +78,7 @@ def check_node(
     as_json: JsonFlag = False,
 ) -> None:
     """Check a node's certificate, policy and storage, and its route to each server. Exits with 1 on a problem."""
-    from fedmatch.cluster.diagnosis import diagnose_node
+    from fedmatch.deploy.diagnosis import diagnose_node
 
     findings = []
     for finding in diagnose_node(directory, awaited_sites or (), timeout_seconds):

@@ -10,8 +10,8 @@ from fedmatch.cli.options import JsonFlag, RunIdArgument, print_json
 from fedmatch.cli.progress import show_progress
 from fedmatch.client import Client
 from fedmatch.errors import InputError
-from fedmatch.files import write_file
 from fedmatch.report.summary import RunSummary, fetch_summary, summarize_run
+from fedmatch.storage.files import write_file
 
 if TYPE_CHECKING:
     from fedmatch.report.cells import SiteCells
@@ -67,7 +67,7 @@ def _load_summary(
 ) -> RunSummary:
     if site_directory is not None:
         from fedmatch.site.half import read_record
-        from fedmatch.site.layout import load_layout
+        from fedmatch.site.storage.layout import load_layout
 
         return summarize_run(read_record(load_layout(site_directory), run_id))
     if label_column is not None:
@@ -78,10 +78,10 @@ def _load_summary(
 
 
 def _load_cells(directory: Path, run_id: str, label_column: str | None) -> "SiteCells":
+    from fedmatch.pki.signatures import read_identity
     from fedmatch.report.cells import SiteCells
-    from fedmatch.site.annotations import read_source_column
     from fedmatch.site.export import load_result
-    from fedmatch.transport.signatures import read_identity
+    from fedmatch.site.storage.sources import read_source_column
 
     source_labels = None
     if label_column is not None:

@@ -6,13 +6,13 @@ from typing import Any
 
 from fedmatch.cli.options import NodeDirectory
 from fedmatch.errors import InputError
-from fedmatch.files import lock_directory
+from fedmatch.storage.files import lock_directory
 
 
 def _run_node(directory: Path, role: str, serve: Callable[[Path], Coroutine[Any, Any, None]]) -> None:
+    from fedmatch.pki.signatures import read_identity
     from fedmatch.system import configure_allocator
     from fedmatch.transport.service import run_service
-    from fedmatch.transport.signatures import read_identity
 
     if (identity := read_identity(directory)).role != role:
         raise InputError(f"the certificate in {directory} is that of {identity}, expected a {role}")
@@ -37,6 +37,6 @@ def start_shard(directory: NodeDirectory) -> None:
 
 def start_site(directory: NodeDirectory) -> None:
     """Run the site. It dials the servers and opens no port."""
-    from fedmatch.site.service import serve_site
+    from fedmatch.site.daemon.service import serve_site
 
     _run_node(directory, "site", serve_site)

@@ -54,9 +54,9 @@ def prepare_file(
 ) -> None:
     """Reduce a file to meta-cells that meet the policy's floors. The policy decides whether it is published."""
     from fedmatch.links.resolve import read_links
-    from fedmatch.site.catalog import create_options, register_dataset
-    from fedmatch.site.layout import load_layout
-    from fedmatch.site.policy import Policy, is_allowed, load_policy
+    from fedmatch.site.governance.policy import Policy, is_allowed, load_policy
+    from fedmatch.site.storage.catalog import create_options, register_dataset
+    from fedmatch.site.storage.layout import load_layout
 
     layout = load_layout(directory)
     policy = load_policy(layout.policy_path) if layout.policy_path.exists() else Policy()

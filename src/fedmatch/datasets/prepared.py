@@ -13,8 +13,8 @@ from fedmatch.arrays import Array
 from fedmatch.datasets.options import PrepareOptions
 from fedmatch.datasets.sources.scale import ValueScale
 from fedmatch.errors import InputError
-from fedmatch.files import sync_path, write_file
 from fedmatch.protocol.spec import Side
+from fedmatch.storage.files import sync_path, write_file
 
 FORMAT_VERSION = 1
 _MANIFEST_NAME = "manifest.json"

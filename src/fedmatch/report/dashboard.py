@@ -19,11 +19,11 @@ from aiohttp.typedefs import Handler
 
 from fedmatch.client import Client, RunPlan
 from fedmatch.errors import FedmatchError, InputError, NotFoundError, UnavailableError
+from fedmatch.pki.signatures import read_identity
 from fedmatch.report import page
 from fedmatch.report.monitor import RUN_COUNT, Monitor, fetch_runs, merge_overviews
 from fedmatch.report.summary import fetch_summary
 from fedmatch.transport.config import load_node_config
-from fedmatch.transport.signatures import read_identity
 
 _HOST = "127.0.0.1"
 _REFRESH_SECONDS, _MAX_REFRESH_SECONDS = 0.5, 6.0

@@ -10,15 +10,15 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from fedmatch.errors import FedmatchError, InputError, NotFoundError, UnavailableError
+from fedmatch.pki.identity import Identity
 from fedmatch.protocol import api, messages
 from fedmatch.protocol.records import RunCommand, RunRecord, Signed
 from fedmatch.protocol.releases import decode_release_request
-from fedmatch.replication import RecordVerifier
 from fedmatch.server.releases import relay_release
 from fedmatch.server.scheduler import Scheduler
 from fedmatch.server.status import get_run_status
+from fedmatch.storage.replication import RecordVerifier
 from fedmatch.transport.endpoints import get_request_identity
-from fedmatch.transport.identity import Identity
 
 _CATCH_UP_SECONDS = 2.5
 """How long a request waits for sites to report their records. Running sites redial within about 2 s."""

@@ -7,14 +7,14 @@ from typing import Any
 
 from prometheus_client import Counter
 
+from fedmatch.pki.signatures import SignatureError
 from fedmatch.protocol import instructions, messages
 from fedmatch.protocol.driver import drive_run
 from fedmatch.protocol.instructions import RejectionError
 from fedmatch.protocol.spec import Side
-from fedmatch.replication import RecordVerifier
 from fedmatch.server.runs import ActiveRun, RunTable
+from fedmatch.storage.replication import RecordVerifier
 from fedmatch.transport.connection import Connection, RemoteError
-from fedmatch.transport.signatures import SignatureError
 
 _SITE_BYTES = Counter("fedmatch_site_array_bytes", "Bytes of score blocks and summaries received from sites.")
 

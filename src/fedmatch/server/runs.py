@@ -9,10 +9,10 @@ from dataclasses import dataclass, field
 
 from prometheus_client import Counter, Histogram
 
-from fedmatch.ledger import Ledger, LedgerError
 from fedmatch.protocol.instructions import RejectionError
 from fedmatch.protocol.messages import Cursor
 from fedmatch.protocol.records import RunRecord, merge_records
+from fedmatch.storage.ledger import Ledger, LedgerError
 
 _LOGGER = logging.getLogger(__name__)
 _LEDGER_RETRY_SECONDS = 5.0

@@ -10,16 +10,16 @@ from functools import partial
 
 from prometheus_client import Gauge
 
-from fedmatch.ledger import Ledger, LedgerError
 from fedmatch.protocol import messages
 from fedmatch.protocol.instructions import RejectionError
 from fedmatch.protocol.ownership import get_fair_share
 from fedmatch.protocol.spec import SIDES
-from fedmatch.replication import RecordVerifier
 from fedmatch.server.host import DriverHost
 from fedmatch.server.runs import ActiveRun, RunTable
 from fedmatch.server.shards import ShardPool
 from fedmatch.server.sites import SiteRegistry
+from fedmatch.storage.ledger import Ledger, LedgerError
+from fedmatch.storage.replication import RecordVerifier
 from fedmatch.transport.connection import ConnectionClosedError
 
 _LOGGER = logging.getLogger(__name__)

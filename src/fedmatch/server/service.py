@@ -5,15 +5,15 @@ from pathlib import Path
 
 from aiohttp import web
 
-from fedmatch.ledger import Ledger
+from fedmatch.pki.signatures import read_identity
 from fedmatch.protocol import api, messages
-from fedmatch.replication import RecordVerifier
 from fedmatch.server.api import ResearcherApi
 from fedmatch.server.scheduler import Scheduler
+from fedmatch.storage.ledger import Ledger
+from fedmatch.storage.replication import RecordVerifier
 from fedmatch.transport.config import load_node_config
 from fedmatch.transport.connection import LinkOptions
 from fedmatch.transport.endpoints import accept, start_listener
-from fedmatch.transport.signatures import read_identity
 
 _LOGGER = logging.getLogger(__name__)
 _SITE_LINK = LinkOptions(messages.SiteToServer, messages.MAX_MESSAGE_BYTES, heartbeat_seconds=1.0)

@@ -7,12 +7,12 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 
-from fedmatch.ledger import LedgerError
 from fedmatch.protocol import messages
 from fedmatch.protocol.ownership import select_owner
 from fedmatch.protocol.records import RunRecord
-from fedmatch.replication import RecordPuller, RecordVerifier
 from fedmatch.server.runs import RunTable
+from fedmatch.storage.ledger import LedgerError
+from fedmatch.storage.replication import RecordPuller, RecordVerifier
 from fedmatch.transport.connection import Connection
 
 _LOGGER = logging.getLogger(__name__)

@@ -10,11 +10,11 @@ from pathlib import Path
 from fedmatch.arrays import Arrays, decode_arrays, encode_arrays
 from fedmatch.assignment.tasks import ScanWorker
 from fedmatch.errors import UnavailableError
+from fedmatch.pki.identity import Identity
 from fedmatch.protocol import messages
 from fedmatch.protocol.versions import compute_digest
 from fedmatch.transport.connection import Connection, LinkOptions
 from fedmatch.transport.endpoints import dial
-from fedmatch.transport.identity import Identity
 
 _LOGGER = logging.getLogger(__name__)
 _LEAD_LINK = LinkOptions(messages.ShardToLead, messages.MAX_MESSAGE_BYTES)

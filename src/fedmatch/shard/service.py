@@ -10,8 +10,8 @@ from prometheus_client import Summary
 
 from fedmatch.arrays import decode_arrays, encode_arrays
 from fedmatch.errors import InputError
-from fedmatch.matching.lead import solve_round
-from fedmatch.matching.self_test import check_shard_kernels
+from fedmatch.method.self_test import check_shard_kernels
+from fedmatch.method.shard.lead import solve_round
 from fedmatch.protocol import messages
 from fedmatch.protocol.spec import ALGORITHM_VERSION, SIDES
 from fedmatch.protocol.versions import compute_digest

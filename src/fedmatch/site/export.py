@@ -15,10 +15,10 @@ import pyarrow.csv
 import pyarrow.parquet
 
 from fedmatch.errors import InputError
-from fedmatch.files import replace_file
-from fedmatch.site.catalog import list_registrations
-from fedmatch.site.layout import load_layout
 from fedmatch.site.result import Result
+from fedmatch.site.storage.catalog import list_registrations
+from fedmatch.site.storage.layout import load_layout
+from fedmatch.storage.files import replace_file
 
 _FORMULA_PATTERN = r"^(\s*[=+\-@]|[\t\r])"
 

@@ -10,14 +10,14 @@ import numpy as np
 from fedmatch.arrays import Array, Arrays, decode_arrays
 from fedmatch.datasets.prepared import PreparedDataset, load_dataset, verify_dataset
 from fedmatch.errors import InputError, UnavailableError
-from fedmatch.ledger import Ledger
-from fedmatch.matching.site_model import SiteModel
+from fedmatch.method.site.model import SiteModel
+from fedmatch.pki.signatures import read_identity
 from fedmatch.protocol.records import RunRecord
-from fedmatch.site.computation import create_model
-from fedmatch.site.layout import SiteLayout, load_layout
-from fedmatch.site.storage import RunStorage
+from fedmatch.site.daemon.computation import create_model
+from fedmatch.site.storage.layout import SiteLayout, load_layout
+from fedmatch.site.storage.runs import RunStorage
+from fedmatch.storage.ledger import Ledger
 from fedmatch.system import get_default_thread_count
-from fedmatch.transport.signatures import read_identity
 
 
 @dataclass(frozen=True)

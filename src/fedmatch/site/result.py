@@ -10,10 +10,10 @@ import pandas as pd
 
 from fedmatch.arrays import Array, decode_arrays
 from fedmatch.errors import InputError
+from fedmatch.releases.transfer import assign_labels, impute_genes
 from fedmatch.site.half import load_half
-from fedmatch.site.layout import load_layout
-from fedmatch.site.release_storage import StoredRelease, read_releases
-from fedmatch.site.transfer import assign_labels, impute_genes
+from fedmatch.site.storage.layout import load_layout
+from fedmatch.site.storage.releases import StoredRelease, read_releases
 
 _STATUS_NAMES = ("unmatched", "propagated", "pivot")
 

@@ -9,7 +9,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from fedmatch.arrays import Array
-from fedmatch.numerics import multiply_matrices
+from fedmatch.numerics.linear_algebra import multiply_matrices
 from fedmatch.protocol.spec import Side
 from fedmatch.synthetic.panel import CELL_TYPES, GENE_COUNT, LINKS, MARKER_NAMES, get_ancestry, get_marker_levels
 from fedmatch.synthetic.sampling import TABLE_SIZE, RandomStream, compute_exponential

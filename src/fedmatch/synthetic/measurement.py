@@ -3,7 +3,7 @@
 import numpy as np
 
 from fedmatch.arrays import Array
-from fedmatch.numerics import multiply_matrices
+from fedmatch.numerics.linear_algebra import multiply_matrices
 from fedmatch.protocol.spec import Side
 from fedmatch.synthetic.biology import PRIVATE_FACTOR_COUNT, SHARED_FACTOR_COUNT, Biology
 from fedmatch.synthetic.cohort import DONOR_COUNT, Cells

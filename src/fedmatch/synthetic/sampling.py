@@ -10,7 +10,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from fedmatch.arrays import Array
-from fedmatch.numerics import compile_kernel
+from fedmatch.numerics.kernels import compile_kernel
 
 TABLE_SIZE = 4096
 """Entries in the gene table of one program; `_sample_transcripts` takes 12 random bits for each transcript."""

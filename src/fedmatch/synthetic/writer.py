@@ -15,7 +15,7 @@ import pandas as pd
 
 from fedmatch.arrays import Array
 from fedmatch.errors import InputError
-from fedmatch.files import replace_file
+from fedmatch.storage.files import replace_file
 from fedmatch.synthetic.biology import generate_biology
 from fedmatch.synthetic.cohort import DONOR_COUNT, Cells, Cohort
 from fedmatch.synthetic.measurement import measure_markers, measure_transcripts

@@ -7,8 +7,8 @@ from urllib.parse import urlsplit
 import msgspec
 
 from fedmatch.errors import InputError
-from fedmatch.files import write_file
-from fedmatch.transport.identity import validate_name
+from fedmatch.pki.identity import validate_name
+from fedmatch.storage.files import write_file
 
 CONFIG_FILE = "node.toml"
 

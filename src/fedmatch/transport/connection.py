@@ -12,7 +12,8 @@ import msgspec
 from aiohttp import ClientWebSocketResponse, WebSocketError, WSMsgType, web
 
 from fedmatch.errors import UnavailableError
-from fedmatch.transport.credentials import Credentials
+from fedmatch.pki.credentials import Credentials
+from fedmatch.pki.tls import get_peer_certificate
 from fedmatch.transport.framing import (
     CHUNK_BYTES,
     Envelope,
@@ -21,7 +22,6 @@ from fedmatch.transport.framing import (
     FrameQueue,
     ProtocolError,
 )
-from fedmatch.transport.tls import get_peer_certificate
 
 logger = logging.getLogger(__name__)
 

@@ -16,14 +16,14 @@ from aiohttp import web
 from aiohttp.http import HttpProcessingError
 
 from fedmatch.errors import UnavailableError
+from fedmatch.pki.credentials import Credentials, load_credentials
+from fedmatch.pki.identity import Identity, Role
+from fedmatch.pki.tls import get_peer_certificate, verify_peer
 from fedmatch.transport.config import ServerAddress
 from fedmatch.transport.connection import Connection, LinkOptions
-from fedmatch.transport.credentials import Credentials, load_credentials
 from fedmatch.transport.framing import CHUNK_BYTES, MAX_FRAME_BYTES, SUBPROTOCOL
 from fedmatch.transport.https import create_dial_error
-from fedmatch.transport.identity import Identity, Role
 from fedmatch.transport.proxy import select_proxy
-from fedmatch.transport.tls import get_peer_certificate, verify_peer
 
 logger = logging.getLogger(__name__)
 

@@ -9,10 +9,10 @@ from typing import cast
 from urllib.parse import urlsplit
 
 from fedmatch.errors import UnavailableError
+from fedmatch.pki.identity import Identity
+from fedmatch.pki.tls import verify_peer
 from fedmatch.transport.config import ServerAddress
-from fedmatch.transport.identity import Identity
 from fedmatch.transport.proxy import select_proxy
-from fedmatch.transport.tls import verify_peer
 
 MAX_RESPONSE_BYTES = 256 << 20
 _MAX_IDLE_SECONDS = 20.0

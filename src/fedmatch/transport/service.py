@@ -16,11 +16,11 @@ import prometheus_client
 import uvloop
 
 from fedmatch.errors import InputError, UnavailableError
+from fedmatch.pki.certificates import read_certificate
+from fedmatch.pki.identity import CERTIFICATE_FILE, Identity
+from fedmatch.pki.signatures import read_identity
 from fedmatch.system import PARENT_PID_VARIABLE
-from fedmatch.transport.certificates import read_certificate
 from fedmatch.transport.config import NodeConfig, load_node_config
-from fedmatch.transport.identity import CERTIFICATE_FILE, Identity
-from fedmatch.transport.signatures import read_identity
 
 logger = logging.getLogger(__name__)
 

@@ -1,0 +1,1 @@
+"""The reduction of a source's cells to meta-cells."""

@@ -1,0 +1,202 @@
+"""Principal components, fitted on a sample of cells and applied to all of them."""
+
+from functools import partial
+from typing import NamedTuple
+
+import numpy as np
+
+from fedmatch.arrays import Array
+from fedmatch.datasets.preparation.blocks import Block, get_block_ranges, read_block, split_range
+from fedmatch.datasets.preparation.normalization import FeatureMoments, Normalization, compute_moments, normalize_block
+from fedmatch.datasets.preparation.workers import Workers
+from fedmatch.datasets.sources.base import CellSource
+from fedmatch.errors import InputError
+from fedmatch.numerics.kernels import compile_kernel
+from fedmatch.numerics.linear_algebra import decompose_symmetric, multiply_matrices
+
+_COMPONENT_COUNT = 50
+_SUBSPACE_SIZE = 64
+_UNWEIGHTED_ITERATION_COUNT = 3
+_WEIGHTED_ITERATION_COUNT = 4
+_SIGNAL_COMPONENT_COUNT = 20
+_VARIABLE_FEATURE_COUNT = 5000
+_MIN_NONZERO_COUNT = 3
+_MAX_Z_SCORE = 10
+_MAX_INTEGER = 2**15 - 1
+
+
+class Standardization(NamedTuple):
+    """The features that enter the PCA, and their moments after normalisation."""
+
+    feature_indices: Array
+    means: Array
+    deviations: Array
+
+    def scale_block(self, block: Block, normalization: Normalization) -> Block:
+        """Normalise `block`, clip outliers and divide by the deviations; centring would make it dense."""
+        block = normalize_block(block, normalization, self.feature_indices)
+        _scale_values(block, (1 / self.deviations).astype(np.float32), self.get_centers().astype(np.float32))
+        return block
+
+    def get_centers(self) -> Array:
+        return self.means / self.deviations
+
+
+class Projection(NamedTuple):
+    standardization: Standardization
+    loadings: Array
+    """float32[feature, component]"""
+    intercepts: Array
+    """float32[component]: the product of the mean cell and the loadings."""
+    scale: float
+    """The value of one integer step of a component."""
+
+
+@compile_kernel
+def _scale_values(block: Block, factors: Array, centers: Array) -> None:
+    limit = np.float32(_MAX_Z_SCORE)
+    for entry in range(len(block.values)):
+        feature = np.uint32(block.features[entry])
+        value = block.values[entry] * factors[feature]
+        block.values[entry] = min(max(value, centers[feature] - limit), centers[feature] + limit)
+
+
+@compile_kernel
+def _add_product(block: Block, matrix: Array, product: Array) -> None:
+    """Add `block @ matrix` to `product`. Four entries at a time save loads and stores of `product`."""
+    offsets, features, values = block
+    for row in range(len(offsets) - 1):
+        remainder_start = offsets[row + 1] - (offsets[row + 1] - offsets[row]) % 4
+        for entry in range(offsets[row], remainder_start, 4):
+            value0, value1, value2, value3 = values[entry], values[entry + 1], values[entry + 2], values[entry + 3]
+            row0, row1 = np.uint32(features[entry]), np.uint32(features[entry + 1])
+            row2, row3 = np.uint32(features[entry + 2]), np.uint32(features[entry + 3])
+            for column in range(_SUBSPACE_SIZE):
+                product[row, column] += (value0 * matrix[row0, column] + value1 * matrix[row1, column]) + (
+                    value2 * matrix[row2, column] + value3 * matrix[row3, column]
+                )
+        for entry in range(remainder_start, offsets[row + 1]):
+            for column in range(_SUBSPACE_SIZE):
+                product[row, column] += values[entry] * matrix[features[entry], column]
+
+
+@compile_kernel
+def _add_transposed_product(block: Block, matrix: Array, product: Array) -> None:
+    """Add `block.T @ matrix` to `product`."""
+    offsets, features, values = block
+    for row in range(len(offsets) - 1):
+        for entry in range(offsets[row], offsets[row + 1]):
+            feature, value = np.uint32(features[entry]), values[entry]
+            for column in range(_SUBSPACE_SIZE):
+                product[feature, column] += value * matrix[row, column]
+
+
+def _project_block(block: Block, loadings: Array, intercepts: Array) -> Array:
+    scores = np.tile(-intercepts, (block.row_count, 1))
+    _add_product(block, loadings, scores)
+    return scores
+
+
+def _pad_columns(matrix: Array) -> Array:
+    """Return `matrix` in float32 with the fixed width that lets the product kernels unroll their inner loops."""
+    padded = np.zeros((*matrix.shape[:-1], _SUBSPACE_SIZE), np.float32)
+    padded[..., : matrix.shape[-1]] = matrix
+    return padded
+
+
+def _select_features(moments: FeatureMoments, linkable_indices: Array, is_scaled: bool) -> Array:
+    """Return the linkable features and those with the most variance relative to features of a similar mean."""
+    candidates = np.flatnonzero(~moments.is_constant & (moments.nonzero_counts >= _MIN_NONZERO_COUNT))
+    if is_scaled or len(candidates) <= _VARIABLE_FEATURE_COUNT:
+        return candidates
+    candidates = candidates[np.argsort(moments.means[candidates], kind="stable")]
+    dispersions = moments.variances[candidates] / np.maximum(np.abs(moments.means[candidates]), 1e-12)
+    for members in split_range(len(candidates), 100):
+        dispersions[members] /= np.median(dispersions[members])
+    variable = candidates[np.argsort(-dispersions, kind="stable")[:_VARIABLE_FEATURE_COUNT]]
+    return np.union1d(variable, np.intersect1d(candidates, linkable_indices))
+
+
+def _orthonormalize_columns(matrix: Array) -> Array:
+    """Return an orthonormal basis of the column space of `matrix`, without its numerically null directions."""
+    values, vectors = decompose_symmetric(multiply_matrices(matrix.T, matrix))
+    is_kept = values > 1e-11 * values[0]
+    return multiply_matrices(matrix, vectors[:, is_kept] / np.sqrt(values[is_kept]))
+
+
+def _weight_features(feature_variances: Array, variances: Array, axes: Array) -> Array:
+    """Return the fourth root of each feature's ratio of signal (in the leading `axes`) to noise."""
+    signals = np.square(axes[:, :_SIGNAL_COMPONENT_COUNT]) * (variances[:_SIGNAL_COMPONENT_COUNT] - variances[-1])
+    shares = np.clip(signals.sum(axis=1) / feature_variances, 1e-4, 0.9)
+    return np.sqrt(np.sqrt(shares / (1 - shares)))
+
+
+def _find_principal_axes(blocks: list[Block], moments: FeatureMoments, workers: Workers) -> tuple[Array, Array]:
+    """Return the leading variances and loadings of `blocks`, by subspace iteration.
+
+    With many features most are mainly noise, so a first fit weights them for the second.
+    """
+    means, weights = moments.means, np.ones((len(moments.means), 1))
+    row_count = sum(block.row_count for block in blocks)
+
+    def multiply_block(loadings: Array, intercepts: Array, block: Block) -> Array:
+        scores, product = _project_block(block, loadings, intercepts), np.zeros_like(loadings)
+        _add_transposed_product(block, scores, product)
+        return product - np.outer(means, scores.sum(axis=0, dtype=np.float64))
+
+    def multiply_covariance(basis: Array) -> Array:
+        basis = weights * basis
+        multiply = partial(multiply_block, _pad_columns(basis), _pad_columns(multiply_matrices(means[None], basis)[0]))
+        return weights * sum(workers.map_items(multiply, blocks), np.zeros(1))[:, : basis.shape[1]] / row_count
+
+    def iterate_subspace(basis: Array, iteration_count: int) -> tuple[Array, Array]:
+        for _ in range(iteration_count):
+            basis = _orthonormalize_columns(multiply_covariance(basis))
+        covariance = multiply_matrices(basis.T, multiply_covariance(basis))
+        variances, rotation = decompose_symmetric((covariance + covariance.T) / 2)
+        return variances, multiply_matrices(basis, rotation)
+
+    if len(means) <= _SUBSPACE_SIZE:
+        return iterate_subspace(np.eye(len(means)), 0)
+    # Unlike the distributions of numpy.random.Generator, the raw stream is stable across numpy versions.
+    random_basis = (np.random.PCG64(0).random_raw((len(means), _SUBSPACE_SIZE)) >> 11) / 2**53 - 0.5
+    variances, axes = iterate_subspace(random_basis, _UNWEIGHTED_ITERATION_COUNT)
+    weights[:, 0] = _weight_features(moments.variances, variances, axes)
+    variances, axes = iterate_subspace(axes, _WEIGHTED_ITERATION_COUNT)
+    return variances, weights * axes
+
+
+def fit_projection(
+    sample: list[Block], normalization: Normalization, linkable_indices: Array, is_scaled: bool, workers: Workers
+) -> Projection:
+    """Select the variable features of `sample` and fit their principal components."""
+    all_features = np.arange(len(normalization.feature_factors))
+    normalize = partial(normalize_block, normalization=normalization, feature_indices=all_features)
+    moments = compute_moments(list(workers.map_items(normalize, sample)), len(all_features))
+    selected = _select_features(moments, linkable_indices, is_scaled)
+    if len(selected) < 2:
+        raise InputError(f"only {len(selected)} of {len(all_features)} features vary between cells; 2 are required")
+    standardization = Standardization(selected, moments.means[selected], np.sqrt(moments.variances[selected]))
+    blocks = list(workers.map_items(partial(standardization.scale_block, normalization=normalization), sample))
+    moments = compute_moments(blocks, len(selected))
+    variances, axes = _find_principal_axes(blocks, moments, workers)
+    loadings = axes[:, : min(_COMPONENT_COUNT, np.count_nonzero(variances > 1e-5 * variances[0]))]
+    scale = float(np.float32(4 * _MAX_Z_SCORE * np.sqrt(variances[0]) / _MAX_INTEGER))
+    return Projection(standardization, loadings, multiply_matrices(moments.means[None], loadings)[0], scale)
+
+
+def project_cells(source: CellSource, normalization: Normalization, projection: Projection, workers: Workers) -> Array:
+    """Return the int16 components of every cell of `source` in units of `projection.scale`; zero for empty cells."""
+    component_count = projection.loadings.shape[1]
+    components = np.empty((source.cell_count, component_count), np.int16)
+    loadings = _pad_columns(projection.loadings / projection.scale)
+    intercepts = _pad_columns(projection.intercepts / projection.scale)
+
+    def project_rows(rows: slice) -> None:
+        block = read_block(source, rows)
+        scores = _project_block(projection.standardization.scale_block(block, normalization), loadings, intercepts)
+        scores[np.diff(block.offsets) == 0] = 0
+        components[rows] = np.rint(np.clip(scores[:, :component_count], -_MAX_INTEGER, _MAX_INTEGER))
+
+    workers.run_items(project_rows, get_block_ranges(source), "Projecting")
+    return components

@@ -1,0 +1,131 @@
+"""Checks a node's configuration, certificate, policy and route to each server."""
+
+import time
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import suppress
+from datetime import UTC, datetime
+from functools import partial
+from pathlib import Path
+from tempfile import TemporaryFile
+
+import msgspec
+
+from fedmatch.client import Client
+from fedmatch.errors import FedmatchError, InputError, PolicyError, UnavailableError
+from fedmatch.pki.authority import get_certificate_status
+from fedmatch.pki.certificates import get_identity, is_issued_by, read_certificate, read_crl
+from fedmatch.pki.identity import CA_FILE, CERTIFICATE_FILE, CRL_FILE
+from fedmatch.pki.signatures import read_identity
+from fedmatch.pki.tls import create_client_context
+from fedmatch.protocol import api
+from fedmatch.site.governance.policy import is_allowed, load_policy
+from fedmatch.site.storage.catalog import list_registrations
+from fedmatch.site.storage.layout import load_layout
+from fedmatch.storage.files import create_directory
+from fedmatch.transport.config import NodeConfig, ServerAddress, load_node_config
+from fedmatch.transport.https import post_request
+from fedmatch.transport.proxy import select_proxy
+
+_TIMEOUT_SECONDS = 5.0
+_POLL_SECONDS = 0.2
+
+
+class Finding(msgspec.Struct, frozen=True):
+    subject: str
+    is_ok: bool
+    detail: str
+
+
+def _run_check(subject: str, check: Callable[[], str]) -> Finding:
+    try:
+        return Finding(subject, True, check())
+    except (FedmatchError, OSError) as error:
+        return Finding(subject, False, str(error))
+
+
+def _check_certificate(directory: Path) -> str:
+    if not (directory / CERTIFICATE_FILE).exists():
+        raise InputError("none is installed; have request.pem signed, then run `fedmatch certs install`")
+    certificate, ca_certificate = read_certificate(directory / CERTIFICATE_FILE), read_certificate(directory / CA_FILE)
+    identity, now = get_identity(certificate), datetime.now(UTC)
+    if not is_issued_by(certificate, ca_certificate):
+        raise InputError(f"the certificate of {identity} was not issued by the CA in {CA_FILE}")
+    if (status := get_certificate_status(certificate, read_crl(directory / CRL_FILE, ca_certificate))) != "valid":
+        raise InputError(f"the certificate of {identity} is {status}")
+    if now < certificate.not_valid_before_utc:
+        raise InputError(f"the certificate of {identity} is not valid yet; check this machine's clock")
+    create_client_context(directory)
+    return f"{identity}, valid for {(certificate.not_valid_after_utc - now).days} more days"
+
+
+def _check_policy(directory: Path) -> str:
+    layout = load_layout(directory)
+    try:
+        policy = load_policy(layout.policy_path)
+    except PolicyError as error:
+        raise PolicyError(f"{error}: {error.__cause__}") from error
+    required_fields = ("researchers", "partners", "datasets", "linkable_features")
+    if empty_fields := [name for name in required_fields if not getattr(policy, name)]:
+        raise PolicyError(f"every run is refused, because these lists are empty: {', '.join(empty_fields)}")
+    names = [item.info.name for item in list_registrations(layout) if is_allowed(policy.datasets, item.info.name)]
+    if not names:
+        raise PolicyError("it publishes no prepared dataset; see `fedmatch site datasets`")
+    return f"publishes {', '.join(names)}"
+
+
+def _check_storage(directory: Path) -> str:
+    layout = load_layout(directory)
+    directories = layout.data_directory, layout.mirror_directory
+    for path in directories:
+        create_directory(path)
+        TemporaryFile(dir=path).close()
+    is_shared = len({path.stat().st_dev for path in directories}) == 1
+    return "writable" + (", but the mirror is on the same file system as the data" if is_shared else "")
+
+
+def _check_server(directory: Path, config: NodeConfig, server: ServerAddress) -> str:
+    """Post to the researcher API, because dialling as a site or shard would displace the running process."""
+    proxy = select_proxy(server.url, config.proxy)
+    route = f"through the proxy {proxy.address}" if proxy else "without a proxy"
+    context, body = create_client_context(directory), msgspec.msgpack.encode(api.GetSites(()))
+    try:
+        status, data = post_request(
+            context, server, api.API_PATH, body, timeout_seconds=_TIMEOUT_SECONDS, proxy=config.proxy
+        )
+    except UnavailableError as error:
+        raise UnavailableError(f"{error}; tried {route}") from error
+    # A refusal of the role comes after both certificates have been accepted.
+    if status != 200 and not (status == 403 and data.endswith(b"must have the role researcher")):
+        raise UnavailableError(f"status {status}: {data.decode(errors='replace')}")
+    return f"reached {server.url} {route}; both certificates were accepted"
+
+
+def _wait_for_sites(directory: Path, sites: Sequence[str], timeout_seconds: float) -> str:
+    client, deadline, pending_sites = Client(directory), time.monotonic() + timeout_seconds, set(sites)
+    while True:
+        with suppress(UnavailableError):
+            infos = (info for overview in client.get_overviews() for info in overview.sites)
+            pending_sites -= {info.name for info in infos if info.is_connected and info.datasets}
+        if not pending_sites:
+            return f"connected and publishing: {', '.join(sites)}"
+        if time.monotonic() >= deadline:
+            raise UnavailableError(f"not connected or without a published dataset: {', '.join(sorted(pending_sites))}")
+        time.sleep(_POLL_SECONDS)
+
+
+def diagnose_node(directory: Path, awaited_sites: Sequence[str], timeout_seconds: float) -> Iterator[Finding]:
+    """Yield the result of each check that the earlier ones make possible."""
+    config = load_node_config(directory)
+    yield (certificate := _run_check("certificate", partial(_check_certificate, directory)))
+    if not certificate.is_ok:
+        return
+    role = read_identity(directory).role
+    if awaited_sites:
+        yield _run_check("sites", partial(_wait_for_sites, directory, awaited_sites, timeout_seconds))
+    if role == "site":
+        yield _run_check("policy", partial(_check_policy, directory))
+        yield _run_check("storage", partial(_check_storage, directory))
+    if role != "server" and not config.servers:
+        yield Finding("servers", False, "node.toml lists none")
+    for server in config.servers:
+        yield _run_check(f"server {server.name}", partial(_check_server, directory, config, server))

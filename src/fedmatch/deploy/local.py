@@ -1,0 +1,182 @@
+"""A consortium of real processes on this machine."""
+
+import random
+import socket
+import subprocess
+import sys
+import time
+from collections.abc import Sequence
+from contextlib import suppress
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+import psutil
+
+from fedmatch.client import Client
+from fedmatch.deploy.nodes import (
+    Node,
+    ProcessRole,
+    create_nodes,
+    get_node_directory,
+    get_start_arguments,
+    write_open_policy,
+)
+from fedmatch.errors import InputError, UnavailableError
+from fedmatch.site.storage.catalog import list_registrations
+from fedmatch.site.storage.layout import load_layout
+from fedmatch.storage.files import LOCK_FILE_NAME, write_file
+from fedmatch.transport.config import NodeConfig, load_node_config
+
+MANIFEST_NAME = "cluster.json"
+LOG_NAME = "service.log"
+_HOST = "127.0.0.1"
+_SERVER_PORTS = range(20_000, 32_000)
+"""Below Linux's ephemeral ports, so that no outgoing connection takes the port of a server that is restarting."""
+_READY_TIMEOUT_SECONDS = 600.0
+_STOP_TIMEOUT_SECONDS = 5.0
+
+
+class Process(msgspec.Struct):
+    name: str
+    role: ProcessRole
+    pid: int | None
+    command: list[str]
+    data_directory: str
+    node_directory: str
+
+
+class _Manifest(msgspec.Struct):
+    processes: list[Process]
+    format_version: Literal[1] = 1
+
+
+def _find_free_ports(count: int) -> list[int]:
+    ports = []
+    for port in random.SystemRandom().sample(_SERVER_PORTS, len(_SERVER_PORTS)):
+        with suppress(OSError), socket.create_server((_HOST, port)):
+            ports.append(port)
+        if len(ports) == count:
+            return ports
+    raise UnavailableError(f"fewer than {count} ports from {_SERVER_PORTS.start} to {_SERVER_PORTS.stop} are free")
+
+
+class LocalCluster:
+    """The processes of the cluster in `directory`, as its cluster.json lists them."""
+
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory.absolute()
+        try:
+            manifest = msgspec.json.decode((directory / MANIFEST_NAME).read_bytes(), type=_Manifest)
+        except (OSError, msgspec.DecodeError) as error:
+            raise InputError(f"{directory} is not a local cluster: {error}") from error
+        self.processes = {process.name: process for process in manifest.processes}
+        self._children: dict[str, subprocess.Popen[bytes]] = {}
+
+    @classmethod
+    def create(
+        cls, directory: Path, sites: Sequence[str], server_count: int, shard_count: int, defaults: NodeConfig
+    ) -> "LocalCluster":
+        """Write the files of a cluster whose sites have an open policy and no datasets yet."""
+        directory = directory.absolute()
+        if directory.exists() and any(directory.iterdir()):
+            raise InputError(f"{directory} is not empty")
+        ports = _find_free_ports(server_count)
+        nodes = [Node(f"server-{number}", "server", _HOST, port) for number, port in enumerate(ports, 1)]
+        nodes += [Node(f"shard-{number}", "shard", _HOST) for number in range(1, shard_count + 1)]
+        nodes += [Node(site, "site", _HOST) for site in sites]
+        create_nodes(directory, nodes, defaults)
+        processes = []
+        for node in nodes:
+            node_directory = get_node_directory(directory, node.name)
+            if node.role == "site":
+                write_open_policy(node_directory)
+            data_directory = node_directory / load_node_config(node_directory).data_directory
+            data_directory.mkdir(mode=0o700)
+            command = [sys.executable, "-m", "fedmatch", *get_start_arguments(node.role, node_directory)]
+            processes.append(Process(node.name, node.role, None, command, str(data_directory), str(node_directory)))
+        _write_manifest(directory, processes)
+        return cls(directory)
+
+    def list_names(self, role: ProcessRole) -> list[str]:
+        return [name for name, process in self.processes.items() if process.role == role]
+
+    def list_unprepared_sites(self) -> set[str]:
+        layouts = {name: load_layout(get_node_directory(self.directory, name)) for name in self.list_names("site")}
+        return {name for name, layout in layouts.items() if not list_registrations(layout)}
+
+    def find_process(self, name: str) -> psutil.Process | None:
+        """Return the node's running process, also if something else has restarted it."""
+        process = self.processes[name]
+        pids = [process.pid]
+        with suppress(OSError, ValueError):
+            pids.append(int((Path(process.node_directory) / LOCK_FILE_NAME).read_text()))
+        for pid in filter(None, pids):
+            with suppress(psutil.Error):
+                # A process id may have been reused. A zombie has no command line.
+                if (candidate := psutil.Process(pid)).cmdline()[-2:] == process.command[-2:]:
+                    return candidate
+        return None
+
+    def start_processes(self, names: Sequence[str] | None = None) -> None:
+        """Start the nodes that are not running. They outlive this process."""
+        for name in self.processes if names is None else names:
+            process = self.processes[name]
+            if running := self.find_process(name):
+                process.pid = running.pid
+                continue
+            with (Path(process.node_directory) / LOG_NAME).open("ab") as log:
+                self._children[name] = subprocess.Popen(
+                    process.command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True
+                )
+            process.pid = self._children[name].pid
+        _write_manifest(self.directory, list(self.processes.values()))
+
+    def check_processes(self) -> None:
+        """Raise `UnavailableError` if a process that this object started has exited."""
+        for name, child in self._children.items():
+            if child.poll() is not None:
+                lines = (Path(self.processes[name].node_directory) / LOG_NAME).read_text().splitlines()
+                raise UnavailableError(f"{name} exited with code {child.returncode}: {''.join(lines[-1:])}")
+
+    def wait_until_ready(self) -> None:
+        """Wait until every shard is attached and every site has published a dataset on every server."""
+        client, deadline = Client(self.directory), time.monotonic() + _READY_TIMEOUT_SECONDS
+        while pending := self._list_pending_nodes(client):
+            self.check_processes()
+            if time.monotonic() > deadline:
+                raise UnavailableError(f"not ready after {_READY_TIMEOUT_SECONDS:.0f} s: {', '.join(sorted(pending))}")
+            time.sleep(0.05)
+
+    def _list_pending_nodes(self, client: Client) -> set[str]:
+        try:
+            overviews = client.get_overviews()
+        except UnavailableError:
+            overviews = []
+        ready = {overview.server for overview in overviews}
+        ready |= {shard.name for overview in overviews for shard in overview.shards}
+        site_sets = [{s.name for s in overview.sites if s.is_connected and s.datasets} for overview in overviews]
+        return self.processes.keys() - ready - (set.intersection(*site_sets) if site_sets else set())
+
+    def stop_processes(self, names: Sequence[str] | None = None) -> int:
+        """Stop the running nodes and return their number."""
+        names = list(self.processes if names is None else names)
+        running = {name: process for name in names if (process := self.find_process(name))}
+        for process in running.values():
+            with suppress(psutil.NoSuchProcess):
+                process.terminate()
+                process.resume()
+        deadline = time.monotonic() + _STOP_TIMEOUT_SECONDS
+        for name in running:
+            while remaining := self.find_process(name):
+                if time.monotonic() > deadline:
+                    with suppress(psutil.NoSuchProcess):
+                        remaining.kill()
+                time.sleep(0.01)
+        for name in self._children.keys() & names:
+            self._children.pop(name).wait()
+        return len(running)
+
+
+def _write_manifest(directory: Path, processes: list[Process]) -> None:
+    write_file(directory / MANIFEST_NAME, msgspec.json.format(msgspec.json.encode(_Manifest(processes))))

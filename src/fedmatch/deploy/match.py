@@ -1,0 +1,163 @@
+"""One run from files to files, for a custodian who holds both datasets."""
+
+import tempfile
+from collections.abc import Mapping
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from fedmatch.client import Client, RunPlan, create_parameters
+from fedmatch.deploy.local import LocalCluster
+from fedmatch.deploy.nodes import get_node_directory
+from fedmatch.errors import InputError, RunError
+from fedmatch.links.resolve import read_links, resolve_links
+from fedmatch.protocol.api import RunStatus
+from fedmatch.protocol.spec import MIN_LINK_COUNT, SIDES, Side
+from fedmatch.site.storage.catalog import PrepareOptions, ReportProgress, register_dataset
+from fedmatch.site.storage.layout import load_layout
+from fedmatch.storage.files import replace_file, write_file
+from fedmatch.system import count_cores
+from fedmatch.transport.config import NodeConfig
+
+_POLL_SECONDS = 0.25
+_MAX_PANEL_SIZE = 1000
+"""More features than any antibody panel has."""
+
+
+def match_files(
+    paths: Mapping[Side, Path],
+    options: Mapping[Side, PrepareOptions],
+    output_directory: Path,
+    *,
+    links_path: Path | None,
+    label_column: str | None = None,
+    imputed_genes: tuple[str, ...] = (),
+    shard_count: int,
+    seed: int,
+    sample_size: int | Literal["all"],
+    report_progress: ReportProgress,
+) -> tuple[RunPlan, RunStatus, dict[Side, str]]:
+    """Start a cluster, run one job, export both halves and stop the cluster. On failure, write nothing.
+
+    Returns the plan, the final status and the value scale of each file.
+    """
+    create_parameters(seed, sample_size)
+    _check_output_directory(output_directory, paths)
+    requested = None if links_path is None else read_links(links_path)
+    with tempfile.TemporaryDirectory(prefix="fedmatch-") as scratch_directory:
+        cluster = LocalCluster.create(Path(scratch_directory), SIDES, 1, shard_count, NodeConfig())
+        try:
+            # These start while the files are prepared. Further shards start later, from numba's cache.
+            cluster.start_processes(["server-1", "shard-1", *SIDES])
+            genes, label_senders = _check_names(paths, options, requested, label_column, imputed_genes)
+            options = {**options, "rna": msgspec.structs.replace(options["rna"], extra_genes=genes)}
+            value_scales = {side: _prepare_site(cluster, paths[side], options[side], report_progress) for side in SIDES}
+            cluster.start_processes()
+            cluster.wait_until_ready()
+            client = Client(cluster.directory)
+            plan = client.plan_run(*SIDES, links=requested, seed=seed, sample_size=sample_size)
+            status = client.submit_plan(plan)
+            while not status.is_terminal and status.state != "paused":
+                status = client.wait_for_run(plan.run_id, timeout_seconds=_POLL_SECONDS)
+                report_progress("Matching", 1.0 if status.is_terminal else status.rounds / (status.rounds + 4))
+                cluster.check_processes()
+            if status.state != "succeeded":
+                raise RunError(f"the run is {status.state}: {status.reason}")
+            for side in label_senders:
+                on_progress = partial(report_progress, f"{side}: Transferring labels")
+                client.transfer_labels(plan.run_id, str(label_column), sender=side, on_progress=on_progress)
+            if imputed_genes:
+                client.impute_genes(plan.run_id, imputed_genes, on_progress=partial(report_progress, "Imputing genes"))
+        finally:
+            cluster.stop_processes()
+        _export_halves(cluster, status, output_directory)
+    return plan, status, value_scales
+
+
+def _get_output_path(output_directory: Path, side: Side) -> Path:
+    return output_directory / f"{side}.h5ad"
+
+
+def _check_output_directory(output_directory: Path, paths: Mapping[Side, Path]) -> None:
+    if output_directory.exists() and not output_directory.is_dir():
+        raise InputError(f"the output {output_directory} is not a directory")
+    is_previous_output = (output_directory / "run.json").exists()
+    inputs = {path.resolve() for path in paths.values()}
+    for side in SIDES:
+        path = _get_output_path(output_directory, side)
+        if path.resolve() in inputs or (path.exists() and not is_previous_output):
+            raise InputError(f"the output would overwrite {path}; choose another output directory")
+
+
+def _check_sides(markers: tuple[str, ...], genes: tuple[str, ...]) -> None:
+    """Many markers are named like genes, so swapped files would otherwise find links and be normalised wrongly."""
+    if len(markers) > max(len(genes), _MAX_PANEL_SIZE):
+        raise InputError(
+            f"--protein and --rna seem to be swapped: the protein file has {len(markers)} features and the RNA file "
+            f"{len(genes)}"
+        )
+
+
+def _check_names(
+    paths: Mapping[Side, Path],
+    options: Mapping[Side, PrepareOptions],
+    requested: list[tuple[str, str]] | None,
+    label_column: str | None,
+    imputed_genes: tuple[str, ...],
+) -> tuple[tuple[str, ...], list[Side]]:
+    """Check all names before the long preparation. Return the linked genes and the sides that have `label_column`."""
+    from fedmatch.datasets.inspection import read_source_names
+    from fedmatch.releases.aggregation import find_gene_indices
+
+    names = {side: read_source_names(paths[side], options[side], label_column) for side in SIDES}
+    markers, genes = names["protein"].features, names["rna"].features
+    _check_sides(markers, genes)
+    find_gene_indices(genes, imputed_genes)
+    label_senders = [side for side in SIDES if names[side].has_shared_label]
+    if label_column is not None and not label_senders:
+        if any(label_column in names[side].columns for side in SIDES):
+            raise InputError(f"no value of column {label_column!r} is shared by enough cells to be transferred")
+        columns = "; ".join(f"the {side} file has {list(names[side].columns)}" for side in SIDES)
+        raise InputError(f"neither file has the annotation column {label_column!r}: {columns}")
+    resolved = resolve_links(markers, genes, requested)
+    if len(resolved.links) < MIN_LINK_COUNT:
+        raise InputError(
+            f"too few links: {len(resolved.links)} markers are linked to a gene, but at least {MIN_LINK_COUNT} are "
+            f"required; list more with --links. Unlinked markers: {', '.join(resolved.unlinked_markers) or 'none'}"
+        )
+    return tuple(sorted({gene for link in resolved.links for gene in link.genes})), label_senders
+
+
+def _prepare_site(cluster: LocalCluster, path: Path, options: PrepareOptions, report_progress: ReportProgress) -> str:
+    """Register the file at the site of its side, and return its value scale."""
+    side = options.side
+    try:
+        return register_dataset(
+            load_layout(get_node_directory(cluster.directory, side)),
+            "input",
+            str(path.absolute()),
+            options,
+            thread_count=count_cores(),
+            report_progress=lambda stage, fraction: report_progress(f"{side}: {stage}", fraction),
+        ).value_scale
+    except InputError as error:
+        raise InputError(f"{side} input: {error}") from error
+
+
+def _export_halves(cluster: LocalCluster, status: RunStatus, output_directory: Path) -> None:
+    from fedmatch.site.export import load_result
+
+    with ThreadPoolExecutor() as executor:
+        directories = [get_node_directory(cluster.directory, side) for side in SIDES]
+        protein, rna = executor.map(load_result, directories, [status.run_id] * len(SIDES))
+    output_directory.mkdir(parents=True, exist_ok=True)
+    with (
+        replace_file(_get_output_path(output_directory, "protein")) as protein_path,
+        replace_file(_get_output_path(output_directory, "rna")) as rna_path,
+    ):
+        protein.write_h5ad(protein_path)
+        rna.write_h5ad(rna_path)
+    write_file(output_directory / "run.json", msgspec.json.format(msgspec.json.encode(status)), b"\n", mode=0o666)

@@ -1,0 +1,95 @@
+"""Creates the certificate authority and the node directories of a consortium that has one operator."""
+
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Annotated, Literal
+
+import msgspec
+
+from fedmatch.errors import InputError
+from fedmatch.pki.authority import create_authority, issue_node
+from fedmatch.pki.identity import CA_FILE, CERTIFICATE_FILE, Identity
+from fedmatch.pki.signatures import read_identity
+from fedmatch.protocol.ownership import rank_servers
+from fedmatch.protocol.records import Name
+from fedmatch.site.governance.policy import WILDCARD, Policy, write_policy
+from fedmatch.site.storage.layout import load_layout
+from fedmatch.storage.files import create_directory
+from fedmatch.transport.config import NodeConfig, ServerAddress, write_node_config
+
+RESEARCHER_NAME = "researcher"
+ProcessRole = Literal["site", "server", "shard"]
+_Port = Annotated[int, msgspec.Meta(ge=0, le=65535)]
+_SUBCOMMANDS = {"site": ("site", "serve"), "server": ("server",), "shard": ("shard",)}
+
+
+class Node(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    name: Name
+    role: ProcessRole
+    host: Annotated[str, msgspec.Meta(pattern=r"\A[A-Za-z0-9.-]+\Z")]
+    port: _Port = 0
+    """A server needs a fixed port. With 0, a shard takes any free one. Sites open none."""
+    metrics_port: _Port | None = None
+    has_own_key: bool = False
+    """Whether the node's owner creates its key and has it signed, as a hospital should."""
+
+
+def get_node_directory(directory: Path, name: str) -> Path:
+    return directory / "nodes" / name
+
+
+def get_start_arguments(role: ProcessRole, node_directory: Path) -> list[str]:
+    """Return the arguments of the `fedmatch` command that starts a node."""
+    return [*_SUBCOMMANDS[role], "--directory", str(node_directory)]
+
+
+def create_nodes(directory: Path, nodes: Sequence[Node], defaults: NodeConfig) -> None:
+    """Write the CA, a directory for each node, and the researcher's files at the top of `directory`.
+
+    A repeated call keeps all keys and certificates and rewrites the configurations, so nodes can be added.
+    """
+    authority_directory = directory / "authority"
+    if not (authority_directory / CA_FILE).exists():
+        create_authority(authority_directory)
+    servers = {n.name: ServerAddress(n.name, f"https://{n.host}:{n.port}") for n in nodes if n.role == "server"}
+    sites = tuple(node.name for node in nodes if node.role == "site")
+    shard_count = 0
+    for node in nodes:
+        node_directory = get_node_directory(directory, node.name)
+        create_directory(node_directory)
+        if not node.has_own_key:
+            _issue_certificate_once(authority_directory, node_directory, Identity(node.name, node.role))
+        fields: dict[str, object] = {"listen_port": node.port, "advertise_host": node.host}
+        if node.role == "site":
+            fields = {"servers": tuple(servers.values()), "mirror_directory": "mirror"}
+        elif node.role == "server":
+            fields["sites"] = sites
+        else:
+            # Home servers rotate, which balances the shards; the fallback order spreads those of a lost server.
+            home = list(servers)[shard_count % len(servers)]
+            names = sorted(rank_servers(node.name, servers), key=lambda name: name != home)
+            fields["servers"] = tuple(servers[name] for name in names)
+            shard_count += 1
+        write_node_config(node_directory, msgspec.structs.replace(defaults, metrics_port=node.metrics_port, **fields))
+    _issue_certificate_once(authority_directory, directory, Identity(RESEARCHER_NAME, "researcher"))
+    write_node_config(directory, NodeConfig(servers=tuple(servers.values())))
+
+
+def _issue_certificate_once(authority_directory: Path, node_directory: Path, identity: Identity) -> None:
+    if not (node_directory / CERTIFICATE_FILE).exists():
+        issue_node(authority_directory, node_directory, *identity)
+    elif (existing := read_identity(node_directory)) != identity:
+        raise InputError(f"{node_directory} belongs to {existing}, so it cannot become {identity}")
+
+
+def write_open_policy(node_directory: Path) -> None:
+    """Allow the cluster's researcher everything but lower floors. For synthetic data, or for one custodian's files."""
+    policy = Policy(
+        researchers=(RESEARCHER_NAME,),
+        partners=(WILDCARD,),
+        datasets=(WILDCARD,),
+        linkable_features=(WILDCARD,),
+        released_labels=(WILDCARD,),
+        released_genes=(WILDCARD,),
+    )
+    write_policy(load_layout(node_directory).policy_path, policy)

@@ -1,0 +1,1 @@
+"""Kernel compilation, and arithmetic that gives the same bytes on every CPU."""

@@ -1,0 +1,77 @@
+"""Linear algebra with a fixed operation order, so that results are identical on every CPU.
+
+BLAS and LAPACK choose their summation order by CPU model and thread count.
+"""
+
+import numpy as np
+
+from fedmatch.arrays import Array
+from fedmatch.numerics.kernels import compile_kernel
+
+_MAX_JACOBI_SWEEPS = 60
+
+
+@compile_kernel
+def _accumulate_product(left: Array, right: Array, product: Array) -> None:
+    for row in range(left.shape[0]):
+        for inner in range(left.shape[1]):
+            factor = left[row, inner]
+            for column in range(right.shape[1]):
+                product[row, column] += factor * right[inner, column]
+
+
+def multiply_matrices(left: Array, right: Array) -> Array:
+    """Return `left @ right` in float64."""
+    if left.shape[1] != right.shape[0]:
+        raise ValueError(f"cannot multiply matrices of shapes {left.shape} and {right.shape}")
+    product = np.zeros((left.shape[0], right.shape[1]))
+    _accumulate_product(np.array(left, np.float64, order="C"), np.array(right, np.float64, order="C"), product)
+    return product
+
+
+@compile_kernel
+def _rotate_rows(matrix: Array, first: int, second: int, cosine: float, sine: float) -> None:
+    for column in range(matrix.shape[1]):
+        upper, lower = matrix[first, column], matrix[second, column]
+        matrix[first, column] = cosine * upper - sine * lower
+        matrix[second, column] = sine * upper + cosine * lower
+
+
+@compile_kernel
+def _diagonalize(matrix: Array, vectors: Array, tolerance: float) -> None:
+    """Apply cyclic Jacobi rotations to `matrix` and to the rows of `vectors`."""
+    size = len(matrix)
+    for _ in range(_MAX_JACOBI_SWEEPS):
+        is_diagonal = True
+        for first in range(size - 1):
+            for second in range(first + 1, size):
+                entry = matrix[first, second]
+                if abs(entry) <= tolerance:
+                    continue
+                is_diagonal = False
+                ratio = (matrix[second, second] - matrix[first, first]) / (2 * entry)
+                tangent = (1.0 if ratio >= 0 else -1.0) / (abs(ratio) + np.sqrt(ratio * ratio + 1))
+                cosine = 1 / np.sqrt(tangent * tangent + 1)
+                first_value = matrix[first, first] - tangent * entry
+                second_value = matrix[second, second] + tangent * entry
+                _rotate_rows(matrix, first, second, cosine, tangent * cosine)
+                _rotate_rows(vectors, first, second, cosine, tangent * cosine)
+                matrix[first, first], matrix[second, second] = first_value, second_value
+                matrix[first, second] = matrix[second, first] = 0.0
+                for index in range(size):
+                    matrix[index, first], matrix[index, second] = matrix[first, index], matrix[second, index]
+        if is_diagonal:
+            return
+
+
+def decompose_symmetric(matrix: Array) -> tuple[Array, Array]:
+    """Return the eigenvalues of `matrix` in descending order and its eigenvectors as columns.
+
+    The entry of largest magnitude in each eigenvector is positive.
+    """
+    diagonal, vectors = np.array(matrix, np.float64, order="C"), np.eye(len(matrix))
+    _diagonalize(diagonal, vectors, 1e-14 * float(np.abs(diagonal).max()))
+    order = np.argsort(-diagonal.diagonal(), kind="stable")
+    vectors = vectors[order]
+    vectors *= np.sign(np.take_along_axis(vectors, np.abs(vectors).argmax(axis=1)[:, None], axis=1))
+    return diagonal.diagonal()[order], np.ascontiguousarray(vectors.T)

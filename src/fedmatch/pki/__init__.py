@@ -1,0 +1,1 @@
+"""Certificates, identities, signatures and TLS contexts."""

@@ -1,0 +1,67 @@
+"""Signatures that prove a message's author to nodes that have no connection to that author."""
+
+from pathlib import Path
+
+from cryptography import x509
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.serialization import Encoding
+
+from fedmatch.errors import FedmatchError, InputError
+from fedmatch.pki.certificates import (
+    get_identity,
+    get_public_key,
+    is_issued_by,
+    read_certificate,
+    read_private_key,
+)
+from fedmatch.pki.credentials import load_credentials
+from fedmatch.pki.identity import CERTIFICATE_FILE, KEY_FILE, Identity
+from fedmatch.pki.tls import PeerCertificate
+
+# The same key signs TLS handshakes and signing requests; the prefix separates the domains.
+_PREFIX = b"fedmatch message signature v1\0"
+
+
+class SignatureError(FedmatchError):
+    """A signature or its certificate is invalid."""
+
+
+def read_identity(directory: Path) -> Identity:
+    """Return the name and role of the node in `directory`."""
+    return get_identity(read_certificate(directory / CERTIFICATE_FILE))
+
+
+def sign_message(directory: Path, data: bytes) -> tuple[bytes, bytes]:
+    """Return the DER certificate of the node in `directory` and its deterministic signature of `data`."""
+    certificate = read_certificate(directory / CERTIFICATE_FILE)
+    return certificate.public_bytes(Encoding.DER), read_private_key(directory / KEY_FILE).sign(_PREFIX + data)
+
+
+class SignatureVerifier:
+    """Verifies signatures against the CA and the current revocation list in a node directory."""
+
+    def __init__(self, directory: Path) -> None:
+        self._credentials = load_credentials(directory)
+
+    def verify(
+        self, data: bytes, certificate_der: bytes, signature: bytes, *, require_current: bool = True
+    ) -> Identity:
+        """Return the identity that signed `data`, or raise SignatureError.
+
+        `require_current=False` accepts an expired or revoked certificate, for the records of old runs.
+        """
+        self._credentials.refresh_files()
+        try:
+            certificate = x509.load_der_x509_certificate(certificate_der)
+            if not is_issued_by(certificate, self._credentials.ca_certificate):
+                raise SignatureError("the signer's certificate was not issued by this consortium's CA")
+            identity = get_identity(certificate)
+            get_public_key(certificate).verify(signature, _PREFIX + data)
+        except (ValueError, x509.InvalidVersion, InputError) as error:
+            raise SignatureError("the signer's certificate is malformed") from error
+        except InvalidSignature as error:
+            raise SignatureError(f"the signature of {identity} does not match the message") from error
+        signer = PeerCertificate(identity, certificate.serial_number, certificate.not_valid_after_utc.timestamp())
+        if require_current and (rejection := self._credentials.find_rejection(signer)):
+            raise SignatureError(rejection)
+        return identity

@@ -1,0 +1,1 @@
+"""Values that one site of a succeeded run sends to the other."""

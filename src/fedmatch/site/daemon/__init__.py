@@ -1,0 +1,1 @@
+"""The serving process of a site."""

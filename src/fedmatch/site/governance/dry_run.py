@@ -1,0 +1,123 @@
+"""Shows what a run would send, by running the method and the egress function with nothing connected."""
+
+from collections.abc import Callable, Generator, Sequence
+
+import msgspec
+from msgspec.structs import replace
+
+from fedmatch.arrays import Array, Arrays, encode_arrays
+from fedmatch.datasets.prepared import PreparedDataset
+from fedmatch.errors import NotFoundError, PolicyError
+from fedmatch.method.shard.lead import solve_round
+from fedmatch.method.site.model import Message, SiteModel
+from fedmatch.pki.signatures import read_identity
+from fedmatch.protocol import messages
+from fedmatch.protocol.instructions import RejectionError
+from fedmatch.protocol.records import Commit, RunRecord, RunRequest, Signed
+from fedmatch.protocol.releases import ReleaseKind, create_release_request
+from fedmatch.protocol.spec import MAX_LINK_COUNT, PARTNER_SIDES, SIDES, Link, Parameters, RoundReport, Side, Spec
+from fedmatch.releases.aggregation import Aggregator
+from fedmatch.site.daemon.computation import compute_slot_order
+from fedmatch.site.daemon.registry import DatasetRegistry
+from fedmatch.site.governance.audit import AuditEntry
+from fedmatch.site.governance.egress import Egress
+from fedmatch.site.governance.policy import is_allowed
+from fedmatch.site.storage.catalog import ReportProgress, list_registrations
+from fedmatch.site.storage.layout import SiteLayout
+from fedmatch.site.storage.sources import open_verified_source
+
+_SERVER = "the server"
+_VERSION = "0" * 64
+
+
+class _MemoryLog:
+    def __init__(self) -> None:
+        self.entries: list[AuditEntry] = []
+
+    def append_entry(self, entry: AuditEntry) -> None:
+        self.entries.append(entry)
+
+
+def _wrap_statement(statement: msgspec.Struct) -> Signed:
+    return Signed(msgspec.msgpack.encode(statement), certificate=b"", signature=b"")
+
+
+def _finish_round(steps: Generator[Message, Arrays, Arrays], half: Arrays) -> Arrays:
+    try:
+        steps.send(half)
+    except StopIteration as stop:
+        return stop.value
+    raise RuntimeError("the method produced another step after its summary")
+
+
+def _run_rounds(
+    dataset: PreparedDataset, record: RunRecord, send: Callable[[messages.StepOutput], object]
+) -> tuple[list[RoundReport], Array]:
+    """Match `dataset` with itself, and return the reports and the meta-cell of each pair."""
+    spec = record.request.spec
+    models = {side: SiteModel(dataset, side, spec, compute_slot_order(dataset, spec)) for side in SIDES}
+    states: dict[Side, Arrays] = {side: {} for side in SIDES}
+    reports: list[RoundReport] = []
+    while not (reports and reports[-1].is_final):
+        rounds = {side: models[side].run_round(len(reports), states[side]) for side in SIDES}
+        outputs = {side: next(rounds[side]) for side in SIDES}
+        for step_index in range(messages.MAX_STEP_COUNT):
+            arrays, is_summary = outputs[dataset.side]
+            position = messages.Position(record.run_id, len(reports), _VERSION, step_index)
+            send(messages.StepOutput(position, encode_arrays(arrays), is_summary))
+            if is_summary:
+                break
+            outputs = {side: rounds[side].send(outputs[PARTNER_SIDES[side]].arrays) for side in SIDES}
+        *halves, report = solve_round(spec.parameters, reports, outputs["protein"].arrays, outputs["rna"].arrays)
+        states = {side: _finish_round(rounds[side], half) for side, half in zip(SIDES, halves, strict=True)}
+        reports.append(report)
+    return reports, models[dataset.side].get_pair_metacells(states[dataset.side])
+
+
+def simulate_run(
+    layout: SiteLayout,
+    dataset_name: str,
+    researcher: str,
+    partner: str,
+    releases: Sequence[tuple[ReleaseKind, tuple[str, ...]]],
+    report_progress: ReportProgress,
+) -> list[AuditEntry]:
+    """Return the audit entries of a run that links every allowed feature, followed by those of `releases`.
+
+    The dataset also stands in for the partner's. Raises `PolicyError` where the site would refuse.
+    """
+    site, log = read_identity(layout.directory).name, _MemoryLog()
+    registry = DatasetRegistry(layout, site, thread_count=1)
+    registry.reload_catalog()
+    infos = {registration.info.name: registration.info for registration in list_registrations(layout)}
+    if (info := infos.get(dataset_name)) is None:
+        raise NotFoundError(f"this site has no dataset {dataset_name}; it has: {', '.join(infos) or 'none'}")
+    if partner == site:
+        raise PolicyError(f"site {site} cannot be its own partner")
+    allowed_features = registry.read_policy().linkable_features
+    links = tuple(Link(name, (name,)) for name in info.linkable_features if is_allowed(allowed_features, name))
+    spec = Spec(info.digest, info.digest, links[:MAX_LINK_COUNT], Parameters())
+    sites = (site, partner) if info.side == "protein" else (partner, site)
+    record = RunRecord(_wrap_statement(RunRequest("dry run", researcher, *sites, spec)), submitted_at=0.0)
+    requests = [create_release_request(record.run_id, _VERSION, info.side, kind, names) for kind, names in releases]
+    egress = Egress(site, registry, log)
+
+    def send_output(output: messages.StepOutput) -> None:
+        egress.release_message(output, _SERVER, record)
+        report_progress("Matching", output.position.round_index / (output.position.round_index + 4))
+
+    try:
+        dataset = registry.authorize_run(record.request)
+        for request in requests:
+            egress.authorize_release(request, record)
+        egress.release_message(registry.get_catalog(), _SERVER)
+        reports, pair_metacells = _run_rounds(dataset, record, send_output)
+        report_progress("Matching", 1.0)
+        finished = replace(record, commits=tuple(Commit(_VERSION, report) for report in reports))
+        for request in requests:
+            with open_verified_source(layout, dataset, report_progress) as source:
+                content = Aggregator(dataset, source).compute_release(request.kind, request.names, pair_metacells)
+            egress.release_message(messages.Release(_wrap_statement(request), content), _SERVER, finished)
+    except RejectionError as error:
+        raise PolicyError(f"the site would not take part: {error}") from error
+    return log.entries

@@ -1,0 +1,277 @@
+"""The durable store of run records that servers and sites keep."""
+
+import asyncio
+import logging
+import sqlite3
+import threading
+import uuid
+import zlib
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import closing, contextmanager
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+
+from fedmatch.errors import InputError, UnavailableError
+from fedmatch.protocol.messages import PAGE_RECORD_COUNT, Catalog, Cursor, Page
+from fedmatch.protocol.records import RunRecord, merge_records
+from fedmatch.storage.files import create_directory, sync_path
+
+FORMAT_VERSION = 1
+LEDGER_FILE_NAME = "ledger.sqlite"
+
+_LOGGER = logging.getLogger(__name__)
+_SCHEMA = f"""
+BEGIN IMMEDIATE;
+CREATE TABLE IF NOT EXISTS runs (
+    sequence INTEGER PRIMARY KEY AUTOINCREMENT,  -- Renewed by every change.
+    run_id TEXT NOT NULL UNIQUE,
+    protein_site TEXT NOT NULL,
+    rna_site TEXT NOT NULL,
+    submitted_at REAL NOT NULL,
+    is_settled INTEGER NOT NULL,
+    is_removed INTEGER NOT NULL,
+    has_result INTEGER NOT NULL,
+    checksum INTEGER NOT NULL,
+    record BLOB NOT NULL
+);
+CREATE INDEX IF NOT EXISTS runs_by_protein_site ON runs (protein_site, sequence);
+CREATE INDEX IF NOT EXISTS runs_by_rna_site ON runs (rna_site, sequence);
+CREATE INDEX IF NOT EXISTS listed_runs ON runs (submitted_at) WHERE NOT is_removed;
+CREATE INDEX IF NOT EXISTS unsettled_runs ON runs (submitted_at) WHERE NOT is_settled;
+CREATE INDEX IF NOT EXISTS runs_with_result ON runs (run_id) WHERE has_result;
+CREATE TABLE IF NOT EXISTS epochs (id INTEGER PRIMARY KEY, epoch TEXT NOT NULL UNIQUE, start INTEGER NOT NULL);
+CREATE TABLE IF NOT EXISTS cursors (peer TEXT PRIMARY KEY, epoch TEXT NOT NULL, sequence INTEGER NOT NULL);
+CREATE TABLE IF NOT EXISTS catalogs (site TEXT PRIMARY KEY, catalog BLOB NOT NULL);
+PRAGMA user_version = {FORMAT_VERSION};
+COMMIT;
+"""
+_LAST_SEQUENCE = "(SELECT coalesce(max(sequence), 0) FROM runs)"
+_RETRY_SECONDS = 0.5
+_MAX_FORMAT_VERSION = 255
+"""Any larger value is a corrupt header."""
+_Result = TypeVar("_Result")
+_DECODER = msgspec.msgpack.Decoder(RunRecord)
+
+
+class LedgerError(UnavailableError):
+    """The ledger cannot be read or written now, for example because the disk is full."""
+
+
+class _ChecksumError(Exception):
+    pass
+
+
+class Ledger:
+    """A SQLite database in WAL mode with `synchronous=FULL`. All methods are thread-safe.
+
+    Every record is also stored on other nodes, so the process that owns the ledger renames a corrupt database and
+    starts an empty one, which then catches up. Other processes open it with `is_owner=False` and only read.
+    """
+
+    def __init__(self, data_directory: Path, *, is_owner: bool = True) -> None:
+        self._path = data_directory / LEDGER_FILE_NAME
+        self._is_owner = is_owner
+        self._lock = threading.Lock()
+        self._database: sqlite3.Connection | None = None
+        self._epoch = ""
+        self.on_quarantine: Callable[[], object] = lambda: None
+        """Called, on any thread, when the ledger has become empty and has to catch up again."""
+        self._cursor_peers: set[str] = set()
+        """The peers whose cursor was read from the current database file, and not from a quarantined one."""
+
+    def close(self) -> None:
+        if self._database is not None:
+            self._database.close()
+            self._database = None
+
+    @staticmethod
+    async def retry_until_available(read: Callable[[], _Result]) -> _Result:
+        """Call `read` until it does not raise `LedgerError`: a process that starts on a full disk waits for space."""
+        while True:
+            try:
+                return read()
+            except LedgerError as error:
+                _LOGGER.error("%s", error)
+                await asyncio.sleep(_RETRY_SECONDS)
+
+    def _open_database(self) -> sqlite3.Connection:
+        create_directory(self._path.parent)
+        is_first_open = self._is_owner and not self._epoch
+        if is_first_open and self._path.exists():
+            _verify_write_version(self._path)
+        self._database = database = sqlite3.connect(self._path, check_same_thread=False)
+        database.text_factory = bytes.decode  # Raises UnicodeDecodeError, where the default raises OperationalError.
+        (version,) = database.execute("PRAGMA user_version").fetchone()
+        if FORMAT_VERSION < version <= _MAX_FORMAT_VERSION:
+            self.close()
+            raise InputError(f"the ledger has format version {version}; this release reads up to {FORMAT_VERSION}")
+        if version and is_first_open:
+            _verify_database(database, version)
+        database.executescript("PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;")
+        if version == 0:
+            database.executescript(_SCHEMA)
+            sync_path(self._path.parent)
+        if self._is_owner:
+            self._epoch = uuid.uuid4().hex
+            with database:
+                database.execute(f"INSERT INTO epochs (epoch, start) VALUES (?, {_LAST_SEQUENCE})", (self._epoch,))
+        return database
+
+    def _quarantine_database(self) -> None:
+        self._cursor_peers.clear()
+        suffix = f".corrupt-{uuid.uuid4().hex[:8]}"
+        _LOGGER.error("the ledger is corrupt; renaming it to %s%s and starting an empty one", LEDGER_FILE_NAME, suffix)
+        for path in sorted(self._path.parent.glob(f"{LEDGER_FILE_NAME}*"), reverse=True):
+            if ".corrupt-" not in path.name:
+                path.rename(path.with_name(path.name + suffix))
+        self.on_quarantine()
+
+    @contextmanager
+    def _open_transaction(self) -> Iterator[sqlite3.Connection]:
+        with self._lock:
+            try:
+                with self._database or self._open_database() as database:
+                    yield database
+            except (sqlite3.Error, OSError, UnicodeDecodeError, _ChecksumError) as error:
+                self.close()
+                # sqlite3 raises DatabaseError itself, not a subclass, only for a corrupt or foreign file.
+                if self._is_owner and type(error) in (sqlite3.DatabaseError, UnicodeDecodeError, _ChecksumError):
+                    self._quarantine_database()
+                cause = error.strerror if isinstance(error, OSError) else error
+                raise LedgerError(f"the ledger is unavailable: {cause}") from error
+
+    def store_records(
+        self, records: Sequence[RunRecord], peer_cursor: tuple[str, Cursor] | None = None
+    ) -> list[tuple[RunRecord | None, RunRecord]]:
+        """Merge `records` in one durable transaction, and return each one's previous and merged record.
+
+        `peer_cursor` is stored in the same transaction, so a ledger restored from a backup also has the old cursor.
+        """
+        changes = []
+        with self._open_transaction() as database:
+            for received in records:
+                stored = _select_record(database, received.run_id)
+                merged = merge_records(stored, received)
+                if merged != stored:
+                    _replace_record(database, merged)
+                changes.append((stored, merged))
+            if peer_cursor is not None and peer_cursor[0] in self._cursor_peers:
+                peer, cursor = peer_cursor
+                database.execute("REPLACE INTO cursors VALUES (?, ?, ?)", (peer, cursor.epoch, cursor.sequence))
+        return changes
+
+    def read_record(self, run_id: str) -> RunRecord | None:
+        with self._open_transaction() as database:
+            return _select_record(database, run_id)
+
+    def list_newest_records(self, count: int) -> list[RunRecord]:
+        with self._open_transaction() as database:
+            return _select_records(database, "NOT is_removed ORDER BY submitted_at DESC LIMIT ?", count)
+
+    def list_unsettled_records(self) -> list[RunRecord]:
+        with self._open_transaction() as database:
+            return _select_records(database, "NOT is_settled ORDER BY submitted_at")
+
+    def list_result_run_ids(self) -> set[str]:
+        with self._open_transaction() as database:
+            return {run_id for (run_id,) in database.execute("SELECT run_id FROM runs WHERE has_result")}
+
+    def read_cursor(self, peer: str) -> Cursor:
+        """Return how far this ledger has caught up with the ledger of `peer`."""
+        with self._open_transaction() as database:
+            row = database.execute("SELECT epoch, sequence FROM cursors WHERE peer = ?", (peer,)).fetchone()
+            self._cursor_peers.add(peer)
+        return Cursor(*row or ())
+
+    def read_page(self, cursor: Cursor, site: str) -> Page:
+        """Return the records of the runs of `site` that changed after `cursor`.
+
+        A restored backup reuses sequence numbers. The cursor is therefore valid only up to the start of the epoch
+        that followed its own in this copy of the ledger, and not at all if its epoch is unknown.
+        """
+        with self._open_transaction() as database:
+            (sequence,) = database.execute(
+                "SELECT min(?1, coalesce((SELECT start FROM epochs WHERE id = own.id + 1), ?1))"
+                " FROM epochs AS own WHERE epoch = ?2",
+                (cursor.sequence, cursor.epoch),
+            ).fetchone() or (0,)
+            rows = database.execute(
+                "SELECT sequence, checksum, record FROM runs WHERE protein_site = ?1 AND sequence > ?2 UNION ALL"
+                " SELECT sequence, checksum, record FROM runs WHERE rna_site = ?1 AND sequence > ?2"
+                " ORDER BY sequence LIMIT ?3",
+                (site, sequence, PAGE_RECORD_COUNT),
+            ).fetchall()
+            records = tuple(_decode_record(checksum, data) for _, checksum, data in rows)
+            return Page(records, Cursor(self._epoch, rows[-1][0] if rows else sequence), len(rows) < PAGE_RECORD_COUNT)
+
+    def store_catalog(self, site: str, catalog: Catalog) -> None:
+        with self._open_transaction() as database:
+            database.execute("REPLACE INTO catalogs VALUES (?, ?)", (site, msgspec.msgpack.encode(catalog)))
+
+    def read_catalogs(self) -> dict[str, Catalog]:
+        with self._open_transaction() as database:
+            rows = database.execute("SELECT site, catalog FROM catalogs")
+            try:
+                return {site: msgspec.msgpack.decode(data, type=Catalog) for site, data in rows}
+            except msgspec.DecodeError as error:
+                raise _ChecksumError("a catalog is corrupt") from error
+
+
+def _verify_write_version(path: Path) -> None:
+    """SQLite treats a file whose header byte 18 exceeds 2 as read-only, and reports no corruption.
+
+    Call this before connecting: closing any descriptor of the file releases the process's POSIX locks on it.
+    """
+    with path.open("rb") as file:
+        if file.read(19)[18:] > b"\x02":
+            raise _ChecksumError("the database header has an invalid write version")
+
+
+def _verify_database(database: sqlite3.Connection, version: int) -> None:
+    """Find damage now: a corrupt index hides records, and a corrupt record that only an export reads is never fixed."""
+    query = "SELECT sql FROM sqlite_master ORDER BY name"
+    with closing(sqlite3.connect(":memory:")) as empty:
+        expected_schema = empty.executescript(_SCHEMA).execute(query).fetchall()
+    try:
+        is_valid = version == FORMAT_VERSION and database.execute(query).fetchall() == expected_schema
+    except sqlite3.OperationalError as error:
+        if error.sqlite_errorcode != sqlite3.SQLITE_ERROR:  # SQLITE_ERROR means an unsupported file format here.
+            raise
+        is_valid = False
+    if not is_valid or database.execute("PRAGMA integrity_check(1)").fetchone() != ("ok",):
+        raise _ChecksumError("the database fails its integrity check")
+    for checksum, data in database.execute("SELECT checksum, record FROM runs"):
+        _verify_checksum(checksum, data)
+
+
+def _verify_checksum(checksum: int, data: bytes) -> None:
+    if not isinstance(data, bytes) or zlib.crc32(data) != checksum:
+        raise _ChecksumError("a run record does not match its checksum")
+
+
+def _decode_record(checksum: int, data: bytes) -> RunRecord:
+    _verify_checksum(checksum, data)
+    return _DECODER.decode(data)
+
+
+def _select_records(database: sqlite3.Connection, condition: str, *parameters: object) -> list[RunRecord]:
+    rows = database.execute(f"SELECT checksum, record FROM runs WHERE {condition}", parameters)
+    return [_decode_record(*row) for row in rows]
+
+
+def _select_record(database: sqlite3.Connection, run_id: str) -> RunRecord | None:
+    record = next(iter(_select_records(database, "run_id = ?", run_id)), None)
+    if record is not None and record.run_id != run_id:
+        raise _ChecksumError(f"the index entry of run {run_id} points to run {record.run_id}")
+    return record
+
+
+def _replace_record(database: sqlite3.Connection, record: RunRecord) -> None:
+    data = msgspec.msgpack.encode(record)
+    flags = (record.is_settled, record.tombstone is not None, record.has_result)
+    database.execute(
+        "REPLACE INTO runs VALUES (NULL, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
+        (record.run_id, *record.request.sites, record.submitted_at, *flags, zlib.crc32(data), data),
+    )

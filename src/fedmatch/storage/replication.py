@@ -1,0 +1,99 @@
+"""Verification of received run records, and catch-up from a peer's ledger. Servers and sites share both."""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable, Sequence
+from contextlib import suppress
+from functools import lru_cache
+from pathlib import Path
+
+import msgspec
+
+from fedmatch.errors import UnavailableError
+from fedmatch.pki.identity import Identity
+from fedmatch.pki.signatures import SignatureError, SignatureVerifier
+from fedmatch.protocol.messages import Cursor, Page, Pull
+from fedmatch.protocol.records import RunCommand, RunRecord, Signed
+from fedmatch.storage.ledger import Ledger
+from fedmatch.transport.connection import Connection
+
+_LOGGER = logging.getLogger(__name__)
+_PULL_INTERVAL_SECONDS = 30.0
+_RETRY_SECONDS = 1.0
+
+StoreRecords = Callable[[Sequence[RunRecord], tuple[str, Cursor]], Awaitable[object]]
+
+
+class RecordVerifier:
+    """Checks that a run's request, cancellation and tombstone were signed by the run's researcher."""
+
+    def __init__(self, directory: Path) -> None:
+        self._verifier = SignatureVerifier(directory)
+        self._get_signer = lru_cache(maxsize=4096)(self.verify_signed)
+
+    def verify_signed(self, signed: Signed, *, require_current: bool = False) -> Identity:
+        return self._verifier.verify(signed.body, signed.certificate, signed.signature, require_current=require_current)
+
+    def verify_record(self, record: RunRecord, site: str | None = None) -> None:
+        """Raise `SignatureError` unless the signatures are valid and `site`, if given, takes part in the run."""
+        if site is not None and site not in record.request.sites:
+            raise SignatureError(f"site {site} does not take part in run {record.run_id}")
+        statements = (
+            (record.signed_request, record.signed_request.body),
+            (record.cancellation, msgspec.msgpack.encode(RunCommand("cancel", record.run_id))),
+            (record.tombstone, msgspec.msgpack.encode(RunCommand("remove", record.run_id))),
+        )
+        researcher = Identity(record.request.researcher, "researcher")
+        for signed, expected_body in statements:
+            if signed is not None and (signed.body != expected_body or self._get_signer(signed) != researcher):
+                raise SignatureError(f"only {researcher} can submit, cancel or remove run {record.run_id}")
+
+
+class RecordPuller:
+    """Copies the records of the runs of `site` from the peer of one connection."""
+
+    def __init__(
+        self, connection: Connection, site: str, ledger: Ledger, verifier: RecordVerifier, store_records: StoreRecords
+    ) -> None:
+        self._connection, self._site = connection, site
+        self._ledger, self._verifier, self._store_records = ledger, verifier, store_records
+        self._is_requested = asyncio.Event()
+
+    def request_pull(self) -> None:
+        self._is_requested.set()
+
+    async def pull_continuously(self, on_caught_up: Callable[[], None] = lambda: None) -> None:
+        """Pull now, on request and periodically, until cancelled."""
+        while True:
+            self._is_requested.clear()
+            try:
+                await self._pull_pages()
+            except (UnavailableError, OSError) as error:
+                _LOGGER.warning("cannot catch up with %s: %s", self._connection.peer, error)
+                await asyncio.sleep(_RETRY_SECONDS)
+                continue
+            on_caught_up()
+            with suppress(TimeoutError):
+                await asyncio.wait_for(self._is_requested.wait(), _PULL_INTERVAL_SECONDS)
+
+    async def _pull_pages(self) -> None:
+        peer = self._connection.peer.name
+        while True:
+            page = await self._connection.call(Pull(await asyncio.to_thread(self._ledger.read_cursor, peer)))
+            if not isinstance(page, Page):
+                raise UnavailableError(f"expected Page, got {type(page).__name__}")
+            if page.records:
+                await self._store_records(await asyncio.to_thread(self._select_valid, page), (peer, page.cursor))
+            if page.is_last:
+                return
+
+    def _select_valid(self, page: Page) -> list[RunRecord]:
+        records = []
+        for record in page.records:
+            try:
+                self._verifier.verify_record(record, self._site)
+            except SignatureError as error:
+                _LOGGER.warning("ignoring a record from %s: %s", self._connection.peer, error)
+            else:
+                records.append(record)
+        return records

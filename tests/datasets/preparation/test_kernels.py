@@ -1,0 +1,93 @@
+import numpy as np
+import pytest
+from scipy.spatial.distance import cdist
+
+from fedmatch.datasets.preparation.denoising import denoise_cells
+from fedmatch.datasets.preparation.graph import find_neighbors
+from fedmatch.datasets.preparation.normalization import apply_signed_log1p
+from fedmatch.datasets.preparation.partition import compute_centroids, partition_cells, refine_partition
+from fedmatch.datasets.preparation.workers import Workers
+from tests.datasets.preparation.fixtures import generate_counts, prepare_matrix
+
+
+def test_signed_log1p_matches_numpy():
+    magnitudes = np.geomspace(1e-9, 1e37, 10_000, dtype=np.float32)
+    values = np.concatenate([magnitudes, -magnitudes])
+    expected = np.sign(values) * np.log1p(np.abs(values))
+    apply_signed_log1p(values)
+    np.testing.assert_allclose(values, expected, rtol=1e-6, atol=1e-7)
+
+
+@pytest.mark.parametrize("feature_count", [20, 300])
+def test_leading_components_span_the_lapack_subspace(tmp_path, feature_count):
+    values = np.log1p(generate_counts(500, feature_count)[0])
+    dataset = prepare_matrix(tmp_path, values)
+    expected = np.linalg.svd((values - values.mean(axis=0)) / values.std(axis=0), full_matrices=False)[0][:, :4]
+    actual = np.linalg.qr(dataset.cell_components[np.argsort(dataset.cell_order), :4].astype(float))[0]
+    assert np.linalg.svd(expected.T @ actual)[1].min() > 0.99
+
+
+@pytest.mark.parametrize("point_count", [20, 513, 1300])
+def test_neighbors_match_exhaustive_search(point_count):
+    points = np.random.default_rng(0).normal(size=(point_count, 10))
+    distances = cdist(points, points) + np.diag(np.full(point_count, np.inf))
+    neighbors = find_neighbors(points, 32, Workers(2))
+    np.testing.assert_allclose(np.take_along_axis(distances, neighbors, 1), np.sort(distances)[:, :15], atol=0.02)
+
+
+def test_approximate_neighbors_are_found_in_similar_tiles():
+    points = (np.random.default_rng(0).normal(size=(4000, 3)) * 1000).astype(np.int16)
+    order, offsets = partition_cells(points, 40, 50, Workers())
+    expected = np.argsort(cdist(points[order], points[order]), axis=1)[:, 1:16]
+    actual = find_neighbors(points[order], 12, Workers(), offsets)
+    assert (actual[:, :, None] == expected[:, None, :]).any(axis=2).mean() > 0.95
+
+
+def test_too_few_points_are_refused():
+    with pytest.raises(ValueError, match="15 rows are too few"):
+        find_neighbors(np.eye(15), 1, Workers())
+
+
+def test_refinement_lowers_the_variance_and_keeps_the_sizes():
+    points = (np.random.default_rng(0).normal(size=(2000, 8)) * 1000).astype(np.int16)
+    partition = partition_cells(points, 150, 10, Workers())
+    sizes = np.diff(partition.offsets)
+
+    def compute_variance():
+        return np.square(points - compute_centroids(points, partition)[partition.get_metacells(2000)]).mean()
+
+    initial_variance = compute_variance()
+    refine_partition(points, partition, Workers())
+    assert compute_variance() < 0.95 * initial_variance
+    assert sorted(partition.order) == list(range(2000))
+    np.testing.assert_array_equal(np.diff(partition.offsets), sizes)
+
+
+def test_denoising_separates_overlapping_clusters():
+    generator = np.random.default_rng(0)
+    labels = generator.integers(10, size=3000)
+    centers = generator.normal(size=(10, 40)) * 0.7
+    points = ((centers[labels] + generator.normal(size=(3000, 40))) * 1000).astype(np.int16)
+
+    def compute_label_agreement(coordinates):
+        return (labels[find_neighbors(coordinates, 32, Workers())] == labels[:, None]).mean()
+
+    denoised = denoise_cells(points, np.arange(3000), Workers())
+    assert 1 - compute_label_agreement(denoised) < 0.5 * (1 - compute_label_agreement(points))
+
+
+def test_identical_points_have_distinct_neighbors():
+    neighbors = find_neighbors(np.zeros((30, 4)), 32, Workers())
+    assert all(len({row, *neighbors[row]}) == 16 for row in range(30))
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_partition_keeps_the_floor_on_degenerate_points(seed):
+    generator = np.random.default_rng(seed)
+    cell_count, min_size = generator.integers(600, 900), int(generator.integers(2, 30))
+    metacell_count = int(generator.integers(20, cell_count // min_size + 1))
+    points = generator.choice([-32767, 0, 32767], (cell_count, seed % 4 + 1), p=[0.01, 0.9, 0.09]).astype(np.int16)
+    partition = partition_cells(points, metacell_count, min_size, Workers(2))
+    assert sorted(partition.order) == list(range(cell_count))
+    assert len(partition.offsets) == metacell_count + 1
+    assert np.diff(partition.offsets).min() >= min_size

@@ -1,0 +1,71 @@
+"""`fedmatch cluster deploy`."""
+
+import socket
+import subprocess
+import sys
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
+
+from fedmatch import Client
+from fedmatch.deploy.deployment import load_inventory
+from fedmatch.errors import InputError, UnavailableError
+from fedmatch.transport.config import load_node_config
+from tests.system.commands import run_command, wait_until
+
+
+def format_node(name, role, host="127.0.0.1", **fields):
+    lines = [f'name = "{name}"', f'role = "{role}"', f'host = "{host}"', *(f"{k} = {v}" for k, v in fields.items())]
+    return "\n".join(["[[nodes]]", *lines, ""])
+
+
+def list_shards(directory):
+    with suppress(UnavailableError):
+        return [shard.name for overview in Client(directory).get_overviews() for shard in overview.shards]
+    return None
+
+
+def test_start_scripts_form_a_cluster_that_a_shard_joins_later(tmp_path):
+    with socket.create_server(("127.0.0.1", 0)) as probe:
+        port = probe.getsockname()[1]
+    directory, inventory = tmp_path / "consortium", tmp_path / "inventory.toml"
+    inventory.write_text(
+        f'install_directory = "{directory}/nodes"\nexecutable = "{Path(sys.executable).with_name("fedmatch")}"\n'
+        'listen_host = "127.0.0.1"\n'
+        + format_node("hub", "server", port=port)
+        + format_node("hospital", "site", has_own_key="true")
+    )
+    run_command("cluster", "deploy", "--inventory", inventory, "--directory", directory)
+    assert not (directory / "nodes/hospital/key.pem").exists()
+    assert [server.name for server in load_node_config(directory / "nodes/hospital").servers] == ["hub"]
+    certificate = (directory / "nodes/hub/certificate.pem").read_bytes()
+    processes = [subprocess.Popen([directory / "nodes/hub/start.sh"])]
+    try:
+        wait_until(lambda: list_shards(directory) == [])
+        inventory.write_text(inventory.read_text() + format_node("worker", "shard"))
+        run_command("cluster", "deploy", "--inventory", inventory, "--directory", directory)
+        processes.append(subprocess.Popen([directory / "nodes/worker/start.sh"]))
+        wait_until(lambda: list_shards(directory) == ["worker"])
+    finally:
+        for process in processes:
+            process.terminate()
+            process.wait()
+    assert (directory / "nodes/hub/certificate.pem").read_bytes() == certificate
+
+
+@pytest.mark.parametrize(
+    ("content", "cause"),
+    [
+        (format_node("a", "shard"), "no server"),
+        (format_node("a", "server"), "needs a port"),
+        (format_node("a", "server", port=1) + format_node("a", "shard"), "the name a"),
+        (format_node("a", "server", port=1) + format_node("b", "shard", port=1), "127.0.0.1:1"),
+        (format_node("../a", "server", port=1), "name"),
+        ('executable = "/bin/true; reboot"\n' + format_node("a", "server", port=1), "executable"),
+    ],
+)
+def test_invalid_inventory_names_its_cause(tmp_path, content, cause):
+    (tmp_path / "inventory.toml").write_text(content)
+    with pytest.raises(InputError, match=cause):
+        load_inventory(tmp_path / "inventory.toml")

@@ -1,0 +1,123 @@
+import dataclasses
+
+import msgspec
+import numpy as np
+import pytest
+
+from fedmatch.arrays import encode_arrays
+from fedmatch.errors import InputError
+from fedmatch.method.shard.lead import solve_round
+from fedmatch.method.site.cells import PIVOT, UNMATCHED
+from fedmatch.protocol.spec import MAX_LINK_COUNT, SIDES
+from tests.method.harness import create_models, run_in_process, run_round
+
+
+def test_new_models_resume_each_round_with_the_same_bytes(small_case, spec, small_run):
+    states, reports = {side: {} for side in SIDES}, []
+    while not (reports and reports[-1].is_final):
+        models = create_models(*small_case.datasets, spec)
+        states, report = run_round(models, states, spec.parameters, reports, lambda side, message: None)
+        reports.append(report)
+    assert reports == small_run.reports
+    assert all(encode_arrays(states[side]) == encode_arrays(small_run.states[side]) for side in SIDES)
+
+
+def test_messages_are_integers_at_the_metacell_level(small_case, spec):
+    def check_message(side, message):
+        for array in message.arrays.values():
+            assert array.dtype.kind in "iu"
+            assert len(array) <= small_case.datasets[SIDES.index(side)].metacell_count
+
+    models, states, reports = create_models(*small_case.datasets, spec), {side: {} for side in SIDES}, []
+    while not (reports and reports[-1].is_final):
+        states, report = run_round(models, states, spec.parameters, reports, check_message)
+        reports.append(report)
+    assert reports[-1].failure is None
+
+
+@pytest.mark.parametrize("side", SIDES)
+def test_cell_results_are_consistent_with_the_pairs(small_case, small_run, side):
+    model, state, report = small_run.models[side], small_run.states[side], small_run.reports[-1]
+    cells, pair_metacells = model.match_cells(state), model.get_pair_metacells(state)
+    assert len(set(pair_metacells)) == len(pair_metacells) == report.pair_count
+    np.testing.assert_array_equal(cells["pair"] < 0, cells["status"] == UNMATCHED)
+    np.testing.assert_array_equal(cells["pair"] < 0, cells["score"] == 0)
+    assert cells["score"].max() <= 1
+    pivots = np.flatnonzero(cells["status"] == PIVOT)
+    assert 0 <= cells["pair"][pivots].max() < report.pivot_count
+    offsets = small_case.datasets[SIDES.index(side)].metacell_offsets
+    np.testing.assert_array_equal(pair_metacells[cells["pair"][pivots]], np.searchsorted(offsets, pivots, "right") - 1)
+
+
+def test_empty_cells_stay_unmatched(small_case, spec):
+    protein, rna = small_case.datasets
+    protein = dataclasses.replace(
+        protein,
+        cell_components=np.pad(protein.cell_components, ((0, 7), (0, 0))),
+        metacell_offsets=np.append(protein.metacell_offsets[:-1], protein.cell_count + 7),
+        empty_cell_count=7,
+    )
+    run = run_in_process(protein, rna, spec)
+    pairs = run.models["protein"].match_cells(run.states["protein"])["pair"]
+    assert (pairs[-7:] == -1).all()
+    assert (pairs[:-7] >= 0).mean() > 0.9
+
+
+@pytest.mark.parametrize("side_index", range(2))
+def test_a_site_of_rank_two_is_matched(small_case, spec, side_index):
+    datasets = list(small_case.datasets)
+    names = "metacell_components", "cell_components", "component_scales"
+    truncated = {name: getattr(datasets[side_index], name)[..., :2] for name in names}
+    datasets[side_index] = dataclasses.replace(datasets[side_index], **truncated)
+    run = run_in_process(*datasets, spec)
+    correlations = run.reports[-1].metrics["canonical_correlations"]
+    assert min(correlations[:2]) > 0.8
+    assert max(correlations[2:]) == 0
+    assert (run.models["protein"].match_cells(run.states["protein"])["pair"] >= 0).mean() > 0.8
+
+
+def test_the_maximum_link_count_is_supported(small_case, spec):
+    links = (spec.links * 18)[:MAX_LINK_COUNT]
+    report = run_in_process(*small_case.datasets, msgspec.structs.replace(spec, links=links)).reports[-1]
+    assert report.failure is None
+    assert len(report.metrics["link_agreement"]) == MAX_LINK_COUNT
+
+
+@pytest.fixture
+def first_round(small_case, spec):
+    """Return the protein site's suspended round 0, both summaries and the protein half."""
+    rounds = [model.run_round(0, {}) for model in create_models(*small_case.datasets, spec).values()]
+    summaries = [next(steps).arrays for steps in rounds]
+    return rounds[0], summaries, solve_round(spec.parameters, [], *summaries).protein_half
+
+
+@pytest.mark.parametrize(
+    ("name", "corrupt"),
+    [
+        ("links", lambda values: values[:, 1:]),
+        ("links", lambda values: values.astype(np.float32)),
+        ("masses", lambda values: values[1:]),
+        ("masses", lambda values: values * 0),
+    ],
+)
+def test_the_lead_refuses_a_malformed_summary(first_round, spec, name, corrupt):
+    _, (protein, rna), _ = first_round
+    with pytest.raises(InputError, match=name.removesuffix("es")):
+        solve_round(spec.parameters, [], protein, rna | {name: corrupt(rna[name])})
+
+
+@pytest.mark.parametrize("name", ["pair_rows", "partner_pivots"])
+@pytest.mark.parametrize("offset", [-10_000, 10_000])
+def test_a_site_refuses_indices_out_of_range(first_round, name, offset):
+    steps, _, half = first_round
+    with pytest.raises(InputError, match=name):
+        steps.send(half | {name: half[name] + offset})
+
+
+def test_a_site_refuses_scores_of_another_shape(small_case, spec):
+    models = create_models(*small_case.datasets, spec)
+    states, _ = run_round(models, {side: {} for side in SIDES}, spec.parameters, [], lambda side, message: None)
+    protein, rna = (models[side].run_round(1, states[side]) for side in SIDES)
+    next(protein)
+    with pytest.raises(InputError, match="scores"):
+        protein.send({"scores": next(rna).arrays["scores"][1:]})

@@ -1,0 +1,348 @@
+"""The SQLite ledger, on real files."""
+
+import shutil
+import sqlite3
+import zlib
+from collections import Counter
+from contextlib import ExitStack, closing
+from random import Random
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from fedmatch.errors import InputError
+from fedmatch.protocol.messages import PAGE_RECORD_COUNT, Catalog, Cursor, DatasetInfo
+from fedmatch.protocol.records import Outcome, OutcomeStage
+from fedmatch.storage.ledger import FORMAT_VERSION, LEDGER_FILE_NAME, Ledger, LedgerError
+from tests.simulator.method import compute_twin
+from tests.simulator.simulation import create_record
+
+COMMITS = compute_twin(2)
+SITE = "protein-1"
+
+
+@pytest.fixture
+def open_ledger(tmp_path):
+    with ExitStack() as stack:
+        yield lambda name="ledger", **options: stack.enter_context(closing(Ledger(tmp_path / name, **options)))
+
+
+def create_run(index, rna_site="rna-1", **fields):
+    return replace(create_record(2, rna_site=rna_site, nonce=str(index)), submitted_at=float(index), **fields)
+
+
+def create_ended_run(index, rna_site="rna-1", state="succeeded", **fields):
+    outcome = Outcome(state, None, 1.0)
+    return create_run(index, rna_site, commits=COMMITS, outcome=outcome, outcome_stage=OutcomeStage.SETTLED, **fields)
+
+
+def pull_records(source, target):
+    """Catch up as `RecordPuller` does, and return the transferred records."""
+    records = []
+    while True:
+        page = source.read_page(target.read_cursor("peer"), SITE)
+        if page.records:
+            target.store_records(page.records, ("peer", page.cursor))
+        records += page.records
+        if page.is_last:
+            return records
+
+
+def execute_sql(directory, statement, *parameters):
+    with closing(sqlite3.connect(directory / LEDGER_FILE_NAME)) as database, database:
+        return database.execute(statement, parameters).fetchall()
+
+
+def restore_backup(ledger, directory, backup_directory):
+    ledger.close()
+    shutil.rmtree(directory)
+    shutil.copytree(backup_directory, directory)
+
+
+def test_records_are_merged_and_survive_a_restart(open_ledger):
+    ledger, first = open_ledger(), create_run(0, commits=COMMITS[:2])
+    second = create_run(0, commits=COMMITS[:1], cancellation=first.signed_request)
+    merged = replace(first, cancellation=second.cancellation)
+    assert ledger.store_records([first, second]) == [(None, first), (first, merged)]
+    catalog = Catalog((DatasetInfo("tonsil", "a" * 64, "protein", 1000, 100, ("CD3",)),))
+    ledger.store_catalog(SITE, catalog)
+    assert open_ledger(is_owner=False).read_record(first.run_id) == merged
+    ledger.close()
+    assert open_ledger().read_record(first.run_id) == merged
+    assert open_ledger().read_catalogs() == {SITE: catalog}
+    assert open_ledger().read_record(create_run(1).run_id) is None
+
+
+def test_commit_is_synced(open_ledger):
+    with open_ledger()._open_transaction() as database:
+        assert database.execute("PRAGMA journal_mode").fetchone() == ("wal",)
+        assert database.execute("PRAGMA synchronous").fetchone() == (2,)  # FULL
+
+
+def test_lists_select_by_state(open_ledger):
+    ledger, unsettled, succeeded = open_ledger(), create_run(0), create_ended_run(1)
+    failed, removed = create_ended_run(2, state="failed"), create_ended_run(3, tombstone=unsettled.signed_request)
+    ledger.store_records([failed, removed, unsettled, succeeded])
+    assert ledger.list_newest_records(10) == [failed, succeeded, unsettled]
+    assert ledger.list_newest_records(1) == [failed]
+    assert ledger.list_unsettled_records() == [unsettled]
+    assert ledger.list_result_run_ids() == {succeeded.run_id}
+
+
+@pytest.mark.parametrize("record_count", [0, PAGE_RECORD_COUNT - 1, PAGE_RECORD_COUNT, 2 * PAGE_RECORD_COUNT + 1])
+def test_pages_transfer_each_change_once(open_ledger, record_count):
+    source, target = open_ledger("source"), open_ledger("target")
+    records = [create_run(index) for index in range(record_count)]
+    source.store_records(records)
+    assert pull_records(source, target) == records
+    source.store_records(records)
+    source.close()  # A restart does not invalidate the cursor.
+    assert pull_records(source, target) == []
+    changed = create_run(0, commits=COMMITS)
+    source.store_records([changed])
+    assert pull_records(source, target) == [changed]
+
+
+def test_page_holds_only_the_runs_of_its_site(open_ledger):
+    ledger, records = open_ledger(), [create_run(0, "rna-1"), create_run(1, "rna-2")]
+    ledger.store_records(records)
+    assert ledger.read_page(Cursor(), "rna-2").records == (records[1],)
+    assert ledger.read_page(Cursor(), SITE).records == tuple(records)
+    assert ledger.read_page(Cursor(), "rna-3").records == ()
+
+
+def test_cursor_does_not_skip_changes_that_reuse_sequence_numbers_after_a_restore(open_ledger, tmp_path):
+    source, target = open_ledger("source"), open_ledger("target")
+    source.store_records([create_run(0)])
+    shutil.copytree(tmp_path / "source", tmp_path / "backup")
+    source.store_records([create_run(1), create_run(2)])
+    assert len(pull_records(source, target)) == 3
+    restore_backup(source, tmp_path / "source", tmp_path / "backup")
+    source.store_records([create_run(3)])
+    assert pull_records(source, target) == [create_run(3)]
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_pull_is_complete_after_any_backups_and_restores_at_either_end(open_ledger, tmp_path, seed):
+    random, ledgers = Random(seed), {name: open_ledger(name) for name in ("source", "target")}
+    source, target = ledgers.values()
+    backups = {name: [] for name in ledgers}
+    for index in range(100):
+        name, draw = random.choice(("source", "source", "target")), random.random()
+        if draw < 0.45:
+            source.store_records([create_run(index)])
+        elif draw < 0.55:
+            ledgers[name].close()
+        elif draw < 0.7:
+            ledgers[name].read_cursor("peer")
+            backups[name].append(shutil.copytree(tmp_path / name, tmp_path / f"backup-{index}"))
+        elif draw < 0.85 and backups[name]:
+            restore_backup(ledgers[name], tmp_path / name, random.choice(backups[name]))
+        else:
+            pull_records(source, target)
+            assert all(target.read_record(record.run_id) == record for record in source.list_unsettled_records())
+
+
+def flip_record_byte(directory):
+    ((data,),) = execute_sql(directory, "SELECT record FROM runs")
+    execute_sql(directory, "UPDATE runs SET record = ?", data[:-1] + bytes([data[-1] ^ 1]))
+
+
+def replace_record_with_text(directory):
+    execute_sql(directory, "UPDATE runs SET record = CAST(record AS TEXT)")
+
+
+def truncate_file(directory):
+    path = directory / LEDGER_FILE_NAME
+    path.write_bytes(path.read_bytes()[:5000])
+
+
+def overwrite_file(directory):
+    (directory / LEDGER_FILE_NAME).write_bytes(b"not a database" * 1000)
+
+
+def damage_schema(directory):
+    path = directory / LEDGER_FILE_NAME
+    path.write_bytes(path.read_bytes().replace(b"CREATE TABLE runs", b"CREATE T\xc1BLE runs"))
+
+
+def point_index_to_another_run(directory):
+    data = msgspec.msgpack.encode(create_run(1))
+    execute_sql(directory, "UPDATE runs SET record = ?, checksum = ?", data, zlib.crc32(data))
+
+
+@pytest.mark.parametrize(
+    "damage_ledger",
+    [
+        flip_record_byte,
+        replace_record_with_text,
+        truncate_file,
+        overwrite_file,
+        damage_schema,
+        point_index_to_another_run,
+    ],
+)
+def test_owner_quarantines_a_corrupt_ledger_and_catches_up(open_ledger, tmp_path, damage_ledger):
+    source, ledger, record = open_ledger("source"), open_ledger(), create_run(0)
+    source.store_records([record])
+    pull_records(source, ledger)
+    ledger.close()
+    damage_ledger(tmp_path / "ledger")
+
+    with pytest.raises(LedgerError):
+        open_ledger(is_owner=False).read_record(record.run_id)
+    assert not list((tmp_path / "ledger").glob("*.corrupt-*"))
+    with pytest.raises(LedgerError):
+        ledger.read_record(record.run_id)
+    assert list((tmp_path / "ledger").glob(f"{LEDGER_FILE_NAME}.corrupt-*"))
+    assert ledger.read_record(record.run_id) is None
+    assert pull_records(source, ledger) == [record]
+
+
+def test_sql_error_is_reported_without_a_quarantine(open_ledger, tmp_path):
+    """A defective query in a release must not quarantine every node's ledger."""
+    ledger = open_ledger()
+    ledger.store_records([create_run(0)])
+    with pytest.raises(LedgerError, match="no such column"), ledger._open_transaction() as database:
+        database.execute("SELECT misspelled FROM runs")
+    assert ledger.list_unsettled_records() == [create_run(0)]
+    assert not list((tmp_path / "ledger").glob("*.corrupt-*"))
+
+
+@pytest.mark.parametrize(
+    "damage_content",
+    [
+        lambda data, run_id: data.replace(b"checksum INTEGER", b"checksun INTEGER"),
+        lambda data, run_id: data[:18] + b"\x03" + data[19:],  # The write version.
+        lambda data, run_id: data[:44] + b"\0\0\0\x09" + data[48:],  # The schema format number.
+        lambda data, run_id: data[:60] + b"\x7f" + data[61:],  # user_version.
+        lambda data, run_id: bytes(len(run_id)).join(data.rsplit(run_id, 1)),  # The key in the index of run ids.
+    ],
+)
+def test_damage_outside_the_records_is_found_at_the_start(open_ledger, tmp_path, damage_content):
+    ledger, record = open_ledger(), create_run(0)
+    ledger.store_records([record])
+    ledger.close()
+    path = tmp_path / "ledger" / LEDGER_FILE_NAME
+    path.write_bytes(damage_content(path.read_bytes(), record.run_id.encode()))
+    ledger = open_ledger()
+    with pytest.raises(LedgerError):
+        ledger.read_record(record.run_id)
+    assert list(path.parent.glob(f"{LEDGER_FILE_NAME}.corrupt-*"))
+    ledger.store_records([record])
+    assert ledger.list_unsettled_records() == [record]
+
+
+def test_flipped_bit_causes_a_quarantine_or_changes_no_answer(open_ledger, tmp_path):
+    def query_ledger(ledger):
+        return (
+            [ledger.read_record(record.run_id) for record in records],
+            ledger.list_unsettled_records(),
+            ledger.list_newest_records(10),
+            ledger.list_result_run_ids(),
+            ledger.read_page(Cursor(), SITE).records,
+        )
+
+    ledger, generator = open_ledger(), Random(0)
+    records = [create_run(0), create_ended_run(1), create_run(2, "rna-2"), create_ended_run(3, state="failed")]
+    ledger.store_records(records)
+    expected = query_ledger(ledger)
+    ledger.close()
+    content = (tmp_path / "ledger" / LEDGER_FILE_NAME).read_bytes()
+    # A flip in byte 63, the low byte of user_version, is refused as a newer format.
+    used_offsets = [offset for offset, value in enumerate(content) if value and offset != 63]
+    for offset in generator.sample(used_offsets, 300):
+        directory, damaged = tmp_path / str(offset), bytearray(content)
+        damaged[offset] ^= 1 << generator.randrange(8)
+        directory.mkdir()
+        (directory / LEDGER_FILE_NAME).write_bytes(damaged)
+        with closing(Ledger(directory)) as ledger:
+            try:
+                answers = query_ledger(ledger)
+            except LedgerError:
+                assert list(directory.glob(f"{LEDGER_FILE_NAME}.corrupt-*")), offset
+                ledger.store_records(records)
+                answers = query_ledger(ledger)
+        assert answers == expected, offset
+
+
+def test_corrupt_record_is_found_at_the_start_without_being_asked_for(open_ledger, tmp_path):
+    ledger = open_ledger()
+    ledger.store_records([create_ended_run(0)])
+    ledger.close()
+    flip_record_byte(tmp_path / "ledger")
+    with pytest.raises(LedgerError):
+        open_ledger().read_cursor("peer")
+    assert list((tmp_path / "ledger").glob("*.corrupt-*"))
+
+
+def test_quarantine_during_a_pull_does_not_skip_the_earlier_records(open_ledger, tmp_path):
+    source, ledger, first, second = open_ledger("source"), open_ledger(), create_run(0), create_run(1)
+    source.store_records([first])
+    pull_records(source, ledger)
+    source.store_records([second])
+    page = source.read_page(ledger.read_cursor("peer"), SITE)
+    flip_record_byte(tmp_path / "ledger")
+    with pytest.raises(LedgerError):
+        ledger.read_record(first.run_id)
+    ledger.store_records(page.records, ("peer", page.cursor))
+    pull_records(source, ledger)
+    assert ledger.list_unsettled_records() == [first, second]
+
+
+def test_full_disk_rolls_back_the_transaction_and_keeps_the_ledger(open_ledger, tmp_path):
+    ledger = open_ledger()
+    ledger.store_records([create_run(0)])
+    ledger.read_cursor("peer")
+    with ledger._open_transaction() as database:
+        database.execute("PRAGMA max_page_count = 1")  # SQLite raises it to the current size, for this connection.
+    records = [create_run(index) for index in range(1, 100)]
+    with pytest.raises(LedgerError, match="full"):
+        ledger.store_records(records, ("peer", Cursor("epoch", 99)))
+    assert ledger.list_unsettled_records() == [create_run(0)]
+    assert ledger.read_cursor("peer") == Cursor()
+    assert not list((tmp_path / "ledger").glob("*.corrupt-*"))
+    ledger.store_records(records)
+    assert len(ledger.list_unsettled_records()) == 100
+
+
+def test_newer_format_version_is_refused_and_left_unchanged(open_ledger, tmp_path):
+    ledger = open_ledger()
+    ledger.store_records([create_run(0)])
+    ledger.close()
+    execute_sql(tmp_path / "ledger", f"PRAGMA user_version = {FORMAT_VERSION + 1}")
+    path = tmp_path / "ledger" / LEDGER_FILE_NAME
+    content = path.read_bytes()
+    with pytest.raises(InputError, match=f"format version {FORMAT_VERSION + 1}"):
+        ledger.store_records([create_run(1)])
+    assert path.read_bytes() == content
+
+
+def count_instructions(ledger, history_count):
+    """Return the number of SQLite instructions of each frequent operation, after `history_count` runs have ended."""
+    ledger.store_records([create_ended_run(index) for index in range(history_count)])
+    cursor = replace(ledger.read_page(Cursor(), SITE).cursor, sequence=history_count)
+    record = create_run(history_count, "rna-2")
+    ledger.read_cursor("peer")
+    operations = {
+        "insert": lambda: ledger.store_records([record], ("peer", cursor)),
+        "update": lambda: ledger.store_records([replace(record, commits=COMMITS)]),
+        "read": lambda: ledger.read_record(record.run_id),
+        "list newest": lambda: ledger.list_newest_records(10),
+        "list unsettled": ledger.list_unsettled_records,
+        "first page": lambda: ledger.read_page(Cursor(), SITE),
+        "last page": lambda: ledger.read_page(cursor, SITE),
+        "page of a site with one run": lambda: ledger.read_page(Cursor(), "rna-2"),
+    }
+    counts = Counter()
+    for name, operation in operations.items():
+        with ledger._open_transaction() as database:
+            database.set_progress_handler(lambda name=name: counts.update([name]), 1)
+        operation()
+    assert counts.keys() == operations.keys()
+    return counts
+
+
+def test_work_does_not_grow_with_the_history(open_ledger):
+    assert count_instructions(open_ledger("long"), 3000) == count_instructions(open_ledger("short"), 300)
