@@ -13,7 +13,7 @@ import scipy.sparse
 from fedmatch.arrays import decode_arrays
 from fedmatch.datasets.prepared import load_dataset
 from fedmatch.deploy.consortium import describe_sites
-from fedmatch.site.daemon.computation import compute_slot_order
+from fedmatch.method.site.slots import compute_slot_order
 from fedmatch.site.governance.policy import load_policy, write_policy
 from fedmatch.synthetic.writer import write_site
 from tests.faults.checks import MAX_TOTAL_COUNT

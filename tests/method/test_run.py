@@ -6,24 +6,25 @@ import pytest
 
 from fedmatch.arrays import encode_arrays
 from fedmatch.errors import InputError
+from fedmatch.method.in_process import run_round
 from fedmatch.method.shard.lead import solve_round
 from fedmatch.method.site.cells import PIVOT, UNMATCHED
 from fedmatch.protocol.spec import MAX_LINK_COUNT, SIDES
-from tests.method.harness import create_models, run_in_process, run_round
+from tests.method.harness import create_models, run_in_process
 
 
 def test_new_models_resume_each_round_with_the_same_bytes(small_case, spec, small_run):
     states, reports = {side: {} for side in SIDES}, []
     while not (reports and reports[-1].is_final):
         models = create_models(*small_case.datasets, spec)
-        states, report = run_round(models, states, spec.parameters, reports, lambda side, message: None)
+        states, report = run_round(models, states, spec.parameters, reports)
         reports.append(report)
     assert reports == small_run.reports
     assert all(encode_arrays(states[side]) == encode_arrays(small_run.states[side]) for side in SIDES)
 
 
 def test_messages_are_integers_at_the_metacell_level(small_case, spec):
-    def check_message(side, message):
+    def check_message(side, round_index, step_index, message):
         for array in message.arrays.values():
             assert array.dtype.kind in "iu"
             assert len(array) <= small_case.datasets[SIDES.index(side)].metacell_count
@@ -116,7 +117,7 @@ def test_a_site_refuses_indices_out_of_range(first_round, name, offset):
 
 def test_a_site_refuses_scores_of_another_shape(small_case, spec):
     models = create_models(*small_case.datasets, spec)
-    states, _ = run_round(models, {side: {} for side in SIDES}, spec.parameters, [], lambda side, message: None)
+    states, _ = run_round(models, {side: {} for side in SIDES}, spec.parameters, [])
     protein, rna = (models[side].run_round(1, states[side]) for side in SIDES)
     next(protein)
     with pytest.raises(InputError, match="scores"):

@@ -1,7 +1,5 @@
 from concurrent.futures import ThreadPoolExecutor
 
-import numpy as np
-
 from fedmatch.arrays import encode_arrays
 from fedmatch.method.site import embedding
 from fedmatch.method.site.model import SiteModel
@@ -9,10 +7,9 @@ from fedmatch.method.site.model import SiteModel
 
 def test_cell_results_do_not_depend_on_chunks_or_threads(small_case, small_run, spec, monkeypatch):
     dataset, state = small_case.datasets[0], small_run.states["protein"]
-    slot_order = np.arange(dataset.metacell_count, dtype=np.int32)
 
     def compute_results(executor):
-        model = SiteModel(dataset, "protein", spec, slot_order, executor)
+        model = SiteModel(dataset, "protein", spec, executor)
         compactness = embedding.Embedding(dataset, state["mean"], state["loadings"], executor).compute_compactness()
         arrays = {"embedding": model.embed_cells(state), "compactness": compactness}
         return encode_arrays(model.match_cells(state) | arrays)

@@ -13,13 +13,14 @@ from fedmatch.method.site.model import SiteModel
 from fedmatch.method.wire import COMPONENT_COUNT, FINAL_ROUND_INDEX
 from fedmatch.protocol.spec import SIDES, Link, Parameters, Spec
 
-_SITE_DIGEST = "017fc64a2e86680d"
+_SITE_DIGEST = "562aaf92e7a9fff6"
 _SHARD_DIGEST = "383e7ce2873f3ee5"
 _ROW_COUNT = 150
 _FEATURES = tuple("abcdef")
 
 
 class _Dataset(NamedTuple):
+    secret: bytes
     linkable_features: tuple[str, ...]
     linkable_values: Array
     metacell_components: Array
@@ -46,6 +47,7 @@ def _create_model() -> SiteModel:
     components = (cells[::2] + cells[1::2]).astype(np.float32) / 64
     slots = np.arange(_ROW_COUNT, dtype=np.int32)
     dataset = _Dataset(
+        secret=b"",
         linkable_features=_FEATURES,
         linkable_values=components.T[: len(_FEATURES)],
         metacell_components=components,
@@ -56,7 +58,7 @@ def _create_model() -> SiteModel:
         empty_cell_count=0,
     )
     spec = Spec("", "", tuple(Link(name, (name,)) for name in _FEATURES), Parameters())
-    return SiteModel(dataset, "protein", spec, slots)
+    return SiteModel(dataset, "protein", spec)
 
 
 def check_site_kernels() -> None:

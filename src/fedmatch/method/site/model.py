@@ -15,6 +15,7 @@ from fedmatch.method.site.cells import match_cells
 from fedmatch.method.site.dataset import SiteDataset
 from fedmatch.method.site.embedding import Chunk, Embedding
 from fedmatch.method.site.frame import EMBEDDING_OWN_WEIGHT, Frame
+from fedmatch.method.site.slots import compute_slot_order
 from fedmatch.method.wire import (
     COMPONENT_COUNT,
     CORRELATION_SCALE,
@@ -42,24 +43,31 @@ class Message(NamedTuple):
 Steps = Generator[Message, Arrays, Arrays]
 
 
+def finish_round(steps: Steps, assignment: Arrays) -> Arrays:
+    """Send a site's part of the lead's `assignment` to a round that has yielded its summary; return the next state."""
+    try:
+        steps.send(assignment)
+    except StopIteration as stop:
+        return stop.value
+    raise RuntimeError("the method produced another step after its summary")
+
+
 def _read_partner_scores(received: Arrays, partner_pivots: Array) -> Array:
     """Return the partner's scores in pair order."""
     return get_array(received, "scores", SCORE_TYPE, int(partner_pivots.max()) + 1, COMPONENT_COUNT)[partner_pivots]
 
 
 class SiteModel:
-    """The computation of one site in one run. `slot_order[slot]` is the meta-cell at that slot.
+    """The computation of one site in one run.
 
     An `executor` runs the passes over cells in parallel. Its size does not affect any result.
     """
 
-    def __init__(
-        self, dataset: SiteDataset, side: Side, spec: Spec, slot_order: Array, executor: Executor | None = None
-    ) -> None:
+    def __init__(self, dataset: SiteDataset, side: Side, spec: Spec, executor: Executor | None = None) -> None:
         self._dataset = dataset
         self._side = side
         self._spec = spec
-        self._slot_order = slot_order
+        self._slot_order = compute_slot_order(dataset, spec)
         self._executor = executor
         self._frame: Frame | None = None
 

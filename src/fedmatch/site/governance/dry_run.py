@@ -1,23 +1,22 @@
 """Shows what a run would send, by running the method and the egress function with nothing connected."""
 
-from collections.abc import Callable, Generator, Sequence
+from collections.abc import Callable, Sequence
 
 import msgspec
 from msgspec.structs import replace
 
-from fedmatch.arrays import Array, Arrays, encode_arrays
+from fedmatch.arrays import Array, encode_arrays
 from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.errors import NotFoundError, PolicyError
-from fedmatch.method.shard.lead import solve_round
+from fedmatch.method.in_process import run_rounds
 from fedmatch.method.site.model import Message, SiteModel
 from fedmatch.pki.signatures import read_identity
 from fedmatch.protocol import messages
 from fedmatch.protocol.instructions import RejectionError
 from fedmatch.protocol.records import Commit, RunRecord, RunRequest, Signed
 from fedmatch.protocol.releases import ReleaseKind, create_release_request
-from fedmatch.protocol.spec import MAX_LINK_COUNT, PARTNER_SIDES, SIDES, Link, Parameters, RoundReport, Side, Spec
+from fedmatch.protocol.spec import MAX_LINK_COUNT, SIDES, Link, Parameters, RoundReport, Side, Spec
 from fedmatch.releases.aggregation import Aggregator
-from fedmatch.site.daemon.computation import compute_slot_order
 from fedmatch.site.daemon.registry import DatasetRegistry
 from fedmatch.site.governance.audit import AuditEntry
 from fedmatch.site.governance.egress import Egress
@@ -42,35 +41,19 @@ def _wrap_statement(statement: msgspec.Struct) -> Signed:
     return Signed(msgspec.msgpack.encode(statement), certificate=b"", signature=b"")
 
 
-def _finish_round(steps: Generator[Message, Arrays, Arrays], half: Arrays) -> Arrays:
-    try:
-        steps.send(half)
-    except StopIteration as stop:
-        return stop.value
-    raise RuntimeError("the method produced another step after its summary")
-
-
 def _run_rounds(
     dataset: PreparedDataset, record: RunRecord, send: Callable[[messages.StepOutput], object]
 ) -> tuple[list[RoundReport], Array]:
     """Match `dataset` with itself, and return the reports and the meta-cell of each pair."""
     spec = record.request.spec
-    models = {side: SiteModel(dataset, side, spec, compute_slot_order(dataset, spec)) for side in SIDES}
-    states: dict[Side, Arrays] = {side: {} for side in SIDES}
-    reports: list[RoundReport] = []
-    while not (reports and reports[-1].is_final):
-        rounds = {side: models[side].run_round(len(reports), states[side]) for side in SIDES}
-        outputs = {side: next(rounds[side]) for side in SIDES}
-        for step_index in range(messages.MAX_STEP_COUNT):
-            arrays, is_summary = outputs[dataset.side]
-            position = messages.Position(record.run_id, len(reports), _VERSION, step_index)
-            send(messages.StepOutput(position, encode_arrays(arrays), is_summary))
-            if is_summary:
-                break
-            outputs = {side: rounds[side].send(outputs[PARTNER_SIDES[side]].arrays) for side in SIDES}
-        *halves, report = solve_round(spec.parameters, reports, outputs["protein"].arrays, outputs["rna"].arrays)
-        states = {side: _finish_round(rounds[side], half) for side, half in zip(SIDES, halves, strict=True)}
-        reports.append(report)
+    models = {side: SiteModel(dataset, side, spec) for side in SIDES}
+
+    def send_message(side: Side, round_index: int, step_index: int, message: Message) -> None:
+        if side == dataset.side:
+            position = messages.Position(record.run_id, round_index, _VERSION, step_index)
+            send(messages.StepOutput(position, encode_arrays(message.arrays), message.is_summary))
+
+    states, reports = run_rounds(models, spec.parameters, send_message)
     return reports, models[dataset.side].get_pair_metacells(states[dataset.side])
 
 

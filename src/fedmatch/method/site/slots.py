@@ -1,0 +1,18 @@
+"""The order in which a site sends its meta-cells. A position in that order is a slot."""
+
+import hashlib
+import hmac
+
+import numpy as np
+
+from fedmatch.arrays import Array
+from fedmatch.method.site.dataset import SiteDataset
+from fedmatch.protocol.spec import Spec
+from fedmatch.protocol.versions import compute_spec_digest
+
+
+def compute_slot_order(dataset: SiteDataset, spec: Spec) -> Array:
+    """Return the meta-cell at each slot: a permutation that depends on `spec` and that only the site can compute."""
+    key = hmac.digest(dataset.secret, b"slot order " + compute_spec_digest(spec).encode(), "sha256")
+    sort_keys = np.frombuffer(hashlib.shake_256(key).digest(8 * len(dataset.neighbors)), "<u8")
+    return np.argsort(sort_keys, kind="stable").astype(np.int32)
