@@ -1,8 +1,17 @@
 """The parts of a prepared dataset that matching reads."""
 
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 from fedmatch.arrays import Array
+
+
+class Selection(NamedTuple):
+    """The part of a dataset that a run's filter keeps, as boolean arrays."""
+
+    cells: Array
+    """In stored order. The other cells stay unmatched."""
+    metacells: Array
+    """The meta-cells that the partner's cells can be matched to. Unlike `cells`, the partner learns it."""
 
 
 class SiteDataset(Protocol):

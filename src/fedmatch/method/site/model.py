@@ -11,8 +11,8 @@ from fedmatch.errors import InputError
 from fedmatch.method.graph import Graph
 from fedmatch.method.pls import SCORE_TYPE, Block, align_scores
 from fedmatch.method.sampling import draw_sample
-from fedmatch.method.site.cells import match_cells
-from fedmatch.method.site.dataset import SiteDataset
+from fedmatch.method.site.cells import UNMATCHED, match_cells
+from fedmatch.method.site.dataset import Selection, SiteDataset
 from fedmatch.method.site.embedding import Chunk, Embedding
 from fedmatch.method.site.frame import EMBEDDING_OWN_WEIGHT, Frame
 from fedmatch.method.site.slots import compute_slot_order
@@ -63,12 +63,20 @@ class SiteModel:
     An `executor` runs the passes over cells in parallel. Its size does not affect any result.
     """
 
-    def __init__(self, dataset: SiteDataset, side: Side, spec: Spec, executor: Executor | None = None) -> None:
+    def __init__(
+        self,
+        dataset: SiteDataset,
+        side: Side,
+        spec: Spec,
+        executor: Executor | None = None,
+        selection: Selection | None = None,
+    ) -> None:
         self._dataset = dataset
         self._side = side
         self._spec = spec
         self._slot_order = compute_slot_order(dataset, spec)
         self._executor = executor
+        self._selection = selection
         self._frame: Frame | None = None
 
     def run_round(self, round_index: int, state: Arrays) -> Steps:
@@ -89,7 +97,11 @@ class SiteModel:
     def match_cells(self, final_state: Arrays) -> Arrays:
         """Return each cell's pair (-1 if unmatched), status and score, in the dataset's stored cell order."""
         embedding = self._get_embedding(final_state)
-        return match_cells(self._dataset, embedding, self.get_pair_metacells(final_state), final_state)
+        cells = match_cells(self._dataset, embedding, self.get_pair_metacells(final_state), final_state)
+        if self._selection is not None:
+            is_excluded = ~self._selection.cells
+            cells["pair"][is_excluded], cells["status"][is_excluded], cells["score"][is_excluded] = -1, UNMATCHED, 0
+        return cells
 
     def embed_cells(self, final_state: Arrays, cell_rows: Array | None = None) -> Array:
         """Return each cell's coordinates in the joint embedding, in row `cell_rows[cell]` or in the stored order."""
@@ -202,6 +214,8 @@ class SiteModel:
         support[support < state["min_support"][0] / SUPPORT_SCALE] = 0
         vectors = graph.smooth_rows(embedding.embed_components(self._dataset.metacell_components), EMBEDDING_OWN_WEIGHT)
         vectors[support == 0] = 0
+        if self._selection is not None:
+            vectors[~self._selection.metacells] = 0
         summary = {
             "vectors": encode_values(normalize_rows(vectors), UNIT_SCALE, np.int8)[self._slot_order],
             "compactness": encode_values(compactness, UNIT_SCALE, np.int8)[self._slot_order],
