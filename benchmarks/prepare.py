@@ -16,7 +16,7 @@ from pathlib import Path
 from fedmatch.datasets.options import PrepareOptions
 from fedmatch.datasets.preparation.prepare import prepare_dataset
 from fedmatch.protocol.spec import SIDES
-from fedmatch.synthetic.sites import SyntheticSite
+from fedmatch.synthetic.sites import DONOR_COLUMN, SyntheticSite
 from fedmatch.synthetic.writer import write_site
 
 
@@ -58,10 +58,11 @@ def main() -> None:
     parser.add_argument("--metacells", type=int, default=60_000)
     parser.add_argument("--threads", type=int, nargs="+", default=[1, 8])
     parser.add_argument("--source", type=Path, help="prepare this file instead of a synthetic site")
+    parser.add_argument("--donor-column", default=DONOR_COLUMN, type=lambda name: name or None, help="'' for none")
     parser.add_argument("--scratch", type=Path, help="parent of the temporary directory")
     arguments = parser.parse_args()
     os.environ["OPENBLAS_NUM_THREADS"] = "1"
-    options, results = PrepareOptions(arguments.side, arguments.metacells), []
+    options, results = PrepareOptions(arguments.side, arguments.metacells, donor_column=arguments.donor_column), []
     with tempfile.TemporaryDirectory(dir=arguments.scratch) as name:
         path = arguments.source or Path(name, "source.h5ad")
         if arguments.source is None:

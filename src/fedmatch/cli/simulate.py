@@ -23,6 +23,7 @@ def simulate(
     """Simulate a protein site and an RNA site with known cell types and partners.
 
     Writes protein.h5ad, rna.h5ad, links.csv, protein_labels.csv and rna_labels.csv.
+    Each site has 8 donors; prepare it with --donor-column donor.
 
     Examples:
 

@@ -9,7 +9,7 @@ from fedmatch.deploy.warm_up import warm_up_kernels
 from fedmatch.protocol.spec import SIDES
 from fedmatch.site.storage.catalog import PrepareOptions, ReportProgress, register_dataset
 from fedmatch.site.storage.layout import load_layout
-from fedmatch.synthetic.sites import SyntheticSite
+from fedmatch.synthetic.sites import DONOR_COLUMN, SyntheticSite
 from fedmatch.system import count_cores
 
 DATASET_NAME = "synthetic"
@@ -40,9 +40,8 @@ def prepare_sites(
 
     def prepare_site(name: str) -> None:
         layout, site = load_layout(get_node_directory(cluster.directory, name)), sites[name]
-        register_dataset(
-            layout, DATASET_NAME, site, PrepareOptions(site.side, metacell_count), thread_count=thread_count
-        )
+        options = PrepareOptions(site.side, metacell_count, donor_column=DONOR_COLUMN)
+        register_dataset(layout, DATASET_NAME, site, options, thread_count=thread_count)
 
     report_progress("Preparing sites", 0.0 if names else 1.0)
     with ThreadPoolExecutor(count_cores() // thread_count) as executor:

@@ -9,6 +9,8 @@ from fedmatch.protocol.spec import SIDES, Side
 
 Scenario = Literal["balanced", "shifted", "site-only", "weak", "unequal"]
 SCENARIOS: tuple[str, ...] = get_args(Scenario)
+DONOR_COLUMN = "donor"
+"""The column of `obs` that names each cell's donor."""
 MAX_CELL_COUNT = 10_000_000
 _UNEQUAL_SIZE_RATIO = 10
 

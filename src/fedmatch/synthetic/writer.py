@@ -20,7 +20,7 @@ from fedmatch.synthetic.biology import generate_biology
 from fedmatch.synthetic.cohort import DONOR_COUNT, Cells, Cohort
 from fedmatch.synthetic.measurement import measure_markers, measure_transcripts
 from fedmatch.synthetic.panel import GENE_NAMES, LINKS, MARKER_NAMES, TYPE_NAMES
-from fedmatch.synthetic.sites import SyntheticSite, describe_pair
+from fedmatch.synthetic.sites import DONOR_COLUMN, SyntheticSite, describe_pair
 
 ProgressCallback = Callable[[str, float], None]
 
@@ -123,7 +123,7 @@ def _write_content(
     shape = (site.cell_count, len(feature_names))
     _set_encoding(file, "anndata", "0.1.0")
     _create_table(file, "var", len(feature_names), [])["_index"][:] = feature_names
-    obs = _create_table(file, "obs", site.cell_count, ["donor", "label"])
+    obs = _create_table(file, "obs", site.cell_count, [DONOR_COLUMN, "label"])
     cell_names = obs["_index"]
     obsm = _set_encoding(file.create_group("obsm"), "dict", "0.1.0")
     if is_protein:
@@ -153,7 +153,7 @@ def _write_content(
     if not is_protein:
         matrix["indptr"] = offsets.astype(np.int32) if offsets[-1] <= np.iinfo(np.int32).max else offsets
     donor_names = [f"{cohort.name}donor-{index + 1}" for index in range(DONOR_COUNT)]
-    for column, codes, names in (("donor", donors, donor_names), ("label", types, TYPE_NAMES)):
+    for column, codes, names in ((DONOR_COLUMN, donors, donor_names), ("label", types, TYPE_NAMES)):
         anndata.io.write_elem(obs, column, pd.Categorical.from_codes(codes, pd.Index(names, dtype=object)))
 
 
