@@ -12,18 +12,25 @@ import numpy as np
 from numba import njit
 
 from fedmatch.arrays import Array
+from fedmatch.numerics.kernel_cache import KernelCache
 
 _Function = TypeVar("_Function", bound=Callable[..., Any])
 
 
+def _compile_cached(function: _Function, **options: Any) -> _Function:
+    kernel = njit(nogil=True, error_model="numpy", **options)(function)
+    kernel._cache = KernelCache(kernel)
+    return cast(_Function, kernel)
+
+
 def compile_kernel(function: _Function) -> _Function:
     """Compile `function` with numba; the result is cached on disk and releases the GIL."""
-    return cast(_Function, njit(cache=True, nogil=True, error_model="numpy")(function))
+    return _compile_cached(function)
 
 
 def compile_borrowing(function: _Function) -> _Function:
     """Compile a kernel that allocates nothing, so that its array views need no atomic reference counts."""
-    return cast(_Function, njit(cache=True, nogil=True, error_model="numpy", _nrt=False)(function))
+    return _compile_cached(function, _nrt=False)
 
 
 def compile_inlined(function: _Function) -> _Function:
