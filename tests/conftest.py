@@ -13,3 +13,11 @@ def shared_data():
         report = pytest.fail if os.environ.get("CI") == "true" else pytest.skip
         report(f"the public test data directory {SHARED_DATA_DIRECTORY} does not exist")
     return SHARED_DATA_DIRECTORY
+
+
+@pytest.fixture
+def archive(tmp_path):
+    """Return a new copy of the consortium that release 0.1.0 wrote."""
+    from tests.archives.archive import extract_archive
+
+    return extract_archive(tmp_path / "archive")

@@ -2,6 +2,7 @@
 
 import os
 import sys
+from typing import Annotated
 
 import typer
 
@@ -9,6 +10,7 @@ from fedmatch.cli import certs, cluster, dashboard, match, node, run, serve, sim
 from fedmatch.cli.exit_codes import ExitCode, get_exit_code
 from fedmatch.cli.signals import install_signal_handlers
 from fedmatch.errors import FedmatchError
+from fedmatch.protocol.spec import ALGORITHM_VERSION
 
 app = typer.Typer(
     help="Match single cells between a protein site and an RNA site without sharing raw data.",
@@ -28,6 +30,23 @@ app.add_typer(run.app, name="run")
 app.add_typer(site.app, name="site")
 app.add_typer(cluster.app, name="cluster")
 app.add_typer(certs.app, name="certs")
+
+
+def _print_version(is_requested: bool) -> None:
+    if is_requested:
+        from importlib.metadata import version
+
+        print(f"fedmatch {version('fedmatch')} (algorithm version {ALGORITHM_VERSION})")
+        raise typer.Exit
+
+
+@app.callback()
+def accept_global_options(
+    version: Annotated[
+        bool, typer.Option("--version", callback=_print_version, is_eager=True, help="Show the version and exit.")
+    ] = False,
+) -> None:
+    pass
 
 
 def main() -> None:
