@@ -18,13 +18,14 @@ from fedmatch.protocol.messages import DatasetInfo
 from fedmatch.protocol.ownership import rank_servers
 from fedmatch.protocol.records import RUN_ID_PATTERN, RunCommand, RunRecord, RunRequest, Signed, compute_run_id
 from fedmatch.protocol.releases import ReleaseKind, ReleaseRequest, create_release_request
-from fedmatch.protocol.spec import DEFAULT_SAMPLE_SIZE, Parameters, Side, Spec
+from fedmatch.protocol.spec import DEFAULT_SAMPLE_SIZE, MAX_FILTER_VALUE_COUNT, CellFilter, Parameters, Side, Spec
 from fedmatch.transport.config import load_node_config
 from fedmatch.transport.https import ConnectionPool, post_request
 
 if TYPE_CHECKING:
     from fedmatch.links.resolve import ResolvedLinks
 
+Where = str | tuple[str, Iterable[object]]
 _Reply = TypeVar("_Reply")
 _TIMEOUT_SECONDS = 4.0
 _LONG_POLL_SECONDS = 1.5
@@ -142,16 +143,21 @@ class Client:
         links: str | os.PathLike[str] | Iterable[tuple[str, str]] | None = None,
         seed: int = 0,
         sample_size: int | Literal["all"] = DEFAULT_SAMPLE_SIZE,
+        accept_inconclusive: bool = False,
+        protein_where: Where | None = None,
+        rna_where: Where | None = None,
     ) -> RunPlan:
         """Resolve the datasets and links of a run and sign its request, without submitting it.
 
         A dataset name is needed only where a site publishes several. `links` is a CSV file or (protein, gene) pairs;
-        by default the built-in table links the markers.
+        by default the built-in table links the markers. `protein_where` and `rna_where` restrict a side's result to
+        some cells: `"COLUMN=V1,V2"`, or `(column, values)` if a name contains `=` or `,`.
         """
         from fedmatch.links.resolve import read_links, resolve_links
         from fedmatch.pki.signatures import read_identity
 
-        parameters = create_parameters(seed, sample_size)
+        parameters = create_parameters(seed, sample_size, accept_inconclusive)
+        protein_filter, rna_filter = create_filter(protein_where, "protein"), create_filter(rna_where, "rna")
         if protein_site == rna_site:
             raise InputError(f"protein_site and rna_site must differ, but both are {protein_site}")
         sites = self._query_server(api.GetSites((protein_site, rna_site)), list[api.SiteInfo])
@@ -163,7 +169,9 @@ class Client:
         resolved = resolve_links(
             protein.linkable_features, rna.linkable_features, None if requested is None else list(requested)
         )
-        spec = Spec(protein.digest, rna.digest, resolved.links, parameters)
+        spec = Spec(
+            protein.digest, rna.digest, resolved.links, parameters, protein_where=protein_filter, rna_where=rna_filter
+        )
         researcher = read_identity(self._directory).name
         request = _validate_fields(RunRequest(secrets.token_hex(16), researcher, protein_site, rna_site, spec))
         signed_request = self._sign_statement(self._balance_request(request))
@@ -221,7 +229,7 @@ class Client:
         return self._send_command("cancel", run_id)
 
     def remove_run(self, run_id: str) -> api.RunStatus:
-        """Remove an ended run from the run list, and its halves from both sites."""
+        """Remove an ended run from the run list, and its results from both sites."""
         return self._send_command("remove", run_id)
 
     def _send_command(self, action: Literal["cancel", "remove"], run_id: str) -> api.RunStatus:
@@ -297,8 +305,31 @@ class Client:
         return sorted(overviews, key=lambda overview: overview.server)
 
 
-def create_parameters(seed: int, sample_size: int | Literal["all"]) -> Parameters:
-    return _validate_fields(Parameters(seed, None if sample_size == "all" else sample_size))
+def create_parameters(seed: int, sample_size: int | Literal["all"], accept_inconclusive: bool = False) -> Parameters:
+    return _validate_fields(Parameters(seed, None if sample_size == "all" else sample_size, accept_inconclusive))
+
+
+def create_filter(where: Where | None, side: Side) -> CellFilter | None:
+    """Return the filter with sorted values, so that their order does not change the result."""
+    match where:
+        case None:
+            return None
+        case str():
+            column, _, text = (part.strip() for part in where.partition("="))
+            values: Iterable[object] = [value.strip() for value in text.split(",")]
+        case (str() as column, str() as value):
+            values = [value]
+        case (str() as column, Iterable() as values):
+            pass
+        case _:
+            raise InputError(f"{side}_where must be 'COLUMN=V1,V2' or (column, values), got {where!r}")
+    try:
+        return msgspec.convert({"column": column, "values": sorted(set(map(str, values)))}, CellFilter)
+    except msgspec.ValidationError as error:
+        raise InputError(
+            f"the {side} filter must have the form COLUMN=V1,V2, with 1 to {MAX_FILTER_VALUE_COUNT} non-empty values "
+            f"of at most 256 characters, got {where!r}"
+        ) from error
 
 
 def _validate_fields(value: _Reply) -> _Reply:

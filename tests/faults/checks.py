@@ -138,11 +138,13 @@ def check_sites_hold_halves_of_one_solution(history):
     """Both sites must get their pairs and pivots from the same solution."""
     solutions = defaultdict(set)
     for event in history.list_events("shard", "send", "Solved"):
-        solutions[get_position(event)].add((*(event["halves"][side] for side in SIDES), event["report"]))
+        solutions[get_position(event)].add((*(event["assignments"][side] for side in SIDES), event["report"]))
     yield from (f"{position} has several solutions" for position, found in solutions.items() if len(found) > 1)
     for event in history.list_events("site", "receive", "Accept"):
         side_index = history.get_sites(event["run"]).index(event["node"])
-        if (event["half"], event["report"]) not in {(s[side_index], s[2]) for s in solutions[get_position(event)]}:
+        if (event["assignment"], event["report"]) not in {
+            (s[side_index], s[2]) for s in solutions[get_position(event)]
+        }:
             yield f"{event['node']} got a half at {get_position(event)} that no shard computed there"
 
 

@@ -176,8 +176,8 @@ def test_run_below_a_raised_floor_is_refused_before_any_array_leaves(cluster, ru
 
 
 def test_no_coordinator_file_holds_a_slot_or_a_score(cluster, coordinator_files):
-    """Searches for the start of every array of every half and summary, in binary and as text."""
-    sent = list_sent_arrays(cluster.nodes["server-1"], "Accept", "half")
+    """Searches for the start of every array of every assignment and summary, in binary and as text."""
+    sent = list_sent_arrays(cluster.nodes["server-1"], "Accept", "assignment")
     sent += [output for name in SITES for output in list_sent_arrays(cluster.nodes[name], "StepOutput", "arrays")]
     starts = [array.ravel()[:8] for _, arrays in sent for array in arrays.values() if array.size > 100]
     patterns = set()

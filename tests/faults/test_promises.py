@@ -198,7 +198,7 @@ DOCTORED_RECORDS = [
     ),
     (
         checks.check_sites_hold_halves_of_one_solution,
-        lambda d: d.find_event("site", "receive", "Accept").update(half=OTHER_DIGEST),
+        lambda d: d.find_event("site", "receive", "Accept").update(assignment=OTHER_DIGEST),
     ),
     (
         checks.check_sites_hold_halves_of_one_solution,

@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from fedmatch.protocol import messages
 from fedmatch.protocol.records import OutcomeStage
-from tests.simulator.method import alter_half
+from tests.simulator.method import alter_assignment
 from tests.simulator.scenarios import FAILED_VERDICT_SEED, cut_all_power, drive_until, get_record, submit_run
 from tests.simulator.site import FORBIDDEN_RESEARCHER
 
@@ -77,7 +77,7 @@ def test_two_sites_hold_different_pivot_sets():
 
         def alter_pivots_of_round_1(link, message, run_id):
             if isinstance(message, messages.Accept) and message.position.round_index == 1:
-                message = replace(message, half=alter_half(message.half))
+                message = replace(message, assignment=alter_assignment(message.assignment))
             return handle_message(link, message, run_id)
 
         rna.handle_message = alter_pivots_of_round_1
@@ -205,10 +205,10 @@ def test_policy_veto_after_round_0_pauses_the_run():
     with submit_run() as (simulation, checker):
         (server,), (_, rna) = simulation.servers, checker.sites
         attempt = drive_until(server, lambda: get_record(server).commits)
-        rna.objection = "refused"
+        rna.rejection_kind = "refused"
         simulation.execute_events()
         assert (attempt.error.kind, attempt.error.site) == ("unavailable", rna.name)
-        rna.objection = None
+        rna.rejection_kind = None
         assert_twin_result(simulation, checker)
 
 

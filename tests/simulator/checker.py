@@ -23,7 +23,7 @@ class RunChecker:
     def __init__(self, record, sites, nodes):
         self.record, self.sites, self._nodes = record, sites, nodes
         self.twin = compute_twin(record.request.spec.parameters.seed)
-        self.has_objection = self.has_faulty_output = self.has_stale_reply = self.has_file_loss = False
+        self.has_refusal = self.has_faulty_output = self.has_stale_reply = self.has_file_loss = False
         self.has_second_outcome = False
         self.audited_digests = set()
         self.commits = {}
@@ -81,7 +81,7 @@ class RunChecker:
         require(PRIVATE_BYTES not in msgspec.msgpack.encode(reply), "promise 5: %s sent a private value", site)
         output = reply.next_output if isinstance(reply, messages.Accepted) else reply
         if isinstance(output, messages.StepOutput):
-            is_allowed = site.objection is None and self.record.request.researcher != FORBIDDEN_RESEARCHER
+            is_allowed = site.rejection_kind is None and self.record.request.researcher != FORBIDDEN_RESEARCHER
             require(is_allowed, "promise 5: %s sent arrays against its policy", site)
             require(compute_digest(output.arrays) in self.audited_digests, "promise 5: %s sent unaudited arrays", site)
         if isinstance(reply, messages.Accepted):
@@ -143,12 +143,12 @@ class RunChecker:
         version = record.commits[-1].version if state == "succeeded" else None
         if state == "succeeded":
             is_finished = all(version in versions for versions in self._finished_versions.values())
-            require(is_finished, "promise 4: the run succeeded before both sites had stored their halves")
+            require(is_finished, "promise 4: the run succeeded before both sites had stored their results")
             require(not self._is_cancelled_in_time, "the run succeeded although it was cancelled before its finish")
         elif state == "failed":
             require(self.has_faulty_output or self.twin[-1].report.failure, "the run failed: %s", record.outcome.reason)
         elif state == "refused":
-            require(self.has_objection, "the run was refused, but no site objected")
+            require(self.has_refusal, "the run was refused, but no site refused it")
             is_allowed = not self.commits or self.has_file_loss or self._ledger_loss_count
             require(is_allowed, "the run was refused although round 0 was committed")
         else:
@@ -168,7 +168,7 @@ class RunChecker:
             require(all(outcome in held for held in self._held_outcomes.values()), "a site never held the outcome")
 
     def check_result_source(self, site, state):
-        """`site` is about to compute its cell-level half from `state`."""
+        """`site` is about to compute its cell-level result from `state`."""
         states = self._acknowledged_states[site]
         reports = [commit.report for version, commit in self.commits.items() if states[version] in (state, None)]
         is_final = any(report.is_final and report.failure is None for report in reports)

@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from fedmatch.protocol import messages
-from tests.simulator.method import alter_half
+from tests.simulator.method import alter_assignment
 
 
 class Link:
@@ -27,8 +27,8 @@ class Link:
 
     def call_site(self, run_id, request, on_reply, *, is_reply_exchangeable=True):
         simulation = self._simulation
-        if isinstance(request, messages.Accept) and simulation.consume_fault("altered half"):
-            request = replace(request, half=alter_half(request.half))
+        if isinstance(request, messages.Accept) and simulation.consume_fault("altered assignment"):
+            request = replace(request, assignment=alter_assignment(request.assignment))
         simulation.sent_requests.append((self.site, run_id, request))
         for _ in range(1 + simulation.consume_fault("repeated request")):
             simulation.schedule_event(self.deliver_request, run_id, request, on_reply, is_reply_exchangeable)

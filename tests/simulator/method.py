@@ -94,14 +94,14 @@ def solve_round(message, error=0):
     matching = hash((*protein, *rna, *(report.pivot_count for report in message.previous_reports), error))
     is_final = round_index == seed % 3
     report = RoundReport(1000, matching % 1000, is_final, "the verdict failed" if is_final and seed % 8 == 7 else None)
-    halves = {side: encode_arrays(pack_values(*protein[:3], matching, index)) for index, side in enumerate(SIDES)}
+    assignments = {side: encode_arrays(pack_values(*protein[:3], matching, index)) for index, side in enumerate(SIDES)}
     digests = {side: compute_digest(message.summaries[side]) for side in SIDES}
-    return messages.Solved(message.position, digests, halves, report)
+    return messages.Solved(message.position, digests, assignments, report)
 
 
-def alter_half(half):
-    """Return a half of the same round with other pivots."""
-    values = unpack_values(decode_arrays(half))
+def alter_assignment(assignment):
+    """Return an assignment of the same round with other pivots."""
+    values = unpack_values(decode_arrays(assignment))
     values[3] ^= 1
     return encode_arrays(pack_values(*values))
 
@@ -120,10 +120,10 @@ def compute_twin(seed):
         solved = solve_round(messages.Solve(None, spec.algorithm_version, spec.parameters, reports, summaries))
         for side in SIDES:
             try:
-                rounds[side].send(decode_arrays(solved.halves[side]))
+                rounds[side].send(decode_arrays(solved.assignments[side]))
             except StopIteration as stop:
                 states[side] = stop.value
-        transcripts = {side: list(map(compute_digest, [*outputs[side], solved.halves[side]])) for side in SIDES}
+        transcripts = {side: list(map(compute_digest, [*outputs[side], solved.assignments[side]])) for side in SIDES}
         parent_version = commits[-1].version if commits else compute_spec_digest(spec)
         commits.append(Commit(compute_version(len(commits), parent_version, transcripts, solved.report), solved.report))
     return tuple(commits)

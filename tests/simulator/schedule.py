@@ -12,7 +12,7 @@ MESSAGE_FAULTS = (
     "lost reply",
     "repeated request",
     "stale reply",
-    "altered half",
+    "altered assignment",
     "lost shard",
     "faulty shard",
 )
@@ -86,8 +86,8 @@ class Schedule:
                     node.lose_power()
                 simulation.execute_step(node.start_process)
         for site in self._sites:
-            if site.objection and draw() < 0.2:
-                site.objection = None
+            if site.rejection_kind and draw() < 0.2:
+                site.rejection_kind = None
             for server in simulation.servers:
                 if link := server.links.get(site.name):
                     if draw() < 0.2:
@@ -180,8 +180,8 @@ class Schedule:
 
     def change_policy(self):
         site = self._random.choice(self._sites)
-        site.objection = self._random.choice(("refused", "refused", "unavailable", "busy"))
-        return f"{site} answers {site.objection}"
+        site.rejection_kind = self._random.choice(("refused", "refused", "unavailable", "busy"))
+        return f"{site} answers {site.rejection_kind}"
 
     def arm_faulty_site(self):
         (site := self._random.choice(self._sites)).is_faulty = True

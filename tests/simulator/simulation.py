@@ -132,7 +132,7 @@ class Simulation:
         for node in self.nodes:
             node.is_disk_full, node.crash_countdown = False, None
         for site in self.sites.values():
-            site.objection, site.is_faulty, site.concurrent_pull = None, False, None
+            site.rejection_kind, site.is_faulty, site.concurrent_pull = None, False, None
             for link in list(site.links.values()):
                 link.close()  # Ends the leases of replayed `Open` requests, which no server will close.
 

@@ -35,7 +35,7 @@ class Site(Node):
         super().__init__(simulation, name)
         self.side = name.partition("-")[0]
         self.files = Inode({"data": Inode({}), "mirror": Inode({})})
-        self.objection = None
+        self.rejection_kind = None
         """The kind of rejection with which the policy or the dataset currently answers every run."""
         self.is_faulty = False
         """Whether the next step returns other bytes."""
@@ -87,8 +87,8 @@ class Site(Node):
     def authorize_run(self, request):
         """The interface of `DatasetRegistry`."""
         checker = self.simulation.checkers[self._run_id]
-        if kind := "refused" if request.researcher == FORBIDDEN_RESEARCHER else self.objection:
-            checker.has_objection |= kind == "refused"
+        if kind := "refused" if request.researcher == FORBIDDEN_RESEARCHER else self.rejection_kind:
+            checker.has_refusal |= kind == "refused"
             raise RejectionError(kind, "the policy or the dataset does not allow the run")
         return Dataset(self.side, partial(self._draw_error, checker), partial(checker.check_result_source, self))
 

@@ -4,8 +4,8 @@ from fedmatch.protocol.messages import Message, Position
 from fedmatch.protocol.records import Outcome, RunRecord
 from fedmatch.protocol.versions import compute_digest
 
-_SHOWN_FIELDS = ("position", "record", "proposal", "version", "checkpoint_versions", "objection", "kind", "reason")
-_ARRAY_FIELDS = ("arrays", "partner_arrays", "half")
+_SHOWN_FIELDS = ("position", "record", "proposal", "version", "checkpoint_versions", "rejection", "kind", "reason")
+_ARRAY_FIELDS = ("arrays", "partner_arrays", "assignment")
 
 
 def describe_value(value):

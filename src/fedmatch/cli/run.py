@@ -23,12 +23,14 @@ from fedmatch.cli.options import (
     print_links,
 )
 from fedmatch.cli.progress import show_progress
+from fedmatch.cli.run_options import AcceptInconclusive, ProteinWhere, RnaWhere, SingleValueCommand
 from fedmatch.client import Client
 from fedmatch.protocol.api import MAX_LIST_COUNT, ReleaseStatus, RunStatus
 from fedmatch.protocol.spec import DEFAULT_SAMPLE_SIZE, Side
 
 app = typer.Typer(help="Submit and follow runs.", no_args_is_help=True)
-app.command("report", epilog=report.EPILOG)(report.write_report)
+_add_command = partial(app.command, cls=SingleValueCommand)
+_add_command("report", epilog=report.EPILOG)(report.write_report)
 
 _CANCEL_WAIT_SECONDS = 3.0
 _DatasetName = Annotated[str | None, typer.Option(help="Needed only if the site publishes several datasets.")]
@@ -46,7 +48,7 @@ def _print_status(status: RunStatus, as_json: bool) -> None:
         print("The work has stopped. The run ends as cancelled once both sites have heard of it.")
 
 
-@app.command("submit", epilog="Example: fedmatch run submit --cluster DIR --protein-site protein-1 --rna-site rna-1")
+@_add_command("submit", epilog="Example: fedmatch run submit --cluster DIR --protein-site protein-1 --rna-site rna-1")
 def submit_run(
     cluster: ClusterDirectory,
     protein_site: Annotated[str, typer.Option(help="Name of the protein site.")],
@@ -56,6 +58,9 @@ def submit_run(
     links_path: LinksPath = None,
     seed: Seed = 0,
     sample_size: SampleSize = str(DEFAULT_SAMPLE_SIZE),
+    protein_where: ProteinWhere = None,
+    rna_where: RnaWhere = None,
+    accept_inconclusive: AcceptInconclusive = False,
     as_json: JsonFlag = False,
 ) -> None:
     """Submit a run and return once it is stored durably."""
@@ -68,18 +73,21 @@ def submit_run(
         links=links_path,
         seed=seed,
         sample_size=parse_sample_size(sample_size),
+        accept_inconclusive=accept_inconclusive,
+        protein_where=protein_where,
+        rna_where=rna_where,
     )
     print_links(plan.links)
     _print_status(client.submit_plan(plan), as_json)
 
 
-@app.command("status", epilog="Example: fedmatch run status RUN_ID --cluster DIR --json")
+@_add_command("status", epilog="Example: fedmatch run status RUN_ID --cluster DIR --json")
 def show_status(run_id: RunIdArgument, cluster: ClusterDirectory, as_json: JsonFlag = False) -> None:
     """Show a run's state and committed rounds."""
     _print_status(Client(cluster).get_status(run_id), as_json)
 
 
-@app.command("wait", epilog="Example: fedmatch run wait RUN_ID --cluster DIR --timeout 600")
+@_add_command("wait", epilog="Example: fedmatch run wait RUN_ID --cluster DIR --timeout 600")
 def wait_for_run(
     run_id: RunIdArgument,
     cluster: ClusterDirectory,
@@ -101,7 +109,7 @@ def _print_delivery(status: ReleaseStatus, as_json: bool) -> None:
         print(f"Delivered from {status.sender} to {status.receiver}, where `fedmatch site export` now includes it.")
 
 
-@app.command("transfer-labels", epilog="Example: fedmatch run transfer-labels RUN_ID --cluster DIR --column cell_type")
+@_add_command("transfer-labels", epilog="Example: fedmatch run transfer-labels RUN_ID --cluster DIR --column cell_type")
 def transfer_labels(
     run_id: RunIdArgument,
     cluster: ClusterDirectory,
@@ -116,21 +124,21 @@ def transfer_labels(
     _print_delivery(status, as_json)
 
 
-@app.command("impute-genes", epilog="Example: fedmatch run impute-genes RUN_ID --cluster DIR --genes GZMB,FOXP3")
+@_add_command("impute-genes", epilog="Example: fedmatch run impute-genes RUN_ID --cluster DIR --genes GZMB,FOXP3")
 def impute_genes(
     run_id: RunIdArgument,
     cluster: ClusterDirectory,
-    genes: Annotated[str, typer.Option(metavar="A,B", help="Gene names, separated by commas.")],
+    genes: Annotated[list[str], typer.Option(metavar="A,B", help="Gene names, separated by commas. Repeatable.")],
     as_json: JsonFlag = False,
 ) -> None:
     """Release pooled gene means from the RNA site to the protein site. Exits with 6 if its policy forbids it."""
     with show_progress() as report_progress:
         on_progress = partial(report_progress, "Imputing genes")
-        status = Client(cluster).impute_genes(run_id, parse_genes(genes), on_progress=on_progress)
+        status = Client(cluster).impute_genes(run_id, parse_genes(",".join(genes)), on_progress=on_progress)
     _print_delivery(status, as_json)
 
 
-@app.command("cancel", epilog="Example: fedmatch run cancel RUN_ID --cluster DIR")
+@_add_command("cancel", epilog="Example: fedmatch run cancel RUN_ID --cluster DIR")
 def cancel_run(run_id: RunIdArgument, cluster: ClusterDirectory, as_json: JsonFlag = False) -> None:
     """Cancel one of your runs. A run that has already ended keeps its state."""
     client = Client(cluster)
@@ -140,19 +148,19 @@ def cancel_run(run_id: RunIdArgument, cluster: ClusterDirectory, as_json: JsonFl
     _print_status(status, as_json)
 
 
-@app.command("resume", epilog="Example: fedmatch run resume RUN_ID --cluster DIR")
+@_add_command("resume", epilog="Example: fedmatch run resume RUN_ID --cluster DIR")
 def resume_run(run_id: RunIdArgument, cluster: ClusterDirectory, as_json: JsonFlag = False) -> None:
     """Retry a paused run now. Paused runs also retry by themselves."""
     _print_status(Client(cluster).resume_run(run_id), as_json)
 
 
-@app.command("remove", epilog="Example: fedmatch run remove RUN_ID --cluster DIR")
+@_add_command("remove", epilog="Example: fedmatch run remove RUN_ID --cluster DIR")
 def remove_run(run_id: RunIdArgument, cluster: ClusterDirectory, as_json: JsonFlag = False) -> None:
-    """Remove one of your ended runs. Both sites delete its halves and releases; exports and audit logs stay."""
+    """Remove one of your ended runs. Both sites delete its results and releases; exports and audit logs stay."""
     _print_status(Client(cluster).remove_run(run_id), as_json)
 
 
-@app.command("list", epilog="Example: fedmatch run list --cluster DIR --count 20")
+@_add_command("list", epilog="Example: fedmatch run list --cluster DIR --count 20")
 def list_runs(
     cluster: ClusterDirectory,
     count: Annotated[int, typer.Option(min=1, max=MAX_LIST_COUNT, help="Number of runs.")] = 100,

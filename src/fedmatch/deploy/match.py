@@ -9,13 +9,13 @@ from typing import Literal
 
 import msgspec
 
-from fedmatch.client import Client, RunPlan, create_parameters
+from fedmatch.client import Client, RunPlan, Where, create_filter, create_parameters
 from fedmatch.deploy.local import LocalCluster
 from fedmatch.deploy.nodes import get_node_directory
 from fedmatch.errors import InputError, RunError
 from fedmatch.links.resolve import read_links, resolve_links
 from fedmatch.protocol.api import RunStatus
-from fedmatch.protocol.spec import MIN_LINK_COUNT, SIDES, Side
+from fedmatch.protocol.spec import MIN_LINK_COUNT, SIDES, CellFilter, Side
 from fedmatch.site.storage.catalog import PrepareOptions, ReportProgress, register_dataset
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.storage.files import replace_file, write_file
@@ -38,13 +38,20 @@ def match_files(
     shard_count: int,
     seed: int,
     sample_size: int | Literal["all"],
+    accept_inconclusive: bool = False,
+    protein_where: Where | None = None,
+    rna_where: Where | None = None,
     report_progress: ReportProgress,
 ) -> tuple[RunPlan, RunStatus, dict[Side, str]]:
-    """Start a cluster, run one job, export both halves and stop the cluster. On failure, write nothing.
+    """Start a cluster, run one job, export both results and stop the cluster. On failure, write nothing.
 
     Returns the plan, the final status and the value scale of each file.
     """
     create_parameters(seed, sample_size)
+    filters: dict[Side, CellFilter | None] = {
+        "protein": create_filter(protein_where, "protein"),
+        "rna": create_filter(rna_where, "rna"),
+    }
     _check_output_directory(output_directory, paths)
     requested = None if links_path is None else read_links(links_path)
     with tempfile.TemporaryDirectory(prefix="fedmatch-") as scratch_directory:
@@ -52,13 +59,21 @@ def match_files(
         try:
             # These start while the files are prepared. Further shards start later, from numba's cache.
             cluster.start_processes(["server-1", "shard-1", *SIDES])
-            genes, label_senders = _check_names(paths, options, requested, label_column, imputed_genes)
+            genes, label_senders = _check_names(paths, options, requested, label_column, imputed_genes, filters)
             options = {**options, "rna": msgspec.structs.replace(options["rna"], extra_genes=genes)}
             value_scales = {side: _prepare_site(cluster, paths[side], options[side], report_progress) for side in SIDES}
             cluster.start_processes()
             cluster.wait_until_ready()
             client = Client(cluster.directory)
-            plan = client.plan_run(*SIDES, links=requested, seed=seed, sample_size=sample_size)
+            plan = client.plan_run(
+                *SIDES,
+                links=requested,
+                seed=seed,
+                sample_size=sample_size,
+                accept_inconclusive=accept_inconclusive,
+                protein_where=protein_where,
+                rna_where=rna_where,
+            )
             status = client.submit_plan(plan)
             while not status.is_terminal and status.state != "paused":
                 status = client.wait_for_run(plan.run_id, timeout_seconds=_POLL_SECONDS)
@@ -73,7 +88,7 @@ def match_files(
                 client.impute_genes(plan.run_id, imputed_genes, on_progress=partial(report_progress, "Imputing genes"))
         finally:
             cluster.stop_processes()
-        _export_halves(cluster, status, output_directory)
+        _export_results(cluster, status, output_directory)
     return plan, status, value_scales
 
 
@@ -107,6 +122,7 @@ def _check_names(
     requested: list[tuple[str, str]] | None,
     label_column: str | None,
     imputed_genes: tuple[str, ...],
+    filters: Mapping[Side, CellFilter | None],
 ) -> tuple[tuple[str, ...], list[Side]]:
     """Check all names before the long preparation. Return the linked genes and the sides that have `label_column`."""
     from fedmatch.datasets.inspection import read_source_names
@@ -116,6 +132,10 @@ def _check_names(
     markers, genes = names["protein"].features, names["rna"].features
     _check_sides(markers, genes)
     find_gene_indices(genes, imputed_genes)
+    for side, cell_filter in filters.items():
+        if cell_filter is not None and cell_filter.column not in names[side].columns:
+            columns = ", ".join(names[side].columns) or "none"
+            raise InputError(f"the {side} file has no annotation column {cell_filter.column!r}; it has: {columns}")
     label_senders = [side for side in SIDES if names[side].has_shared_label]
     if label_column is not None and not label_senders:
         if any(label_column in names[side].columns for side in SIDES):
@@ -147,7 +167,7 @@ def _prepare_site(cluster: LocalCluster, path: Path, options: PrepareOptions, re
         raise InputError(f"{side} input: {error}") from error
 
 
-def _export_halves(cluster: LocalCluster, status: RunStatus, output_directory: Path) -> None:
+def _export_results(cluster: LocalCluster, status: RunStatus, output_directory: Path) -> None:
     from fedmatch.site.export import load_result
 
     with ThreadPoolExecutor() as executor:

@@ -74,10 +74,10 @@ def _check_position(expected: Position, received: Position) -> None:
 
 
 def _compute_rounds(record: RunRecord, opened: Mapping[Side, messages.Opened]) -> Procedure[RunRecord]:
-    """Continue from the last committed round that both sites hold, then have them write their cell-level halves."""
+    """Continue from the last committed round that both sites hold, then have them write their cell-level results."""
     for side, reply in opened.items():
-        if reply.objection is not None:
-            raise _convert_rejection(record, side, reply.objection)
+        if reply.rejection is not None:
+            raise _convert_rejection(record, side, reply.rejection)
     held_versions = set(opened["protein"].checkpoint_versions) & set(opened["rna"].checkpoint_versions)
     round_index = max(
         (index + 1 for index, commit in enumerate(record.commits) if commit.version in held_versions), default=0
@@ -127,7 +127,7 @@ def _compute_round(
     if solved.summary_digests != {side: transcripts[side][-1] for side in SIDES}:
         raise RejectionError("out_of_sync", f"the shard solved other summaries than those of round {round_index}")
     for side in SIDES:
-        transcripts[side].append(compute_digest(solved.halves[side]))
+        transcripts[side].append(compute_digest(solved.assignments[side]))
     commit = Commit(compute_version(round_index, position.parent_version, transcripts, solved.report), solved.report)
     if round_index < len(record.commits) and commit.version != record.commits[round_index].version:
         raise RejectionError("failed", f"the replay of round {round_index} differs from its committed version")
@@ -136,9 +136,9 @@ def _compute_round(
         side: messages.Accept(
             position,
             record,
-            solved.halves[side],
+            solved.assignments[side],
             partner_summary_digest=transcripts[partner_side][-2],
-            partner_half_digest=transcripts[partner_side][-1],
+            partner_assignment_digest=transcripts[partner_side][-1],
             report=solved.report,
         )
         for side, partner_side in PARTNER_SIDES.items()

@@ -72,7 +72,7 @@ class RoundComputation(Protocol):
     def compute_step(self, partner_arrays: bytes) -> tuple[bytes, bool]:
         """Return the arrays of the next step, and whether they are the summary."""
 
-    def compute_state(self, half: bytes) -> bytes:
+    def compute_state(self, assignment: bytes) -> bytes:
         """Return the state from which the next round starts."""
 
 
@@ -111,7 +111,7 @@ class WriteCheckpoint(Instruction, frozen=True):
 
 
 class WriteResult(Instruction, frozen=True):
-    """Compute the cell-level half from the final `checkpoint` and store it durably, unless it is already stored."""
+    """Compute the cell-level result from the final `checkpoint` and store it durably, unless it is already stored."""
 
     record: RunRecord
     checkpoint: Checkpoint

@@ -57,7 +57,7 @@ class Open(Message, frozen=True):
 class Opened(Message, frozen=True):
     record: RunRecord
     checkpoint_versions: tuple[Digest, ...]
-    objection: Rejected | None
+    rejection: Rejected | None = msgspec.field(name="objection")
     """Why the site cannot compute for this run now. It can still take part in settling the outcome."""
 
 
@@ -78,13 +78,13 @@ class StepOutput(Message, frozen=True):
 
 
 class Accept(Message, frozen=True):
-    """A site's half of a round, with everything else that the round's version covers."""
+    """A site's part of the assignment of a round, with everything else that the round's version covers."""
 
     position: Position
     record: RunRecord
-    half: bytes
+    assignment: bytes
     partner_summary_digest: Digest
-    partner_half_digest: Digest
+    partner_assignment_digest: Digest
     report: RoundReport
 
 
@@ -98,7 +98,7 @@ class Accepted(Message, frozen=True):
 
 
 class Finish(Message, frozen=True):
-    """Verify the last commit and make the cell-level half durable."""
+    """Verify the last commit and make the cell-level result durable."""
 
     record: RunRecord
 
@@ -221,7 +221,7 @@ class Solve(Message, frozen=True):
 class Solved(Message, frozen=True):
     position: Position
     summary_digests: dict[Side, Digest]
-    halves: dict[Side, bytes]
+    assignments: dict[Side, bytes]
     report: RoundReport
 
 

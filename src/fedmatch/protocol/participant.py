@@ -5,7 +5,7 @@ Invariants:
 - A step is computed only from the checkpoint of its parent version and from partner arrays of the same round.
 - A site computes each round's version itself, from what it sent and received, and acknowledges it only after the
   checkpoint is durable.
-- The cell-level half is computed only from the checkpoint of the final commit.
+- The cell-level result is computed only from the checkpoint of the final commit.
 - Nothing here needs to survive a restart: a request that does not fit is rejected, and the server repeats the round.
 """
 
@@ -46,7 +46,7 @@ class Participant:
                 case messages.Step():
                     return (yield from self._compute_step(message))
                 case messages.Accept():
-                    return (yield from self._accept_half(message))
+                    return (yield from self._accept_assignment(message))
                 case messages.Finish():
                     return (yield from self._finish_run(message))
                 case messages.Merge():
@@ -113,7 +113,7 @@ class Participant:
             return self._advance_round(current, message.partner_arrays)
         raise RejectionError("out_of_sync", f"{position} does not follow the steps computed so far")
 
-    def _accept_half(self, message: messages.Accept) -> Procedure[messages.Accepted]:
+    def _accept_assignment(self, message: messages.Accept) -> Procedure[messages.Accepted]:
         position = message.position
         current = self._get_round(position)
         if position.step_index != len(current.outputs) or not current.outputs[-1].is_summary:
@@ -121,11 +121,17 @@ class Participant:
         yield from self._store_record(message.record)
         self._check_not_stopped()
         self._round = None
-        own_digests = [compute_digest(output.arrays) for output in current.outputs] + [compute_digest(message.half)]
-        partner_digests = [*current.input_digests[1:], message.partner_summary_digest, message.partner_half_digest]
+        own_digests = [compute_digest(output.arrays) for output in current.outputs] + [
+            compute_digest(message.assignment)
+        ]
+        partner_digests = [
+            *current.input_digests[1:],
+            message.partner_summary_digest,
+            message.partner_assignment_digest,
+        ]
         transcripts = {self._side: own_digests, PARTNER_SIDES[self._side]: partner_digests}
         version = compute_version(position.round_index, current.start.parent_version, transcripts, message.report)
-        state = current.computation.compute_state(message.half)
+        state = current.computation.compute_state(message.assignment)
         checkpoint = Checkpoint(position.round_index, version, message.report.is_final, state)
         yield instructions.WriteCheckpoint(position.run_id, checkpoint)
         if checkpoint.is_final:

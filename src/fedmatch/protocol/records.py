@@ -136,6 +136,11 @@ class RunRecord(msgspec.Struct, frozen=True):
         """Why the matching of a succeeded run needs confirmation; None if its quality verdict is conclusive."""
         if not (self.has_result and self.commits):
             return None
+        if warning := self.commits[-1].report.warning:
+            return warning
+        if self.request.spec.algorithm_version > 1:
+            return None
+        # The reports of algorithm version 1 hold only the p-value.
         p_value = self.commits[0].report.metrics.get("verdict_p_value", (0.0,))[0]
         if p_value <= _MAX_CONCLUSIVE_P_VALUE:
             return None

@@ -1,4 +1,7 @@
-"""The inputs that determine a run's result, and the public report of each round."""
+"""The inputs that determine a run's result, and the public report of each round.
+
+Append new fields with a default that keeps the earlier behaviour: digests omit them at that value (see `versions.py`).
+"""
 
 from typing import Annotated, Literal
 
@@ -9,11 +12,13 @@ ALGORITHM_VERSION = 1
 
 MIN_LINK_COUNT = 5
 MAX_LINK_COUNT = 512
+MAX_FILTER_VALUE_COUNT = 256
 DEFAULT_SAMPLE_SIZE = 4000
 
 Side = Literal["protein", "rna"]
 SIDES: tuple[Side, Side] = ("protein", "rna")
 PARTNER_SIDES: dict[Side, Side] = {"protein": "rna", "rna": "protein"}
+_AnnotationText = Annotated[str, msgspec.Meta(min_length=1, max_length=256)]
 
 
 class Link(msgspec.Struct, frozen=True, array_like=True, order=True, gc=False):
@@ -30,6 +35,18 @@ class Parameters(msgspec.Struct, frozen=True):
     seed: Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)] = 0
     sample_size: Annotated[int, msgspec.Meta(ge=100)] | None = DEFAULT_SAMPLE_SIZE
     """Meta-cells per site in the early rounds; None uses all of them in every round."""
+    accept_inconclusive: bool = False
+    """Whether a run with an inconclusive quality verdict succeeds with a warning instead of failing."""
+
+
+class CellFilter(msgspec.Struct, frozen=True):
+    """Restricts a side's result to the cells whose annotation `column` has one of `values`."""
+
+    column: _AnnotationText
+    values: Annotated[tuple[_AnnotationText, ...], msgspec.Meta(min_length=1, max_length=MAX_FILTER_VALUE_COUNT)]
+
+    def __str__(self) -> str:
+        return f"{self.column}={','.join(self.values)}"
 
 
 class Spec(msgspec.Struct, frozen=True):
@@ -40,10 +57,15 @@ class Spec(msgspec.Struct, frozen=True):
     links: Annotated[tuple[Link, ...], msgspec.Meta(max_length=MAX_LINK_COUNT)]
     parameters: Parameters
     algorithm_version: int = ALGORITHM_VERSION
+    protein_where: CellFilter | None = None
+    rna_where: CellFilter | None = None
 
     def get_dataset(self, side: Side) -> str:
         """Return the digest of the dataset of `side`."""
         return self.protein_dataset if side == "protein" else self.rna_dataset
+
+    def get_filter(self, side: Side) -> CellFilter | None:
+        return self.protein_where if side == "protein" else self.rna_where
 
 
 class RoundReport(msgspec.Struct, frozen=True, gc=False):
@@ -56,3 +78,5 @@ class RoundReport(msgspec.Struct, frozen=True, gc=False):
     """In the final round, the reason why the matching must not be used; None if the quality verdict passed."""
     metrics: dict[str, tuple[float, ...]] = {}
     """Finite values for the run report, such as canonical correlations and agreement per link."""
+    warning: str | None = None
+    """In the final round of a run that accepts an inconclusive quality verdict, why the matching needs confirmation."""

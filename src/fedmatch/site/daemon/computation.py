@@ -22,5 +22,5 @@ class EncodedRound:
         message = self._steps.send(decode_arrays(partner_arrays)) if partner_arrays else next(self._steps)
         return encode_arrays(message.arrays), message.is_summary
 
-    def compute_state(self, half: bytes) -> bytes:
-        return encode_arrays(finish_round(self._steps, decode_arrays(half)))
+    def compute_state(self, assignment: bytes) -> bytes:
+        return encode_arrays(finish_round(self._steps, decode_arrays(assignment)))

@@ -42,7 +42,7 @@ class SiteHost:
     registry: DatasetRegistry
     egress: Egress
     verifier: RecordVerifier
-    on_milestone: Callable[[], None]
+    on_announcement: Callable[[], None]
     """Called when a record gains what every server has to learn: a request, a command or an outcome."""
     cell_executor: Executor | None = None
     """Shared by the passes over cells of all runs, so that the first one to start ends first."""
@@ -159,7 +159,7 @@ class SiteHost:
         records = [advance_outcome(record, record.request.get_side(self.site)) for record in records]
         changes = self.ledger.store_records(records, peer_cursor)
         for previous, record in changes:
-            if previous is None or _get_milestones(previous) != _get_milestones(record):
+            if previous is None or _get_lifecycle_fields(previous) != _get_lifecycle_fields(record):
                 self.storage.discard_obsolete_files(record)
                 with self._lock:
                     if record.has_result and not self.storage.has_result(record.run_id):
@@ -167,16 +167,16 @@ class SiteHost:
                     else:
                         self._missing_results.pop(record.run_id, None)
                 if _needs_announcement(previous, record, self.site):
-                    self.on_milestone()
+                    self.on_announcement()
         return [record for _, record in changes]
 
 
-def _get_milestones(record: RunRecord) -> tuple[object, ...]:
+def _get_lifecycle_fields(record: RunRecord) -> tuple[object, ...]:
     return record.outcome_stage, record.cancellation, record.tombstone, record.has_conflict
 
 
 def _needs_announcement(previous: RunRecord | None, record: RunRecord, site: str) -> bool:
     """Every announcement makes every server pull, so of the outcome's stages only the last is announced, once."""
-    if previous is None or _get_milestones(previous)[1:] != _get_milestones(record)[1:]:
+    if previous is None or _get_lifecycle_fields(previous)[1:] != _get_lifecycle_fields(record)[1:]:
         return True
     return record.is_settled and site == record.request.protein_site

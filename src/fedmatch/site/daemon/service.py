@@ -60,7 +60,7 @@ class _Site:
             registry,
             Egress(site, registry, self._audit_log),
             RecordVerifier(layout.directory),
-            on_milestone=lambda: self._call_on_loop(self._mark_records_changed),
+            on_announcement=lambda: self._call_on_loop(self._mark_records_changed),
             cell_executor=ThreadPoolExecutor(thread_count),
         )
         self._releases = ReleaseHandler(layout, self._host)

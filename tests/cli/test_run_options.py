@@ -1,0 +1,60 @@
+import pytest
+from typer.testing import CliRunner
+
+from fedmatch.cli import run
+from fedmatch.client import create_filter
+from fedmatch.errors import InputError
+from fedmatch.protocol.api import ReleaseStatus
+from fedmatch.protocol.spec import CellFilter
+
+
+@pytest.mark.parametrize(
+    "arguments",
+    [
+        ["submit", "--protein-site", "a", "--rna-site", "b", "--seed", "1", "--seed=2"],
+        ["submit", "--protein-site", "a", "--rna-site", "b", "--rna-where", "x=1", "--rna-where", "y=2"],
+        ["transfer-labels", "0" * 24, "--column", "a", "--column", "b"],
+        ["report", "0" * 24, "--output", "a.html", "--output", "b.html"],
+    ],
+)
+def test_repeated_option_is_an_error(arguments, tmp_path):
+    result = CliRunner().invoke(run.app, [*arguments, "--cluster", str(tmp_path)])
+    assert result.exit_code == 2
+    assert "takes one value" in result.output
+
+
+def test_repeated_genes_are_combined(monkeypatch, tmp_path):
+    requested = []
+
+    class RecordingClient:
+        def __init__(self, directory):
+            pass
+
+        def impute_genes(self, run_id, genes, on_progress):
+            requested.extend(genes)
+            return ReleaseStatus("delivered", "a", "b", 1.0)
+
+    monkeypatch.setattr(run, "Client", RecordingClient)
+    arguments = ["impute-genes", "0" * 24, "--genes", "A,B", "--genes", "C", "--cluster", str(tmp_path)]
+    assert CliRunner().invoke(run.app, arguments).exit_code == 0
+    assert requested == ["A", "B", "C"]
+
+
+@pytest.mark.parametrize(
+    ("where", "expected"),
+    [
+        ("cell type = T, B,T", CellFilter("cell type", ("B", "T"))),
+        ("ratio=a=b", CellFilter("ratio", ("a=b",))),
+        (("type", "CD4+, naive"), CellFilter("type", ("CD4+, naive",))),
+        (("cluster", [2, 1]), CellFilter("cluster", ("1", "2"))),
+        (None, None),
+    ],
+)
+def test_filter_is_parsed(where, expected):
+    assert create_filter(where, "rna") == expected
+
+
+@pytest.mark.parametrize("where", ["", "type", "type=", "=T", "type=T,,B", ("type", []), ("type", 3), {"type": "T"}])
+def test_malformed_filter_is_rejected(where):
+    with pytest.raises(InputError, match="COLUMN=V1,V2"):
+        create_filter(where, "rna")
