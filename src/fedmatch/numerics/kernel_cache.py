@@ -15,7 +15,6 @@ from pathlib import Path
 from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
-import llvmlite
 import numba
 import numpy as np
 from numba.core.caching import CompileResultCacheImpl, NullCache
@@ -50,7 +49,7 @@ class KernelCache(NullCache):
         return Path(self._serializer.locator.get_cache_path(), name)
 
     def _compute_checksum(self, payload: bytes) -> bytes:
-        versions = numba.__version__, llvmlite.__version__, np.__version__
+        versions = numba.__version__, np.__version__
         return hashlib.sha256(_compute_fingerprint(self._kernel.py_func, versions, self._kernel) + payload).digest()
 
     def load_overload(self, signature: Any, target_context: Any) -> Any:
