@@ -1,5 +1,6 @@
 """`fedmatch cluster deploy`."""
 
+import configparser
 import socket
 import subprocess
 import sys
@@ -9,7 +10,8 @@ from pathlib import Path
 import pytest
 
 from fedmatch import Client
-from fedmatch.deploy.deployment import load_inventory
+from fedmatch.deploy.deployment import Inventory, load_inventory, write_deployment
+from fedmatch.deploy.nodes import Node
 from fedmatch.errors import InputError, UnavailableError
 from fedmatch.transport.config import load_node_config
 from tests.system.commands import run_command, wait_until
@@ -22,7 +24,7 @@ def format_node(name, role, host="127.0.0.1", **fields):
 
 def list_shards(directory):
     with suppress(UnavailableError):
-        return [shard.name for overview in Client(directory).get_overviews() for shard in overview.shards]
+        return [shard.name for overview in Client(directory / "researcher").get_overviews() for shard in overview.shards]
     return None
 
 
@@ -52,6 +54,24 @@ def test_start_scripts_form_a_cluster_that_a_shard_joins_later(tmp_path):
             process.terminate()
             process.wait()
     assert (directory / "nodes/hub/certificate.pem").read_bytes() == certificate
+
+
+@pytest.fixture(scope="module")
+def deployment(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("deployment")
+    write_deployment(Inventory((Node("hub", "server", "127.0.0.1", port=1),)), directory)
+    return directory
+
+
+def test_researcher_directory_holds_no_other_private_key(deployment):
+    keys = [path.read_bytes() for path in (deployment / "researcher").rglob("*") if b"PRIVATE" in path.read_bytes()]
+    assert keys == [(deployment / "key.pem").read_bytes()]
+
+
+def test_systemd_unit_has_no_start_limit(deployment):
+    unit = configparser.ConfigParser(interpolation=None)
+    unit.read(deployment / "nodes/hub/fedmatch-hub.service")
+    assert (unit["Unit"]["StartLimitIntervalSec"], unit["Service"]["Restart"]) == ("0", "always")
 
 
 @pytest.mark.parametrize(

@@ -64,9 +64,10 @@ def deploy_consortium(
     directory: _Directory,
 ) -> None:
     """Write each machine's configuration, certificate, start script and systemd unit. Repeat it to add nodes."""
-    from fedmatch.deploy.deployment import load_inventory, write_deployment
+    from fedmatch.deploy.deployment import RESEARCHER_DIRECTORY_NAME, load_inventory, write_deployment
 
     inventory = load_inventory(inventory_path)
     write_deployment(inventory, directory)
     print(f"Wrote {len(inventory.nodes)} node directories to {directory / 'nodes'}.")
     print(f"Copy each to {inventory.install_directory}/NAME on its host, and run its start.sh or install its unit.")
+    print(f"Give the researcher only {directory / RESEARCHER_DIRECTORY_NAME}: the rest holds the CA's and nodes' keys.")

@@ -9,9 +9,11 @@ import msgspec
 
 from fedmatch.deploy.nodes import Node, create_nodes, get_node_directory, get_start_arguments
 from fedmatch.errors import InputError
-from fedmatch.storage.files import write_file
-from fedmatch.transport.config import NodeConfig
+from fedmatch.pki.identity import CA_FILE, CERTIFICATE_FILE, CRL_FILE, KEY_FILE
+from fedmatch.storage.files import create_directory, write_file
+from fedmatch.transport.config import CONFIG_FILE, NodeConfig
 
+RESEARCHER_DIRECTORY_NAME = "researcher"
 _MAX_NODE_COUNT = 2000
 _SafePath = Annotated[str, msgspec.Meta(pattern=r"\A/[\w./-]+\Z")]
 """An absolute path that needs no quoting in a systemd unit."""
@@ -21,12 +23,15 @@ _UNIT = """\
 Description=fedmatch {role} {name}
 After=network-online.target
 Wants=network-online.target
+StartLimitIntervalSec=0
 
 [Service]
 User={user}
 ExecStart={command}
 Restart=always
 RestartSec=1
+CacheDirectory=fedmatch
+Environment=NUMBA_CACHE_DIR=%C/fedmatch
 MemoryMax=90%
 LimitNOFILE=16384
 UMask=0077
@@ -68,9 +73,18 @@ def load_inventory(path: Path) -> Inventory:
         raise InputError(f"cannot load the inventory {path}: {error}") from error
 
 
+def _write_researcher_directory(directory: Path) -> None:
+    """Copy the researcher's files out of `directory`, which also holds the keys of the CA and of the nodes."""
+    create_directory(researcher_directory := directory / RESEARCHER_DIRECTORY_NAME)
+    for name in (KEY_FILE, CERTIFICATE_FILE, CA_FILE, CRL_FILE, CONFIG_FILE):
+        if name == CONFIG_FILE or not (researcher_directory / name).exists():
+            write_file(researcher_directory / name, (directory / name).read_bytes())
+
+
 def write_deployment(inventory: Inventory, directory: Path) -> None:
     defaults = NodeConfig(listen_host=inventory.listen_host, round_deadline_seconds=inventory.round_deadline_seconds)
     create_nodes(directory, inventory.nodes, defaults)
+    _write_researcher_directory(directory)
     for node in inventory.nodes:
         arguments = get_start_arguments(node.role, Path(inventory.install_directory, node.name))
         command = shlex.join([inventory.executable, *arguments])
