@@ -1,0 +1,94 @@
+"""Extracts the directories that an earlier release wrote, so that the current code can open them."""
+
+import json
+import re
+import sys
+import tarfile
+from dataclasses import dataclass
+from pathlib import Path
+
+import anndata
+
+from fedmatch.deploy.local import MANIFEST_NAME, LocalCluster, _find_free_ports
+from fedmatch.deploy.nodes import get_node_directory, get_start_arguments
+from fedmatch.pki.authority import create_authority, issue_node
+from fedmatch.pki.identity import CA_FILE
+
+ARCHIVED_RESULTS = (
+    ("released", "protein"),
+    ("released", "rna"),
+    ("succeeded", "protein"),
+    ("succeeded", "rna"),
+    ("removed_by_steward", "rna"),
+)
+"""The run and the site of each result. `expected/RUN-SITE.h5ad` is the export that the archived release gave."""
+
+
+@dataclass(frozen=True)
+class Archive:
+    """A stopped consortium: the sites protein and rna, server-1, server-2 and shard-1.
+
+    `directory` is also the researcher's. It holds the source files in sources/, and in expected/ the exports and the
+    output of `site audit`, `site runs` and `site datasets`. Both sites publish the dataset "cells"; the protein site
+    also has the unpublished "table". The runs are:
+
+    - released: both sites hold the labels "label", and the protein site also "gaps" and five genes
+    - succeeded, failed, refused, cancelled
+    - removed: by its researcher
+    - removed_by_steward: at the protein site only
+    - paused: the RNA site was killed after the second round
+    """
+
+    directory: Path
+    run_ids: dict[str, str]
+    versions: dict[str, str | None]
+    links: list[tuple[str, str]]
+
+    def get_node_directory(self, name):
+        return get_node_directory(self.directory, name)
+
+    def get_cluster(self):
+        """Return the nodes as processes of the current code, for `start_cluster`."""
+        return LocalCluster(self.directory)
+
+    def read_export(self, run_name, site):
+        return anndata.read_h5ad(self.directory / "expected" / f"{run_name}-{site}.h5ad")
+
+
+def extract_archive(directory, release="0.1.0"):
+    """Extract into `directory` and replace what depends on the machine or the date: paths, ports and certificates."""
+    with tarfile.open(Path(__file__).with_name(f"{release}.tar.xz")) as file:
+        file.extractall(directory, filter="tar")
+    description = json.loads((directory / "archive.json").read_text())
+    for path in directory.rglob("*.json"):
+        path.write_text(path.read_text().replace(description["directory"], json.dumps(str(directory))[1:-1]))
+    _replace_ports(directory)
+    _renew_certificates(directory, description["roles"])
+    _write_manifest(directory, description["roles"])
+    return Archive(directory, description["run_ids"], description["versions"], list(map(tuple, description["links"])))
+
+
+def _replace_ports(directory):
+    old_ports = re.findall(r"127\.0\.0\.1:(\d+)", (directory / "node.toml").read_text())
+    ports = dict(zip(old_ports, map(str, _find_free_ports(len(old_ports))), strict=True))
+    for path in directory.rglob("node.toml"):
+        path.write_text(re.sub(r"\d+", lambda match: ports.get(match[0], match[0]), path.read_text()))
+
+
+def _renew_certificates(directory, roles):
+    """The CA keeps its key, and with it its name, so the signatures in the stored records stay valid."""
+    (directory / "authority" / CA_FILE).unlink()
+    create_authority(directory / "authority")
+    issue_node(directory / "authority", directory, "researcher", "researcher")
+    for name, role in roles.items():
+        issue_node(directory / "authority", get_node_directory(directory, name), name, role)
+
+
+def _write_manifest(directory, roles):
+    processes = []
+    for name, role in roles.items():
+        node_directory = get_node_directory(directory, name)
+        command = [sys.executable, "-m", "fedmatch", *get_start_arguments(role, node_directory)]
+        directories = {"node_directory": str(node_directory), "data_directory": str(node_directory / "data")}
+        processes.append({"name": name, "role": role, "pid": None, "command": command, **directories})
+    (directory / MANIFEST_NAME).write_text(json.dumps({"processes": processes, "format_version": 1}))

@@ -1,0 +1,61 @@
+"""The steward's commands on the directories of an earlier release, which no current daemon has opened."""
+
+import json
+
+import anndata
+import pandas as pd
+import pytest
+
+import fedmatch
+from fedmatch.errors import InputError, UnavailableError
+from fedmatch.protocol.spec import SIDES
+from fedmatch.site.export import export_result, load_result
+from tests.archives.archive import ARCHIVED_RESULTS
+from tests.archives.exports import assert_same_export
+from tests.system.commands import run_command
+
+
+@pytest.mark.parametrize(("run_name", "site"), ARCHIVED_RESULTS)
+def test_result_exports_the_same_values(archive, run_name, site, tmp_path):
+    export_result(archive.get_node_directory(site), archive.run_ids[run_name], tmp_path / "result.h5ad")
+    assert_same_export(anndata.read_h5ad(tmp_path / "result.h5ad"), archive.read_export(run_name, site))
+
+
+@pytest.mark.parametrize(("suffix", "read_table"), [("csv", pd.read_csv), ("parquet", pd.read_parquet)])
+def test_table_has_the_same_values(archive, suffix, read_table, tmp_path):
+    name = f"released-protein.{suffix}"
+    export_result(archive.get_node_directory("protein"), archive.run_ids["released"], tmp_path / name)
+    expected = read_table(archive.directory / "expected" / name)
+    pd.testing.assert_frame_equal(read_table(tmp_path / name)[expected.columns], expected, check_exact=True)
+
+
+def test_annotate_reads_the_directory_and_the_old_export(archive):
+    expected = archive.read_export("released", "protein")
+    directory, run_id = archive.get_node_directory("protein"), archive.run_ids["released"]
+    for arguments in ((directory, run_id), (archive.directory / "expected" / "released-protein.h5ad",)):
+        data = anndata.read_h5ad(archive.directory / "sources" / "protein.h5ad")
+        fedmatch.annotate(data, *arguments)
+        assert_same_export(data, expected)
+
+
+def test_runs_without_a_result_name_the_cause(archive):
+    causes = {name: name for name in ("failed", "refused", "cancelled", "removed")} | {"removed_by_steward": "removed"}
+    for run_name, cause in causes.items():
+        with pytest.raises(InputError, match=cause):
+            load_result(archive.get_node_directory("protein"), archive.run_ids[run_name])
+    with pytest.raises(UnavailableError, match="not succeeded"):
+        load_result(archive.get_node_directory("protein"), archive.run_ids["paused"])
+
+
+def parse_rows(text):
+    rows = json.loads(text) if text.startswith("[") else map(json.loads, text.splitlines())
+    return [{name: value for name, value in row.items() if name != "submitted_at"} for row in rows]  # In local time.
+
+
+@pytest.mark.parametrize("site", SIDES)
+@pytest.mark.parametrize("listing", ["audit", "runs", "datasets"])
+def test_listing_keeps_every_row_and_field(archive, listing, site):
+    expected = parse_rows((archive.directory / "expected" / f"{listing}-{site}.json").read_text())
+    actual = parse_rows(run_command("site", listing, "--directory", archive.get_node_directory(site), "--json").stdout)
+    assert len(actual) >= len(expected) > 0
+    assert [{name: row[name] for name in fields} for row, fields in zip(actual, expected, strict=False)] == expected

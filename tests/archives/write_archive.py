@@ -1,0 +1,219 @@
+"""Writes the archive of the installed release: the directories of a small consortium, and what its commands print.
+
+Run it with the Python of the release, which the script uses only through its command line and `fedmatch.Client`:
+
+    PYTHON tests/archives/write_archive.py tests/archives/VERSION.tar.xz
+
+The data is synthetic, and the keys protect nothing.
+"""
+
+import json
+import re
+import shutil
+import signal
+import socket
+import subprocess
+import sys
+import tarfile
+import tempfile
+import time
+from pathlib import Path
+
+import anndata
+import numpy as np
+import pandas as pd
+
+import fedmatch
+
+CELL_COUNT = 2000
+SIDES = ("protein", "rna")
+SERVERS = ("server-1", "server-2")
+ROLES = {"server-1": "server", "server-2": "server", "shard-1": "shard", "protein": "site", "rna": "site"}
+POLICY = """\
+researchers = ["researcher"]
+partners = ["*"]
+datasets = ["cells"]
+linkable_features = ["*"]
+released_labels = ["*"]
+released_genes = ["*"]
+min_metacell_size = 10
+min_metacell_donors = 1
+format_version = 1
+"""
+
+
+def run_command(*arguments):
+    command = [sys.executable, "-m", "fedmatch", *map(str, arguments)]
+    return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
+
+
+def wait_until(condition):
+    deadline = time.monotonic() + 300
+    while not condition():
+        assert time.monotonic() < deadline
+        time.sleep(0.02)
+
+
+def write_sources(directory):
+    """Write small sources, each with one cell without counts, and return the links."""
+    with tempfile.TemporaryDirectory() as simulated:
+        run_command("simulate", "--cells", CELL_COUNT, "--seed", 1, "--output", simulated)
+        protein, rna = (anndata.read_h5ad(Path(simulated, f"{side}.h5ad")) for side in SIDES)
+        links = list(pd.read_csv(Path(simulated, "links.csv")).itertuples(index=False, name=None))
+    frequent_genes = rna.var_names[np.argsort(-rna.X.getnnz(axis=0), kind="stable")[:150]]
+    rna = rna[:, rna.var_names.isin([*frequent_genes, *(gene for _, gene in links)])].copy()
+    protein.X[7] = 0
+    rna.X.data[rna.X.indptr[7] : rna.X.indptr[8]] = 0
+    rna.obs["gaps"] = np.where(rna.obs["label"] == rna.obs["label"].value_counts().index[0], "=1+1", None)
+    directory.mkdir()
+    protein.write_h5ad(directory / "protein.h5ad")
+    rna.write_h5ad(directory / "rna.h5ad")
+    protein[:400].to_df().to_csv(directory / "protein.csv", index_label="cell")
+    return links
+
+
+def find_free_port():
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        return listener.getsockname()[1]
+
+
+def create_nodes(root):
+    """Create the nodes as the tutorial does, in the layout of `fedmatch cluster up`."""
+    ports = {name: find_free_port() for name in SERVERS}
+    servers = [option for name in SERVERS for option in ("--server", f"{name}=https://127.0.0.1:{ports[name]}")]
+    authority = ("--authority", root / "authority")
+    run_command("certs", "init", *authority)
+    for name, role in (ROLES | {"researcher": "researcher"}).items():
+        directory = root if role == "researcher" else root / "nodes" / name
+        options = ("--port", ports[name]) if role == "server" else servers
+        run_command("init", role, "--directory", directory, "--name", name, *options)
+        bundle = directory / "bundle.pem"
+        run_command(
+            "certs", "sign", directory / "request.pem", *authority, "--name", name, "--role", role, "--output", bundle
+        )
+        run_command("certs", "install", bundle, "--directory", directory)
+        bundle.unlink()
+        config = (directory / "node.toml").read_text()
+        config = re.sub(r"(?m)^round_deadline_seconds = .*\n", "", config)
+        (directory / "node.toml").write_text("round_deadline_seconds = 10.0\n" + config)
+    for side in SIDES:
+        directory = root / "nodes" / side
+        (directory / "policy.toml").write_text(POLICY)
+        options = ("--directory", directory, "--side", side, "--name", "cells", "--donor-column", "donor")
+        run_command("site", "prepare", root / "sources" / f"{side}.h5ad", *options)
+    options = ("--directory", root / "nodes" / "protein", "--side", "protein", "--name", "table")
+    run_command("site", "prepare", root / "sources" / "protein.csv", *options)
+
+
+def start_node(root, name):
+    subcommand = ("site", "serve") if ROLES[name] == "site" else (ROLES[name],)
+    command = [sys.executable, "-m", "fedmatch", *subcommand, "--directory", root / "nodes" / name]
+    return subprocess.Popen(command, stderr=subprocess.DEVNULL)
+
+
+def is_ready(client):
+    try:
+        return all(len(client.plan_run(*SIDES).links.links) for _ in range(8))
+    except fedmatch.errors.FedmatchError:
+        return False
+
+
+def complete_runs(root, client, links):
+    """Return the ids of ended runs of every kind, by name."""
+
+    def complete_run(expected_state, **options):
+        status = client.wait_for_run(client.submit_run(*SIDES, **options).run_id)
+        assert status.state == expected_state, status
+        return status.run_id
+
+    markers, genes = zip(*links, strict=True)
+    run_ids = {
+        "released": complete_run("succeeded"),
+        "succeeded": complete_run("succeeded", seed=1, sample_size=100),
+        "failed": complete_run("failed", links=zip(markers, genes[7:] + genes[:7], strict=True)),
+        "refused": complete_run("refused", links=links[:4]),
+        "removed": complete_run("succeeded", seed=2),
+        "removed_by_steward": complete_run("succeeded", seed=3),
+    }
+    for name in ("released", "removed", "removed_by_steward"):
+        client.transfer_labels(run_ids[name], "gaps")
+        client.transfer_labels(run_ids[name], "label")
+    client.transfer_labels(run_ids["released"], "label", sender="protein")
+    client.impute_genes(run_ids["released"], genes[:3])
+    client.impute_genes(run_ids["released"], genes[2:5])
+    client.remove_run(run_ids["removed"])
+    wait_until(lambda: not list(root.glob(f"nodes/*/*/*/{run_ids['removed']}")))
+    run_command("site", "remove-run", run_ids["removed_by_steward"], "--directory", root / "nodes" / "protein")
+    return run_ids
+
+
+def interrupt_runs(client, processes):
+    """Return the ids of a cancelled run, and of a run that the RNA site's exit has paused after a committed round."""
+    shard = processes["shard-1"]
+    shard.send_signal(signal.SIGSTOP)
+    cancelled = client.submit_run(*SIDES, seed=4).run_id
+    client.cancel_run(cancelled)
+    assert client.wait_for_run(cancelled).state == "cancelled"
+    paused = client.submit_run(*SIDES, seed=5).run_id
+
+    def advance_briefly():
+        shard.send_signal(signal.SIGCONT)
+        time.sleep(0.003)
+        shard.send_signal(signal.SIGSTOP)
+        return client.get_status(paused).rounds >= 2
+
+    wait_until(advance_briefly)
+    processes["rna"].kill()
+    shard.send_signal(signal.SIGCONT)
+    wait_until(lambda: client.get_status(paused).state == "paused")
+    return {"cancelled": cancelled, "paused": paused}
+
+
+def write_outputs(root, run_ids):
+    """Write the exports and listings of the stopped sites. A copy keeps their files as the processes left them."""
+    output_directory = root / "expected"
+    output_directory.mkdir()
+    with tempfile.TemporaryDirectory() as copies:
+        for side in SIDES:
+            options = ("--directory", shutil.copytree(root / "nodes" / side, Path(copies, side)))
+            exports = [("released", "h5ad"), ("succeeded", "h5ad")]
+            exports += [("removed_by_steward", "h5ad")] if side == "rna" else []
+            exports += [("released", "csv"), ("released", "parquet")] if side == "protein" else []
+            for name, suffix in exports:
+                output = output_directory / f"{name}-{side}.{suffix}"
+                run_command("site", "export", run_ids[name], *options, "--output", output)
+            for listing in ("audit", "runs", "datasets"):
+                output = output_directory / f"{listing}-{side}.json"
+                output.write_text(run_command("site", listing, *options, "--json"))
+
+
+def remove_owner(member):
+    member.uid, member.gid, member.uname, member.gname = 0, 0, "", ""
+    return member
+
+
+def write_archive(archive_path):
+    with tempfile.TemporaryDirectory(prefix="fedmatch-archive-") as name:
+        root = Path(name)
+        links = write_sources(root / "sources")
+        create_nodes(root)
+        processes = {name: start_node(root, name) for name in ROLES}
+        try:
+            client = fedmatch.Client(root)
+            wait_until(lambda: is_ready(client))
+            run_ids = complete_runs(root, client, links) | interrupt_runs(client, processes)
+            versions = {name: client.get_status(run_id).version for name, run_id in run_ids.items()}
+        finally:
+            for process in processes.values():
+                process.terminate()
+                process.send_signal(signal.SIGCONT)
+                process.wait()
+        write_outputs(root, run_ids)
+        description = {"directory": str(root), "roles": ROLES, "run_ids": run_ids, "versions": versions, "links": links}
+        (root / "archive.json").write_text(json.dumps(description))
+        with tarfile.open(archive_path, "w:xz", preset=9) as archive:
+            archive.add(root, ".", filter=remove_owner)
+
+
+if __name__ == "__main__":
+    write_archive(Path(sys.argv[1]))
