@@ -2,11 +2,18 @@ import base64
 import json
 import stat
 
+import numpy as np
 import pytest
 
 from fedmatch.datasets.prepared import load_dataset, verify_dataset
 from fedmatch.errors import InputError
-from tests.datasets.preparation.fixtures import generate_counts, prepare_matrix
+from tests.datasets.preparation.fixtures import (
+    generate_counts,
+    get_feature_names,
+    prepare_file,
+    prepare_matrix,
+    write_matrix,
+)
 
 
 @pytest.fixture
@@ -53,3 +60,11 @@ def test_edited_manifest_is_refused(dataset, edit_manifest, message):
     path.write_text(json.dumps(manifest))
     with pytest.raises(InputError, match=message):
         load_dataset(dataset.directory)
+
+
+def test_donors_and_feature_names_are_stored(tmp_path):
+    donors = np.array(["b", "c", "a"] * 100)
+    dataset = prepare_file(write_matrix(tmp_path, generate_counts(300)[0], donor=donors), donor_column="donor")
+    assert dataset.donor_names == ("a", "b", "c")
+    assert np.array(dataset.donor_names)[dataset.restore_input_order(dataset.cell_donors)].tolist() == donors.tolist()
+    assert list(dataset.feature_names) == get_feature_names(30)

@@ -2,6 +2,7 @@
 
 import hashlib
 import hmac
+from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -10,18 +11,22 @@ import msgspec
 import numpy as np
 
 from fedmatch.arrays import Array
+from fedmatch.datasets.floors import Floors
 from fedmatch.datasets.options import PrepareOptions
 from fedmatch.datasets.sources.scale import ValueScale
 from fedmatch.errors import InputError
 from fedmatch.protocol.spec import Side
 from fedmatch.storage.files import sync_path, write_file
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
+INPUT_ORDER_ARRAYS = ("coordinates",)
+STORED_ORDER_ARRAYS = ("cell_components", "cell_donors", "cell_hashes", "is_duplicate")
+"""With `INPUT_ORDER_ARRAYS` and the cell names, the arrays that hold data of single cells, one in each row."""
 _MANIFEST_NAME = "manifest.json"
 
 
-class Description(msgspec.Struct, frozen=True):
-    """Everything that the digest covers."""
+class Description(msgspec.Struct, frozen=True, omit_defaults=True):
+    """Everything that the digest covers. Format version 1 has only the fields without a default."""
 
     side: Side
     value_scale: ValueScale
@@ -31,9 +36,14 @@ class Description(msgspec.Struct, frozen=True):
     linkable_features: tuple[str, ...]
     checksums: dict[str, str]
     """The SHA-256 of the data type, shape and content of each array."""
+    floors: Floors | None = None
+    shared_metacell_count: int | None = None
+    source_hash: bytes | None = None
+    feature_names: tuple[str, ...] = ()
+    donor_names: tuple[str, ...] = ()
 
-    def compute_digest(self, secret: bytes) -> str:
-        return hmac.new(secret, msgspec.json.encode([FORMAT_VERSION, self], order="sorted"), "sha256").hexdigest()
+    def compute_digest(self, secret: bytes, format_version: int = FORMAT_VERSION) -> str:
+        return hmac.new(secret, msgspec.json.encode([format_version, self], order="sorted"), "sha256").hexdigest()
 
 
 class _Header(msgspec.Struct, frozen=True):
@@ -50,9 +60,10 @@ class _Manifest(_Header, frozen=True):
 
 @dataclass(frozen=True, eq=False)
 class PreparedDataset:
-    """An immutable dataset whose arrays are read-only memory maps. docs/preparation.md describes each field."""
+    """An immutable dataset. docs/preparation.md describes each field."""
 
     directory: Path
+    format_version: int
     digest: str
     secret: bytes
     source_path: Path
@@ -64,6 +75,14 @@ class PreparedDataset:
     min_metacell_donors: int
     linkable_features: tuple[str, ...]
     checksums: dict[str, str]
+    floors: Floors
+    shared_metacell_count: int
+    """Only the first this many meta-cells may leave the site; their neighbours are among them. The rest are local."""
+    source_hash: bytes
+    feature_names: tuple[str, ...]
+    """Every feature of the source; empty in format version 1."""
+    donor_names: tuple[str, ...]
+    """Sorted; empty without a donor column and in format version 1."""
     linkable_values: Array
     metacell_components: Array
     neighbors: Array
@@ -76,6 +95,11 @@ class PreparedDataset:
     cell_name_offsets: Array
     cell_name_bytes: Array
     coordinates: Array | None = None
+    cell_donors: Array | None = None
+    """int32[cell] in stored order: an index into `donor_names`."""
+    cell_hashes: Array | None = None
+    is_duplicate: Array | None = None
+    feature_backgrounds: Array | None = None
 
     def __repr__(self) -> str:
         return f"PreparedDataset(digest={self.digest!r})"  # The default would put the secret into logs.
@@ -87,6 +111,25 @@ class PreparedDataset:
     @property
     def metacell_count(self) -> int:
         return len(self.metacell_components)
+
+    @property
+    def shared_cell_count(self) -> int:
+        """The cells of the shared meta-cells. Publishing `cell_count` would reveal the number of local cells."""
+        return int(self.metacell_offsets[self.shared_metacell_count])
+
+    def find_contributing_metacells(self) -> Array:
+        """Return the int32 shared meta-cell of each input row; -1 for empty, duplicate and local cells."""
+        stored = np.repeat(np.arange(self.metacell_count, dtype=np.int32), np.diff(self.metacell_offsets[:]))
+        stored[min(self.shared_cell_count, self.cell_count - self.empty_cell_count) :] = -1
+        if self.is_duplicate is not None:
+            stored[self.is_duplicate[:]] = -1
+        return self.restore_input_order(stored)
+
+    def restore_input_order(self, values: Array) -> Array:
+        """Return `values`, which has one row for each cell in stored order, in the order of the source."""
+        restored = np.empty_like(values)
+        restored[self.cell_order[:]] = values
+        return restored
 
     def read_cell_names(self) -> Any:
         """Return the cell names in input order, as a pyarrow string array."""
@@ -122,23 +165,37 @@ def write_manifest(
     write_file(directory / _MANIFEST_NAME, msgspec.json.format(msgspec.json.encode(manifest)))
 
 
-def load_dataset(directory: Path) -> PreparedDataset:
-    """Open the dataset in `directory`. This checks the manifest, but does not read the arrays."""
+def load_dataset(directory: Path, open_array: Callable[[str, str], Any] | None = None) -> PreparedDataset:
+    """Open the dataset in `directory`. This checks the manifest, but does not read the arrays.
+
+    `open_array` receives the name and the checksum of each array; by default the files are mapped read-only.
+    """
+
+    def map_array(name: str, checksum: str) -> Array:
+        return np.asarray(np.load(directory / f"{name}.npy", mmap_mode="r"))
+
     try:
         data = (directory / _MANIFEST_NAME).read_bytes()
         format_version = msgspec.json.decode(data, type=_Header).format_version
-        if format_version != FORMAT_VERSION:
-            raise ValueError(f"its format version is {format_version}, expected {FORMAT_VERSION}")
+        if format_version not in (1, FORMAT_VERSION):
+            raise ValueError(f"its format version is {format_version}, expected 1 or {FORMAT_VERSION}")
         manifest = msgspec.json.decode(data, type=_Manifest)
         description = manifest.description
-        if description.compute_digest(manifest.secret) != manifest.digest:
+        if description.compute_digest(manifest.secret, format_version) != manifest.digest:
             raise ValueError("its manifest does not match its digest")
-        arrays = {name: np.asarray(np.load(directory / f"{name}.npy", mmap_mode="r")) for name in description.checksums}
+        arrays = {name: (open_array or map_array)(name, checksum) for name, checksum in description.checksums.items()}
     except (OSError, EOFError, ValueError, msgspec.DecodeError) as error:
         raise InputError(f"cannot load the prepared dataset {directory}: {error}; prepare it again") from error
     fields: dict[str, Any] = msgspec.structs.asdict(description) | arrays
+    if format_version == 1:
+        fields |= {
+            "floors": Floors(description.min_metacell_size, max(description.min_metacell_donors, 1)),
+            "shared_metacell_count": len(arrays["metacell_components"]),
+            "source_hash": manifest.secret,
+        }
+    source_path = Path(manifest.source_path)
     return PreparedDataset(
-        directory, manifest.digest, manifest.secret, Path(manifest.source_path), manifest.options, **fields
+        directory, format_version, manifest.digest, manifest.secret, source_path, manifest.options, **fields
     )
 
 

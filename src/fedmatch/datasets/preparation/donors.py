@@ -19,13 +19,18 @@ _PRIOR_CELL_COUNT = 20
 
 
 def read_donors(source: CellSource, donor_column: str) -> Array:
-    """Return each cell's donor as an int32 code, numbered by first appearance."""
+    return read_named_donors(source, donor_column)[0]
+
+
+def read_named_donors(source: CellSource, donor_column: str) -> tuple[Array, tuple[str, ...]]:
+    """Return each cell's donor as an int32 index into the sorted donor names, and those names."""
     if donor_column not in source.column_names:
         raise InputError(f"donor column {donor_column!r} does not exist; the columns are {list(source.column_names)}")
-    donors, _ = source.read_column(donor_column).factorize()
+    donors, values = source.read_column(donor_column).factorize()
     if (donors < 0).any():
         raise InputError(f"donor column {donor_column!r} has no value for {np.count_nonzero(donors < 0)} cells")
-    return donors.astype(np.int32)
+    names, indices = np.unique([str(value) for value in values], return_inverse=True)
+    return indices.astype(np.int32)[donors], tuple(names.tolist())
 
 
 def count_donors(partition: Partition, donors: Array) -> Array:

@@ -9,11 +9,12 @@ from pathlib import Path
 import numpy as np
 
 from fedmatch.arrays import Array
+from fedmatch.datasets.floors import Floors
 from fedmatch.datasets.options import MIN_METACELL_COUNT, PrepareOptions
 from fedmatch.datasets.preparation.blocks import Block
 from fedmatch.datasets.preparation.components import fit_projection, project_cells
 from fedmatch.datasets.preparation.denoising import denoise_cells
-from fedmatch.datasets.preparation.donors import count_donors, merge_metacells, read_donors, remove_donor_offsets
+from fedmatch.datasets.preparation.donors import count_donors, merge_metacells, read_named_donors, remove_donor_offsets
 from fedmatch.datasets.preparation.graph import find_neighbors
 from fedmatch.datasets.preparation.normalization import (
     Normalization,
@@ -72,7 +73,7 @@ def verify_source(
     workers = Workers(thread_count, report_progress)
     if source.cell_count != dataset.cell_count or not hmac.compare_digest(
         scan_source(source, source.read_cell_names(), dataset.value_scale, workers).content_hash,
-        dataset.secret,
+        dataset.source_hash,
     ):
         raise InputError(f"the source differs from the content that dataset {dataset.digest} was prepared from")
 
@@ -156,7 +157,9 @@ def _write_arrays(
         raise InputError(f"the matrix is empty: it has {source.cell_count} cells and {feature_count} features")
     _check_cell_count(source.cell_count, "cells", options)
     linkable_indices = _get_linkable_indices(source, options)
-    donors = None if options.donor_column is None else read_donors(source, options.donor_column)
+    donors, donor_names = (
+        (None, ()) if options.donor_column is None else read_named_donors(source, options.donor_column)
+    )
     cell_names = source.read_cell_names()
     name_offsets, name_bytes = encode_cell_names(cell_names)
     store_arrays(cell_name_offsets=name_offsets, cell_name_bytes=name_bytes)
@@ -190,6 +193,8 @@ def _write_arrays(
         size_weights=normalization.size_weights,
         feature_factors=normalization.feature_factors,
     )
+    if donors is not None:
+        store_arrays(cell_donors=donors[cell_order])
     del components
     store_arrays(linkable_values=_average_features(source, normalization, linkable_indices, partition, workers))
     description = Description(
@@ -200,5 +205,10 @@ def _write_arrays(
         min_metacell_donors=0 if donors is None else int(count_donors(partition, donors).min()),
         linkable_features=tuple(source.feature_names[index] for index in linkable_indices),
         checksums=checksums,
+        floors=Floors(options.min_metacell_size, options.min_metacell_donors),
+        shared_metacell_count=len(centroids),
+        source_hash=secret,
+        feature_names=source.feature_names,
+        donor_names=donor_names,
     )
     return description, secret
