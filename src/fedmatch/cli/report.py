@@ -48,7 +48,8 @@ def write_report(
         cells = _load_cells(site_directory, run_id, label_column)
         cell_summary, maps = summarize_cells(cells), draw_maps(cells)
     output_path = output_path or Path(f"report-{run.run_id}.html")
-    write_file(output_path, render_report(run, cell_summary, maps).encode(), mode=0o666)
+    mode = 0o666 if site_directory is None else 0o600
+    write_file(output_path, render_report(run, cell_summary, maps).encode(), mode=mode)
     if as_json:
         print_json(msgspec.structs.asdict(run) | {"cells": cell_summary, "output": str(output_path)})
     else:

@@ -2,6 +2,7 @@
 
 import fcntl
 import os
+import shutil
 import uuid
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -30,8 +31,7 @@ def create_directory(directory: Path) -> None:
 
 
 @contextmanager
-def replace_file(path: Path) -> Iterator[Path]:
-    """Yield a temporary path that replaces `path` atomically and durably unless the block raises an exception."""
+def _rename_on_success(path: Path) -> Iterator[Path]:
     temporary_path = path.with_name(f".{path.name}.{uuid.uuid4().hex}.tmp")
     try:
         yield temporary_path
@@ -42,13 +42,42 @@ def replace_file(path: Path) -> Iterator[Path]:
     sync_path(path.parent)
 
 
+@contextmanager
+def replace_file(path: Path) -> Iterator[Path]:
+    """Yield an empty file of mode 0600, which replaces `path` atomically and durably unless the block raises."""
+    with _rename_on_success(path) as temporary_path:
+        temporary_path.touch(mode=0o600, exist_ok=False)
+        yield temporary_path
+
+
 def write_file(path: Path, *parts: bytes, mode: int = 0o600) -> None:
     """Replace `path` with the concatenation of `parts` atomically and durably."""
     with (
-        replace_file(path) as temporary_path,
+        _rename_on_success(path) as temporary_path,
         os.fdopen(os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode), "wb") as file,
     ):
         file.writelines(parts)
+
+
+def copy_file(source: Path, target: Path) -> None:
+    """Replace `target` with a copy of `source` atomically and durably."""
+    with replace_file(target) as temporary_path:
+        shutil.copyfile(source, temporary_path)
+
+
+def delete_directory(directory: Path) -> None:
+    """Delete `directory` with its content durably, if it exists."""
+    if directory.exists():
+        shutil.rmtree(directory)
+        sync_path(directory.parent)
+
+
+@contextmanager
+def lock_file(path: Path, *, is_blocking: bool = True) -> Iterator[None]:
+    """Hold an exclusive lock on `path`. Unless `is_blocking`, raise `BlockingIOError` if it has another holder."""
+    with os.fdopen(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
+        fcntl.flock(file, fcntl.LOCK_EX if is_blocking else fcntl.LOCK_EX | fcntl.LOCK_NB)
+        yield
 
 
 def lock_directory(directory: Path) -> None:

@@ -1,14 +1,18 @@
 """The files of a site.
 
 The node directory holds what the steward configures: credentials, policy and the dataset registrations. Everything in
-the data directory can be recomputed, except for what is also written to the mirror directory.
+the data directory can be recomputed, except for what is also written to the mirror directory. Tombstones, which record
+removals and withdrawals, are in all three, so that restoring an old backup of one or two of them undoes nothing.
 """
 
 from dataclasses import dataclass
+from functools import cached_property
 from pathlib import Path
 
 from fedmatch.errors import InputError
 from fedmatch.transport.config import CONFIG_FILE, NodeConfig, load_node_config
+
+REMOVED_RUNS = "removed-runs"
 
 
 @dataclass(frozen=True)
@@ -28,7 +32,7 @@ class SiteLayout:
     def data_directory(self) -> Path:
         return self.directory / self.config.data_directory
 
-    @property
+    @cached_property
     def mirror_directory(self) -> Path:
         if self.config.mirror_directory is None:
             raise InputError(f"{self.directory / CONFIG_FILE} must set mirror_directory, preferably on a second disk")
@@ -41,9 +45,25 @@ class SiteLayout:
     def release_directories(self) -> tuple[Path, Path]:
         return self.data_directory / "releases", self.mirror_directory / "releases"
 
+    @property
+    def dataset_roots(self) -> tuple[Path, Path]:
+        return self.data_directory / "datasets", self.mirror_directory / "datasets"
+
+    @property
+    def column_directories(self) -> tuple[Path, Path]:
+        """Each has a subdirectory for a dataset digest, with annotation columns of that dataset's cells."""
+        return self.data_directory / "columns", self.mirror_directory / "columns"
+
+    @property
+    def tombstone_roots(self) -> tuple[Path, Path, Path]:
+        return self.directory, self.data_directory, self.mirror_directory
+
+    def is_run_removed(self, run_id: str) -> bool:
+        """Return whether the run has been removed from this site."""
+        return any((root / REMOVED_RUNS / run_id).exists() for root in self.tombstone_roots)
+
     def get_removal_path(self, run_id: str) -> Path:
-        """Return the path of the file whose existence states that the steward has removed the run from this site."""
-        return self.directory / "removed-runs" / run_id
+        return self.directory / REMOVED_RUNS / run_id
 
     def get_dataset_directory(self, digest: str) -> Path:
         return self.data_directory / "datasets" / digest

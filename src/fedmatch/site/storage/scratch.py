@@ -1,0 +1,53 @@
+"""Temporary files with cell-level content. What a killed process leaves is found and deleted by the next one."""
+
+import shutil
+import tempfile
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager, suppress
+from pathlib import Path
+
+from fedmatch.site.storage.layout import SiteLayout
+from fedmatch.storage.files import create_directory, lock_file, replace_file, sync_path
+
+_PREFIX = "preparing-"
+_OWNER_LOCK = "owner.lock"
+"""In each scratch directory; its process holds it."""
+_LISTING_LOCK = "scratch.lock"
+"""In the node directory; it covers the time between the creation of a scratch directory and that of its lock."""
+_OUTPUT_LINK = "output"
+
+
+def remove_scratch_directories(layout: SiteLayout) -> None:
+    """Delete the scratch directories of killed processes, and the partial output files that those link to."""
+    with lock_file(layout.directory / _LISTING_LOCK):
+        for directory in (*layout.data_directory.glob(f"{_PREFIX}*"), *layout.mirror_directory.glob(f"{_PREFIX}*")):
+            with suppress(OSError), lock_file(directory / _OWNER_LOCK, is_blocking=False):
+                if (link := directory / _OUTPUT_LINK).is_symlink() and link.readlink().suffix == ".tmp":
+                    link.readlink().unlink(missing_ok=True)
+                shutil.rmtree(directory)
+
+
+@contextmanager
+def create_scratch_directory(layout: SiteLayout, root: Path | None = None) -> Iterator[Path]:
+    """Yield a new directory in `root`, which is the data directory by default, or the mirror directory."""
+    root = root or layout.data_directory
+    create_directory(root)
+    remove_scratch_directories(layout)
+    with ExitStack() as stack:
+        with lock_file(layout.directory / _LISTING_LOCK):
+            directory = Path(tempfile.mkdtemp(prefix=_PREFIX, dir=root))
+            stack.callback(shutil.rmtree, directory, ignore_errors=True)
+            stack.enter_context(lock_file(directory / _OWNER_LOCK))
+        yield directory
+
+
+@contextmanager
+def replace_output_file(layout: SiteLayout, path: Path) -> Iterator[Path]:
+    """Like `replace_file`, for a `path` outside the site. After a kill, the site deletes the temporary file."""
+    with ExitStack() as scratch_stack, replace_file(path) as temporary_path:
+        with suppress(OSError):  # A full data directory must not prevent an export to another disk.
+            directory = scratch_stack.enter_context(create_scratch_directory(layout))
+            (directory / _OUTPUT_LINK).symlink_to(temporary_path.absolute())
+            sync_path(directory)
+            sync_path(directory.parent)
+        yield temporary_path
