@@ -47,7 +47,7 @@ accuracy: setup
 faults: setup
 	@$(BIN)/python -m tests.faults $(ARGS)
 
-# Pins new dependencies of pyproject.toml and keeps the existing pins; ARGS=--upgrade refreshes them all. Needs uv.
+# Pins new dependencies of pyproject.toml and keeps the existing pins; ARGS=--upgrade refreshes them all.
 lock:
-	uv pip compile pyproject.toml --extra dev --universal --python-version 3.11 --fork-strategy fewest --no-annotate \
+	$(BIN)/uv pip compile pyproject.toml --extra dev --universal --python-version 3.11 --fork-strategy fewest --no-annotate \
 		--custom-compile-command 'make lock' --quiet --output-file requirements.txt $(ARGS)
