@@ -20,7 +20,7 @@ from fedmatch.protocol.records import RUN_ID_PATTERN, RunCommand, RunRecord, Run
 from fedmatch.protocol.releases import ReleaseKind, ReleaseRequest, create_release_request
 from fedmatch.protocol.spec import DEFAULT_SAMPLE_SIZE, MAX_FILTER_VALUE_COUNT, CellFilter, Parameters, Side, Spec
 from fedmatch.transport.config import load_node_config
-from fedmatch.transport.https import ConnectionPool, post_request
+from fedmatch.transport.https import ServerEndpoint
 
 if TYPE_CHECKING:
     from fedmatch.links.resolve import ResolvedLinks
@@ -52,13 +52,12 @@ class Client:
 
     def __init__(self, directory: str | os.PathLike[str]) -> None:
         self._directory = Path(directory)
-        self._config = load_node_config(self._directory)
-        self._servers = {server.name: server for server in self._config.servers}
-        if not self._servers:
+        config = load_node_config(self._directory)
+        if not config.servers:
             raise InputError(f"the configuration in {directory} lists no servers")
-        self._context = create_client_context(self._directory)
+        context = create_client_context(self._directory)
+        self._servers = {server.name: ServerEndpoint(context, server, config.proxy) for server in config.servers}
         self._server_cycle = itertools.cycle(rank_servers(secrets.token_hex(16), self._servers))
-        self._pools = {name: ConnectionPool() for name in self._servers}
         self._failure_times: dict[str, float] = {}
         self._confirmed_requests: dict[str, list[api.SubmitRun | api.CommandRun]] = {}
         """For each unfinished run that this client submitted: a copy in case both confirming nodes lose their disks."""
@@ -71,14 +70,8 @@ class Client:
         avoided = {name for name, at in list(self._failure_times.items()) if time.monotonic() < at + _AVOIDANCE_SECONDS}
         for name in sorted(rank_servers(key, self._servers), key=avoided.__contains__):
             try:
-                status, data = post_request(
-                    self._context,
-                    self._servers[name],
-                    api.API_PATH,
-                    body,
-                    timeout_seconds=_TIMEOUT_SECONDS + wait_seconds,
-                    proxy=self._config.proxy,
-                    pool=self._pools[name],
+                status, data = self._servers[name].post_request(
+                    api.API_PATH, body, timeout_seconds=_TIMEOUT_SECONDS + wait_seconds
                 )
             except UnavailableError as error:
                 self._failure_times[name] = time.monotonic()

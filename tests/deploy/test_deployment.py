@@ -24,7 +24,7 @@ def format_node(name, role, host="127.0.0.1", **fields):
 
 def list_shards(directory):
     with suppress(UnavailableError):
-        return [shard.name for overview in Client(directory / "researcher").get_overviews() for shard in overview.shards]
+        return [shard.name for overview in Client(directory).get_overviews() for shard in overview.shards]
     return None
 
 
@@ -44,11 +44,11 @@ def test_start_scripts_form_a_cluster_that_a_shard_joins_later(tmp_path):
     certificate = (directory / "nodes/hub/certificate.pem").read_bytes()
     processes = [subprocess.Popen([directory / "nodes/hub/start.sh"])]
     try:
-        wait_until(lambda: list_shards(directory) == [])
+        wait_until(lambda: list_shards(directory / "researcher") == [])
         inventory.write_text(inventory.read_text() + format_node("worker", "shard"))
         run_command("cluster", "deploy", "--inventory", inventory, "--directory", directory)
         processes.append(subprocess.Popen([directory / "nodes/worker/start.sh"]))
-        wait_until(lambda: list_shards(directory) == ["worker"])
+        wait_until(lambda: list_shards(directory / "researcher") == ["worker"])
     finally:
         for process in processes:
             process.terminate()

@@ -21,6 +21,7 @@ import fedmatch.client
 from fedmatch.errors import FedmatchError
 from fedmatch.protocol import api
 from fedmatch.protocol.spec import DEFAULT_SAMPLE_SIZE, SIDES
+from fedmatch.transport.https import ServerEndpoint
 from tests.faults.record import RecordWriter, shorten_digest
 
 _RETRY_SECONDS = 0.3
@@ -65,17 +66,17 @@ class Load:
 
     def _record_replies(self):
         """Record each server's own status replies, of which the client returns only one."""
-        post_request = fedmatch.client.post_request
+        post_request = ServerEndpoint.post_request
 
-        def record_post(context, server, *arguments, **options):
+        def record_post(endpoint, *arguments, **options):
             start_time = time.time()
-            status_code, body = post_request(context, server, *arguments, **options)
+            status_code, body = post_request(endpoint, *arguments, **options)
             with suppress(msgspec.DecodeError):
                 status = describe_status(msgspec.msgpack.decode(body, type=api.RunStatus))
-                self._writer.write_event("reply", server=server.name, start_time=start_time, **status)
+                self._writer.write_event("reply", server=endpoint.server.name, start_time=start_time, **status)
             return status_code, body
 
-        fedmatch.client.post_request = record_post
+        ServerEndpoint.post_request = record_post
 
     def _call_client(self, operation, run_id, call):
         """Record and return the status that `call` returns, or record its error and return None."""

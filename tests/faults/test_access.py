@@ -20,7 +20,7 @@ from fedmatch.protocol.records import Outcome, OutcomeStage, RunCommand, RunReco
 from fedmatch.transport.config import load_node_config, write_node_config
 from fedmatch.transport.connection import LinkOptions
 from fedmatch.transport.endpoints import accept, dial, start_listener
-from fedmatch.transport.https import post_request
+from fedmatch.transport.https import ServerEndpoint
 from tests.faults.cluster import RecordedCluster, list_site_names
 from tests.system.commands import wait_until
 
@@ -71,7 +71,7 @@ def get_server_address(cluster):
 
 def post_body(cluster, directory, body):
     context = create_client_context(directory)
-    return post_request(context, get_server_address(cluster), api.API_PATH, body, timeout_seconds=30)
+    return ServerEndpoint(context, get_server_address(cluster)).post_request(api.API_PATH, body, timeout_seconds=30)
 
 
 def sign_statement(directory, statement):

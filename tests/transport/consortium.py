@@ -15,7 +15,7 @@ from fedmatch.pki.tls import create_client_context
 from fedmatch.transport.config import ServerAddress
 from fedmatch.transport.connection import LinkOptions
 from fedmatch.transport.endpoints import accept, dial, get_request_identity, start_listener
-from fedmatch.transport.https import post_request
+from fedmatch.transport.https import ServerEndpoint
 
 TEST_TIMEOUT_SECONDS = 60
 SERVER = Identity("server-1", "server")
@@ -113,9 +113,8 @@ class Consortium:
     async def post(self, body=b"", *, context=None, url=None, proxy=None, timeout_seconds=30):
         context = context or create_client_context(self.researcher)
         address = ServerAddress(SERVER.name, url or self.address.url)
-        return await asyncio.to_thread(
-            post_request, context, address, "/post", body, timeout_seconds=timeout_seconds, proxy=proxy
-        )
+        endpoint = ServerEndpoint(context, address, proxy)
+        return await asyncio.to_thread(endpoint.post_request, "/post", body, timeout_seconds=timeout_seconds)
 
     async def assert_serving(self, **options):
         async with self.connect(**options) as connection:

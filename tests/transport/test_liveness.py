@@ -36,7 +36,8 @@ async def test_partition_closes_the_connection_despite_a_full_socket(consortium)
 
 
 @run_async
-async def test_dial_and_post_time_out_on_an_unresponsive_peer(consortium):
+async def test_dial_and_post_time_out_on_an_unresponsive_peer(consortium, monkeypatch):
+    monkeypatch.setattr("fedmatch.transport.endpoints.DNS_TIMEOUT_SECONDS", 0.1)
     async with consortium.listen(), start_tunnel(consortium.port) as tunnel:
         tunnel.forwarding.clear()
         with pytest.raises(UnavailableError, match="timed out"):

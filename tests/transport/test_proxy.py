@@ -57,3 +57,19 @@ def test_unsupported_proxy_scheme_is_refused(monkeypatch):
     monkeypatch.setenv("HTTPS_PROXY", "socks5://proxy.invalid:1080")
     with pytest.raises(InputError, match="HTTPS_PROXY must have the form http://host:port"):
         select_proxy(PROXIED_URL, None)
+
+
+@pytest.mark.parametrize("value", ["proxy.invalid:3128", "user:secret@proxy.invalid:3128"])
+def test_environment_proxy_needs_no_scheme(monkeypatch, value):
+    monkeypatch.setenv("HTTPS_PROXY", value)
+    assert select_proxy(PROXIED_URL, None).address == "proxy.invalid:3128"
+
+
+@pytest.mark.parametrize(
+    ("host", "is_proxied"),
+    [("192.0.2.7", False), ("192.0.2.200", True), ("[2001:db8::1]", False), ("server.invalid", True)],
+)
+def test_no_proxy_accepts_networks(monkeypatch, host, is_proxied):
+    monkeypatch.setenv("HTTPS_PROXY", "http://proxy.invalid")
+    monkeypatch.setenv("NO_PROXY", "internal.invalid, 192.0.2.1/25,2001:db8::/32,invalid/99")
+    assert (select_proxy(f"https://{host}:8443", None) is not None) == is_proxied

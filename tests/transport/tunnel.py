@@ -10,6 +10,7 @@ class Tunnel:
         self.url = ""
         self.requests = []
         self.status = 200
+        self.delay_seconds = 0
         self.forwarding = asyncio.Event()
         self.forwarding.set()
         self.tasks = []
@@ -19,6 +20,7 @@ class Tunnel:
 
     async def serve_client(self, reader, writer):
         self.requests.append((await reader.readuntil(b"\r\n\r\n")).decode())
+        await asyncio.sleep(self.delay_seconds)
         writer.write(f"HTTP/1.1 {self.status} Status\r\n\r\n".encode())
         target_reader, target_writer = await asyncio.open_connection("127.0.0.1", self.target_port)
         await asyncio.gather(self.copy_stream(reader, target_writer), self.copy_stream(target_reader, writer))

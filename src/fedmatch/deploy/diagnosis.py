@@ -23,7 +23,7 @@ from fedmatch.site.storage.catalog import list_registrations
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.storage.files import create_directory
 from fedmatch.transport.config import NodeConfig, ServerAddress, load_node_config
-from fedmatch.transport.https import post_request
+from fedmatch.transport.https import ServerEndpoint
 from fedmatch.transport.proxy import select_proxy
 
 _TIMEOUT_SECONDS = 5.0
@@ -87,11 +87,10 @@ def _check_server(directory: Path, config: NodeConfig, server: ServerAddress) ->
     """Post to the researcher API, because dialling as a site or shard would displace the running process."""
     proxy = select_proxy(server.url, config.proxy)
     route = f"through the proxy {proxy.address}" if proxy else "without a proxy"
-    context, body = create_client_context(directory), msgspec.msgpack.encode(api.GetSites(()))
+    endpoint = ServerEndpoint(create_client_context(directory), server, config.proxy)
+    body = msgspec.msgpack.encode(api.GetSites(()))
     try:
-        status, data = post_request(
-            context, server, api.API_PATH, body, timeout_seconds=_TIMEOUT_SECONDS, proxy=config.proxy
-        )
+        status, data = endpoint.post_request(api.API_PATH, body, timeout_seconds=_TIMEOUT_SECONDS)
     except UnavailableError as error:
         raise UnavailableError(f"{error}; tried {route}") from error
     # A refusal of the role comes after both certificates have been accepted.

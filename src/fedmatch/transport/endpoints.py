@@ -10,6 +10,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import asynccontextmanager, closing
 from pathlib import Path
 from typing import Any
+from urllib.parse import urlsplit
 
 import aiohttp
 from aiohttp import web
@@ -22,11 +23,14 @@ from fedmatch.pki.tls import get_peer_certificate, verify_peer
 from fedmatch.transport.config import ServerAddress
 from fedmatch.transport.connection import Connection, LinkOptions
 from fedmatch.transport.framing import CHUNK_BYTES, MAX_FRAME_BYTES, SUBPROTOCOL
-from fedmatch.transport.https import create_dial_error
+from fedmatch.transport.https import DNS_TIMEOUT_SECONDS, create_dial_error
 from fedmatch.transport.proxy import select_proxy
+from fedmatch.transport.resolver import HostResolver, resolve_host
 
 logger = logging.getLogger(__name__)
 
+_TCP_NOTSENT_LOWAT = 25
+"""From linux/tcp.h. A Python that was built with older headers, such as conda-forge's, lacks the socket constant."""
 _LISTEN_BACKLOG = 2048
 _SHUTDOWN_TIMEOUT_SECONDS = 0.1
 _MIN_BACKOFF_SECONDS = 0.05
@@ -130,7 +134,7 @@ async def accept(request: web.Request, options: LinkOptions, *roles: Role) -> Ac
 
 def _limit_unsent_bytes(transport: asyncio.Transport) -> None:
     """Keep the backlog in the frame queue, where small messages can overtake it, rather than in the kernel."""
-    transport.get_extra_info("socket").setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, CHUNK_BYTES)
+    transport.get_extra_info("socket").setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, CHUNK_BYTES)
 
 
 class _VerifyingConnector(aiohttp.TCPConnector):
@@ -138,8 +142,8 @@ class _VerifyingConnector(aiohttp.TCPConnector):
 
     transport: asyncio.Transport
 
-    def __init__(self, context: ssl.SSLContext, expected: Identity) -> None:
-        super().__init__(ssl=context)
+    def __init__(self, context: ssl.SSLContext, expected: Identity, resolver: HostResolver) -> None:
+        super().__init__(ssl=context, resolver=resolver)
         self._expected = expected
 
     async def connect(self, *args: Any, **kwargs: Any) -> aiohttp.connector.Connection:
@@ -160,13 +164,21 @@ class _VerifyingConnector(aiohttp.TCPConnector):
 async def dial(
     directory: Path, url: str, expected: Identity, options: LinkOptions, proxy: str | None = None
 ) -> AsyncIterator[Connection]:
-    """Connect to the node `expected` at `url`; raise UnavailableError on failure or after `options.timeout_seconds`."""
+    """Connect to the node `expected` at `url`; raise UnavailableError on failure or after `options.timeout_seconds`.
+
+    The DNS lookup has its own timeout.
+    """
     credentials = load_credentials(directory)
     tunnel = select_proxy(url, proxy)
-    connector = _VerifyingConnector(credentials.client_context, expected)
+    first_hop = urlsplit(f"//{tunnel.address}" if tunnel else url)
+    try:
+        resolver = await resolve_host(first_hop.hostname or "", DNS_TIMEOUT_SECONDS)
+    except OSError as error:
+        raise create_dial_error(expected, url, error) from error
+    connector = _VerifyingConnector(credentials.client_context, expected, resolver)
     async with aiohttp.ClientSession(connector=connector) as session:
         try:
-            async with asyncio.timeout(options.timeout_seconds):
+            async with asyncio.timeout(options.timeout_seconds + (DNS_TIMEOUT_SECONDS if tunnel else 0)):
                 websocket = await session.ws_connect(
                     url,
                     proxy=f"http://{tunnel.address}" if tunnel else None,

@@ -1,12 +1,13 @@
 """Blocking HTTPS requests to a server. Avoids aiohttp, whose import would dominate a short command."""
 
-import http.client
 import ssl
 import time
-from collections import deque
-from contextlib import suppress
-from typing import cast
-from urllib.parse import urlsplit
+from contextlib import closing, suppress
+from typing import Any, cast
+
+import urllib3
+from urllib3.connection import HTTPSConnection
+from urllib3.exceptions import ConnectTimeoutError, HTTPError, ProtocolError, ProxyError, ReadTimeoutError, SSLError
 
 from fedmatch.errors import UnavailableError
 from fedmatch.pki.identity import Identity
@@ -15,83 +16,89 @@ from fedmatch.transport.config import ServerAddress
 from fedmatch.transport.proxy import select_proxy
 
 MAX_RESPONSE_BYTES = 256 << 20
+DNS_TIMEOUT_SECONDS = 15.0
+"""Allowed for a lookup, by this node or its proxy, on top of a dial's timeout. Each dead name server costs 5 s."""
 _MAX_IDLE_SECONDS = 20.0
 """Firewalls drop idle connections silently, and a request on such a connection would wait for its whole timeout."""
+_MAX_IDLE_CONNECTION_COUNT = 256
 
 
-class ConnectionPool:
-    """Thread-safe idle connections to one server. A TLS handshake costs more than ten status requests."""
+class _VerifiedConnection(HTTPSConnection):
+    """Verifies the peer's identity between the TLS handshake and the first request."""
 
-    def __init__(self) -> None:
-        self._idle: deque[tuple[http.client.HTTPSConnection, float]] = deque()
+    def __init__(self, *args: Any, expected_peer: Identity, **kwargs: Any) -> None:
+        super().__init__(*args, **kwargs)
+        self._expected_peer, self._use_time = expected_peer, time.monotonic()
 
-    def __del__(self) -> None:
-        for connection, _ in self._idle:
-            connection.close()
+    @property
+    def is_connected(self) -> bool:
+        return time.monotonic() - self._use_time < _MAX_IDLE_SECONDS and super().is_connected
 
-    def take_connection(self) -> http.client.HTTPSConnection | None:
-        with suppress(IndexError):
-            while True:
-                connection, release_time = self._idle.pop()
-                if time.monotonic() - release_time < _MAX_IDLE_SECONDS:
-                    return connection
-                connection.close()
-        return None
+    def _tunnel(self) -> None:
+        self.sock.settimeout(cast(float, self.timeout) + DNS_TIMEOUT_SECONDS)
+        super()._tunnel()
+        self.sock.settimeout(self.timeout)
 
-    def release_connection(self, connection: http.client.HTTPSConnection) -> None:
-        if connection.sock is not None:  # Otherwise it would reconnect without verifying the server's identity.
-            self._idle.append((connection, time.monotonic()))
+    def connect(self) -> None:
+        super().connect()
+        verify_peer(cast(ssl.SSLSocket, self.sock), self._expected_peer)
+
+    def getresponse(self) -> Any:
+        response = super().getresponse()
+        self._use_time = time.monotonic()
+        return response
 
 
-def post_request(
-    context: ssl.SSLContext,
-    server: ServerAddress,
-    path: str,
-    body: bytes,
-    *,
-    timeout_seconds: float,
-    proxy: str | None = None,
-    pool: ConnectionPool | None = None,
-) -> tuple[int, bytes]:
-    """Verify the identity of `server`, post `body` to `path`, and return the response's status and body.
+class ServerEndpoint:
+    """A thread-safe pool of connections to one server. A TLS handshake costs more than ten status requests."""
 
-    `timeout_seconds` applies to each socket operation. Raises UnavailableError if there is no complete response.
-    With `pool`, the request must be idempotent: it is repeated if the server has closed the reused connection.
-    """
-    pool = pool or ConnectionPool()
-    try:
-        if connection := pool.take_connection():
-            with suppress(ConnectionError, ssl.SSLError):
-                connection.sock.settimeout(timeout_seconds)
-                return _exchange_request(connection, server, path, body, pool)
-        address, tunnel = urlsplit(server.url).netloc, select_proxy(server.url, proxy)
-        connection = http.client.HTTPSConnection(
-            tunnel.address if tunnel else address, timeout=timeout_seconds, context=context
+    def __init__(self, context: ssl.SSLContext, server: ServerAddress, proxy: str | None = None) -> None:
+        self.server, self._expected_peer = server, Identity(server.name, "server")
+        tunnel, url = select_proxy(server.url, proxy), urllib3.util.parse_url(server.url)
+        self._pool = urllib3.HTTPSConnectionPool(
+            url.host or "",
+            url.port or 443,
+            maxsize=_MAX_IDLE_CONNECTION_COUNT,
+            retries=False,
+            ssl_context=context,
+            assert_hostname=False,
+            expected_peer=self._expected_peer,
+            _proxy=urllib3.util.parse_url(f"http://{tunnel.address}") if tunnel else None,
+            _proxy_headers=tunnel.headers if tunnel else None,
         )
-        if tunnel:
-            connection.set_tunnel(address, headers=tunnel.headers)
-        return _exchange_request(connection, server, path, body, pool)
-    except (OSError, http.client.HTTPException, UnavailableError) as error:
-        raise create_dial_error(Identity(server.name, "server"), server.url, error) from error
+        self._pool.ConnectionCls = _VerifiedConnection
+
+    def post_request(self, path: str, body: bytes, *, timeout_seconds: float) -> tuple[int, bytes]:
+        """Post `body` to `path`, and return the response's status and body.
+
+        `timeout_seconds` applies to each socket operation. Raises UnavailableError if there is no complete response.
+        The request must be idempotent: it is repeated if the server has closed a reused connection.
+        """
+        try:
+            if self._pool.num_requests:
+                with suppress(ProtocolError, SSLError):
+                    return self._send_request(path, body, timeout_seconds)
+            return self._send_request(path, body, timeout_seconds)
+        except (HTTPError, UnavailableError) as error:
+            raise create_dial_error(self._expected_peer, self.server.url, _find_cause(error)) from error
+
+    def _send_request(self, path: str, body: bytes, timeout_seconds: float) -> tuple[int, bytes]:
+        response = self._pool.urlopen(
+            "POST", path, body, timeout=timeout_seconds, redirect=False, preload_content=False, decode_content=False
+        )
+        with closing(response):
+            if response.length_remaining is None or response.length_remaining > MAX_RESPONSE_BYTES:
+                raise UnavailableError(f"the response needs a Content-Length of at most {MAX_RESPONSE_BYTES}")
+            return response.status, response.read()
 
 
-def _exchange_request(
-    connection: http.client.HTTPSConnection, server: ServerAddress, path: str, body: bytes, pool: ConnectionPool
-) -> tuple[int, bytes]:
-    try:
-        if connection.sock is None:
-            connection.connect()
-            verify_peer(cast(ssl.SSLSocket, connection.sock), Identity(server.name, "server"))
-        connection.request("POST", path, body)
-        response = connection.getresponse()
-        if response.length is None or response.length > MAX_RESPONSE_BYTES:
-            raise UnavailableError(f"the response needs a Content-Length of at most {MAX_RESPONSE_BYTES}")
-        result = response.status, response.read()
-    except BaseException:
-        connection.close()
-        raise
-    pool.release_connection(connection)
-    return result
+def _find_cause(error: Exception) -> Exception:
+    """Return the socket's error, because urllib3's own messages quote object addresses."""
+    if isinstance(error, ProtocolError | ProxyError | SSLError) and isinstance(error.args[-1], Exception):
+        return _find_cause(error.args[-1])
+    if isinstance(error, ConnectTimeoutError | ReadTimeoutError):
+        return error.__cause__ if isinstance(error.__cause__, OSError) else TimeoutError()
+    return error
 
 
 def create_dial_error(expected: Identity, url: str, error: Exception) -> UnavailableError:

@@ -3,6 +3,7 @@
 import base64
 import ipaddress
 import urllib.request
+from contextlib import suppress
 from typing import NamedTuple
 from urllib.parse import unquote, urlsplit
 
@@ -32,13 +33,17 @@ def select_proxy(url: str, configured_proxy: str | None) -> Proxy | None:
 
 def _get_environment_proxy(url: str) -> str | None:
     parts = urlsplit(url)
-    if _is_loopback(parts.hostname or "") or urllib.request.proxy_bypass(parts.netloc):
+    proxies = urllib.request.getproxies()
+    if urllib.request.proxy_bypass(parts.netloc) or _is_in_networks(parts.hostname or "", proxies.get("no", "")):
         return None
-    return urllib.request.getproxies().get("https")
+    proxy_url = proxies.get("https")
+    return f"http://{proxy_url}" if proxy_url and "://" not in proxy_url else proxy_url
 
 
-def _is_loopback(host: str) -> bool:
-    try:
-        return ipaddress.ip_address(host).is_loopback
-    except ValueError:
-        return host == "localhost"
+def _is_in_networks(host: str, no_proxy: str) -> bool:
+    """Whether `host` is loopback, or an IP address in a network of `no_proxy`. As in curl, names are not resolved."""
+    for entry in ("127.0.0.0/8", "::1", *no_proxy.split(",")):
+        with suppress(ValueError):
+            if ipaddress.ip_address(host) in ipaddress.ip_network(entry.strip(), strict=False):
+                return True
+    return host == "localhost"

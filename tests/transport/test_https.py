@@ -1,0 +1,39 @@
+import asyncio
+
+import pytest
+
+from fedmatch.errors import UnavailableError
+from fedmatch.pki.tls import create_client_context
+from fedmatch.transport.https import ServerEndpoint
+from tests.transport.consortium import run_async
+from tests.transport.tunnel import start_tunnel
+
+
+def post_request(endpoint):
+    return asyncio.to_thread(endpoint.post_request, "/post", b"", timeout_seconds=30)
+
+
+@run_async
+async def test_connection_is_reused_until_it_has_been_idle_for_too_long(consortium, monkeypatch):
+    async with consortium.listen(), start_tunnel(consortium.port) as tunnel:
+        endpoint = ServerEndpoint(create_client_context(consortium.researcher), consortium.address, tunnel.url)
+        for _ in range(3):
+            assert await post_request(endpoint) == (200, b"researcher-1")
+        assert len(tunnel.requests) == 1
+        monkeypatch.setattr("fedmatch.transport.https._MAX_IDLE_SECONDS", 0)
+        assert await post_request(endpoint) == (200, b"researcher-1")
+        assert len(tunnel.requests) == 2
+
+
+@run_async
+async def test_reconnection_verifies_the_identity_before_it_sends(consortium):
+    async with consortium.listen():
+        endpoint = ServerEndpoint(create_client_context(consortium.researcher), consortium.address)
+        await post_request(endpoint)
+    async with consortium.listen(directory=consortium.add_node("server-2", "server")):
+        for _ in range(2):
+            with pytest.raises(UnavailableError, match="certificate identifies"):
+                await post_request(endpoint)
+    assert consortium.request_count == 1
+    async with consortium.listen():
+        assert await post_request(endpoint) == (200, b"researcher-1")
