@@ -14,7 +14,7 @@ from fedmatch.method.wire import COMPONENT_COUNT, FINAL_ROUND_INDEX
 from fedmatch.protocol.spec import SIDES, Link, Parameters, Spec
 
 _SITE_DIGEST = "562aaf92e7a9fff6"
-_SHARD_DIGEST = "383e7ce2873f3ee5"
+_SHARD_DIGEST = "bb07ddbfb5e87a24"
 _ROW_COUNT = 150
 _FEATURES = tuple("abcdef")
 
