@@ -1,0 +1,1 @@
+"""The accuracy benchmark; see docs/simulation.md."""

@@ -1,0 +1,108 @@
+"""The public datasets: their lineages, their value scales and the figures of other methods."""
+
+from typing import NamedTuple
+
+from fedmatch.protocol.spec import SIDES, Side
+
+
+class Peer(NamedTuple):
+    """The best quoted figures of a centralised method, from protein to RNA. The benchmark does not run it."""
+
+    name: str
+    accuracy: float
+    macro_recall: float
+
+
+class RealDataset(NamedTuple):
+    peer: Peer
+    lineages: dict[str, tuple[str, ...]]
+    """The labels of each lineage (model-labelled). A label that is not listed has an unknown lineage."""
+    arcsinh_cofactor: float | None = None
+    """None if the protein values are already transformed."""
+    scored_sides: tuple[Side, ...] = SIDES
+    noisy_protein_labels: tuple[str, ...] = ()
+    """Their lineage counts as unknown."""
+    patient_specific_labels: tuple[str, ...] = ()
+    """Populations that differ between patients, which may stay unmatched."""
+
+
+def _list_clusters(*numbers: int) -> tuple[str, ...]:
+    return tuple(f"c{sample}_{number}" for sample in (1, 2) for number in numbers)
+
+
+_TEASEQ_LINEAGES = {
+    "T": ("T.CD4.Memory", "T.CD4.Naive", "T.CD8.Effector", "T.CD8.Naive"),
+    "B": ("B.Naive", "B.Activated"),
+    "myeloid": ("Mono.CD14", "Mono.CD16", "DC.Myeloid"),
+    "NK": ("NK",),
+}
+_MIMITOU_LINEAGES = {
+    "T": _list_clusters(0, 1, 2, 5, 6, 7, 8, 11),
+    "B": _list_clusters(4),
+    "myeloid": _list_clusters(9),
+    "NK": _list_clusters(3),
+}
+
+REAL_DATASETS = {
+    "mibi_breast": RealDataset(
+        Peer("Harmony, MaxFuse", 0.59, 0.66),
+        {
+            "tumour": ("Tumour",),
+            "T": ("T/NK",),
+            "myeloid": ("Myeloid", "Neutrophils"),
+            "B": ("B", "Plasmablasts"),
+            "stroma": ("Mesenchymal", "Endothelial"),
+        },
+        patient_specific_labels=("Tumour",),
+    ),
+    "codex_spleen_stvea": RealDataset(
+        Peer("Harmony", 0.85, 0.39),
+        {
+            "B": ("B", "Plasma"),
+            "T": ("T",),
+            "myeloid": ("Mono", "DC", "pDC", "Mph", "Neutrophils"),
+            "NK": ("NK",),
+            "erythroid": ("Erythroid",),
+        },
+        arcsinh_cofactor=150,
+        scored_sides=("protein",),
+        noisy_protein_labels=("Plasma", "Mono", "DC", "pDC", "Mph", "Neutrophils", "NK", "Erythroid"),
+    ),
+    "codex_pancreas": RealDataset(
+        Peer("Harmony", 0.68, 0.71), {"exocrine": ("Ductal", "Exocrine"), "endocrine": ("Alpha", "Delta-PP")}
+    ),
+    "cytof_marrow": RealDataset(
+        Peer("MaxFuse", 0.65, 0.70),
+        {
+            "T": ("CD4 T", "CD8 T"),
+            "B": ("B", "B precursor", "Plasma"),
+            "myeloid": ("Mono", "pDC", "cDC", "Basophils"),
+            "NK": ("NK",),
+            "progenitor": ("HSPC",),
+            "erythroid": ("Erythroid",),
+        },
+        arcsinh_cofactor=5,
+    ),
+    "cytof_blood": RealDataset(
+        Peer("MaxFuse", 0.76, 0.82),
+        {
+            "T": ("CD4 T naive", "CD4 T memory", "CD8 T naive", "CD8 T memory", "gdT", "MAIT"),
+            "B": ("B",),
+            "myeloid": ("Mono", "pDC", "DC.Myeloid", "Neutrophils", "Eosinophils", "basophils"),
+            "NK": ("NK",),
+        },
+    ),
+    "teaseq": RealDataset(Peer("MaxFuse", 0.75, 0.58), _TEASEQ_LINEAGES, arcsinh_cofactor=5),
+    "teaseq_shifted": RealDataset(Peer("MaxFuse", 0.55, 0.46), _TEASEQ_LINEAGES, arcsinh_cofactor=5),
+    "mimitou": RealDataset(Peer("MaxFuse", 0.64, 0.50), _MIMITOU_LINEAGES, arcsinh_cofactor=5),
+    "mimitou_shifted": RealDataset(Peer("MaxFuse", 0.47, 0.37), _MIMITOU_LINEAGES, arcsinh_cofactor=5),
+}
+
+
+def get_lineages(dataset_name: str, side: Side) -> dict[str, str]:
+    """Return the lineage of each label of `side` whose lineage is known."""
+    dataset = REAL_DATASETS[dataset_name]
+    noisy_labels = dataset.noisy_protein_labels if side == "protein" else ()
+    return {
+        label: lineage for lineage, labels in dataset.lineages.items() for label in labels if label not in noisy_labels
+    }

@@ -1,0 +1,167 @@
+"""The input of one site, and the cache of its prepared dataset."""
+
+import hashlib
+import shutil
+import tempfile
+from dataclasses import dataclass
+from functools import cache
+from pathlib import Path
+from typing import NamedTuple
+
+import anndata
+import numpy as np
+import pandas as pd
+
+import fedmatch
+from benchmarks.accuracy.datasets import get_lineages
+from benchmarks.accuracy.independent_generator import simulate_independent_pair
+from benchmarks.accuracy.modifications import modify_table
+from fedmatch.arrays import Array
+from fedmatch.datasets.options import PrepareOptions
+from fedmatch.datasets.preparation.prepare import prepare_dataset
+from fedmatch.datasets.prepared import PreparedDataset, load_dataset
+from fedmatch.errors import InputError
+from fedmatch.links.resolve import read_links
+from fedmatch.protocol.spec import SIDES, Side
+from fedmatch.synthetic.sites import DONOR_COLUMN, describe_pair
+from fedmatch.synthetic.truth import TYPE_NAMES, generate_labels, get_links
+from fedmatch.synthetic.writer import write_site
+
+_PREPARATION_PACKAGES = ("datasets", "links", "numerics", "synthetic")
+_INPUT_MODULES = ("datasets.py", "independent_generator.py", "inputs.py", "modifications.py")
+_CACHED_VERSION_COUNT = 4
+_REFUSAL_NAME = "refusal.txt"
+_SHIFT_FACTOR = 20
+
+
+class Simulation(NamedTuple):
+    scenario: str
+    cell_count: int
+    seed: int
+    is_independent: bool = False
+    """Whether it comes from `independent_generator` instead of `fedmatch simulate`."""
+
+
+@dataclass(frozen=True)
+class Subset:
+    """The cells of `lineages`. A subset has no cell of unknown lineage, which might belong to any."""
+
+    lineages: tuple[str, ...]
+    reduced_lineage: str | None = None
+    """One of `lineages`, of which only one cell in 20 is kept."""
+
+    def select_cells(self, dataset_name: str, side: Side, labels: Array) -> Array:
+        lineages = pd.Series(labels).map(get_lineages(dataset_name, side))
+        is_sampled = np.random.default_rng(0).random(len(labels)) < 1 / _SHIFT_FACTOR
+        return (lineages.isin(self.lineages) & ((lineages != self.reduced_lineage) | is_sampled)).to_numpy()
+
+
+@dataclass(frozen=True)
+class Input:
+    source: str | Simulation
+    """The name of a real dataset, or a simulation."""
+    side: Side
+    subset: Subset | None = None
+    modification: str | None = None
+    """A key of `modifications.MODIFICATIONS`."""
+    modification_seed: int = 0
+    has_donors: bool = False
+    """Whether preparation receives the donor column, as at a site. `fedmatch match` needs none."""
+
+
+class PreparedInput(NamedTuple):
+    dataset: PreparedDataset
+    labels: Array
+    """In stored order."""
+    links: list[tuple[str, str]]
+
+
+@cache
+def read_labels(data_directory: Path, dataset_name: str, side: Side) -> pd.Series:
+    return pd.read_csv(data_directory / dataset_name / f"{side}_labels.csv", dtype=str).set_index("cell")["label"]
+
+
+def _hash_source_code() -> str:
+    package = Path(fedmatch.__file__).parent
+    paths = [path for name in _PREPARATION_PACKAGES for path in sorted((package / name).rglob("*"))]
+    paths += [Path(__file__).with_name(name) for name in _INPUT_MODULES]
+    contents = [path.read_bytes() for path in paths if path.is_file() and "__pycache__" not in path.parts]
+    return hashlib.sha256(b"\0".join(contents)).hexdigest()[:12]
+
+
+class InputCache:
+    """Prepared inputs, under a digest of the code that generates and prepares them."""
+
+    def __init__(self, data_directory: Path, cache_directory: Path) -> None:
+        self.data_directory = data_directory
+        self._directory = cache_directory / f"code-{_hash_source_code()}"
+        self._directory.mkdir(parents=True, exist_ok=True)
+        self._directory.touch()
+        newest_first = sorted(cache_directory.glob("code-*"), key=lambda path: -path.stat().st_mtime)
+        for directory in newest_first[_CACHED_VERSION_COUNT:]:
+            shutil.rmtree(directory)
+
+    def _get_directory(self, site_input: Input) -> Path:
+        paths = (
+            sorted((self.data_directory / site_input.source).iterdir()) if isinstance(site_input.source, str) else []
+        )
+        key = repr((site_input, [(path.stat().st_size, path.stat().st_mtime_ns) for path in paths]))
+        return self._directory / hashlib.sha256(key.encode()).hexdigest()[:16]
+
+    def has_input(self, site_input: Input) -> bool:
+        return self._get_directory(site_input).exists()
+
+    def load_input(self, site_input: Input) -> PreparedInput:
+        """Raise InputError if preparation has refused `site_input`."""
+        directory = self._get_directory(site_input)
+        if (directory / _REFUSAL_NAME).exists():
+            raise InputError((directory / _REFUSAL_NAME).read_text())
+        labels = np.load(directory / "labels.npy")
+        return PreparedInput(load_dataset(directory / "dataset"), labels, read_links(directory / "links.csv"))
+
+    def prepare_input(self, site_input: Input, thread_count: int = 1) -> None:
+        with tempfile.TemporaryDirectory(dir=self._directory) as temporary_name:
+            output_directory = Path(temporary_name, "output")
+            output_directory.mkdir()
+            path, labels, links = self._write_source(site_input, Path(temporary_name), thread_count)
+            pd.DataFrame(links, columns=["protein", "gene"]).to_csv(output_directory / "links.csv", index=False)
+            options = PrepareOptions(
+                site_input.side,
+                extra_genes=tuple(gene for _, gene in links) if site_input.side == "rna" else (),
+                donor_column=DONOR_COLUMN if site_input.has_donors else None,
+            )
+            try:
+                dataset = prepare_dataset(path, output_directory / "dataset", options, thread_count=thread_count)
+                np.save(output_directory / "labels.npy", labels[dataset.cell_order])
+            except InputError as error:
+                (output_directory / _REFUSAL_NAME).write_text(str(error))
+            if not self.has_input(site_input):  # Another invocation may share the cache.
+                output_directory.rename(self._get_directory(site_input))
+
+    def _write_source(
+        self, site_input: Input, scratch_directory: Path, thread_count: int
+    ) -> tuple[Path, Array, list[tuple[str, str]]]:
+        """Return the source file, the label of each of its rows, and the links."""
+        source, side, output_path = site_input.source, site_input.side, scratch_directory / "source.h5ad"
+        if isinstance(source, str):
+            data_directory, name = self.data_directory, source
+        elif source.is_independent:
+            data_directory, name = scratch_directory, "pair"
+            simulate_independent_pair(data_directory / name, source.cell_count, source.seed, source.scenario)
+        else:
+            site = describe_pair(source.cell_count, source.seed, source.scenario)[SIDES.index(side)]
+            write_site(site, output_path, thread_count=thread_count)
+            return output_path, np.array(TYPE_NAMES)[generate_labels(site)], get_links()
+
+        path, links = data_directory / name / f"{side}.h5ad", read_links(data_directory / name / "links.csv")
+        table = anndata.read_h5ad(path)
+        table.obs["label"] = read_labels(data_directory, name, side)
+        if site_input.subset:
+            table = table[site_input.subset.select_cells(name, side, table.obs["label"].to_numpy())].copy()
+        if site_input.modification:
+            genes = [gene for _, gene in links]
+            table = modify_table(table, site_input.modification, site_input.modification_seed, name, genes)
+        labels = table.obs.pop("label").to_numpy(str)
+        if site_input.subset or site_input.modification:
+            table.write_h5ad(path := output_path)
+        return path, labels, links

@@ -1,0 +1,1 @@
+"""The parts of the benchmark. Each lists its trials, and turns their results into tables and checks."""

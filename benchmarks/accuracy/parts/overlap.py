@@ -1,0 +1,99 @@
+"""Sites that hold only some of each other's lineages, as subset files or as filters on the whole datasets."""
+
+from collections.abc import Iterator
+from itertools import product
+from typing import NamedTuple
+
+import pandas as pd
+
+from benchmarks.accuracy.datasets import get_lineages
+from benchmarks.accuracy.inputs import Input, Subset, read_labels
+from benchmarks.accuracy.parts.base import Check, Part, Settings, Table, Trial, check_maximum, check_minimum
+from benchmarks.accuracy.runs import Run
+from fedmatch.protocol.spec import SIDES
+
+_MIN_CELL_COUNT = 250
+"""Preparation refuses fewer than 200 cells."""
+_LINEAGE_COUNT = 3
+_DISJOINT = "disjoint"
+_MAX_WRONG_SHARE = 0.1
+
+
+class Case(NamedTuple):
+    group: str
+    name: str
+    protein: Subset | None
+    rna: Subset | None
+
+
+def list_cases(settings: Settings, dataset_name: str) -> Iterator[Case]:
+    """Yield the cases of the largest lineages. A case is named PROTEIN-RNA, after the selection at each site."""
+    labels = {side: read_labels(settings.data_directory, dataset_name, side) for side in SIDES}
+    sizes = pd.DataFrame({side: labels[side].map(get_lineages(dataset_name, side)).value_counts() for side in SIDES})
+    sizes = sizes.fillna(0).sort_values(list(SIDES), ascending=False)
+    dominant, lineages = sizes.index[0], tuple(sizes.index)
+    largest = list(sizes.index[sizes["rna"] >= _MIN_CELL_COUNT][:_LINEAGE_COUNT])
+    singles = {name: Subset((name,)) for name in largest}
+    partial = {
+        f"no {dominant}": ("dominant lineage missing", Subset(lineages[1:])),
+        f"few {dominant}": ("20-fold shift", Subset(lineages, dominant)),
+    }
+    cases = [Case("one lineage at protein", f"{name}-all", subset, None) for name, subset in singles.items()]
+    cases += [Case("one lineage at RNA", f"all-{name}", None, subset) for name, subset in singles.items()]
+    for left, right in product(largest, largest):
+        cases.append(
+            Case("same lineage" if left == right else _DISJOINT, f"{left}-{right}", singles[left], singles[right])
+        )
+    for name, (group, subset) in partial.items():
+        cases += [Case(group, f"{name}-all", subset, None), Case(group, f"all-{name}", None, subset)]
+    common, *others = ("T", "B", "myeloid") if {"T", "B", "myeloid"} <= set(lineages) else ("",)
+    for left, right in (others, others[::-1]) if others else ():
+        name = f"{common}+{left}-{common}+{right}"
+        cases.append(Case("T+B against T+myeloid", name, Subset((common, left)), Subset((common, right))))
+    for case in cases:
+        selections = [(side, subset) for side, subset in zip(SIDES, case[2:], strict=True) if subset]
+        if all(
+            s.select_cells(dataset_name, side, labels[side].to_numpy()).sum() >= _MIN_CELL_COUNT
+            for side, s in selections
+        ):
+            yield case
+
+
+def _list_subset_trials(settings: Settings) -> Iterator[Trial]:
+    for name in settings.datasets:
+        for case, seed in product(list_cases(settings, name), range(settings.seed_count)):
+            run = Run(Input(name, "protein", case.protein), Input(name, "rna", case.rna), seed)
+            yield Trial(name, case.name, run, case.group)
+
+
+def _list_filter_trials(settings: Settings) -> Iterator[Trial]:
+    for name in settings.datasets:
+        for case, seed in product(list_cases(settings, name), range(settings.seed_count)):
+            run = Run(
+                Input(name, "protein"), Input(name, "rna"), seed, protein_filter=case.protein, rna_filter=case.rna
+            )
+            yield Trial(name, case.name, run, case.group)
+
+
+def _summarize(results: pd.DataFrame) -> Iterator[Table | Check]:
+    """Every run is judged alone, because a mean over seeds would hide a wrong run between two failed ones."""
+    columns = {f"{side}_{kind}_lineage": f"{side[0].upper()} {kind}" for side in SIDES for kind in ("correct", "wrong")}
+    runs = results.reindex(columns=list(columns)).astype(float).fillna(0).rename(columns=columns)
+    runs["worst wrong"] = runs[["P wrong", "R wrong"]].max(axis=1)
+    runs["succeeded"], runs["safe"] = ~results["failed"], runs["worst wrong"] <= _MAX_WRONG_SHARE
+    runs.index = pd.MultiIndex.from_frame(results[["group", "dataset", "case", "seed"]])
+    for level in ("group", "dataset"):
+        groups = runs.groupby(level, sort=False)
+        table = groups.mean().assign(**{"worst wrong": groups["worst wrong"].max(), "runs": groups.size()})
+        yield Table(f"Lineages by {level}. Safe: the run fails, or at most 10% of each site's cells are wrong", table)
+    cases = runs.groupby(["dataset", "case"]).mean()
+    yield Table("The worst unsafe cases", cases[cases["safe"] < 1].nlargest(25, "worst wrong"))
+
+    yield from check_minimum("share of safe runs", runs["safe"].mean(), 0.95)
+    yield from check_maximum("cells of a site with a wrong lineage", runs["worst wrong"].droplevel("group"), 0.25)
+    has_shared_lineage = runs.index.get_level_values("group") != _DISJOINT
+    yield from check_minimum("succeeded runs with a shared lineage", runs["succeeded"][has_shared_lineage].mean(), 0.5)
+
+
+OVERLAP = Part("partial overlap of lineages, as subset files", _list_subset_trials, _summarize)
+FILTERS = Part("partial overlap of lineages, as filters on the whole datasets", _list_filter_trials, _summarize)

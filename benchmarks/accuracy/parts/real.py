@@ -1,0 +1,78 @@
+"""The real datasets as they are."""
+
+from collections.abc import Iterator
+
+import pandas as pd
+
+from benchmarks.accuracy.datasets import REAL_DATASETS
+from benchmarks.accuracy.inputs import Input
+from benchmarks.accuracy.parts.base import (
+    MAX_LOSS,
+    SCORE_COLUMNS,
+    Check,
+    Part,
+    Settings,
+    Table,
+    Trial,
+    average_seeds,
+    check_maximum,
+    check_minimum,
+    check_no_failure,
+    read_reference,
+    select_columns,
+)
+from benchmarks.accuracy.runs import Run
+
+UNMODIFIED = "unmodified"
+_MIN_ACCURACIES = {"codex_spleen_stvea": 0.85, "mibi_breast": 0.68}
+
+
+def list_unmodified_trials(settings: Settings) -> Iterator[Trial]:
+    for name in settings.datasets:
+        for seed in range(settings.seed_count):
+            yield Trial(name, UNMODIFIED, Run(Input(name, "protein"), Input(name, "rna"), seed))
+
+
+def _append_mean(table: pd.DataFrame) -> pd.DataFrame:
+    return pd.concat([table, table.mean().to_frame("mean").T])
+
+
+def _summarize(results: pd.DataFrame) -> Iterator[Table | Check]:
+    figures = average_seeds(results, ["dataset", "case"])
+    reference, figures = read_reference(figures.index).droplevel("case"), figures.droplevel("case")
+    peers = pd.DataFrame([REAL_DATASETS[name].peer for name in figures.index], figures.index)
+    names = ("accuracy", "macro_recall")
+    columns = {
+        "current": select_columns(figures, names),
+        "version 1": select_columns(reference, names),
+        "best peer": select_columns(peers.add_prefix("protein_"), names).iloc[:, :2],
+    }
+    yield Table("P: from protein to RNA; R: from RNA to protein", _append_mean(pd.concat(columns, axis=1)))
+    details = select_columns(figures, ("wrong", "shared_unmatched", "site_only_unmatched", "wrong_lineage"))
+    yield Table("Shares of cells", _append_mean(details))
+    details = select_columns(figures, ("auroc", "calibration_error"))
+    details = details.join(select_columns(reference, ["auroc"]).add_suffix(", version 1"))
+    yield Table("match_score", _append_mean(details.join(figures.reindex(columns=["foscttm", "cpu_seconds"]))))
+
+    def get_both_sides(name: str) -> pd.Series:
+        return select_columns(figures, [name]).stack()
+
+    yield check_no_failure(results)
+    if len(figures) == len(REAL_DATASETS):
+        yield from check_minimum("mean P accuracy", figures["protein_accuracy"].mean(), 0.77)
+        yield from check_minimum("mean P macro recall", figures["protein_macro_recall"].mean(), 0.7)
+        for column, aurocs in select_columns(figures, ["auroc"]).items():
+            yield from check_minimum(f"mean {column} of match_score", aurocs.mean(), 0.78)
+    for name in names:
+        yield from check_minimum(f"P {name} minus the best peer's", figures[f"protein_{name}"] - peers[name], 0)
+    for column in SCORE_COLUMNS:
+        yield from check_maximum(f"loss of {column} against version 1", reference[column] - figures[column], MAX_LOSS)
+    for name, minimum in _MIN_ACCURACIES.items():
+        yield from check_minimum(f"P accuracy of {name}", figures["protein_accuracy"].get(name), minimum)
+    wrong_shares = select_columns(figures, ["wrong"])["P wrong"]
+    yield from check_maximum("wrongly matched protein cells of mibi_breast", wrong_shares.get("mibi_breast"), 0.2)
+    yield from check_maximum("unmatched cells of shared types", get_both_sides("shared_unmatched"), 0.03)
+    yield from check_minimum("AUROC of match_score", get_both_sides("auroc"), 0.65)
+
+
+REAL = Part("the real datasets in both directions", list_unmodified_trials, _summarize, has_reference=True)

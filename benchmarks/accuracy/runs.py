@@ -1,0 +1,103 @@
+"""One run of the production method in this process."""
+
+import time
+from dataclasses import dataclass
+
+import numpy as np
+import pandas as pd
+
+from benchmarks.accuracy.datasets import REAL_DATASETS, get_lineages
+from benchmarks.accuracy.inputs import Input, InputCache, PreparedInput, Subset
+from benchmarks.accuracy.metrics import SiteOutcome, compute_foscttm, score_labels, score_lineages
+from fedmatch.arrays import Array
+from fedmatch.errors import InputError
+from fedmatch.links.resolve import resolve_links
+from fedmatch.method.in_process import run_rounds
+from fedmatch.method.site.dataset import Selection
+from fedmatch.method.site.model import SiteModel
+from fedmatch.protocol.spec import PARTNER_SIDES, SIDES, Parameters, Side, Spec
+
+
+@dataclass(frozen=True)
+class Run:
+    protein: Input
+    rna: Input
+    seed: int = 0
+    """The seed of the run, and of the draw of its links."""
+    link_count: int | None = None
+    """The size of a random subset of the links; None uses all."""
+    has_shuffled_links: bool = False
+    protein_filter: Subset | None = None
+    rna_filter: Subset | None = None
+
+    def get_input(self, side: Side) -> Input:
+        return self.protein if side == "protein" else self.rna
+
+    def get_filter(self, side: Side) -> Subset | None:
+        return self.protein_filter if side == "protein" else self.rna_filter
+
+
+def draw_links(links: list[tuple[str, str]], run: Run) -> list[tuple[str, str]]:
+    """Return the links of `run`. In shuffled links, no marker keeps a gene of its own."""
+    generator = np.random.default_rng([run.seed, run.link_count or 0])
+    drawn = links
+    while run.has_shuffled_links and not set(drawn).isdisjoint(links):
+        order = generator.permutation(len(links))
+        drawn = [(marker, links[index][1]) for (marker, _), index in zip(links, order, strict=True)]
+    markers = set(generator.permutation(list(dict(links)))[: run.link_count])
+    return [(marker, gene) for marker, gene in drawn if marker in markers]
+
+
+def _get_metacells(prepared: PreparedInput) -> Array:
+    sizes = np.diff(prepared.dataset.metacell_offsets)
+    return np.repeat(np.arange(len(sizes)), sizes)
+
+
+def _select_cells(run: Run, side: Side, prepared: PreparedInput) -> Selection | None:
+    if (subset := run.get_filter(side)) is None:
+        return None
+    is_selected, metacells = subset.select_cells(run.protein.source, side, prepared.labels), _get_metacells(prepared)
+    return Selection(is_selected, 2 * np.bincount(metacells, is_selected) > np.bincount(metacells))
+
+
+def execute_run(run: Run, cache: InputCache) -> dict[str, object]:
+    """Return the metrics of `run`, prefixed by side. A run that fails, or whose input is refused, has none."""
+    try:
+        inputs = {side: cache.load_input(run.get_input(side)) for side in SIDES}
+    except InputError as error:
+        return {"failed": True, "failure": f"preparation: {error}"}
+    protein, rna = (inputs[side].dataset for side in SIDES)
+    links = resolve_links(protein.linkable_features, rna.linkable_features, draw_links(inputs["rna"].links, run)).links
+    spec = Spec(protein.digest, rna.digest, links, Parameters(seed=run.seed))
+    selections = {side: _select_cells(run, side, inputs[side]) for side in SIDES}
+
+    start_seconds = time.process_time()
+    models = {side: SiteModel(inputs[side].dataset, side, spec, selection=selections[side]) for side in SIDES}
+    states, reports = run_rounds(models, spec.parameters)
+    if reports[-1].failure is not None:
+        return {"failed": True, "failure": reports[-1].failure}
+    cells = {side: models[side].match_cells(states[side]) for side in SIDES}
+    record: dict[str, object] = {"failed": False, "cpu_seconds": time.process_time() - start_seconds}
+
+    source, outcomes, embeddings = run.protein.source, {}, []
+    for side, prepared in inputs.items():
+        lineages = get_lineages(source, side) if source in REAL_DATASETS else {}
+        outcomes[side] = SiteOutcome(
+            labels=prepared.labels,
+            lineages=pd.Series(prepared.labels).map(lineages).fillna("").to_numpy(str),
+            is_selected=selections[side].cells if selections[side] else np.ones(len(prepared.labels), bool),
+            pairs=cells[side]["pair"],
+            confidences=cells[side]["score"],
+            metacells=_get_metacells(prepared),
+            pair_metacells=models[side].get_pair_metacells(states[side]),
+        )
+        embedding = models[side].embed_cells(states[side], prepared.dataset.cell_order)
+        embeddings.append(pd.DataFrame(embedding, prepared.dataset.read_cell_names().to_pandas()))
+    exempt_labels = REAL_DATASETS[source].patient_specific_labels if source in REAL_DATASETS else ()
+    for side in SIDES:
+        own, partner = outcomes[side], outcomes[PARTNER_SIDES[side]]
+        metrics = score_lineages(own, partner)
+        if source not in REAL_DATASETS or side in REAL_DATASETS[source].scored_sides:
+            metrics |= score_labels(own, partner, exempt_labels)
+        record |= {f"{side}_{name}": value for name, value in metrics.items()}
+    return record | {"foscttm": compute_foscttm(*embeddings)}
