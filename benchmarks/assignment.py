@@ -16,15 +16,14 @@ from pathlib import Path
 import numpy as np
 import uvloop
 
+from benchmarks import DATA_DIRECTORY
 from fedmatch.assignment.solver import UNIT, find_best_dots, solve_assignment
 from fedmatch.deploy.consortium import start_cluster
 from fedmatch.deploy.local import LocalCluster
 from fedmatch.deploy.nodes import get_node_directory
 from fedmatch.protocol.messages import ShardAddress
 from fedmatch.shard.scans import RemoteScanPool
-from fedmatch.system import configure_allocator
-from fedmatch.transport.config import NodeConfig
-from tests.assignment.instances import (
+from fedmatch.synthetic.assignment import (
     SHARED_INPUT_NAMES,
     ThreadPool,
     check_certificate,
@@ -33,7 +32,8 @@ from tests.assignment.instances import (
     generate_clusters,
     load_shared_input,
 )
-from tests.conftest import SHARED_DATA_DIRECTORY
+from fedmatch.system import configure_allocator
+from fedmatch.transport.config import NodeConfig
 
 _CHECKED_ROW_COUNT = 500
 _SHARD_COUNTS = (1, 2, 4, 8)
@@ -148,7 +148,7 @@ SECTIONS = {
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("sections", nargs="*", help=f"any of {', '.join(SECTIONS)}; default: all")
-    parser.add_argument("--data", type=Path, default=SHARED_DATA_DIRECTORY, help="the public test data directory")
+    parser.add_argument("--data", type=Path, default=DATA_DIRECTORY, help="the public test data directory")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--sizes", type=int, nargs="+", default=[1000, 6000, 20_000, 60_000, 200_000, 500_000])
     parser.add_argument("--scipy-sizes", type=int, nargs="+", default=[1000, 2000, 4000, 8000])

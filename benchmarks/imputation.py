@@ -15,6 +15,7 @@ import anndata
 import numpy as np
 import pandas as pd
 
+from benchmarks import DATA_DIRECTORY
 from fedmatch import Client
 from fedmatch.deploy.consortium import start_cluster
 from fedmatch.deploy.local import LocalCluster
@@ -27,7 +28,6 @@ from fedmatch.site.storage.catalog import create_options, register_dataset
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.transport.config import NodeConfig
 
-DATA_DIRECTORY = Path(__file__).absolute().parents[2] / "shared" / "data"
 CASES = ("teaseq", "teaseq_shifted")
 """In the second case no cell is at both sites, so a cell's own measurement cannot be in its pool."""
 MIN_DETECTION_RATE = 0.05

@@ -114,10 +114,10 @@ def measure_load(client: Client, arguments: argparse.Namespace) -> dict[str, obj
     with ThreadPoolExecutor(16) as executor:
         records = list(executor.map(client.get_record, [plan.run_id for plan in plans]))
     violations = [violation for record in records for violation in find_record_violations(record)]
-    twins = collections.defaultdict(list)
+    records_by_spec = collections.defaultdict(list)
     for record in records:
-        twins[record.request.spec].append(record)
-    for first, *others in twins.values():
+        records_by_spec[record.request.spec].append(record)
+    for first, *others in records_by_spec.values():
         violations += [f"run {o.run_id} differs from {first.run_id}" for o in others if o.commits != first.commits]
     for violation in violations:
         print(violation, file=sys.stderr)
@@ -129,7 +129,7 @@ def measure_load(client: Client, arguments: argparse.Namespace) -> dict[str, obj
         "p95_seconds": get_percentile(results, 95),
         "max_seconds": get_percentile(results, 100),
         "busiest_site_runs": max(collections.Counter(site for pair in pairs for site in pair).values()),
-        "runs_with_twin": sum(len(group) for group in twins.values() if len(group) > 1),
+        "runs_with_equal_spec": sum(len(group) for group in records_by_spec.values() if len(group) > 1),
     }
 
 
@@ -137,7 +137,9 @@ def add_load_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--runs", type=int, default=40)
     parser.add_argument("--exponent", type=float, default=1.0, help="of the sites' Zipf popularity")
     parser.add_argument("--seed", type=int, default=0, help="selects the site pairs")
-    parser.add_argument("--distinct-seeds", type=int, help="repeat seeds, so that runs on equal datasets are twins")
+    parser.add_argument(
+        "--distinct-seeds", type=int, help="repeat seeds, so that runs on equal datasets have equal specs"
+    )
     parser.add_argument("--sample-size", type=parse_sample_size, default=DEFAULT_SAMPLE_SIZE)
     parser.add_argument("--start-at", type=float, default=0, help="Unix time of the burst, to align it with faults")
     parser.add_argument("--timeout", type=float, default=900, help="in seconds, for each run")

@@ -12,6 +12,7 @@ from pathlib import Path
 
 import pandas as pd
 
+from benchmarks import DATA_DIRECTORY, REPOSITORY
 from benchmarks.accuracy.datasets import REAL_DATASETS
 from benchmarks.accuracy.inputs import Input, InputCache, Simulation
 from benchmarks.accuracy.parts import invariance, links, overlap, real, simulations
@@ -21,7 +22,6 @@ from fedmatch.cli.progress import show_progress
 from fedmatch.synthetic.sites import SCENARIOS
 from fedmatch.system import count_cores
 
-REPOSITORY = Path(__file__).absolute().parents[2]
 PARTS = {
     "real": real.REAL,
     "overlap": overlap.OVERLAP,
@@ -51,7 +51,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--seeds", type=int, default=3, help="run seeds of each case (default: 3)")
     parser.add_argument("--draws", type=int, default=10, help="draws of links for each dataset and count (default: 10)")
     parser.add_argument("--jobs", type=int, default=count_cores(), help="worker processes (default: all cores)")
-    parser.add_argument("--data", type=Path, default=REPOSITORY.parent / "shared" / "data", help="the real datasets")
+    parser.add_argument("--data", type=Path, default=DATA_DIRECTORY, help="the real datasets")
     parser.add_argument("--cache", type=Path, default=REPOSITORY / ".cache" / "accuracy", help="safe to delete")
     parser.add_argument("--output", type=Path, help="also write every run's metrics and the checks to this JSON file")
     parser.add_argument("--update-reference", action="store_true", help=f"store the figures in {REFERENCE_PATH.name}")

@@ -7,7 +7,8 @@ import numpy as np
 import pytest
 
 from fedmatch.assignment.solver import UNIT, solve_assignment
-from tests.assignment.instances import ThreadPool, compute_digest, generate_clusters, generate_random_case
+from fedmatch.synthetic.assignment import ThreadPool, compute_digest, generate_clusters
+from tests.assignment.instances import generate_random_case
 
 
 @pytest.mark.parametrize(("sizes", "dimension", "correlation"), [((20_000, 18_000), 16, 0.7), ((5000, 70_000), 9, -1)])

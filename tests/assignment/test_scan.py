@@ -5,7 +5,7 @@ from fedmatch.assignment.auction import Side
 from fedmatch.assignment.pruning import EXACT_RADIUS_SCALE, ScanSettings
 from fedmatch.assignment.scan import CANDIDATE_COUNT, Scanner
 from fedmatch.assignment.solver import UNIT
-from tests.assignment.instances import generate_clusters
+from fedmatch.synthetic.assignment import generate_clusters
 
 
 @pytest.mark.parametrize(("dimension", "spread", "quantum"), [(2, 0.3, 1), (3, 0.01, 64), (16, 0.3, 8), (40, 1, 1)])

@@ -3,14 +3,8 @@ import pytest
 
 from fedmatch.assignment.auction import Auction
 from fedmatch.assignment.solver import MAX_SIZE, UNIT, VECTOR_NORM, find_best_dots, solve_assignment
-from tests.assignment.instances import (
-    SHARED_INPUT_NAMES,
-    check_against_scipy,
-    check_certificate,
-    generate_clusters,
-    generate_random_case,
-    load_shared_input,
-)
+from fedmatch.synthetic.assignment import SHARED_INPUT_NAMES, check_certificate, generate_clusters, load_shared_input
+from tests.assignment.instances import check_against_scipy, generate_random_case
 
 
 def solve_and_check(left, right, threshold):

@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 
 from fedmatch.arrays import Array
-from fedmatch.assignment.bidding import Market, offer_targets, place_bids, release_violators
+from fedmatch.assignment.bidding import AuctionState, offer_targets, place_bids, release_violators
 from fedmatch.assignment.index import build_index, find_entries, partition_vectors
 from fedmatch.assignment.pruning import EXACT_RADIUS_SCALE, ScanSettings
 from fedmatch.assignment.scan import CANDIDATE_COUNT, Scanner, choose_quantum
@@ -42,12 +42,12 @@ class Side:
         self.duals = allocate_aligned((size,), np.int32)
         self.duals[:], self.duals[self.entries] = EXCLUDED_PRICE, 0
         candidates = allocate_aligned((size, 2 * CANDIDATE_COUNT), np.int32)
-        self.market = Market(self.duals, np.full(size, -1, np.int32), candidates, np.zeros(size, np.int32))
+        self.state = AuctionState(self.duals, np.full(size, -1, np.int32), candidates, np.zeros(size, np.int32))
         self.seen_prices: Array | None = None  # The other side's duals that the candidates account for.
 
     def find_active_entries(self) -> Array:
         """Return the unmatched entries with a positive dual, which have to bid."""
-        is_active = (self.market.partners < 0) & (self.duals > 0) & (self.duals < EXCLUDED_PRICE)
+        is_active = (self.state.partners < 0) & (self.duals > 0) & (self.duals < EXCLUDED_PRICE)
         return np.flatnonzero(is_active).astype(np.int32)
 
 
@@ -70,21 +70,19 @@ class Auction:
         self._scanners = Scanner(rows.index, columns.index), Scanner(columns.index, rows.index)
 
     def _scan_candidates(self, bidders: Side, targets: Side, entries: Array) -> None:
-        scanner, market = self._scanners[bidders.number], bidders.market
+        scanner, state = self._scanners[bidders.number], bidders.state
         if len(entries) >= _MIN_TASK_ENTRIES and len(entries) * len(targets.entries) >= _MIN_TASK_PAIRS:
             # Workers have no cached tables. The result and the cache must be the same with and without them.
             scanner.clear_tables()
             if self._pooled_scans is None:
-                scanner.find_candidates(
-                    targets.duals, self.settings, entries, entries, market.candidates, market.bounds
-                )
+                scanner.find_candidates(targets.duals, self.settings, entries, entries, state.candidates, state.bounds)
                 scanner.clear_tables()
             else:
                 self._pooled_scans.find_candidates(
-                    bidders.number, targets.duals, self.settings, entries, market.candidates, market.bounds
+                    bidders.number, targets.duals, self.settings, entries, state.candidates, state.bounds
                 )
         else:
-            scanner.find_candidates(targets.duals, self.settings, entries, entries, market.candidates, market.bounds)
+            scanner.find_candidates(targets.duals, self.settings, entries, entries, state.candidates, state.bounds)
 
     def _scan_maxima(self, bidders: Side, targets: Side, settings: ScanSettings, floors: Array) -> Array:
         if self._pooled_scans is None:
@@ -99,7 +97,7 @@ class Auction:
             self._scan_candidates(bidders, targets, bidders.entries)
         elif len(discounted := np.flatnonzero(targets.duals < bidders.seen_prices).astype(np.int32)):
             self._scanners[bidders.number].clear_tables()
-            offer_targets(bidders.market, targets.market, discounted)
+            offer_targets(bidders.state, targets.state, discounted)
         bidders.seen_prices = targets.duals.copy()
 
     def _run_passes(self, epsilon: int, refresh_budget: float) -> None:
@@ -109,7 +107,7 @@ class Auction:
             if len(queue) == 0:
                 continue
             self._update_candidates(bidders, targets)
-            while stale_count := place_bids(bidders.market, targets.market, queue, epsilon):
+            while stale_count := place_bids(bidders.state, targets.state, queue, epsilon):
                 if refresh_count >= refresh_budget:
                     break
                 queue, refresh_count = np.sort(queue[:stale_count]), refresh_count + stale_count
@@ -118,7 +116,7 @@ class Auction:
 
     def _release_rows(self, epsilon: int) -> None:
         self._update_candidates(self.rows, self.columns)
-        release_violators(self.rows.market, self.columns.market, self.rows.entries, epsilon)
+        release_violators(self.rows.state, self.columns.state, self.rows.entries, epsilon)
 
     def _run_phases(self, epsilon: int, final_epsilon: int, allowed_excess: int) -> None:
         """Lower `epsilon` to `final_epsilon` in phases, and raise it when a phase stalls.
@@ -163,7 +161,7 @@ class Auction:
     def compute_feasible_duals(self) -> Array:
         """Return the smallest row duals that, with the columns' duals, cover the exact weights of all pairs."""
         rows, settings = self.rows, self.settings._replace(radius_scale=EXACT_RADIUS_SCALE)
-        floors = np.where(rows.market.partners >= 0, rows.duals, 0)[rows.entries]
+        floors = np.where(rows.state.partners >= 0, rows.duals, 0)[rows.entries]
         return self._scan_maxima(rows, self.columns, settings, floors)
 
     def repair_rows(self, feasible_duals: Array, epsilon: int) -> None:

@@ -12,7 +12,7 @@ from fedmatch.numerics.kernels import compile_borrowing, compile_inlined
 _SLOT_BITS = 6
 
 
-class Market(NamedTuple):
+class AuctionState(NamedTuple):
     """The auction state of one side, by entry."""
 
     duals: Array  # At least 0; the duals of a matched pair add up to its weight. They are the other side's prices.
@@ -32,7 +32,7 @@ def _find_top_two(candidates: Array, prices: Array) -> tuple[int, int, int]:
 
 
 @compile_borrowing
-def place_bids(bidders: Market, targets: Market, queue: Array, epsilon: int) -> int:
+def place_bids(bidders: AuctionState, targets: AuctionState, queue: Array, epsilon: int) -> int:
     """Let the unmatched entries of `queue`, and those that they displace, bid until they match or reach dual 0.
 
     An entry whose bound exceeds its best candidate is stale. Return their count; they are at the front of `queue`.
@@ -63,7 +63,7 @@ def place_bids(bidders: Market, targets: Market, queue: Array, epsilon: int) -> 
 
 
 @compile_borrowing
-def offer_targets(bidders: Market, targets: Market, discounted_targets: Array) -> None:
+def offer_targets(bidders: AuctionState, targets: AuctionState, discounted_targets: Array) -> None:
     """Add each of `discounted_targets` to the candidates of the bidders that are its own candidates."""
     for target in discounted_targets:
         offers = targets.candidates[target]
@@ -88,7 +88,7 @@ def offer_targets(bidders: Market, targets: Market, discounted_targets: Array) -
 
 
 @compile_borrowing
-def release_violators(bidders: Market, targets: Market, entries: Array, epsilon: int) -> None:
+def release_violators(bidders: AuctionState, targets: AuctionState, entries: Array, epsilon: int) -> None:
     """Unmatch those `entries` whose best score may exceed their dual by more than `epsilon`, and raise that dual."""
     for entry in entries:
         best = max(_find_top_two(bidders.candidates[entry], targets.duals)[1], bidders.bounds[entry])

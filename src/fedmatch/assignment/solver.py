@@ -65,7 +65,7 @@ def find_best_dots(left: Array, right: Array) -> Array:
 def _certify_matching(auction: Auction, feasible_duals: Array, threshold: int) -> Assignment:
     """Return the auction's matching by entry rank, with its gap computed from the vectors and the duals alone."""
     rows, columns = auction.rows, auction.columns
-    partners = rows.market.partners[rows.entries]
+    partners = rows.state.partners[rows.entries]
     row_ranks = np.flatnonzero(partners >= 0)
     column_ranks = np.searchsorted(columns.entries, partners[row_ranks])
     left, right = rows.layout["vectors"].take(row_ranks, axis=0), columns.layout["vectors"].take(column_ranks, axis=0)

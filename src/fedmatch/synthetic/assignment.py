@@ -1,0 +1,108 @@
+"""Seeded assignment problems, an independent check of a result, and an in-process pool, for tests and benchmarks."""
+
+import hashlib
+from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+from scipy.optimize import linear_sum_assignment
+
+from fedmatch.arrays import Array, Arrays, decode_arrays, encode_arrays
+from fedmatch.assignment.solver import GAP_TOLERANCE, UNIT, VECTOR_NORM, Assignment
+from fedmatch.assignment.tasks import ScanWorker
+
+SHARED_INPUT_NAMES = (
+    "hard_760x501",
+    "hard_761x976",
+    "hard_765x605",
+    "bal_round4",
+    "skew_round2",
+    "bal_round0",
+    "skew_round0",
+)
+
+
+def load_shared_input(data_directory: Path, name: str) -> tuple[Array, Array, int]:
+    with np.load(data_directory / "assignment" / f"{name}.npz") as arrays:
+        return arrays["left"], arrays["right"], round(float(arrays["tau"]) * UNIT)
+
+
+def generate_clusters(
+    generator: np.random.Generator,
+    sizes: Sequence[int],
+    dimension: int,
+    *,
+    cluster_count: int = 20,
+    spread: float = 0.3,
+    imbalance: float = 3.0,
+) -> list[Array]:
+    """Return two sides that share clusters, whose proportions differ by a factor of up to `imbalance`."""
+    centers = generator.normal(size=(cluster_count, dimension))
+    axis_scales = spread * generator.uniform(0.3, 1.5, (cluster_count, dimension))
+    sides = []
+    for size in sizes:
+        weights = np.geomspace(0.01, 1, cluster_count) * imbalance ** generator.uniform(-0.5, 0.5, cluster_count)
+        labels = generator.choice(cluster_count, size, p=weights / weights.sum())
+        vectors = centers[labels] + axis_scales[labels] * generator.normal(size=(size, dimension))
+        sides.append(np.rint(vectors * VECTOR_NORM / np.linalg.norm(vectors, axis=1, keepdims=True)).astype(np.int16))
+    return sides
+
+
+def check_certificate(left: Array, right: Array, threshold: int, result: Assignment, row_stride: int = 1) -> None:
+    """Check the matching and the gap, and the duals of every `row_stride`-th row against all columns."""
+    row_indices, column_indices = np.flatnonzero(left.any(axis=1)), np.flatnonzero(right.any(axis=1))
+    assert (np.diff(result.rows) > 0).all()
+    assert len(np.unique(result.columns)) == len(result.rows)
+    assert np.isin(result.rows, row_indices).all() and np.isin(result.columns, column_indices).all()
+    expected_dots = (left[result.rows].astype(np.int64) * right[result.columns]).sum(axis=1)
+    assert np.array_equal(result.dots, expected_dots)
+    assert (expected_dots > threshold).all()
+    assert (result.row_duals >= 0).all() and (result.column_duals >= 0).all()
+    columns = np.vstack([right[column_indices].T, -result.column_duals[column_indices]]).astype(np.float64)
+    checked_rows = row_indices[::row_stride]
+    for start in range(0, len(checked_rows), 64):
+        rows = checked_rows[start : start + 64]
+        best_scores = (np.column_stack([left[rows], np.ones(len(rows))]) @ columns).max(axis=1, initial=-np.inf)
+        assert (best_scores - threshold <= result.row_duals[rows]).all()
+    gap = int(result.row_duals.sum() + result.column_duals.sum() - (expected_dots - threshold).sum())
+    assert result.mean_gap == gap / (UNIT * max(min(len(row_indices), len(column_indices)), 1))
+    assert result.mean_gap <= GAP_TOLERANCE
+
+
+def compute_optimum(left: Array, right: Array, threshold: int) -> int:
+    """Return the exact optimal objective, from scipy's dense solver."""
+    left, right = (vectors[vectors.any(axis=1)].astype(np.float64) for vectors in (left, right))
+    weights = np.maximum(left @ right.T - threshold, 0)
+    return int(weights[linear_sum_assignment(weights, maximize=True)].sum())
+
+
+def compute_digest(result: Assignment) -> str:
+    arrays = {name: value for name, value in vars(result).items() if name != "mean_gap"}
+    return hashlib.sha256(encode_arrays(arrays)).hexdigest()
+
+
+class ThreadPool:
+    """A `ScanPool` of threads that share one worker. Everything but a scan's first task is encoded as on a link."""
+
+    def __init__(self, worker_count: int) -> None:
+        self.worker_count = worker_count
+        self.round_trip_count = self.sent_bytes = self.received_bytes = 0
+
+    def load_problem(self, problem: Arrays) -> None:
+        data = encode_arrays(problem)
+        self.sent_bytes += len(data) * (self.worker_count - 1)
+        self._worker = ScanWorker(decode_arrays(data))
+
+    def _run_remotely(self, request: bytes) -> bytes:
+        return encode_arrays(self._worker.run_task(decode_arrays(request)))
+
+    def run_tasks(self, tasks: Sequence[Arrays], run_locally: Callable[[Arrays], Arrays]) -> list[Arrays]:
+        requests = [encode_arrays(task) for task in tasks[1:]]
+        with ThreadPoolExecutor(self.worker_count - 1) as executor:
+            pending_replies = executor.map(self._run_remotely, requests)
+            local_reply, replies = run_locally(tasks[0]), list(pending_replies)
+        self.round_trip_count += 1
+        self.sent_bytes += sum(map(len, requests))
+        self.received_bytes += sum(map(len, replies))
+        return [local_reply, *map(decode_arrays, replies)]
