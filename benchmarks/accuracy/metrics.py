@@ -49,7 +49,7 @@ def score_labels(own: SiteOutcome, partner: SiteOutcome, patient_specific_labels
     is_shared = np.isin(labels, np.unique(partner.labels[partner.is_selected])) & is_labelled
     if not is_shared.any():
         return {}
-    matching = _encode_matching(own, partner, own.labels, partner.labels)
+    matching = _encode_matching(own, partner, own.labels, np.where(partner.labels == UNLABELLED, "", partner.labels))
     scores, is_ranked = score_cells(*matching), is_shared & is_matched
     confidences = own.confidences[own.is_selected][is_ranked]
     return asdict(compute_accuracy(*matching)) | {
