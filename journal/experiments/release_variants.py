@@ -10,7 +10,7 @@ from fedmatch.site.pooling import smooth_values
 from fedmatch.site.transfer import impute_genes
 
 from benchmarks.imputation import CASES, DATA_DIRECTORY, read_labels, read_measured_genes, run_releases, start_sites
-from fedmatch.site.half import load_half
+from fedmatch.site.storage.results import load_stored_result
 
 
 def compare_variants(case, measured):
@@ -18,7 +18,10 @@ def compare_variants(case, measured):
     with start_sites(directory) as cluster:
         result = run_releases(cluster, directory, genes[:1], 0)
         run_id, rna_directory = result.uns["match"]["run_id"], get_node_directory(cluster.directory, "rna")
-        rna, protein = load_half(rna_directory, run_id), load_half(rna_directory.parent / "protein", run_id)
+        rna, protein = (
+            load_stored_result(rna_directory, run_id),
+            load_stored_result(rna_directory.parent / "protein", run_id),
+        )
         with open_verified_source(load_layout(rna_directory), rna.dataset) as source:
             pooled = Aggregator(rna.dataset, source).pool_genes(genes)
         rna_names = np.array(rna.dataset.read_cell_names())[rna.dataset.cell_order]

@@ -3,8 +3,8 @@
 from typing import TYPE_CHECKING, Any
 
 if TYPE_CHECKING:
+    from fedmatch.api import annotate
     from fedmatch.client import Client
-    from fedmatch.site.annotate import annotate
 
 __all__ = ["Client", "annotate"]
 
@@ -16,7 +16,7 @@ def __getattr__(name: str) -> Any:
 
         return Client
     if name == "annotate":
-        from fedmatch.site.annotate import annotate
+        from fedmatch.api import annotate
 
         return annotate
     raise AttributeError(f"module 'fedmatch' has no attribute {name!r}")

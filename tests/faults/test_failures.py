@@ -103,7 +103,7 @@ def test_absent_site_does_not_block_the_replay_of_other_runs(cluster, twin):
     expected_half, site = export_half(cluster, "protein-2", plan.run_id), cluster.nodes["protein-2"]
     cluster.nodes["rna-2"].kill_process()
     site.kill_process()
-    for path in [*site.directory.glob("*/checkpoints/*/*"), *site.directory.glob("data/results/*")]:
+    for path in [*site.directory.glob("*/checkpoints/*/*"), *site.directory.glob("*/results/*")]:
         path.unlink()
     site.start_process()
     assert wait_until(lambda: export_half(cluster, "protein-2", plan.run_id), 60) == expected_half

@@ -1,8 +1,9 @@
 from concurrent.futures import ThreadPoolExecutor
 
 from fedmatch.arrays import encode_arrays
-from fedmatch.method.site import embedding
+from fedmatch.method.site.embedding import compute_compactness
 from fedmatch.method.site.model import SiteModel
+from fedmatch.numerics import embedding
 
 
 def test_cell_results_do_not_depend_on_chunks_or_threads(small_case, small_run, spec, monkeypatch):
@@ -10,7 +11,9 @@ def test_cell_results_do_not_depend_on_chunks_or_threads(small_case, small_run, 
 
     def compute_results(executor):
         model = SiteModel(dataset, "protein", spec, executor)
-        compactness = embedding.Embedding(dataset, state["mean"], state["loadings"], executor).compute_compactness()
+        compactness = compute_compactness(
+            embedding.Embedding(dataset, state["mean"], state["loadings"], executor), dataset.metacell_count
+        )
         arrays = {"embedding": model.embed_cells(state), "compactness": compactness}
         return encode_arrays(model.match_cells(state) | arrays)
 

@@ -33,6 +33,7 @@ class RunChecker:
         self.confirmed_requests = {}
         """For each confirmed field of the record, the number of ledger losses before it was requested."""
         self.durable_results = {}
+        self._result_directories = {site: set() for site in sites}
         self._durable_checkpoints = {site: {} for site in sites}
         """For each acknowledged version, the directories that hold an undamaged copy."""
         self._acknowledged_states = {site: {} for site in sites}
@@ -67,7 +68,8 @@ class RunChecker:
             self.has_file_loss = True
             for directories in self._durable_checkpoints[site].values():
                 directories.discard(directory)
-            if directory == "data":
+            self._result_directories[site].discard(directory)
+            if not self._result_directories[site]:
                 self.durable_results.pop(site, None)
 
     def check_confirmed_requests(self):
@@ -97,6 +99,8 @@ class RunChecker:
             self._durable_checkpoints[site][reply.version] = {"data", "mirror"} if checkpoint.is_final else {"data"}
         elif isinstance(reply, messages.Finished):
             self._finished_versions[site].add(reply.version)
+            if site not in self.durable_results:
+                self._result_directories[site] = {"data", "mirror"}
             self.durable_results[site] = reply.version
 
     def check_durability(self, site):

@@ -147,4 +147,4 @@ MEMORY_OS = SimpleNamespace(
     fsync=_Descriptor.sync_inode,
     close=lambda descriptor: None,
 )
-MEMORY_SHUTIL = SimpleNamespace(rmtree=lambda path, ignore_errors: path.unlink(missing_ok=True))
+MEMORY_SHUTIL = SimpleNamespace(rmtree=lambda path: path.unlink(missing_ok=True))

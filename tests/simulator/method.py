@@ -80,7 +80,7 @@ class HashModel:
             value = hash((value, *received))
         return pack_values(*State(round_index, received[3], value))
 
-    def match_cells(self, state):
+    def compute_result(self, state):
         self._dataset.on_result(State(*unpack_values(state)))
         return state
 

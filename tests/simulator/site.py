@@ -1,15 +1,14 @@
 """A simulated site: the production admission, host, state machine, egress and storage on an in-memory disk."""
 
+from contextlib import suppress
 from functools import partial
 from types import SimpleNamespace
 
-from fedmatch.errors import UnavailableError
 from fedmatch.protocol import messages
 from fedmatch.protocol.instructions import RejectionError
 from fedmatch.site.daemon.host import SiteHost
 from fedmatch.site.daemon.runs import RunQueue
 from fedmatch.site.governance.egress import Egress
-from fedmatch.site.half import _read_final_state
 from fedmatch.site.storage.runs import RunStorage
 from tests.simulator.disk import Inode, MemoryPath
 from tests.simulator.method import Dataset, State, unpack_values
@@ -46,7 +45,7 @@ class Site(Node):
             data_directory=data_directory,
             mirror_directory=mirror_directory,
             release_directories=(data_directory / "releases", mirror_directory / "releases"),
-            get_removal_path=lambda run_id: mirror_directory / "removed-runs" / run_id,
+            is_run_removed=lambda run_id: (mirror_directory / "removed-runs" / run_id).exists(),
         )
         self.host = self.queue = None
         self._max_open_runs, self._run_id = max_open_runs, None
@@ -108,19 +107,20 @@ class Site(Node):
         self.reach_crash_point("after a write to", "the audit log")
 
     def export_result(self, run_id):
-        """Return and check the final state that an export reads, or None if the site cannot export the run now."""
+        """Return and check the result that an export reads, or None if the site cannot export the run now."""
         record = self.ledger.read_record(run_id)
         if record is None or not record.has_result:
             return None
-        try:
-            state = _read_final_state(self.host.storage, record)
-        except (UnavailableError, OSError):
+        arrays = self.host.storage.read_result(run_id, record.commits[-1].version)
+        if arrays is None:
             self.simulation.log_event("%s cannot export %s and requests a replay", self, record)
             self.simulation.checkers[run_id].durable_results.pop(self, None)
+            with suppress(OSError):
+                self.host.storage.request_replay(run_id)
             return None
-        for arrays in (state, self.host.storage.read_result(run_id, record.commits[-1].version) or state):
-            self.simulation.checkers[run_id].check_export(self, record, State(*unpack_values(arrays)))
-        return State(*unpack_values(state))
+        state = State(*unpack_values(arrays))
+        self.simulation.checkers[run_id].check_export(self, record, state)
+        return state
 
     def create_backup(self):
         return super().create_backup(), self.files.content["data"].copy_tree()

@@ -67,8 +67,8 @@ def _load_summary(
     run_id: str, cluster: Path | None, site_directory: Path | None, label_column: str | None
 ) -> RunSummary:
     if site_directory is not None:
-        from fedmatch.site.half import read_record
         from fedmatch.site.storage.layout import load_layout
+        from fedmatch.site.storage.results import read_record
 
         return summarize_run(read_record(load_layout(site_directory), run_id))
     if label_column is not None:

@@ -1,104 +1,37 @@
-"""A site's result as an AnnData, or as an h5ad, CSV or Parquet file."""
+"""Exports the result of a run from a site's directory."""
 
-from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Any
 
 import anndata
-import h5py
-import numpy as np
-import pandas as pd
-import pyarrow as pa
-import pyarrow.compute as pc
-import pyarrow.csv
-import pyarrow.parquet
 
 from fedmatch.errors import InputError
-from fedmatch.site.result import Result
+from fedmatch.results.export import build_anndata, check_output_path, write_result
+from fedmatch.results.fields import ResultFields
 from fedmatch.site.storage.catalog import list_registrations
 from fedmatch.site.storage.layout import load_layout
-from fedmatch.storage.files import replace_file
+from fedmatch.site.storage.releases import read_releases
+from fedmatch.site.storage.results import load_stored_result
+from fedmatch.site.storage.scratch import replace_output_file
 
-_FORMULA_PATTERN = r"^(\s*[=+\-@]|[\t\r])"
 
-
-def _generate_elements(result: Result) -> Iterator[tuple[str, Any]]:
-    """Yield the named elements of the AnnData. The matrices are computed while the caller handles the others."""
-    with ThreadPoolExecutor(1) as executor:
-        arrays = executor.submit(lambda: (result.embedding, result.imputed_genes))
-        cell_names = pd.Index(result.cell_names.to_numpy(zero_copy_only=False), dtype=object)
-        yield "obs", pd.DataFrame(result.columns, cell_names, copy=False)
-        yield "var", pd.DataFrame(index=pd.Index([], dtype=object))
-        yield "uns", {"match": result.description}
-        embedding, imputed_genes = arrays.result()
-    matrices = {"X_match": embedding}
-    if imputed_genes:
-        matrices["match_imputed"] = pd.DataFrame(imputed_genes, cell_names, copy=False)
-    if result.coordinates is not None:
-        matrices["spatial"] = np.array(result.coordinates)
-    yield "obsm", matrices
+def _load_fields(directory: Path, run_id: str, label_column: str | None) -> ResultFields:
+    result = load_stored_result(directory, run_id)
+    releases = read_releases(load_layout(directory), run_id, result.record.commits[-1].version)
+    return ResultFields(result, releases, label_column)
 
 
 def load_result(directory: Path, run_id: str, label_column: str | None = None) -> anndata.AnnData:
-    """Return the half of the site in `directory`, in input order and with the input's cell names."""
-    return anndata.AnnData(**dict(_generate_elements(Result(directory, run_id, label_column))))
-
-
-def _write_h5ad(result: Result, path: Path) -> None:
-    """Write the elements directly: constructing an AnnData would hash millions of names that are known to be unique."""
-    with h5py.File(path, "w") as file:
-        file.attrs.update({"encoding-type": "anndata", "encoding-version": "0.1.0"})
-        for name, element in _generate_elements(result):
-            anndata.io.write_elem(file, name, element)
-
-
-def _build_table(result: Result) -> pa.Table:
-    columns = dict(result.columns)
-    if result.coordinates is not None:
-        columns["x"], columns["y"] = result.coordinates.T
-    columns |= {f"imputed_{name}": values for name, values in result.imputed_genes.items()}
-    arrays = {name: pa.array(values, from_pandas=True) for name, values in columns.items()}
-    return pa.table({"cell": result.cell_names, **arrays})
-
-
-def _write_csv(result: Result, path: Path) -> None:
-    """Text that a spreadsheet would evaluate as a formula gets a leading apostrophe."""
-    table = _build_table(result)
-    for index, name in enumerate(table.column_names):
-        if name in ("cell", "match_label"):
-            texts = pc.replace_substring_regex(table[name].cast(pa.string()), _FORMULA_PATTERN, r"'\1")
-            table = table.set_column(index, name, texts)
-    pyarrow.csv.write_csv(table, path)
-
-
-def _write_parquet(result: Result, path: Path) -> None:
-    vectors = pa.FixedSizeListArray.from_arrays(result.embedding.ravel(), result.embedding.shape[1])
-    metadata = {f"match_{name}": str(value) for name, value in result.description.items() if name != "pair_metacells"}
-    table = _build_table(result).append_column("X_match", vectors).replace_schema_metadata(metadata)
-    pyarrow.parquet.write_table(table, path, use_dictionary=["match_status", "match_label"], write_statistics=False)
-
-
-_WRITERS: dict[str, Callable[[Result, Path], None]] = {
-    ".h5ad": _write_h5ad,
-    ".csv": _write_csv,
-    ".parquet": _write_parquet,
-}
-
-
-def _check_output_path(directory: Path, output_path: Path) -> None:
-    if output_path.suffix.lower() not in _WRITERS:
-        raise InputError(f"the output {output_path} must end in one of {', '.join(_WRITERS)}")
-    if output_path.is_dir() or not output_path.parent.is_dir():
-        raise InputError(f"the output {output_path} must be a file in an existing directory")
-    for registration in list_registrations(load_layout(directory)):
-        if isinstance(registration.source, str) and Path(registration.source).resolve() == output_path.resolve():
-            raise InputError(f"the output would overwrite the source of dataset {registration.info.name}")
+    """Return the result of the site in `directory`, in input order and with the input's cell names."""
+    return build_anndata(_load_fields(directory, run_id, label_column))
 
 
 def export_result(directory: Path, run_id: str, output_path: Path, label_column: str | None = None) -> None:
     """Write the result of `load_result` in the format that the suffix of `output_path` names."""
-    _check_output_path(directory, output_path)
-    result = Result(directory, run_id, label_column)
-    with replace_file(output_path) as temporary_path:
-        _WRITERS[output_path.suffix.lower()](result, temporary_path)
+    check_output_path(output_path)
+    layout = load_layout(directory)
+    for registration in list_registrations(layout):
+        if isinstance(registration.source, str) and Path(registration.source).resolve() == output_path.resolve():
+            raise InputError(f"the output would overwrite the source of dataset {registration.info.name}")
+    fields = _load_fields(directory, run_id, label_column)
+    with replace_output_file(layout, output_path) as temporary_path:
+        write_result(fields, temporary_path, output_path.suffix)

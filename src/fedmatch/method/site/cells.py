@@ -7,8 +7,9 @@ import numpy as np
 from fedmatch.arrays import Array, Arrays
 from fedmatch.method.site.candidates import CANDIDATE_COUNT, CandidateSearch
 from fedmatch.method.site.dataset import SiteDataset
-from fedmatch.method.site.embedding import Chunk, Embedding
+from fedmatch.method.site.embedding import METACELL_WEIGHT
 from fedmatch.method.wire import COMPONENT_COUNT, UNIT_SCALE
+from fedmatch.numerics.embedding import Chunk, Embedding
 from fedmatch.numerics.kernels import allocate_aligned, compile_borrowing, compile_inlined
 from fedmatch.numerics.vectors import compute_logarithm, normalize_rows
 
@@ -141,5 +142,5 @@ def match_cells(dataset: SiteDataset, embedding: Embedding, pair_metacells: Arra
         status[chunk.cells] = np.where(is_matched, np.where(is_pivot, PIVOT, PROPAGATED), UNMATCHED)
         scores[chunk.cells] = np.where(is_matched, _compute_confidence(evidence, shift), 0)
 
-    embedding.embed_cells(match_chunk)
+    embedding.embed_cells(match_chunk, METACELL_WEIGHT)
     return {"pair": pairs, "status": status, "score": scores}

@@ -13,7 +13,7 @@ from fedmatch.method.pls import SCORE_TYPE, Block, align_scores
 from fedmatch.method.sampling import draw_sample
 from fedmatch.method.site.cells import UNMATCHED, match_cells
 from fedmatch.method.site.dataset import Selection, SiteDataset
-from fedmatch.method.site.embedding import Chunk, Embedding
+from fedmatch.method.site.embedding import METACELL_WEIGHT, compute_compactness
 from fedmatch.method.site.frame import EMBEDDING_OWN_WEIGHT, Frame
 from fedmatch.method.site.slots import compute_slot_order
 from fedmatch.method.wire import (
@@ -27,6 +27,7 @@ from fedmatch.method.wire import (
     get_array,
     get_indices,
 )
+from fedmatch.numerics.embedding import Embedding, embed_cells
 from fedmatch.numerics.vectors import divide_safely, normalize_rows, standardize_columns, transform_rows
 from fedmatch.protocol.spec import Side, Spec
 
@@ -55,6 +56,14 @@ def finish_round(steps: Steps, assignment: Arrays) -> Arrays:
 def _read_partner_scores(received: Arrays, partner_pivots: Array) -> Array:
     """Return the partner's scores in pair order."""
     return get_array(received, "scores", SCORE_TYPE, int(partner_pivots.max()) + 1, COMPONENT_COUNT)[partner_pivots]
+
+
+def _describe_embedding(model: Arrays) -> Arrays:
+    return {
+        "embedding_mean": model["mean"],
+        "embedding_loadings": model["loadings"] * model["weights"],
+        "embedding_metacell_weight": np.array([METACELL_WEIGHT], np.float32),
+    }
 
 
 class SiteModel:
@@ -103,16 +112,14 @@ class SiteModel:
             cells["pair"][is_excluded], cells["status"][is_excluded], cells["score"][is_excluded] = -1, UNMATCHED, 0
         return cells
 
-    def embed_cells(self, final_state: Arrays, cell_rows: Array | None = None) -> Array:
-        """Return each cell's coordinates in the joint embedding, in row `cell_rows[cell]` or in the stored order."""
-        coordinates = np.zeros((len(self._dataset.cell_components), COMPONENT_COUNT), np.float32)
+    def compute_result(self, final_state: Arrays) -> Arrays:
+        """Return what the site stores of a succeeded run; `fedmatch.results.stored` describes the arrays."""
+        pair_metacells = {"pair_metacells": self.get_pair_metacells(final_state)}
+        return self.match_cells(final_state) | pair_metacells | _describe_embedding(final_state)
 
-        def store_chunk(chunk: Chunk) -> None:
-            rows = chunk.cells if cell_rows is None else cell_rows[chunk.cells]
-            coordinates[rows] = np.multiply(chunk.directions, chunk.norms[:, None], out=chunk.directions)
-
-        self._get_embedding(final_state).embed_cells(store_chunk)
-        return coordinates
+    def embed_cells(self, final_state: Arrays) -> Array:
+        """Return each cell's coordinates in the joint embedding, in the stored order."""
+        return embed_cells(self._dataset, _describe_embedding(final_state), None, self._executor)
 
     def _get_frame(self) -> Frame:
         frame = self._frame = self._frame or Frame(self._dataset, self._side, self._spec, self._slot_order)
@@ -205,7 +212,8 @@ class SiteModel:
     def _summarize_all(self, state: Arrays, model: Arrays) -> tuple[Arrays, Array]:
         """Return the final summary, and each meta-cell's support, which is 0 if the partner lacks its population."""
         dataset, embedding = self._dataset, self._get_embedding(model)
-        compactness = embedding.compute_compactness()  # First, because it may wait for the passes of other runs.
+        # First, because it may wait for the passes of other runs.
+        compactness = compute_compactness(embedding, len(self._slot_order))
         graph = Graph(dataset.metacell_components, dataset.neighbors, np.arange(len(self._slot_order)))
         sampled_metacells = self._slot_order[state["support_slots"]]
         support = graph.interpolate_values(

@@ -145,7 +145,7 @@ class SiteHost:
 
     def _write_result(self, context: RunContext, record: RunRecord, checkpoint: instructions.Checkpoint) -> None:
         if self.storage.read_result(record.run_id, checkpoint.version) is None:
-            arrays = self._get_model(context, record).match_cells(decode_arrays(checkpoint.state))
+            arrays = self._get_model(context, record).compute_result(decode_arrays(checkpoint.state))
             self.storage.write_result(record.run_id, checkpoint.version, arrays)
         if record.has_result:  # A replay also restores whichever copy of the final checkpoint was lost.
             self.storage.write_checkpoint(record.run_id, checkpoint)

@@ -6,20 +6,25 @@ A file is a 4-byte magic number, a format version, a CRC-32 and a MessagePack bo
 import logging
 import shutil
 import struct
+import threading
 import zlib
+from collections.abc import Iterable
+from contextlib import suppress
 from pathlib import Path
 from typing import TypeVar
 
 import msgspec
 
-from fedmatch.arrays import Arrays, decode_arrays, encode_arrays
+from fedmatch.arrays import Array, Arrays, decode_arrays
 from fedmatch.errors import InputError
 from fedmatch.protocol.instructions import Checkpoint
 from fedmatch.protocol.records import OutcomeStage, RunRecord
+from fedmatch.results.encoding import decode_result, encode_result, redact_cells
+from fedmatch.results.version_1 import merge_final_state
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.storage.files import create_directory, sync_path, write_file
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 _MAGIC = b"FDMS"
 _HEADER = struct.Struct("<4sII")
 _LOGGER = logging.getLogger(__name__)
@@ -29,6 +34,8 @@ _Content = TypeVar("_Content")
 class _Result(msgspec.Struct, frozen=True):
     version: str
     arrays: bytes
+    is_self_contained: bool = False
+    """False in format version 1, which left the pairs and the embedding in the final checkpoint."""
 
 
 def _compute_checksum(format_version: int, body: bytes | memoryview) -> int:
@@ -57,27 +64,38 @@ def read_content(path: Path, content_type: type[_Content]) -> _Content | None:
 
 
 class RunStorage:
-    """The final checkpoint is also mirrored: with it and the dataset, a site can recompute its result alone."""
+    """A result and the final checkpoint are also mirrored. A later release of the method cannot recompute a result."""
 
     def __init__(self, layout: SiteLayout) -> None:
-        self._checkpoint_roots = (layout.data_directory / "checkpoints", layout.mirror_directory / "checkpoints")
-        self._result_directory = layout.data_directory / "results"
+        directories = (layout.data_directory, layout.mirror_directory)
+        self._checkpoint_roots = [directory / "checkpoints" for directory in directories]
+        self._result_roots = [directory / "results" for directory in directories]
+        self._run_roots = (*layout.release_directories, *self._checkpoint_roots)
+        """The directories that have a subdirectory for each run."""
         self._layout = layout
         self._replay_directory = layout.data_directory / "replay-requests"
+        self._deletion_lock = threading.Lock()
+        """Keeps a repair from writing back a result that another thread has deleted."""
 
     def recover_files(self) -> set[str]:
-        """Sync the directory entries that a killed process left unsynced, and return the ids of the runs with files."""
-        for path in self._result_directory.glob(".*.tmp"):
-            path.unlink()
-        directories = [
-            path
-            for path in (*self._checkpoint_roots, *self._layout.release_directories, self._result_directory)
-            if path.is_dir()
-        ]
-        for directory in directories:
-            sync_path(directory.parent)
-            sync_path(directory)
-        return {path.name for directory in directories for path in directory.glob("[0-9a-f]*")}
+        """Complete what a killed process or a lost disk left incomplete, and return the ids of the runs with files.
+
+        This also migrates the results of format version 1, because they have no copy in the mirror.
+        """
+        for root in self._result_roots:
+            for path in root.glob(".*.tmp"):
+                path.unlink(missing_ok=True)
+        for root in (*self._run_roots, *self._result_roots):
+            if root.is_dir():
+                sync_path(root.parent)
+                sync_path(root)
+        for run_id in sorted(_list_names(self._result_roots[:1]) ^ _list_names(self._result_roots[1:])):
+            self._repair_result(run_id)
+        return self.list_run_ids()
+
+    def list_run_ids(self) -> set[str]:
+        """Return the runs that have any file in the data directory or the mirror."""
+        return _list_names((*self._run_roots, *self._result_roots))
 
     def write_checkpoint(self, run_id: str, checkpoint: Checkpoint) -> None:
         for root in self._checkpoint_roots[: 2 if checkpoint.is_final else 1]:
@@ -91,47 +109,113 @@ class RunStorage:
         return None
 
     def list_checkpoints(self, run_id: str) -> tuple[str, ...]:
-        versions = {path.name for root in self._checkpoint_roots for path in (root / run_id).glob("[0-9a-f]*")}
+        versions = _list_names([root / run_id for root in self._checkpoint_roots])
         return tuple(version for version in sorted(versions) if self.read_checkpoint(run_id, version))
 
     def write_result(self, run_id: str, version: str, arrays: Arrays) -> None:
-        write_content(self._result_directory / run_id, _Result(version, encode_arrays(arrays)))
+        self._write_copies(run_id, _Result(version, encode_result(arrays), is_self_contained=True))
+
+    def _write_copies(self, run_id: str, result: _Result) -> None:
+        for root in self._result_roots:  # The mirror is last, so its copy marks a completed migration.
+            write_content(root / run_id, result)
+
+    def _read_copies(self, run_id: str) -> list[_Result]:
+        """Return the intact copies of a result, in the current format."""
+        copies = []
+        for result in filter(None, (read_content(root / run_id, _Result) for root in self._result_roots)):
+            if result.is_self_contained:
+                copies.append(result)
+            elif checkpoint := self.read_checkpoint(run_id, result.version):
+                arrays = merge_final_state(decode_arrays(result.arrays), decode_arrays(checkpoint.state))
+                copies.append(_Result(result.version, encode_result(arrays), is_self_contained=True))
+        return copies
 
     def read_result(self, run_id: str, version: str) -> Arrays | None:
-        result = read_content(self._result_directory / run_id, _Result)
-        return decode_arrays(result.arrays) if result is not None and result.version == version else None
+        """Return the result from either copy. If only one is intact, ask the serving process to repair the other."""
+        copies = [copy for copy in self._read_copies(run_id) if copy.version == version]
+        if len(copies) == 1:
+            with suppress(OSError):
+                self._request_recovery(run_id)
+        return decode_result(copies[0].arrays) if copies else None
+
+    def _repair_result(self, run_id: str) -> bool:
+        """Write both copies of a result again if only one is intact, and return whether any is."""
+        with self._deletion_lock:
+            copies = self._read_copies(run_id)
+            try:
+                if len(copies) == 1:
+                    self._write_copies(run_id, copies[0])
+                if self.is_removed(run_id):  # The steward's process may have missed the new files.
+                    self._delete_result(run_id)
+            except OSError as error:
+                _LOGGER.error("the result of run %s has only one copy: %s", run_id, error)
+        return bool(copies)
+
+    def redact_result(self, run_id: str, cell_indices: Array) -> None:
+        """Make the cells at `cell_indices`, in stored order, unmatched in both copies of a result."""
+        if copies := self._read_copies(run_id):
+            arrays = decode_result(copies[0].arrays)
+            redact_cells(arrays, cell_indices)
+            redacted = _Result(copies[0].version, encode_result(arrays), is_self_contained=True)
+            if copies != [redacted, redacted]:
+                self._write_copies(run_id, redacted)
+        else:
+            self._delete_result(run_id)
 
     def has_result(self, run_id: str) -> bool:
-        return (self._result_directory / run_id).exists()
+        return any((root / run_id).exists() for root in self._result_roots)
 
     def list_results(self) -> set[str]:
-        return {path.name for path in self._result_directory.glob("[0-9a-f]*")}
+        return _list_names(self._result_roots)
 
     def is_removed(self, run_id: str) -> bool:
         """Return whether the steward has removed the run from this site."""
-        return self._layout.get_removal_path(run_id).exists()
+        return self._layout.is_run_removed(run_id)
 
-    def request_replay(self, run_id: str) -> None:
-        """Tell the serving process that both copies of the run's final checkpoint are lost."""
-        (self._result_directory / run_id).unlink(missing_ok=True)
+    def _request_recovery(self, run_id: str) -> None:
         create_directory(self._replay_directory)
         (self._replay_directory / run_id).touch()
 
+    def request_replay(self, run_id: str) -> None:
+        """Tell the serving process that neither copy of the run's result is usable."""
+        self._delete_result(run_id)
+        self._request_recovery(run_id)
+
     def pop_replay_requests(self) -> set[str]:
-        paths = list(self._replay_directory.glob("*"))
-        for path in paths:
-            path.unlink()
-        return {path.name for path in paths}
+        """Return the runs whose result a reader found lost. Those that still have one intact copy are repaired."""
+        run_ids = _list_names([self._replay_directory])
+        for run_id in sorted(run_ids):
+            (self._replay_directory / run_id).unlink(missing_ok=True)
+        return {run_id for run_id in sorted(run_ids) if not self._repair_result(run_id)}
+
+    def _delete_result(self, run_id: str) -> None:
+        for root in self._result_roots:
+            if paths := [*root.glob(run_id), *root.glob(f".{run_id}.*")]:
+                for path in paths:
+                    path.unlink(missing_ok=True)
+                sync_path(root)
+
+    def delete_run_files(self, run_id: str) -> None:
+        """Durably delete the run's result, releases and checkpoints from the data directory and the mirror."""
+        (self._replay_directory / run_id).unlink(missing_ok=True)
+        with self._deletion_lock:
+            self._delete_result(run_id)
+        for root in self._run_roots:
+            while (root / run_id).exists():
+                with suppress(FileNotFoundError):  # Another thread or process is deleting the same files.
+                    shutil.rmtree(root / run_id)
+                sync_path(root)
 
     def discard_obsolete_files(self, record: RunRecord) -> None:
         """Once both sites hold the outcome, keep only the final checkpoint and the result of a succeeded run."""
-        if record.outcome_stage < OutcomeStage.COPIED:
-            return
-        if record.has_result and not self.is_removed(record.run_id):
+        if self.is_removed(record.run_id) or (record.outcome_stage >= OutcomeStage.COPIED and not record.has_result):
+            self.delete_run_files(record.run_id)
+        elif record.has_result:
             for path in (self._checkpoint_roots[0] / record.run_id).glob("[0-9a-f]*"):
                 if path.name != record.commits[-1].version:
                     path.unlink(missing_ok=True)
-        else:
-            for root in (*self._layout.release_directories, *self._checkpoint_roots):
-                shutil.rmtree(root / record.run_id, ignore_errors=True)
-            (self._result_directory / record.run_id).unlink(missing_ok=True)
+
+
+def _list_names(directories: Iterable[Path]) -> set[str]:
+    """Return the run ids or versions in `directories`. The name of a temporary file starts with a dot."""
+    return {path.name for directory in directories for path in directory.glob("[0-9a-f]*")}

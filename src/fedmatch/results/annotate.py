@@ -1,17 +1,13 @@
 """Copies a result into the user's own AnnData."""
 
-import os
 from pathlib import Path
 
 import anndata
 
 from fedmatch.errors import InputError
-from fedmatch.site.export import load_result
-
-_RELEASE_COLUMNS = ["match_label", "match_label_score"]
 
 
-def _read_export(path: Path) -> anndata.AnnData:
+def read_export(path: Path) -> anndata.AnnData:
     if path.is_dir():
         raise InputError(f"{path} is a directory: pass an exported .h5ad file, or a site's directory and run_id")
     try:
@@ -23,13 +19,8 @@ def _read_export(path: Path) -> anndata.AnnData:
     return result
 
 
-def annotate(data: anndata.AnnData, result_path: str | os.PathLike[str], run_id: str | None = None) -> None:
-    """Add a result to `data` in place, by cell name. `data` may hold any subset of the cells, in any order.
-
-    `result_path` is an exported .h5ad file or, with `run_id`, a site's directory. The fields of an earlier result are
-    replaced; an existing `obsm["spatial"]` is kept. Raises `InputError`, and changes nothing, for an unknown cell.
-    """
-    result = _read_export(Path(result_path)) if run_id is None else load_result(Path(result_path), run_id)
+def copy_fields(result: anndata.AnnData, data: anndata.AnnData) -> None:
+    """Replace the fields of any earlier result in `data` by those of `result`, by cell name."""
     if not data.obs_names.is_unique:
         raise InputError("data has repeated cell names; call obs_names_make_unique() before taking a subset")
     indices = result.obs_names.get_indexer(data.obs_names)
@@ -39,11 +30,12 @@ def annotate(data: anndata.AnnData, result_path: str | os.PathLike[str], run_id:
             f"the result's names are like {result.obs_names[0]!r}"
         )
     columns = {name: result.obs[name].array[indices] for name in result.obs if name.startswith("match_")}
-    data.obs = data.obs.drop(columns=_RELEASE_COLUMNS, errors="ignore").assign(**columns)
+    earlier_columns = ["match_label", "match_label_score", *data.uns.get("match", {}).get("columns", ())]
+    data.obs = data.obs.drop(columns=earlier_columns, errors="ignore").assign(**columns)
     data.obsm["X_match"] = result.obsm["X_match"][indices]
     data.obsm.pop("match_imputed", None)
     if "match_imputed" in result.obsm:
         data.obsm["match_imputed"] = result.obsm["match_imputed"].iloc[indices].set_axis(data.obs_names)
     if "spatial" in result.obsm and "spatial" not in data.obsm:
         data.obsm["spatial"] = result.obsm["spatial"][indices]
-    data.uns["match"] = result.uns["match"]
+    data.uns["match"] = {**result.uns["match"], "columns": list(columns)}

@@ -1,8 +1,9 @@
-"""A site's half of a succeeded run, cell by cell, with the releases that it has received. It stays at the site."""
+"""The exported fields of a stored result and of the releases that the site has received. They stay at the site."""
 
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
 from functools import cached_property
-from pathlib import Path
-from typing import Any
+from typing import Any, Protocol
 
 import msgspec
 import numpy as np
@@ -10,15 +11,21 @@ import pandas as pd
 
 from fedmatch.arrays import Array, decode_arrays
 from fedmatch.errors import InputError
+from fedmatch.protocol.releases import ReleaseContent, ReleaseRequest
 from fedmatch.releases.transfer import assign_labels, impute_genes
-from fedmatch.site.half import load_half
-from fedmatch.site.storage.layout import load_layout
-from fedmatch.site.storage.releases import StoredRelease, read_releases
-
-_STATUS_NAMES = ("unmatched", "propagated", "pivot")
+from fedmatch.results.encoding import CELL_PREFIX, METACELL_PREFIX
+from fedmatch.results.stored import STATUS_NAMES, StoredResult
+from fedmatch.system import get_default_thread_count
 
 
-def _select_labels(releases: list[StoredRelease], column: str | None) -> StoredRelease | None:
+class ReceivedRelease(Protocol):
+    @property
+    def request(self) -> ReleaseRequest: ...
+    @property
+    def content(self) -> ReleaseContent: ...
+
+
+def _select_labels(releases: Sequence[ReceivedRelease], column: str | None) -> ReceivedRelease | None:
     """Return the label release of `column`, or by default the newest."""
     columns = {release.request.names[0]: release for release in releases if release.request.kind == "labels"}
     if column is not None and column not in columns:
@@ -26,7 +33,7 @@ def _select_labels(releases: list[StoredRelease], column: str | None) -> StoredR
     return next(iter(columns.values()), None) if column is None else columns[column]
 
 
-def _collect_genes(releases: list[StoredRelease]) -> dict[str, Array]:
+def _collect_genes(releases: Sequence[ReceivedRelease]) -> dict[str, Array]:
     """Return each received gene's value for each pair. A slash would nest groups in an h5ad file."""
     genes: dict[str, Array] = {}
     for release in reversed(releases):
@@ -36,13 +43,13 @@ def _collect_genes(releases: list[StoredRelease]) -> dict[str, Array]:
     return genes
 
 
-class Result:
+class ResultFields:
     """The fields of docs/results.md, in input order. The expensive ones are computed on first use."""
 
-    def __init__(self, directory: Path, run_id: str, label_column: str | None) -> None:
-        self._half = half = load_half(directory, run_id)
-        record, dataset, cells = half.record, half.dataset, half.get_cells()
-        releases = read_releases(load_layout(directory), run_id, record.commits[-1].version)
+    def __init__(self, result: StoredResult, releases: Sequence[ReceivedRelease], label_column: str | None) -> None:
+        """`releases` are ordered newest first."""
+        self._result = result
+        record, dataset, cells = result.record, result.dataset, result.arrays
         self._genes = _collect_genes(releases)
         indices = np.empty(dataset.cell_count, np.intp)
         indices[dataset.cell_order] = np.arange(dataset.cell_count)
@@ -52,16 +59,20 @@ class Result:
         self.coordinates = dataset.read_coordinates()
         self.columns: dict[str, Any] = {
             "match_pair": pairs,
-            "match_status": pd.Categorical.from_codes(cells["status"][indices], _STATUS_NAMES),
+            "match_status": pd.Categorical.from_codes(cells["status"][indices], STATUS_NAMES),
             "match_score": scores,
-            "match_metacell": half.get_cell_metacells()[indices],
+            "match_metacell": result.get_cell_metacells()[indices],
         }
+        for prefix, rows in ((CELL_PREFIX, indices), (METACELL_PREFIX, self.columns["match_metacell"])):
+            names = sorted(name for name in cells if name.startswith(prefix))
+            self.columns |= {f"match_{name.removeprefix(prefix)}": cells[name][rows] for name in names}
         self.description = {
-            "run_id": run_id,
+            "run_id": record.run_id,
             "round": len(record.commits) - 1,
             "version": record.commits[-1].version,
-            "spec": msgspec.json.encode(record.request.spec).decode(),
-            "pair_metacells": half.get_pair_metacells(),
+            # As it was signed, so that the fields that later releases add to `Spec` do not change an export.
+            "spec": msgspec.json.encode(msgspec.msgpack.decode(record.signed_request.body)["spec"]).decode(),
+            "pair_metacells": result.get_pair_metacells(),
         }
         if record.warning:
             self.description["warning"] = record.warning
@@ -73,7 +84,8 @@ class Result:
 
     @cached_property
     def embedding(self) -> Array:
-        return self._half.model.embed_cells(self._half.final_state, self._half.dataset.cell_order)
+        with ThreadPoolExecutor(get_default_thread_count()) as executor:
+            return self._result.embed_cells(executor)
 
     @cached_property
     def imputed_genes(self) -> dict[str, Array]:

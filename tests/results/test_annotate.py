@@ -9,7 +9,7 @@ import pytest
 import fedmatch
 from fedmatch.errors import InputError
 from fedmatch.releases.transfer import impute_genes
-from fedmatch.site.export import _write_csv
+from fedmatch.results.export import _write_csv
 
 
 def create_result(cell_names):

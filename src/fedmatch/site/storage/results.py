@@ -1,0 +1,64 @@
+"""Opens the result of a run in a site's directory, whether or not the site is serving or has been migrated."""
+
+from contextlib import closing, suppress
+from pathlib import Path
+
+from fedmatch.datasets.prepared import PreparedDataset, load_dataset, verify_dataset
+from fedmatch.errors import InputError, NotFoundError, UnavailableError
+from fedmatch.pki.signatures import read_identity
+from fedmatch.protocol.records import RunRecord
+from fedmatch.protocol.spec import ALGORITHM_VERSION
+from fedmatch.results.stored import StoredResult
+from fedmatch.results.version_1 import resolve_pair_slots
+from fedmatch.site.storage.layout import SiteLayout, load_layout
+from fedmatch.site.storage.runs import RunStorage
+from fedmatch.storage.ledger import Ledger
+
+
+def read_record(layout: SiteLayout, run_id: str) -> RunRecord:
+    with closing(Ledger(layout.data_directory, is_owner=False)) as ledger:
+        record = ledger.read_record(run_id)
+    if record is not None:
+        return record
+    if run_id in RunStorage(layout).list_run_ids():
+        raise UnavailableError(f"the record of run {run_id} is lost; `fedmatch site serve` copies it from a server")
+    raise NotFoundError(f"run {run_id} is unknown at this site; `fedmatch site runs` lists its runs")
+
+
+def _read_succeeded_record(layout: SiteLayout, run_id: str) -> RunRecord:
+    record = read_record(layout, run_id)
+    if record.tombstone is not None or RunStorage(layout).is_removed(run_id):
+        raise InputError(f"run {run_id} has been removed")
+    if not record.has_result:
+        if record.outcome is not None and record.outcome.state != "succeeded":
+            raise InputError(f"run {run_id} has no matching: it is {record.outcome.state} ({record.outcome.reason})")
+        raise UnavailableError(f"run {run_id} has not succeeded yet")
+    return record
+
+
+def read_stored_result(layout: SiteLayout, record: RunRecord, dataset: PreparedDataset) -> StoredResult:
+    """Return the result of the last committed round of `record`, which has succeeded with `dataset`."""
+    storage, spec = RunStorage(layout), record.request.spec
+    arrays = storage.read_result(record.run_id, record.commits[-1].version)
+    if arrays is not None:
+        resolve_pair_slots(arrays, dataset, spec)
+        return StoredResult(record, dataset, arrays)
+    loss = f"both copies of the result of run {record.run_id} are lost or corrupt"
+    if spec.algorithm_version < ALGORITHM_VERSION:
+        raise InputError(
+            f"{loss}, and a run of algorithm version {spec.algorithm_version} cannot be replayed by version "
+            f"{ALGORITHM_VERSION}; restore the mirror directory from a backup, or submit the run again"
+        )
+    with suppress(OSError):  # The directory may be read-only.
+        storage.request_replay(record.run_id)
+    raise UnavailableError(f"{loss}; `fedmatch site serve` replays the run if the partner is online and has kept it")
+
+
+def load_stored_result(directory: Path, run_id: str) -> StoredResult:
+    """Return the result of the site in `directory`, or raise an error that says why it has none."""
+    layout = load_layout(directory)
+    record = _read_succeeded_record(layout, run_id)
+    digest = record.request.spec.get_dataset(record.request.get_side(read_identity(directory).name))
+    dataset = load_dataset(layout.get_dataset_directory(digest))
+    verify_dataset(dataset)
+    return read_stored_result(layout, record, dataset)
