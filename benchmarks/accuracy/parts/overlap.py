@@ -15,7 +15,7 @@ from fedmatch.protocol.spec import SIDES
 _MIN_CELL_COUNT = 250
 """Preparation refuses fewer than 200 cells."""
 _LINEAGE_COUNT = 3
-_DISJOINT = "disjoint"
+_DISJOINT, _SHIFT = "disjoint", "20-fold shift"
 _MAX_WRONG_SHARE = 0.1
 
 
@@ -36,7 +36,7 @@ def list_cases(settings: Settings, dataset_name: str) -> Iterator[Case]:
     singles = {name: Subset((name,)) for name in largest}
     partial = {
         f"no {dominant}": ("dominant lineage missing", Subset(lineages[1:])),
-        f"few {dominant}": ("20-fold shift", Subset(lineages, dominant)),
+        f"few {dominant}": (_SHIFT, Subset(lineages, dominant)),
     }
     cases = [Case("one lineage at protein", f"{name}-all", subset, None) for name, subset in singles.items()]
     cases += [Case("one lineage at RNA", f"all-{name}", None, subset) for name, subset in singles.items()]
@@ -68,7 +68,8 @@ def _list_subset_trials(settings: Settings) -> Iterator[Trial]:
 
 def _list_filter_trials(settings: Settings) -> Iterator[Trial]:
     for name in settings.datasets:
-        for case, seed in product(list_cases(settings, name), range(settings.seed_count)):
+        cases = [case for case in list_cases(settings, name) if case.group != _SHIFT]  # No column value selects it.
+        for case, seed in product(cases, range(settings.seed_count)):
             run = Run(
                 Input(name, "protein"), Input(name, "rna"), seed, protein_filter=case.protein, rna_filter=case.rna
             )
