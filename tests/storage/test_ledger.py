@@ -14,7 +14,8 @@ from msgspec.structs import replace
 from fedmatch.errors import InputError
 from fedmatch.protocol.messages import PAGE_RECORD_COUNT, Catalog, Cursor, DatasetInfo
 from fedmatch.protocol.records import Outcome, OutcomeStage
-from fedmatch.storage.ledger import FORMAT_VERSION, LEDGER_FILE_NAME, Ledger, LedgerError
+from fedmatch.storage.ledger import LEDGER_FILE_NAME, Ledger, LedgerError
+from fedmatch.storage.ledger_format import FORMAT_VERSION
 from tests.simulator.method import compute_twin
 from tests.simulator.simulation import create_record
 
@@ -307,15 +308,18 @@ def test_full_disk_rolls_back_the_transaction_and_keeps_the_ledger(open_ledger, 
     assert len(ledger.list_unsettled_records()) == 100
 
 
-def test_newer_format_version_is_refused_and_left_unchanged(open_ledger, tmp_path):
+@pytest.mark.parametrize("version", [FORMAT_VERSION + 1, 999])
+def test_newer_format_version_is_refused_and_left_unchanged(open_ledger, tmp_path, version):
     ledger = open_ledger()
     ledger.store_records([create_run(0)])
     ledger.close()
-    execute_sql(tmp_path / "ledger", f"PRAGMA user_version = {FORMAT_VERSION + 1}")
+    execute_sql(tmp_path / "ledger", "ALTER TABLE runs RENAME TO later_runs")
+    execute_sql(tmp_path / "ledger", f"PRAGMA user_version = {version}")
     path = tmp_path / "ledger" / LEDGER_FILE_NAME
     content = path.read_bytes()
-    with pytest.raises(InputError, match=f"format version {FORMAT_VERSION + 1}"):
-        ledger.store_records([create_run(1)])
+    for opened in (ledger, ledger, open_ledger(), open_ledger(is_owner=False)):
+        with pytest.raises(InputError, match=f"format version {version}"):
+            opened.store_records([create_run(1)])
     assert path.read_bytes() == content
 
 

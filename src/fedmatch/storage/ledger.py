@@ -7,7 +7,7 @@ import threading
 import uuid
 import zlib
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import closing, contextmanager
+from contextlib import contextmanager
 from pathlib import Path
 from typing import TypeVar
 
@@ -17,40 +17,22 @@ from fedmatch.errors import InputError, UnavailableError
 from fedmatch.protocol.messages import PAGE_RECORD_COUNT, Catalog, Cursor, Page
 from fedmatch.protocol.records import RunRecord, merge_records
 from fedmatch.storage.files import create_directory, sync_path
+from fedmatch.storage.ledger_format import (
+    FORMAT_VERSION,
+    CorruptionError,
+    migrate_database,
+    read_format_version,
+    verify_checksum,
+    verify_database,
+    verify_write_version,
+)
+from fedmatch.storage.mounts import check_local_directory
 
-FORMAT_VERSION = 1
 LEDGER_FILE_NAME = "ledger.sqlite"
 
 _LOGGER = logging.getLogger(__name__)
-_SCHEMA = f"""
-BEGIN IMMEDIATE;
-CREATE TABLE IF NOT EXISTS runs (
-    sequence INTEGER PRIMARY KEY AUTOINCREMENT,  -- Renewed by every change.
-    run_id TEXT NOT NULL UNIQUE,
-    protein_site TEXT NOT NULL,
-    rna_site TEXT NOT NULL,
-    submitted_at REAL NOT NULL,
-    is_settled INTEGER NOT NULL,
-    is_removed INTEGER NOT NULL,
-    has_result INTEGER NOT NULL,
-    checksum INTEGER NOT NULL,
-    record BLOB NOT NULL
-);
-CREATE INDEX IF NOT EXISTS runs_by_protein_site ON runs (protein_site, sequence);
-CREATE INDEX IF NOT EXISTS runs_by_rna_site ON runs (rna_site, sequence);
-CREATE INDEX IF NOT EXISTS listed_runs ON runs (submitted_at) WHERE NOT is_removed;
-CREATE INDEX IF NOT EXISTS unsettled_runs ON runs (submitted_at) WHERE NOT is_settled;
-CREATE INDEX IF NOT EXISTS runs_with_result ON runs (run_id) WHERE has_result;
-CREATE TABLE IF NOT EXISTS epochs (id INTEGER PRIMARY KEY, epoch TEXT NOT NULL UNIQUE, start INTEGER NOT NULL);
-CREATE TABLE IF NOT EXISTS cursors (peer TEXT PRIMARY KEY, epoch TEXT NOT NULL, sequence INTEGER NOT NULL);
-CREATE TABLE IF NOT EXISTS catalogs (site TEXT PRIMARY KEY, catalog BLOB NOT NULL);
-PRAGMA user_version = {FORMAT_VERSION};
-COMMIT;
-"""
 _LAST_SEQUENCE = "(SELECT coalesce(max(sequence), 0) FROM runs)"
 _RETRY_SECONDS = 0.5
-_MAX_FORMAT_VERSION = 255
-"""Any larger value is a corrupt header."""
 _Result = TypeVar("_Result")
 _DECODER = msgspec.msgpack.Decoder(RunRecord)
 
@@ -59,18 +41,16 @@ class LedgerError(UnavailableError):
     """The ledger cannot be read or written now, for example because the disk is full."""
 
 
-class _ChecksumError(Exception):
-    pass
-
-
 class Ledger:
     """A SQLite database in WAL mode with `synchronous=FULL`. All methods are thread-safe.
 
     Every record is also stored on other nodes, so the process that owns the ledger renames a corrupt database and
     starts an empty one, which then catches up. Other processes open it with `is_owner=False` and only read.
+    The owner migrates a database of an earlier format when it opens it.
     """
 
     def __init__(self, data_directory: Path, *, is_owner: bool = True) -> None:
+        check_local_directory(data_directory)
         self._path = data_directory / LEDGER_FILE_NAME
         self._is_owner = is_owner
         self._lock = threading.Lock()
@@ -100,18 +80,16 @@ class Ledger:
         create_directory(self._path.parent)
         is_first_open = self._is_owner and not self._epoch
         if is_first_open and self._path.exists():
-            _verify_write_version(self._path)
+            verify_write_version(self._path)
         self._database = database = sqlite3.connect(self._path, check_same_thread=False)
         database.text_factory = bytes.decode  # Raises UnicodeDecodeError, where the default raises OperationalError.
-        (version,) = database.execute("PRAGMA user_version").fetchone()
-        if FORMAT_VERSION < version <= _MAX_FORMAT_VERSION:
-            self.close()
-            raise InputError(f"the ledger has format version {version}; this release reads up to {FORMAT_VERSION}")
+        version = read_format_version(database)
         if version and is_first_open:
-            _verify_database(database, version)
+            verify_database(database, version)
         database.executescript("PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;")
-        if version == 0:
-            database.executescript(_SCHEMA)
+        # The owner may still be a process of the earlier release, and a reader's queries fit every version.
+        if version == 0 or (version < FORMAT_VERSION and self._is_owner):
+            migrate_database(database, version)
             sync_path(self._path.parent)
         if self._is_owner:
             self._epoch = uuid.uuid4().hex
@@ -134,10 +112,13 @@ class Ledger:
             try:
                 with self._database or self._open_database() as database:
                     yield database
-            except (sqlite3.Error, OSError, UnicodeDecodeError, _ChecksumError) as error:
+            except InputError:
+                self.close()
+                raise
+            except (sqlite3.Error, OSError, UnicodeDecodeError, CorruptionError) as error:
                 self.close()
                 # sqlite3 raises DatabaseError itself, not a subclass, only for a corrupt or foreign file.
-                if self._is_owner and type(error) in (sqlite3.DatabaseError, UnicodeDecodeError, _ChecksumError):
+                if self._is_owner and type(error) in (sqlite3.DatabaseError, UnicodeDecodeError, CorruptionError):
                     self._quarantine_database()
                 cause = error.strerror if isinstance(error, OSError) else error
                 raise LedgerError(f"the ledger is unavailable: {cause}") from error
@@ -216,43 +197,11 @@ class Ledger:
             try:
                 return {site: msgspec.msgpack.decode(data, type=Catalog) for site, data in rows}
             except msgspec.DecodeError as error:
-                raise _ChecksumError("a catalog is corrupt") from error
-
-
-def _verify_write_version(path: Path) -> None:
-    """SQLite treats a file whose header byte 18 exceeds 2 as read-only, and reports no corruption.
-
-    Call this before connecting: closing any descriptor of the file releases the process's POSIX locks on it.
-    """
-    with path.open("rb") as file:
-        if file.read(19)[18:] > b"\x02":
-            raise _ChecksumError("the database header has an invalid write version")
-
-
-def _verify_database(database: sqlite3.Connection, version: int) -> None:
-    """Find damage now: a corrupt index hides records, and a corrupt record that only an export reads is never fixed."""
-    query = "SELECT sql FROM sqlite_master ORDER BY name"
-    with closing(sqlite3.connect(":memory:")) as empty:
-        expected_schema = empty.executescript(_SCHEMA).execute(query).fetchall()
-    try:
-        is_valid = version == FORMAT_VERSION and database.execute(query).fetchall() == expected_schema
-    except sqlite3.OperationalError as error:
-        if error.sqlite_errorcode != sqlite3.SQLITE_ERROR:  # SQLITE_ERROR means an unsupported file format here.
-            raise
-        is_valid = False
-    if not is_valid or database.execute("PRAGMA integrity_check(1)").fetchone() != ("ok",):
-        raise _ChecksumError("the database fails its integrity check")
-    for checksum, data in database.execute("SELECT checksum, record FROM runs"):
-        _verify_checksum(checksum, data)
-
-
-def _verify_checksum(checksum: int, data: bytes) -> None:
-    if not isinstance(data, bytes) or zlib.crc32(data) != checksum:
-        raise _ChecksumError("a run record does not match its checksum")
+                raise CorruptionError("a catalog is corrupt") from error
 
 
 def _decode_record(checksum: int, data: bytes) -> RunRecord:
-    _verify_checksum(checksum, data)
+    verify_checksum(checksum, data)
     return _DECODER.decode(data)
 
 
@@ -264,7 +213,7 @@ def _select_records(database: sqlite3.Connection, condition: str, *parameters: o
 def _select_record(database: sqlite3.Connection, run_id: str) -> RunRecord | None:
     record = next(iter(_select_records(database, "run_id = ?", run_id)), None)
     if record is not None and record.run_id != run_id:
-        raise _ChecksumError(f"the index entry of run {run_id} points to run {record.run_id}")
+        raise CorruptionError(f"the index entry of run {run_id} points to run {record.run_id}")
     return record
 
 

@@ -119,15 +119,25 @@ class RunStorage:
         for root in self._result_roots:  # The mirror is last, so its copy marks a completed migration.
             write_content(root / run_id, result)
 
+    def _read_copy(self, root: Path, run_id: str) -> _Result | None:
+        result = read_content(root / run_id, _Result)
+        if result is None or result.is_self_contained:
+            return result
+        if (checkpoint := self.read_checkpoint(run_id, result.version)) is None:
+            return None
+        arrays = merge_final_state(decode_arrays(result.arrays), decode_arrays(checkpoint.state))
+        return _Result(result.version, encode_result(arrays), is_self_contained=True)
+
     def _read_copies(self, run_id: str) -> list[_Result]:
-        """Return the intact copies of a result, in the current format."""
-        copies = []
-        for result in filter(None, (read_content(root / run_id, _Result) for root in self._result_roots)):
-            if result.is_self_contained:
-                copies.append(result)
-            elif checkpoint := self.read_checkpoint(run_id, result.version):
-                arrays = merge_final_state(decode_arrays(result.arrays), decode_arrays(checkpoint.state))
-                copies.append(_Result(result.version, encode_result(arrays), is_self_contained=True))
+        """Return the intact copies of a result, in the current format. A read error never counts as a total loss."""
+        copies, errors = list[_Result](), list[OSError]()
+        for root in self._result_roots:
+            try:
+                copies += filter(None, [self._read_copy(root, run_id)])
+            except OSError as error:
+                errors.append(error)
+        if errors and not copies:
+            raise errors[0]
         return copies
 
     def read_result(self, run_id: str, version: str) -> Arrays | None:
@@ -139,16 +149,16 @@ class RunStorage:
         return decode_result(copies[0].arrays) if copies else None
 
     def _repair_result(self, run_id: str) -> bool:
-        """Write both copies of a result again if only one is intact, and return whether any is."""
-        with self._deletion_lock:
-            copies = self._read_copies(run_id)
-            try:
-                if len(copies) == 1:
+        """Write both copies of a result again if only one is intact. Return False if neither is."""
+        try:
+            with self._deletion_lock:
+                if len(copies := self._read_copies(run_id)) == 1:
                     self._write_copies(run_id, copies[0])
                 if self.is_removed(run_id):  # The steward's process may have missed the new files.
                     self._delete_result(run_id)
-            except OSError as error:
-                _LOGGER.error("the result of run %s has only one copy: %s", run_id, error)
+        except (OSError, InputError) as error:
+            _LOGGER.error("cannot restore the second copy of the result of run %s: %s", run_id, error)
+            return True
         return bool(copies)
 
     def redact_result(self, run_id: str, cell_indices: Array) -> None:

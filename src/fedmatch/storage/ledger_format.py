@@ -1,0 +1,106 @@
+"""The ledger's tables, their migrations, and the checks that tell a damaged file from one of another version."""
+
+import sqlite3
+import zlib
+from contextlib import closing
+from pathlib import Path
+
+from fedmatch.errors import InputError
+
+MIGRATIONS = (
+    """
+    CREATE TABLE IF NOT EXISTS runs (
+        sequence INTEGER PRIMARY KEY AUTOINCREMENT,  -- Renewed by every change.
+        run_id TEXT NOT NULL UNIQUE,
+        protein_site TEXT NOT NULL,
+        rna_site TEXT NOT NULL,
+        submitted_at REAL NOT NULL,
+        is_settled INTEGER NOT NULL,
+        is_removed INTEGER NOT NULL,
+        has_result INTEGER NOT NULL,
+        checksum INTEGER NOT NULL,
+        record BLOB NOT NULL
+    );
+    CREATE INDEX IF NOT EXISTS runs_by_protein_site ON runs (protein_site, sequence);
+    CREATE INDEX IF NOT EXISTS runs_by_rna_site ON runs (rna_site, sequence);
+    CREATE INDEX IF NOT EXISTS listed_runs ON runs (submitted_at) WHERE NOT is_removed;
+    CREATE INDEX IF NOT EXISTS unsettled_runs ON runs (submitted_at) WHERE NOT is_settled;
+    CREATE INDEX IF NOT EXISTS runs_with_result ON runs (run_id) WHERE has_result;
+    CREATE TABLE IF NOT EXISTS epochs (id INTEGER PRIMARY KEY, epoch TEXT NOT NULL UNIQUE, start INTEGER NOT NULL);
+    CREATE TABLE IF NOT EXISTS cursors (peer TEXT PRIMARY KEY, epoch TEXT NOT NULL, sequence INTEGER NOT NULL);
+    CREATE TABLE IF NOT EXISTS catalogs (site TEXT PRIMARY KEY, catalog BLOB NOT NULL);
+    """,
+    # The earlier release dropped the fields that it did not know from the records of upgraded peers: pull them again.
+    "DELETE FROM cursors;",
+)
+"""Script i turns format version i into i + 1. Append a script to change the tables; a new ledger runs them all."""
+
+FORMAT_VERSION = len(MIGRATIONS)
+_MAX_FORMAT_VERSION = 0xFFFF
+"""Any larger value is a corrupt header."""
+
+
+class CorruptionError(Exception):
+    """The file is damaged in a way that SQLite does not report."""
+
+
+def read_format_version(database: sqlite3.Connection) -> int:
+    """Return the format version, which is 0 for a new database. Raise `InputError` if a later release wrote it."""
+    (version,) = database.execute("PRAGMA user_version").fetchone()
+    if not 0 <= version <= _MAX_FORMAT_VERSION:
+        raise CorruptionError(f"the database header has the format version {version}")
+    if version > FORMAT_VERSION:
+        raise InputError(
+            f"the ledger has format version {version}, but this release reads up to {FORMAT_VERSION}; "
+            "install the release that wrote it"
+        )
+    return version
+
+
+def migrate_database(database: sqlite3.Connection, version: int) -> None:
+    """Bring a database of format `version` to the current one, in one transaction."""
+    scripts = "".join(MIGRATIONS[version:])
+    database.executescript(f"BEGIN IMMEDIATE; {scripts} PRAGMA user_version = {FORMAT_VERSION}; COMMIT;")
+
+
+def verify_write_version(path: Path) -> None:
+    """SQLite treats a file whose header byte 18 exceeds 2 as read-only, and reports no corruption.
+
+    Call this before connecting: closing any descriptor of the file releases the process's POSIX locks on it.
+    """
+    with path.open("rb") as file:
+        if file.read(19)[18:] > b"\x02":
+            raise CorruptionError("the database header has an invalid write version")
+
+
+def _list_columns(database: sqlite3.Connection) -> set[tuple[object, ...]]:
+    query = (
+        'SELECT tables.name, cid, columns.name, upper(columns.type), "notnull", pk'
+        " FROM sqlite_master AS tables, pragma_table_info(tables.name) AS columns WHERE tables.type = 'table'"
+    )
+    return set(database.execute(query))
+
+
+def verify_database(database: sqlite3.Connection, version: int) -> None:
+    """Find damage now: a corrupt index hides records, and a corrupt record that only an export reads is never fixed.
+
+    The tables are compared by their columns, so neither the wording of a script nor a further index matters.
+    """
+    with closing(sqlite3.connect(":memory:")) as empty:
+        empty.executescript("".join(MIGRATIONS[:version]))
+        expected_columns = _list_columns(empty)
+    try:
+        has_columns = expected_columns <= _list_columns(database)
+    except sqlite3.OperationalError as error:
+        if error.sqlite_errorcode != sqlite3.SQLITE_ERROR:  # SQLITE_ERROR means an unsupported file format here.
+            raise
+        has_columns = False
+    if not has_columns or database.execute("PRAGMA integrity_check(1)").fetchone() != ("ok",):
+        raise CorruptionError("the database fails its integrity check")
+    for checksum, data in database.execute("SELECT checksum, record FROM runs"):
+        verify_checksum(checksum, data)
+
+
+def verify_checksum(checksum: int, data: bytes) -> None:
+    if not isinstance(data, bytes) or zlib.crc32(data) != checksum:
+        raise CorruptionError("a run record does not match its checksum")

@@ -1,0 +1,34 @@
+import numpy as np
+import pytest
+
+from fedmatch.arrays import encode_arrays
+from fedmatch.results.encoding import decode_result, encode_result
+
+CELL_COUNT = 200_000
+
+
+def create_arrays(pair_count):
+    generator = np.random.default_rng(0)
+    return {
+        "pair": np.r_[-1, pair_count - 1, generator.integers(-1, pair_count, CELL_COUNT - 2)].astype(np.int32),
+        "status": generator.integers(0, 3, CELL_COUNT, np.uint8),
+        "score": np.r_[0, 1, generator.random(CELL_COUNT - 2)].astype(np.float16),
+        "further": np.eye(3),
+    }
+
+
+@pytest.mark.parametrize(("pair_count", "bytes_per_cell"), [(255, 3), (256, 4), (65_535, 4), (65_536, 6)])
+def test_cells_are_packed_without_loss(pair_count, bytes_per_cell):
+    arrays = create_arrays(pair_count)
+    data = encode_result(arrays)
+    assert len(data) // CELL_COUNT == bytes_per_cell
+    assert encode_arrays(decode_result(data)) == encode_arrays(arrays)
+
+
+@pytest.mark.parametrize(
+    ("name", "value"), [("score", np.nan), ("score", -0.0), ("score", 2), ("status", 4), ("pair", -2)]
+)
+def test_values_that_do_not_fit_the_packing_are_kept(name, value):
+    arrays = create_arrays(1000)
+    arrays[name][5] = value
+    assert encode_arrays(decode_result(encode_result(arrays))) == encode_arrays(arrays)
