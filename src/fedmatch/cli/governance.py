@@ -1,6 +1,6 @@
 """The `fedmatch site` commands that show what leaves a site, and that list and remove what it stores."""
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from datetime import datetime
 from itertools import groupby
 from typing import TYPE_CHECKING, Annotated
@@ -18,8 +18,21 @@ if TYPE_CHECKING:
 app = typer.Typer()
 
 
+def _print_erasure(entry: "AuditEntry") -> None:
+    datasets = ", ".join(f"{name} ({digest[:12]})" for digest, name in entry.content.items())
+    text = {
+        "run-removal": f"Run {entry.run_id} removed by {entry.researcher or 'the steward'}",
+        "dataset-removal": f"Dataset {datasets} removed by the steward",
+        "withdrawal": f"Donor withdrawn from dataset {datasets}; runs affected: {' '.join(entry.names) or 'none'}",
+    }[entry.kind]
+    print(f"{entry.time:%Y-%m-%d %H:%M:%SZ} {text}")
+
+
 def _print_entries(entries: Iterable["AuditEntry"], *, has_origin: bool) -> None:
     for entry in entries:
+        if entry.is_erasure:
+            _print_erasure(entry)
+            continue
         origin = f"{entry.time:%Y-%m-%d %H:%M:%SZ} " + (f"run {entry.run_id} " if entry.run_id else "")
         position = "" if entry.round_index is None else f"round {entry.round_index}: "
         content = ", ".join(f"{name} {value}" for name, value in entry.content.items())
@@ -34,6 +47,28 @@ def _print_summary(summary: "AuditSummary") -> None:
     print(f"  {summary.kind} to {summary.recipient}: {totals}{names}")
 
 
+def _print_totals(entries: Iterable["AuditEntry"]) -> None:
+    from fedmatch.site.governance.audit import summarize_entries
+
+    erasures: list[AuditEntry] = []
+
+    def select_messages() -> Iterator["AuditEntry"]:
+        for entry in entries:
+            if entry.is_erasure:
+                erasures.append(entry)
+            else:
+                yield entry
+
+    for run_id, group in groupby(summarize_entries(select_messages()), lambda summary: summary.run_id):
+        summaries = list(group)
+        title = f"Run {run_id} of {summaries[0].researcher}" if run_id else "Published datasets"
+        last_time = max(summary.last_time for summary in summaries)
+        print(f"{title}, {summaries[0].first_time:%Y-%m-%d %H:%M:%SZ} to {last_time:%Y-%m-%d %H:%M:%SZ}")
+        for summary in summaries:
+            _print_summary(summary)
+    _print_entries(erasures, has_origin=True)
+
+
 @app.command("audit", epilog="Example: fedmatch site audit --directory site --run RUN_ID --entries")
 def show_audit_log(
     directory: NodeDirectory,
@@ -41,24 +76,18 @@ def show_audit_log(
     has_entries: Annotated[bool, typer.Option("--entries", help="Show every message, not totals by run.")] = False,
     as_json: Annotated[bool, typer.Option("--json", help="Print every message as a line of JSON.")] = False,
 ) -> None:
-    """Show what left this site, to whom, and for which run."""
-    from fedmatch.site.governance.audit import read_audit_entries, summarize_entries
+    """Show what left this site, to whom and for which run, and what was removed or withdrawn."""
+    from fedmatch.site.governance.audit import read_audit_entries
     from fedmatch.site.storage.layout import load_layout
 
-    entries = (entry for entry in read_audit_entries(load_layout(directory)) if run_id in (None, entry.run_id))
+    entries = (entry for entry in read_audit_entries(load_layout(directory)) if run_id is None or entry.has_run(run_id))
     if as_json:
         for entry in entries:
             print_json(entry)
     elif has_entries:
         _print_entries(entries, has_origin=True)
     else:
-        for group_run_id, group in groupby(summarize_entries(entries), lambda summary: summary.run_id):
-            summaries = list(group)
-            title = f"Run {group_run_id} of {summaries[0].researcher}" if group_run_id else "Published datasets"
-            last_time = max(summary.last_time for summary in summaries)
-            print(f"{title}, {summaries[0].first_time:%Y-%m-%d %H:%M:%SZ} to {last_time:%Y-%m-%d %H:%M:%SZ}")
-            for summary in summaries:
-                _print_summary(summary)
+        _print_totals(entries)
 
 
 @app.command("dry-run", epilog="Example: fedmatch site dry-run pbmc --directory site --researcher ada --partner lab-b")
@@ -108,7 +137,7 @@ def list_datasets(directory: NodeDirectory, as_json: JsonFlag = False) -> None:
         {name: getattr(item.info, name) for name in ("name", "side", "digest", "cell_count", "metacell_count")}
         | {
             "state": "published" if is_allowed(policy.datasets, item.info.name) else "private",
-            "run_count": len(select_dataset_runs(records, item.info.digest)),
+            "run_count": len(select_dataset_runs(records, {item.info.digest})),
             "source": item.source if isinstance(item.source, str) else "synthetic",
         }
         for item in list_registrations(layout)
@@ -154,21 +183,27 @@ def remove_site_runs(
     directory: NodeDirectory,
 ) -> None:
     """Delete this site's half of runs and the releases it received, for good. The audit log stays."""
+    from fedmatch.site.governance.erasure import complete_erasures
     from fedmatch.site.governance.removal import remove_runs
     from fedmatch.site.storage.layout import load_layout
 
-    remove_runs(load_layout(directory), run_ids)
+    layout = load_layout(directory)
+    remove_runs(layout, run_ids)
+    complete_erasures(layout)
     print(f"Removed {len(run_ids)} run(s) from this site.")
 
 
 @app.command("remove-dataset", epilog="Example: fedmatch site remove-dataset pbmc --directory site")
 def remove_site_dataset(
-    name: Annotated[str, typer.Argument(metavar="DATASET", help="A name from `site datasets`.")],
+    name: Annotated[str, typer.Argument(metavar="DATASET", help="A name or digest from `site datasets`.")],
     directory: NodeDirectory,
 ) -> None:
     """Delete a prepared dataset that no run refers to. Its source file stays."""
+    from fedmatch.site.governance.erasure import complete_erasures
     from fedmatch.site.governance.removal import remove_dataset
     from fedmatch.site.storage.layout import load_layout
 
-    remove_dataset(load_layout(directory), name)
+    layout = load_layout(directory)
+    remove_dataset(layout, name)
+    complete_erasures(layout)
     print(f"Removed dataset {name}.")

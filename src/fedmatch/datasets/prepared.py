@@ -22,7 +22,7 @@ FORMAT_VERSION = 2
 INPUT_ORDER_ARRAYS = ("coordinates",)
 STORED_ORDER_ARRAYS = ("cell_components", "cell_donors", "cell_hashes", "is_duplicate")
 """With `INPUT_ORDER_ARRAYS` and the cell names, the arrays that hold data of single cells, one in each row."""
-_MANIFEST_NAME = "manifest.json"
+MANIFEST_NAME = "manifest.json"
 
 
 class Description(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -162,7 +162,16 @@ def write_manifest(
 ) -> None:
     digest = description.compute_digest(secret)
     manifest = _Manifest(FORMAT_VERSION, digest, secret, description, str(source_path.absolute()), options)
-    write_file(directory / _MANIFEST_NAME, msgspec.json.format(msgspec.json.encode(manifest)))
+    write_file(directory / MANIFEST_NAME, msgspec.json.format(msgspec.json.encode(manifest)))
+
+
+def write_edited_manifest(dataset: PreparedDataset, directory: Path, **description_fields: Any) -> None:
+    """Write the manifest of `dataset` to `directory`, with `description_fields` replaced and the resulting digest."""
+    manifest = msgspec.json.decode((dataset.directory / MANIFEST_NAME).read_bytes(), type=_Manifest)
+    description = msgspec.structs.replace(manifest.description, **description_fields)
+    digest = description.compute_digest(manifest.secret, manifest.format_version)
+    manifest = msgspec.structs.replace(manifest, description=description, digest=digest)
+    write_file(directory / MANIFEST_NAME, msgspec.json.format(msgspec.json.encode(manifest)))
 
 
 def load_dataset(directory: Path, open_array: Callable[[str, str], Any] | None = None) -> PreparedDataset:
@@ -175,7 +184,7 @@ def load_dataset(directory: Path, open_array: Callable[[str, str], Any] | None =
         return np.asarray(np.load(directory / f"{name}.npy", mmap_mode="r"))
 
     try:
-        data = (directory / _MANIFEST_NAME).read_bytes()
+        data = (directory / MANIFEST_NAME).read_bytes()
         format_version = msgspec.json.decode(data, type=_Header).format_version
         if format_version not in (1, FORMAT_VERSION):
             raise ValueError(f"its format version is {format_version}, expected 1 or {FORMAT_VERSION}")

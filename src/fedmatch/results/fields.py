@@ -53,10 +53,14 @@ class ResultFields:
         self._genes = _collect_genes(releases)
         indices = np.empty(dataset.cell_count, np.intp)
         indices[dataset.cell_order] = np.arange(dataset.cell_count)
+        indices = result.drop_withdrawn_rows(indices)
         pairs = cells["pair"][indices]
         scores = np.where(pairs < 0, np.float32("nan"), cells["score"][indices].astype(np.float32))
         self.cell_names = dataset.read_cell_names()
-        self.coordinates = dataset.read_coordinates()
+        if len(result.withdrawn_rows):
+            self.cell_names = self.cell_names.take(dataset.cell_order[indices])
+        coordinates = dataset.read_coordinates()
+        self.coordinates = None if coordinates is None else result.drop_withdrawn_rows(coordinates)
         self.columns: dict[str, Any] = {
             "match_pair": pairs,
             "match_status": pd.Categorical.from_codes(cells["status"][indices], STATUS_NAMES),
@@ -85,7 +89,7 @@ class ResultFields:
     @cached_property
     def embedding(self) -> Array:
         with ThreadPoolExecutor(get_default_thread_count()) as executor:
-            return self._result.embed_cells(executor)
+            return self._result.drop_withdrawn_rows(self._result.embed_cells(executor))
 
     @cached_property
     def imputed_genes(self) -> dict[str, Array]:

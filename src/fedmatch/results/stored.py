@@ -11,7 +11,7 @@ Any other array is stored unchanged.
 """
 
 from concurrent.futures import Executor
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import numpy as np
 
@@ -28,6 +28,12 @@ class StoredResult:
     record: RunRecord
     dataset: PreparedDataset
     arrays: Arrays
+    withdrawn_rows: Array = field(default_factory=lambda: np.zeros(0, np.int32))
+    """The input rows of withdrawn donors. `dataset` and `arrays` keep their indices, but an export omits them."""
+
+    def drop_withdrawn_rows(self, values: Array) -> Array:
+        """Return the rows that an export lists of `values`, which is in input order."""
+        return np.delete(values, self.withdrawn_rows, axis=0) if len(self.withdrawn_rows) else values
 
     def get_pair_metacells(self) -> Array:
         return self.arrays["pair_metacells"]

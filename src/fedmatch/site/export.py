@@ -7,7 +7,7 @@ import anndata
 from fedmatch.errors import InputError
 from fedmatch.results.export import build_anndata, check_output_path, write_result
 from fedmatch.results.fields import ResultFields
-from fedmatch.site.storage.catalog import list_registrations
+from fedmatch.site.storage.catalog import list_all_registrations
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.releases import read_releases
 from fedmatch.site.storage.results import load_stored_result
@@ -29,7 +29,7 @@ def export_result(directory: Path, run_id: str, output_path: Path, label_column:
     """Write the result of `load_result` in the format that the suffix of `output_path` names."""
     check_output_path(output_path)
     layout = load_layout(directory)
-    for registration in list_registrations(layout):
+    for registration in list_all_registrations(layout):
         if isinstance(registration.source, str) and Path(registration.source).resolve() == output_path.resolve():
             raise InputError(f"the output would overwrite the source of dataset {registration.info.name}")
     fields = _load_fields(directory, run_id, label_column)

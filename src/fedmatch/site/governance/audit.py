@@ -1,12 +1,15 @@
-"""The audit log: one JSON line for everything that leaves the site, durable in two places before it is sent."""
+"""The audit log: one JSON line for everything that leaves the site, durable in two places before it is sent.
+
+It also has an entry for each removal and withdrawal.
+"""
 
 import os
 import threading
 import uuid
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from datetime import UTC, datetime
 from pathlib import Path
-from typing import Literal
+from typing import Any, Literal
 
 import msgspec
 
@@ -14,27 +17,37 @@ from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.storage.files import create_directory, sync_path, write_file
 
 _MAX_SEGMENT_BYTES = 16 << 20
+_TIME_FORMAT = "%Y%m%dT%H%M%S%f"
+_ERASURE_KINDS = ("run-removal", "dataset-removal", "withdrawal")
 
 
 class AuditEntry(msgspec.Struct, frozen=True, kw_only=True):
     time: datetime = msgspec.field(default_factory=lambda: datetime.now(UTC))
     kind: str
-    """What left: `catalog`, `scores`, `summary`, `labels` or `genes`."""
+    """What left: `catalog`, `scores`, `summary`, `labels` or `genes`; or one of `_ERASURE_KINDS`."""
     server: str
-    """The server that received it."""
+    """The server that received it. Like `recipient`, it is empty for an erasure."""
     recipient: str
     """Where it is bound for: a partner site, `shards` or `researchers`."""
     run_id: str | None = None
     researcher: str | None = None
+    """For the removal of a run, None means that the steward removed it."""
     round_index: int | None = None
     step_index: int | None = None
     content: dict[str, str]
-    """The data type and shape of each array, or the digest of each published dataset."""
+    """The type and shape of each array, the digest of each published dataset, or the name of each erased digest."""
     names: tuple[str, ...] = ()
-    """The genes of a release, or its annotation column followed by the labels that left."""
+    """The genes of a release, its annotation column followed by the labels that left, or a withdrawal's runs."""
     byte_count: int
     digest: str
     format_version: Literal[1] = 1
+
+    @property
+    def is_erasure(self) -> bool:
+        return self.kind in _ERASURE_KINDS
+
+    def has_run(self, run_id: str) -> bool:
+        return run_id == self.run_id or (self.kind == "withdrawal" and run_id in self.names)
 
 
 def _get_directories(layout: SiteLayout) -> tuple[Path, Path]:
@@ -86,13 +99,42 @@ class AuditLog:
             self._segment_bytes += len(line)
 
     def _create_segment(self) -> list[Path]:
-        name = f"{datetime.now(UTC):%Y%m%dT%H%M%S%f}-{uuid.uuid4().hex[:8]}.jsonl"
+        name = f"{datetime.now(UTC):{_TIME_FORMAT}}-{uuid.uuid4().hex[:8]}.jsonl"
         paths = [directory / name for directory in _get_directories(self._layout)]
         for path in paths:
             create_directory(path.parent)
             path.touch(mode=0o600)
             sync_path(path.parent)
         return paths
+
+
+def list_audited_erasures(layout: SiteLayout) -> set[str]:
+    """Return the `tombstone_id` of each entry that `write_erasure_entry` has stored in both directories."""
+    data, mirror = (
+        {path.stem.rpartition("-")[2] for path in root.glob("*.jsonl")} for root in _get_directories(layout)
+    )
+    return data & mirror
+
+
+def write_erasure_entry(
+    layout: SiteLayout,
+    kind: str,
+    tombstone_id: str,
+    time: datetime,
+    dataset_names: Mapping[str, str],
+    **fields: Any,
+) -> None:
+    """Audit an erasure in a segment that is named after `tombstone_id`, so that a repetition adds no second entry."""
+    directories, suffix = _get_directories(layout), f"-{tombstone_id}.jsonl"
+    if path := next((path for directory in directories for path in directory.glob(f"*{suffix}")), None):
+        name, line = path.name, path.read_bytes()
+    else:
+        fields |= {"server": "", "recipient": "", "content": dict(dataset_names), "byte_count": 0}
+        entry = AuditEntry(time=time, kind=kind, digest=tombstone_id, **fields)
+        name, line = f"{datetime.now(UTC):{_TIME_FORMAT}}{suffix}", msgspec.json.encode(entry) + b"\n"
+    for directory in directories:
+        create_directory(directory)
+        write_file(directory / name, line)
 
 
 def read_audit_entries(layout: SiteLayout) -> Iterator[AuditEntry]:

@@ -1,16 +1,27 @@
-"""The steward's listing and removal of a site's runs and datasets. It works whether or not the site is serving."""
+"""The steward's listing and removal of runs and datasets. A removal writes tombstones; `erasure.py` deletes files."""
 
-import shutil
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from contextlib import closing
 
 from fedmatch.errors import InputError, NotFoundError
 from fedmatch.protocol.records import RunRecord
 from fedmatch.protocol.spec import SIDES
-from fedmatch.site.storage.catalog import get_registration_path, list_registrations, remove_scratch_directories
+from fedmatch.site.storage.catalog import (
+    find_registration,
+    list_all_registrations,
+    list_registrations,
+)
+from fedmatch.site.storage.datasets import list_stored_directories, lock_datasets
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.runs import RunStorage
-from fedmatch.storage.files import create_directory, sync_path, write_file
+from fedmatch.site.storage.tombstones import (
+    DatasetRemoval,
+    RegistrationKey,
+    read_removed_runs,
+    read_tombstones,
+    write_run_tombstone,
+    write_tombstone,
+)
 from fedmatch.storage.ledger import Ledger
 
 _NO_LIMIT = -1
@@ -22,42 +33,56 @@ def _read_records(layout: SiteLayout) -> list[RunRecord]:
         return ledger.list_newest_records(_NO_LIMIT)
 
 
+def read_record(layout: SiteLayout, run_id: str) -> RunRecord | None:
+    with closing(Ledger(layout.data_directory, is_owner=False)) as ledger:
+        return ledger.read_record(run_id)
+
+
 def list_runs(layout: SiteLayout) -> list[RunRecord]:
     """Return the runs that neither their researcher nor the steward has removed, newest first."""
-    storage = RunStorage(layout)
-    return [record for record in _read_records(layout) if not storage.is_removed(record.run_id)]
+    removed_runs = read_removed_runs(layout)
+    return [record for record in _read_records(layout) if record.run_id not in removed_runs]
 
 
-def select_dataset_runs(records: Sequence[RunRecord], digest: str) -> list[RunRecord]:
-    return [record for record in records if digest in map(record.request.spec.get_dataset, SIDES)]
+def select_dataset_runs(records: Sequence[RunRecord], digests: Collection[str]) -> list[RunRecord]:
+    return [record for record in records if any(record.request.spec.get_dataset(side) in digests for side in SIDES)]
 
 
 def remove_runs(layout: SiteLayout, run_ids: Sequence[str]) -> None:
-    """Delete the runs' local data for good. The site never computes for them again, so an unfinished one fails."""
-    records = {record.run_id: record for record in _read_records(layout)}
-    if unknown_ids := [run_id for run_id in run_ids if run_id not in records]:
+    """Write the runs' tombstones. The site never computes for them again, so an unfinished one fails."""
+    known_ids = {record.run_id for record in _read_records(layout)}
+    known_ids |= read_removed_runs(layout).keys() | RunStorage(layout).list_run_ids()
+    if unknown_ids := [run_id for run_id in run_ids if run_id not in known_ids]:
         raise NotFoundError(f"this site has no run {', '.join(unknown_ids)}; `fedmatch site runs` lists its runs")
     for run_id in run_ids:
-        path = layout.get_removal_path(run_id)
-        create_directory(path.parent)
-        write_file(path)
-        RunStorage(layout).discard_obsolete_files(records[run_id])
+        write_run_tombstone(layout, run_id)
+
+
+def _select_keys(layout: SiteLayout, name: str) -> list[RegistrationKey]:
+    """Return the registrations that `name` stands for: a dataset with its predecessors, or one digest."""
+    registrations = list_registrations(layout)
+    if any(registration.info.name == name for registration in registrations):
+        return [version.key for version in find_registration(layout, name).list_versions()]
+    if names := [registration.info.name for registration in registrations if registration.info.digest == name]:
+        raise InputError(f"{name} is the digest of the current dataset {names[0]}; remove it by its name")
+    if keys := [version.key for version in list_all_registrations(layout) if version.info.digest == name]:
+        return keys
+    if name in list_stored_directories(layout):
+        return [RegistrationKey(name, name, 0.0)]
+    if any(key.name == name for item in read_tombstones(layout, DatasetRemoval).values() for key in item.registrations):
+        return []  # A repetition, which completes an interrupted removal.
+    return [find_registration(layout, name).key]
 
 
 def remove_dataset(layout: SiteLayout, name: str) -> None:
-    """Unregister a dataset and delete its prepared data. Its source file stays."""
-    digests = {registration.info.name: registration.info.digest for registration in list_registrations(layout)}
-    if name not in digests:
-        raise NotFoundError(f"this site has no dataset {name}; it has: {', '.join(digests) or 'none'}")
-    digest = digests.pop(name)
-    is_last_name = digest not in digests.values()
-    if is_last_name and (records := select_dataset_runs(list_runs(layout), digest)):
-        raise InputError(
-            f"{len(records)} run(s) refer to dataset {name}; remove them first with `fedmatch site remove-run`: "
-            + " ".join(record.run_id for record in records[:_MAX_REPORTED_RUNS])
-        )
-    get_registration_path(layout, name).unlink()
-    sync_path(layout.catalog_directory)
-    if is_last_name and (directory := layout.get_dataset_directory(digest)).exists():
-        shutil.rmtree(directory)
-    remove_scratch_directories(layout)
+    """Write the tombstone of the dataset with the name or digest `name`."""
+    with lock_datasets(layout):
+        keys = _select_keys(layout, name)
+        kept_digests = {item.info.digest for item in list_all_registrations(layout) if item.key not in keys}
+        if records := select_dataset_runs(list_runs(layout), {key.digest for key in keys} - kept_digests):
+            raise InputError(
+                f"{len(records)} run(s) refer to dataset {name}; remove them first with `fedmatch site remove-run`: "
+                + " ".join(record.run_id for record in records[:_MAX_REPORTED_RUNS])
+            )
+        if keys:
+            write_tombstone(layout, DatasetRemoval(tuple(keys)))

@@ -1,30 +1,30 @@
-"""Dataset registrations: what each dataset is, and how to prepare it again after a disk loss."""
+"""Dataset registrations: the name, source and options of each prepared dataset."""
 
-import fcntl
-import shutil
-import tempfile
 import time
-from collections.abc import Callable, Iterator, Mapping
-from contextlib import contextmanager, suppress
+from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import Any, Literal
 
 import msgspec
+from msgspec.structs import replace
 
 from fedmatch.datasets.options import PrepareOptions
+from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.datasets.sources.base import SourceOptions
-from fedmatch.errors import InputError
+from fedmatch.errors import InputError, NotFoundError
 from fedmatch.pki.identity import validate_name
 from fedmatch.protocol.messages import DatasetInfo
 from fedmatch.protocol.spec import Side
+from fedmatch.site.storage.datasets import lock_datasets, stage_dataset
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.storage.files import create_directory, sync_path, write_file
+from fedmatch.site.storage.scratch import create_scratch_directory, remove_scratch_directories  # noqa: F401
+from fedmatch.site.storage.tombstones import DatasetRemoval, RegistrationKey, list_withdrawals, read_tombstones
+from fedmatch.storage.files import create_directory, write_file
 from fedmatch.synthetic.sites import SyntheticSite
 
 Source = str | SyntheticSite
 """The absolute path of a source file, or the parameters that generate one."""
 ReportProgress = Callable[[str, float], None]
-_SCRATCH_PREFIX = "preparing-"
 
 
 class Registration(msgspec.Struct, frozen=True):
@@ -33,7 +33,20 @@ class Registration(msgspec.Struct, frozen=True):
     options: PrepareOptions
     value_scale: str
     registered_at: float
-    format_version: Literal[1] = 1
+    format_version: Literal[1, 2] = 2
+    """Also the format version of the dataset. New runs need version 2."""
+    is_successor: bool = False
+    """Whether a withdrawal derived the dataset from its predecessor."""
+    predecessors: tuple["Registration", ...] = ()
+    """The datasets that had this name before an upgrade or a withdrawal, oldest first. They stay for their runs."""
+
+    @property
+    def key(self) -> RegistrationKey:
+        return RegistrationKey(self.info.name, self.info.digest, self.registered_at)
+
+    def list_versions(self) -> list["Registration"]:
+        """Return the predecessors and then this registration, none of them with predecessors of its own."""
+        return [*self.predecessors, replace(self, predecessors=())]
 
 
 def create_options(side: Side, source: Mapping[str, object] | None = None, **options: Any) -> PrepareOptions:
@@ -53,35 +66,53 @@ def read_registration(path: Path) -> Registration:
         raise InputError(f"cannot read the dataset registration {path}: {error}") from error
 
 
+def write_registration(layout: SiteLayout, registration: Registration) -> None:
+    create_directory(layout.catalog_directory)
+    path = get_registration_path(layout, registration.info.name)
+    write_file(path, msgspec.json.format(msgspec.json.encode(registration)))
+
+
+def list_removed_keys(layout: SiteLayout) -> set[RegistrationKey]:
+    return {key for removal in read_tombstones(layout, DatasetRemoval).values() for key in removal.registrations}
+
+
 def list_registrations(layout: SiteLayout) -> list[Registration]:
-    """Return the site's datasets, oldest first."""
-    registrations = map(read_registration, layout.catalog_directory.glob("*.json"))
+    """Return the current dataset of each name, oldest first, without whatever has been removed."""
+    removed_keys, registrations = list_removed_keys(layout), []
+    for path in layout.catalog_directory.glob("*.json"):
+        try:
+            registration = read_registration(path)
+        except InputError:
+            if path.exists():
+                raise
+            continue
+        if registration.key not in removed_keys:
+            predecessors = tuple(item for item in registration.predecessors if item.key not in removed_keys)
+            registrations.append(replace(registration, predecessors=predecessors))
     return sorted(registrations, key=lambda registration: registration.registered_at)
 
 
-@contextmanager
-def _lock_scratch_directories(layout: SiteLayout, operation: int) -> Iterator[None]:
-    with (layout.directory / "scratch.lock").open("ab") as file:
-        fcntl.flock(file, operation)
-        yield
+def list_all_registrations(layout: SiteLayout) -> list[Registration]:
+    """Return the current datasets and their predecessors."""
+    return [version for registration in list_registrations(layout) for version in registration.list_versions()]
 
 
-def remove_scratch_directories(layout: SiteLayout) -> None:
-    """Delete the scratch directories of killed processes, unless a running process is using one."""
-    with suppress(OSError), _lock_scratch_directories(layout, fcntl.LOCK_EX | fcntl.LOCK_NB):
-        for directory in layout.data_directory.glob(f"{_SCRATCH_PREFIX}*"):
-            shutil.rmtree(directory, ignore_errors=True)
+def find_registration(layout: SiteLayout, name: str) -> Registration:
+    registrations = {registration.info.name: registration for registration in list_registrations(layout)}
+    if name not in registrations:
+        raise NotFoundError(f"this site has no dataset {name}; it has: {', '.join(registrations) or 'none'}")
+    return registrations[name]
 
 
-@contextmanager
-def create_scratch_directory(layout: SiteLayout) -> Iterator[Path]:
-    create_directory(layout.data_directory)
-    remove_scratch_directories(layout)
-    with (
-        _lock_scratch_directories(layout, fcntl.LOCK_SH),
-        tempfile.TemporaryDirectory(prefix=_SCRATCH_PREFIX, dir=layout.data_directory) as directory,
-    ):
-        yield Path(directory)
+def describe_dataset(name: str, dataset: PreparedDataset) -> DatasetInfo:
+    return DatasetInfo(
+        name,
+        dataset.digest,
+        dataset.side,
+        dataset.shared_cell_count,
+        dataset.shared_metacell_count,
+        dataset.linkable_features,
+    )
 
 
 def materialize_source(source: Source, scratch_directory: Path, thread_count: int) -> Path:
@@ -94,37 +125,33 @@ def materialize_source(source: Source, scratch_directory: Path, thread_count: in
     return scratch_directory / "source.h5ad"
 
 
-def _install_dataset(
-    layout: SiteLayout,
-    name: str,
+def _prepare_source(
     source: Source,
     options: PrepareOptions,
     scratch_directory: Path,
     thread_count: int,
     report_progress: ReportProgress | None = None,
-) -> Registration:
-    """Prepare a dataset and move it into the data directory, unless `name` is registered with another digest."""
+) -> PreparedDataset:
     from fedmatch.datasets.preparation.prepare import prepare_dataset
 
     source_path = materialize_source(source, scratch_directory, thread_count)
-    dataset = prepare_dataset(
+    return prepare_dataset(
         source_path, scratch_directory / "dataset", options, thread_count=thread_count, report_progress=report_progress
     )
-    registration_path = get_registration_path(layout, name)
-    if registration_path.exists() and read_registration(registration_path).info.digest != dataset.digest:
-        raise InputError(
-            f"dataset {name} was prepared from other content or options, and runs may refer to it; use another name"
-        )
-    target = layout.get_dataset_directory(dataset.digest)
-    create_directory(target.parent)
-    if target.exists():  # Its content is equal, or corrupt.
-        target.rename(scratch_directory / "replaced")
-    dataset.directory.rename(target)
-    sync_path(target.parent)
-    info = DatasetInfo(
-        name, dataset.digest, dataset.side, dataset.cell_count, dataset.metacell_count, dataset.linkable_features
+
+
+def _list_predecessors(layout: SiteLayout, info: DatasetInfo) -> tuple[Registration, ...]:
+    """Return the predecessors of a new registration; raise `InputError` if its name is taken."""
+    current = next((item for item in list_registrations(layout) if item.info.name == info.name), None)
+    if current is None:
+        return ()
+    if current.info.digest == info.digest:
+        return current.predecessors
+    if current.format_version == 1:
+        return tuple(current.list_versions())
+    raise InputError(
+        f"dataset {info.name} was prepared from other content or options, and runs may refer to it; use another name"
     )
-    return Registration(info, source, options, dataset.value_scale, time.time())
 
 
 def register_dataset(
@@ -139,14 +166,30 @@ def register_dataset(
     """Prepare `source` and register it as `name`. A serving site publishes it once the policy lists that name."""
     validate_name(name)
     with create_scratch_directory(layout) as scratch_directory:
-        registration = _install_dataset(layout, name, source, options, scratch_directory, thread_count, report_progress)
-    create_directory(layout.catalog_directory)
-    write_file(get_registration_path(layout, name), msgspec.json.format(msgspec.json.encode(registration)))
+        dataset = _prepare_source(source, options, scratch_directory, thread_count, report_progress)
+        info = describe_dataset(name, dataset)
+        with stage_dataset(layout, dataset.directory) as install_copies, lock_datasets(layout):
+            predecessors = _list_predecessors(layout, info)
+            registration = Registration(
+                info, source, options, dataset.value_scale, time.time(), predecessors=predecessors
+            )
+            install_copies(info.digest)
+            write_registration(layout, registration)
     return registration
 
 
 def restore_dataset(layout: SiteLayout, registration: Registration, *, thread_count: int) -> None:
-    """Prepare a lost or corrupt dataset again; raise `InputError` if its source no longer gives the same digest."""
+    """Prepare a dataset again after the loss of both copies; raise `InputError` unless that gives the same digest."""
+    info = registration.info
+    if registration.format_version == 1 or registration.is_successor or list_withdrawals(layout, info.digest):
+        raise InputError(f"dataset {info.name} cannot be prepared again from its source; restore it from a backup")
     with create_scratch_directory(layout) as scratch_directory:
-        name = registration.info.name
-        _install_dataset(layout, name, registration.source, registration.options, scratch_directory, thread_count)
+        dataset = _prepare_source(registration.source, registration.options, scratch_directory, thread_count)
+        if dataset.digest != info.digest:
+            raise InputError(
+                f"the source of dataset {info.name} has changed; restore it, or the dataset, from a backup"
+            )
+        with stage_dataset(layout, dataset.directory) as install_copies, lock_datasets(layout):
+            is_registered = any(item.info.digest == info.digest for item in list_all_registrations(layout))
+            if is_registered and not list_withdrawals(layout, info.digest):
+                install_copies(info.digest)

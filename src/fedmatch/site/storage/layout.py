@@ -56,14 +56,11 @@ class SiteLayout:
 
     @property
     def tombstone_roots(self) -> tuple[Path, Path, Path]:
-        return self.directory, self.data_directory, self.mirror_directory
+        return self.directory, self.data_directory / "tombstones", self.mirror_directory / "tombstones"
 
     def is_run_removed(self, run_id: str) -> bool:
         """Return whether the run has been removed from this site."""
         return any((root / REMOVED_RUNS / run_id).exists() for root in self.tombstone_roots)
-
-    def get_removal_path(self, run_id: str) -> Path:
-        return self.directory / REMOVED_RUNS / run_id
 
     def get_dataset_directory(self, digest: str) -> Path:
         return self.data_directory / "datasets" / digest

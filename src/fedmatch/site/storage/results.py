@@ -3,13 +3,14 @@
 from contextlib import closing, suppress
 from pathlib import Path
 
-from fedmatch.datasets.prepared import PreparedDataset, load_dataset, verify_dataset
+from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.errors import InputError, NotFoundError, UnavailableError
 from fedmatch.pki.signatures import read_identity
 from fedmatch.protocol.records import RunRecord
 from fedmatch.protocol.spec import ALGORITHM_VERSION
 from fedmatch.results.stored import StoredResult
 from fedmatch.results.version_1 import resolve_pair_slots
+from fedmatch.site.storage.datasets import open_dataset, read_withdrawn_rows
 from fedmatch.site.storage.layout import SiteLayout, load_layout
 from fedmatch.site.storage.runs import RunStorage
 from fedmatch.storage.ledger import Ledger
@@ -42,7 +43,7 @@ def read_stored_result(layout: SiteLayout, record: RunRecord, dataset: PreparedD
     arrays = storage.read_result(record.run_id, record.commits[-1].version)
     if arrays is not None:
         resolve_pair_slots(arrays, dataset, spec)
-        return StoredResult(record, dataset, arrays)
+        return StoredResult(record, dataset, arrays, read_withdrawn_rows(layout, dataset.digest))
     loss = f"both copies of the result of run {record.run_id} are lost or corrupt"
     if spec.algorithm_version < ALGORITHM_VERSION:
         raise InputError(
@@ -59,6 +60,4 @@ def load_stored_result(directory: Path, run_id: str) -> StoredResult:
     layout = load_layout(directory)
     record = _read_succeeded_record(layout, run_id)
     digest = record.request.spec.get_dataset(record.request.get_side(read_identity(directory).name))
-    dataset = load_dataset(layout.get_dataset_directory(digest))
-    verify_dataset(dataset)
-    return read_stored_result(layout, record, dataset)
+    return read_stored_result(layout, record, open_dataset(layout, digest))

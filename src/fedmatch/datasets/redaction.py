@@ -1,0 +1,47 @@
+"""Writes a copy of a prepared dataset from which some cells are erased. Every other cell keeps its indices."""
+
+from collections.abc import Collection
+from pathlib import Path
+
+import numpy as np
+
+from fedmatch.arrays import Array
+from fedmatch.datasets.prepared import (
+    INPUT_ORDER_ARRAYS,
+    STORED_ORDER_ARRAYS,
+    PreparedDataset,
+    write_array,
+    write_edited_manifest,
+)
+from fedmatch.storage.files import create_directory, sync_path
+
+
+def _redact_array(dataset: PreparedDataset, name: str, is_erased: Array) -> Array:
+    """`is_erased` has an element for each input row."""
+    array = np.array(getattr(dataset, name))
+    if name in INPUT_ORDER_ARRAYS:
+        array[is_erased] = 0
+    elif name in STORED_ORDER_ARRAYS:
+        array[is_erased[dataset.cell_order]] = -1 if name == "cell_donors" else 0
+    elif name == "cell_name_bytes":
+        return array[np.repeat(~is_erased, np.diff(dataset.cell_name_offsets))]
+    elif name == "cell_name_offsets":
+        array[1:] = np.cumsum(np.where(is_erased, 0, np.diff(array)))
+    elif name == "metacell_components":  # The embedding of the remaining cells includes their meta-cell's mean.
+        array[np.logical_and.reduceat(is_erased[dataset.cell_order], dataset.metacell_offsets[:-1])] = 0
+    elif name == "linkable_values":  # Only runs read it.
+        array[:] = 0
+    return array
+
+
+def write_redacted_dataset(dataset: PreparedDataset, rows: Array, donors: Collection[str], directory: Path) -> None:
+    """Write `dataset` durably to the new `directory`, without the data of the input `rows` and the ids `donors`."""
+    is_erased = np.zeros(dataset.cell_count, bool)
+    is_erased[rows] = True
+    create_directory(directory)
+    checksums = {
+        name: write_array(directory, name, _redact_array(dataset, name, is_erased)) for name in dataset.checksums
+    }
+    donor_names = tuple("" if name in donors else name for name in dataset.donor_names)
+    write_edited_manifest(dataset, directory, checksums=checksums, donor_names=donor_names)
+    sync_path(directory.parent)

@@ -1,0 +1,119 @@
+"""Keeps both copies of every dataset of a serving site intact."""
+
+import logging
+import os
+import threading
+import time
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from fedmatch.datasets.prepared import PreparedDataset
+from fedmatch.datasets.verified import DamagedDatasetError, VerifiedDataset
+from fedmatch.errors import FedmatchError
+from fedmatch.site.storage.catalog import Registration, restore_dataset
+from fedmatch.site.storage.datasets import get_dataset_directories, open_copies, repair_dataset
+from fedmatch.site.storage.layout import SiteLayout
+
+_LOGGER = logging.getLogger(__name__)
+_POLL_SECONDS = 1.0
+_SCRUB_INTERVAL_SECONDS = 24 * 3600.0
+"""Finds damage that changes no timestamp, in a copy that no run reads."""
+_MAX_RETRY_DELAY_SECONDS = 300.0
+
+
+@dataclass
+class _State:
+    directories: Sequence[Path]
+    dataset: VerifiedDataset | None = None
+    is_lost: bool = False
+    is_suspect: bool = False
+    """Whether a read has found damage since the last repair began."""
+    file_stats: set[tuple[object, ...]] = field(default_factory=set)
+    next_repair_time: float = 0.0
+    retry_delay_seconds: float = 0.0
+    """0 unless the last repair failed."""
+
+
+def _read_file_stats(directories: Sequence[Path]) -> set[tuple[object, ...]]:
+    stats: set[tuple[object, ...]] = set()
+    for directory in directories:
+        with suppress(OSError), os.scandir(directory) as entries:
+            files = (entry for entry in entries if not entry.name.startswith("."))
+            stats.update((file.path, file.inode(), file.stat().st_size, file.stat().st_ctime_ns) for file in files)
+    return stats
+
+
+class IntegrityMonitor:
+    """Verifies each dataset at the start, whenever its files change or a read fails, and once a day."""
+
+    def __init__(
+        self, layout: SiteLayout, list_registrations: Callable[[], Sequence[Registration]], thread_count: int
+    ) -> None:
+        self._layout, self._list_registrations, self._thread_count = layout, list_registrations, thread_count
+        self._states: dict[str, _State] = {}
+
+    def _get_state(self, digest: str) -> _State:
+        directories, state = get_dataset_directories(self._layout, digest), self._states.get(digest)
+        if state is None or state.directories != directories:
+            state = self._states[digest] = _State(directories)
+        return state
+
+    @staticmethod
+    def _open_dataset(state: _State) -> VerifiedDataset:
+        if state.dataset is None:
+            state.dataset = open_copies(state.directories, lambda: setattr(state, "is_suspect", True))
+        return state.dataset
+
+    def get_dataset(self, digest: str) -> PreparedDataset | None:
+        """Return the dataset for one run, or None while it is known to be lost. It is thread-safe."""
+        state = self._get_state(digest)
+        with suppress(DamagedDatasetError):
+            return None if state.is_lost else self._open_dataset(state).create_view()
+        return None
+
+    def start_thread(self) -> None:
+        threading.Thread(target=self._repair_continuously, daemon=True).start()
+
+    def _repair_continuously(self) -> None:
+        while True:
+            registrations = {registration.info.digest: registration for registration in self._list_registrations()}
+            for digest in self._states.copy().keys() - registrations.keys():
+                del self._states[digest]
+            for registration in registrations.values():
+                try:
+                    self._repair_if_due(registration)
+                except (FedmatchError, OSError) as error:
+                    _LOGGER.error("cannot repair dataset %s: %s", registration.info.name, error)
+                except Exception:
+                    _LOGGER.exception("cannot repair dataset %s", registration.info.name)
+            time.sleep(_POLL_SECONDS)
+
+    def _repair_if_due(self, registration: Registration) -> None:
+        state = self._get_state(registration.info.digest)
+        file_stats = _read_file_stats(state.directories)
+        has_new_damage = state.is_suspect and not state.retry_delay_seconds
+        if not (has_new_damage or file_stats != state.file_stats or time.monotonic() >= state.next_repair_time):
+            return
+        state.is_suspect, state.file_stats = False, file_stats
+        try:
+            self._repair_dataset(registration, state)
+            state.retry_delay_seconds = 0.0
+        except Exception:
+            state.retry_delay_seconds = min(1.5 * state.retry_delay_seconds or _POLL_SECONDS, _MAX_RETRY_DELAY_SECONDS)
+            raise
+        finally:
+            state.next_repair_time = time.monotonic() + (state.retry_delay_seconds or _SCRUB_INTERVAL_SECONDS)
+
+    def _repair_dataset(self, registration: Registration, state: _State) -> None:
+        try:
+            repair_dataset(self._layout, state.directories, self._open_dataset(state))
+        except DamagedDatasetError as error:
+            state.is_lost = True
+            _LOGGER.warning("%s; preparing dataset %s again from its source", error, registration.info.name)
+            restore_dataset(self._layout, registration, thread_count=self._thread_count)
+        except OSError:
+            state.is_lost = False  # A copy cannot be written. Runs can still read the other one.
+            raise
+        state.is_lost = False

@@ -1,0 +1,168 @@
+"""Deletes whatever the site's tombstones cover, and audits it.
+
+Every function here is idempotent, and works whether or not the site is serving. The steward's commands call them after
+writing a tombstone, and a serving site repeats them, which covers killed commands and restored backups.
+"""
+
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+
+import numpy as np
+
+from fedmatch.datasets.redaction import write_redacted_dataset
+from fedmatch.errors import FedmatchError, UnavailableError
+from fedmatch.protocol.records import RunRecord
+from fedmatch.protocol.spec import SIDES
+from fedmatch.site.governance.audit import list_audited_erasures, write_erasure_entry
+from fedmatch.site.governance.removal import list_runs, read_record, select_dataset_runs
+from fedmatch.site.storage.catalog import (
+    get_registration_path,
+    list_all_registrations,
+    list_removed_keys,
+    read_registration,
+)
+from fedmatch.site.storage.datasets import (
+    delete_columns,
+    get_dataset_directories,
+    list_stored_directories,
+    lock_datasets,
+    open_copies,
+    open_dataset,
+    read_withdrawn_rows,
+    stage_dataset,
+)
+from fedmatch.site.storage.layout import SiteLayout
+from fedmatch.site.storage.runs import RunStorage
+from fedmatch.site.storage.scratch import create_scratch_directory, remove_scratch_directories
+from fedmatch.site.storage.tombstones import (
+    DatasetRemoval,
+    Withdrawal,
+    list_withdrawals,
+    read_removed_runs,
+    read_tombstones,
+    replicate_tombstones,
+)
+from fedmatch.storage.files import delete_directory, sync_path
+
+
+def _delete_removed_runs(layout: SiteLayout) -> None:
+    storage = RunStorage(layout)
+    for run_id in sorted(storage.list_run_ids() & read_removed_runs(layout).keys()):
+        storage.delete_run_files(run_id)
+
+
+def _list_removed_digests(layout: SiteLayout) -> set[str]:
+    return {key.digest for key in list_removed_keys(layout)} - {
+        registration.info.digest for registration in list_all_registrations(layout)
+    }
+
+
+def _delete_removed_datasets(layout: SiteLayout) -> None:
+    if not (keys := list_removed_keys(layout)):
+        return
+    with lock_datasets(layout):
+        for path in {get_registration_path(layout, key.name) for key in keys}:
+            if path.exists() and read_registration(path).key in keys:
+                path.unlink()
+                sync_path(path.parent)
+        directories = list_stored_directories(layout)
+        for digest in _list_removed_digests(layout):
+            delete_columns(layout, digest)
+            for directory in directories.get(digest, ()):
+                delete_directory(directory)
+
+
+def redact_result(layout: SiteLayout, record: RunRecord) -> None:
+    """Erase the cells of withdrawn donors from the run's result, if it has any."""
+    storage = RunStorage(layout)
+    for digest in map(record.request.spec.get_dataset, SIDES):
+        if storage.has_result(record.run_id) and len(rows := read_withdrawn_rows(layout, digest)):
+            storage.redact_result(record.run_id, np.flatnonzero(np.isin(open_dataset(layout, digest).cell_order, rows)))
+
+
+def _list_outdated_directories(layout: SiteLayout, digest: str) -> list[Path]:
+    current_directories = get_dataset_directories(layout, digest)
+    return [path for path in list_stored_directories(layout).get(digest, ()) if path not in current_directories]
+
+
+def is_redacted(layout: SiteLayout, digest: str) -> bool:
+    """Return whether every stored copy of the dataset `digest` reflects all of its withdrawals."""
+    return not _list_outdated_directories(layout, digest)
+
+
+def _redact_dataset(layout: SiteLayout, digest: str) -> None:
+    """The outdated directories are deleted last, so that their existence marks the work as incomplete."""
+    with lock_datasets(layout):
+        delete_columns(layout, digest)
+        if not (outdated_directories := _list_outdated_directories(layout, digest)):
+            return
+        directories = get_dataset_directories(layout, digest)
+        if not any(directory.exists() for directory in directories):
+            name = min(directory.name for directory in outdated_directories)
+            dataset = open_copies([root / name for root in layout.dataset_roots]).create_view()
+            donors = {withdrawal.donor for withdrawal in list_withdrawals(layout, digest)}
+            with create_scratch_directory(layout) as scratch_directory:
+                write_redacted_dataset(dataset, read_withdrawn_rows(layout, digest), donors, scratch_directory / name)
+                with stage_dataset(layout, scratch_directory / name) as install_copies:
+                    install_copies(directories[0].name)
+        for record in select_dataset_runs(list_runs(layout), {digest}):
+            redact_result(layout, record)
+        for directory in outdated_directories:
+            delete_directory(directory)
+
+
+def _audit_erasures(layout: SiteLayout) -> None:
+    audited_ids = list_audited_erasures(layout)
+    for run_id, time in read_removed_runs(layout).items():
+        if run_id not in audited_ids:
+            record = read_record(layout, run_id)
+            researcher = record.request.researcher if record and record.tombstone else None
+            write_erasure_entry(layout, "run-removal", run_id, time, {}, run_id=run_id, researcher=researcher)
+    for tombstone_id, removal in read_tombstones(layout, DatasetRemoval).items():
+        if tombstone_id not in audited_ids:
+            names = {key.digest: key.name for key in removal.registrations}
+            write_erasure_entry(layout, "dataset-removal", tombstone_id, removal.time, names)
+    for tombstone_id, withdrawal in read_tombstones(layout, Withdrawal).items():
+        if tombstone_id not in audited_ids:
+            run_ids = tuple(record.run_id for record in select_dataset_runs(list_runs(layout), {withdrawal.digest}))
+            names = {withdrawal.digest: withdrawal.dataset_name}
+            write_erasure_entry(layout, "withdrawal", tombstone_id, withdrawal.time, names, names=run_ids)
+
+
+def _list_withdrawn_digests(layout: SiteLayout) -> list[str]:
+    return sorted({withdrawal.digest for withdrawal in list_withdrawals(layout)})
+
+
+def complete_erasures(layout: SiteLayout) -> None:
+    """Carry out every step, also after one has failed; then raise `UnavailableError` if any has.
+
+    Deletion comes first, because it frees the space that the other steps need on a full disk.
+    """
+    steps: list[Callable[[SiteLayout], None]] = [
+        _delete_removed_runs,
+        _delete_removed_datasets,
+        remove_scratch_directories,
+        replicate_tombstones,
+        _audit_erasures,
+        *(partial(_redact_dataset, digest=digest) for digest in _list_withdrawn_digests(layout)),
+    ]
+    errors = []
+    for step in steps:
+        try:
+            step(layout)
+        except (FedmatchError, OSError) as error:
+            errors.append(str(error))
+    if errors:
+        raise UnavailableError(
+            f"the erased data is no longer used, but its deletion is incomplete: {'; '.join(dict.fromkeys(errors))}. "
+            "Correct that, then repeat the command or start the site"
+        )
+
+
+def count_pending_erasures(layout: SiteLayout) -> int:
+    """Return the number of erased runs and datasets of which files are still stored."""
+    run_ids = RunStorage(layout).list_run_ids() & read_removed_runs(layout).keys()
+    digests = _list_removed_digests(layout) & list_stored_directories(layout).keys()
+    digests.update(digest for digest in _list_withdrawn_digests(layout) if not is_redacted(layout, digest))
+    return len(run_ids) + len(digests)

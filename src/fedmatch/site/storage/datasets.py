@@ -1,0 +1,154 @@
+"""The two copies of each prepared dataset, in the data directory and in the mirror.
+
+A dataset from which donors have been withdrawn is replaced by a redacted one in a directory of another name. A copy
+that comes back from a backup is therefore never read.
+"""
+
+import logging
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import AbstractContextManager, contextmanager
+from pathlib import Path
+
+import numpy as np
+
+from fedmatch.arrays import Array
+from fedmatch.datasets.prepared import MANIFEST_NAME, PreparedDataset
+from fedmatch.datasets.verified import DamagedDatasetError, VerifiedDataset, raise_resource_error
+from fedmatch.errors import InputError
+from fedmatch.protocol.versions import compute_digest
+from fedmatch.site.storage.layout import SiteLayout
+from fedmatch.site.storage.scratch import create_scratch_directory
+from fedmatch.site.storage.tombstones import list_withdrawals
+from fedmatch.storage.files import copy_file, create_directory, delete_directory, lock_file, sync_path
+
+_LOGGER = logging.getLogger(__name__)
+
+
+def lock_datasets(layout: SiteLayout) -> AbstractContextManager[None]:
+    """Exclude every other process and thread that installs, repairs, redacts or deletes a dataset. Not reentrant."""
+    return lock_file(layout.directory / "datasets.lock")
+
+
+def get_dataset_directories(layout: SiteLayout, digest: str) -> list[Path]:
+    tokens = "".join(sorted({withdrawal.token for withdrawal in list_withdrawals(layout, digest)}))
+    name = f"{digest}-{compute_digest(tokens.encode())[:16]}" if tokens else digest
+    return [root / name for root in layout.dataset_roots]
+
+
+def list_stored_directories(layout: SiteLayout) -> dict[str, list[Path]]:
+    """Return the directories that exist for each digest, redacted or not."""
+    directories: dict[str, list[Path]] = {}
+    for root in layout.dataset_roots:
+        for directory in sorted(root.glob("[0-9a-f]*")):
+            directories.setdefault(directory.name.partition("-")[0], []).append(directory)
+    return directories
+
+
+def _open_manifest(
+    directory: Path, directories: Sequence[Path], on_damage: Callable[[], object] = lambda: None
+) -> VerifiedDataset:
+    dataset = VerifiedDataset(directory, directories, on_damage)
+    digest, _, redaction = directory.name.partition("-")
+    if redaction:
+        dataset.digest = digest  # Runs know the redacted dataset by the digest of the original.
+    elif dataset.digest != digest:
+        raise InputError(f"{directory} holds the manifest of dataset {dataset.digest}")
+    return dataset
+
+
+def open_copies(directories: Sequence[Path], on_damage: Callable[[], object] = lambda: None) -> VerifiedDataset:
+    """Open a dataset with the first intact manifest in `directories`. This reads no array."""
+    causes = []
+    for directory in directories:
+        try:
+            return _open_manifest(directory, directories, on_damage)
+        except InputError as error:
+            raise_resource_error(error.__cause__)
+            causes.append(str(error).removesuffix("; prepare it again"))
+    raise DamagedDatasetError(f"a prepared dataset is lost: {'; '.join(causes)}")
+
+
+def open_dataset(layout: SiteLayout, digest: str) -> PreparedDataset:
+    """Return the dataset `digest`, with the cells of withdrawn donors zeroed; see `read_withdrawn_rows`.
+
+    This call and any later read raise `DamagedDatasetError` if neither copy of a file is intact.
+    """
+    directories = get_dataset_directories(layout, digest)
+    if directories[0].name != digest and not any(directory.exists() for directory in directories):
+        raise DamagedDatasetError(
+            f"a withdrawal from dataset {digest} is incomplete; repeat `fedmatch site withdraw`, or start the site"
+        )
+    return open_copies(directories).create_view()
+
+
+def read_withdrawn_rows(layout: SiteLayout, digest: str) -> Array:
+    """Return the ascending input rows of the cells that have been withdrawn from the dataset `digest`."""
+    rows = [withdrawal.rows for withdrawal in list_withdrawals(layout, digest)]
+    return np.unique(np.concatenate(rows)) if rows else np.zeros(0, np.int32)
+
+
+def find_damaged_files(dataset: VerifiedDataset, directories: Sequence[Path]) -> list[Path]:
+    """Read both copies of `dataset` completely, and return the files that are missing or damaged."""
+    paths = [path for file in dataset.files.values() for path in file.paths if not file.is_copy_intact(path)]
+    for directory in directories:
+        try:
+            _open_manifest(directory, directories)
+        except InputError as error:
+            raise_resource_error(error.__cause__)
+            paths.append(directory / MANIFEST_NAME)
+    return paths
+
+
+def list_lost_files(damaged_paths: Sequence[Path]) -> list[str]:
+    """Return the names of the files of which both copies are in `damaged_paths`."""
+    names = [path.name for path in damaged_paths]
+    return sorted({name for name in names if names.count(name) > 1})
+
+
+def repair_dataset(layout: SiteLayout, directories: Sequence[Path], dataset: VerifiedDataset) -> None:
+    """Replace each damaged file by its other copy. Raise `DamagedDatasetError` if some file has no intact copy."""
+    if not (damaged_paths := find_damaged_files(dataset, directories)):
+        return
+    lost_names = list_lost_files(damaged_paths)
+    with lock_datasets(layout):
+        for path in damaged_paths:
+            source = directories[1 - directories.index(path.parent)] / path.name
+            if path.name not in lost_names and source.exists():  # An erasure may have ended before the lock was free.
+                _LOGGER.warning("restoring %s from its other copy", path)
+                create_directory(path.parent)
+                for temporary_path in path.parent.glob(f".{path.name}.*.tmp"):
+                    temporary_path.unlink()
+                copy_file(source, path)
+    if lost_names:
+        raise DamagedDatasetError(f"both copies of {', '.join(lost_names)} of dataset {dataset.digest} are damaged")
+
+
+@contextmanager
+def stage_dataset(layout: SiteLayout, directory: Path) -> Iterator[Callable[[str], None]]:
+    """Copy the new dataset in `directory`, which is inside a scratch directory, to a scratch directory in the mirror.
+
+    Yields a function that installs both copies under a directory name. Call it with `lock_datasets` held.
+    """
+
+    def install_copies(name: str) -> None:
+        for staged_directory, root in zip((directory, mirror_copy), layout.dataset_roots, strict=True):
+            create_directory(root)
+            if not (root / name).exists():
+                staged_directory.rename(root / name)
+            else:  # Its content is equal or damaged. Runs may be reading it, so no file is ever absent.
+                for path in list(staged_directory.iterdir()):
+                    path.replace(root / name / path.name)
+                sync_path(root / name)
+            sync_path(root)
+
+    with create_scratch_directory(layout, layout.mirror_directory) as scratch_directory:
+        create_directory(mirror_copy := scratch_directory / "dataset")
+        for path in directory.iterdir():
+            path.chmod(0o600)
+            copy_file(path, mirror_copy / path.name)
+        yield install_copies
+
+
+def delete_columns(layout: SiteLayout, digest: str) -> None:
+    for root in layout.column_directories:
+        delete_directory(root / digest)

@@ -1,0 +1,135 @@
+"""Tombstones: the permanent records of the runs, datasets and donors that a site has erased.
+
+Writing the tombstone is the erasure's commit; the deletion of files follows and can be repeated at any time. A
+tombstone never changes, and counts if any of the node, data and mirror directories has it. That of a run is an empty
+file named after the run, so that it can be written to a full disk. The others are JSON, named after their SHA-256.
+"""
+
+import shutil
+from datetime import UTC, datetime
+from functools import lru_cache
+from pathlib import Path
+from typing import Literal, TypeVar
+
+import msgspec
+import numpy as np
+
+from fedmatch.arrays import Array, decode_arrays
+from fedmatch.errors import InputError
+from fedmatch.protocol.versions import compute_digest
+from fedmatch.site.storage.layout import REMOVED_RUNS, SiteLayout
+from fedmatch.storage.files import create_directory, replace_file, write_file
+
+
+class Tombstone(msgspec.Struct, frozen=True, kw_only=True):
+    time: datetime = msgspec.field(default_factory=lambda: datetime.now(UTC))
+    format_version: Literal[1] = 1
+
+
+class RegistrationKey(msgspec.Struct, frozen=True):
+    """It includes the time, because the steward may prepare the same content again after removing it."""
+
+    name: str
+    digest: str
+    registered_at: float
+
+
+class DatasetRemoval(Tombstone, frozen=True):
+    registrations: tuple[RegistrationKey, ...]
+
+
+class Withdrawal(Tombstone, frozen=True):
+    """One donor's cells in one dataset. It also keeps the donor out of later preparations, so it holds the id."""
+
+    donor: str
+    donor_column: str
+    dataset_name: str
+    digest: str
+    token: str
+    """What the notices in run records call this withdrawal."""
+    encoded_cells: bytes
+    """The output of `encode_arrays` for `rows` and `cell_hashes`."""
+
+    @property
+    def rows(self) -> Array:
+        """The input rows of the donor's cells."""
+        return decode_arrays(self.encoded_cells)["rows"]
+
+    @property
+    def cell_hashes(self) -> Array:
+        """The uint64 hashes that only the donor's cells have; none for a dataset of format version 1."""
+        return decode_arrays(self.encoded_cells)["cell_hashes"].view(np.uint64)
+
+
+_Tombstone = TypeVar("_Tombstone", bound=Tombstone)
+_DIRECTORY_NAMES: dict[type[Tombstone], str] = {DatasetRemoval: "removed-datasets", Withdrawal: "withdrawals"}
+DIRECTORY_NAMES = (REMOVED_RUNS, *_DIRECTORY_NAMES.values())
+
+
+def _list_copies(layout: SiteLayout, directory_name: str) -> dict[str, list[Path]]:
+    copies: dict[str, list[Path]] = {}
+    for root in layout.tombstone_roots:
+        for path in (root / directory_name).glob("[0-9a-f]*"):
+            copies.setdefault(path.name, []).append(path)
+    return copies
+
+
+def _write_first_copy(layout: SiteLayout, directory_name: str, name: str, content: bytes) -> None:
+    create_directory(layout.directory / directory_name)
+    write_file(layout.directory / directory_name / name, content)
+
+
+def write_run_tombstone(layout: SiteLayout, run_id: str) -> None:
+    if not layout.is_run_removed(run_id):
+        _write_first_copy(layout, REMOVED_RUNS, run_id, b"")
+
+
+def read_removed_runs(layout: SiteLayout) -> dict[str, datetime]:
+    """Return the time of each run's removal."""
+    copies = _list_copies(layout, REMOVED_RUNS)
+    return {run_id: datetime.fromtimestamp(paths[0].stat().st_mtime, UTC) for run_id, paths in copies.items()}
+
+
+def write_tombstone(layout: SiteLayout, tombstone: Tombstone) -> None:
+    content = msgspec.json.encode(tombstone)
+    _write_first_copy(layout, _DIRECTORY_NAMES[type(tombstone)], compute_digest(content), content)
+
+
+def _is_intact(path: Path) -> bool:
+    return path.exists() and (path.parent.name == REMOVED_RUNS or compute_digest(path.read_bytes()) == path.name)
+
+
+def _find_intact_copy(paths: tuple[Path, ...] | list[Path]) -> Path:
+    if (path := next(filter(_is_intact, paths), None)) is None:
+        raise InputError(f"every copy of the tombstone {paths[0]} is damaged; restore it from a backup")
+    return path
+
+
+@lru_cache(maxsize=1024)
+def _read_tombstone(paths: tuple[Path, ...], kind: type[_Tombstone]) -> _Tombstone:
+    return msgspec.json.decode(_find_intact_copy(paths).read_bytes(), type=kind)
+
+
+def read_tombstones(layout: SiteLayout, kind: type[_Tombstone]) -> dict[str, _Tombstone]:
+    """Return the tombstones of `kind` by their SHA-256, oldest first."""
+    copies = _list_copies(layout, _DIRECTORY_NAMES[kind])
+    tombstones = ((name, _read_tombstone(tuple(paths), kind)) for name, paths in copies.items())
+    return dict(sorted(tombstones, key=lambda item: item[1].time))
+
+
+def list_withdrawals(layout: SiteLayout, digest: str | None = None) -> list[Withdrawal]:
+    """Return the withdrawals from the dataset `digest`, or from any, oldest first."""
+    return [item for item in read_tombstones(layout, Withdrawal).values() if digest in (None, item.digest)]
+
+
+def replicate_tombstones(layout: SiteLayout) -> None:
+    """Copy each tombstone, with its modification time, to the directories that lack an intact copy."""
+    for directory_name in DIRECTORY_NAMES:
+        for name, paths in _list_copies(layout, directory_name).items():
+            if directory_name == REMOVED_RUNS and len(paths) == len(layout.tombstone_roots):
+                continue
+            for root in layout.tombstone_roots:
+                if not _is_intact(target := root / directory_name / name):
+                    create_directory(target.parent)
+                    with replace_file(target) as temporary_path:
+                        shutil.copy2(_find_intact_copy(paths), temporary_path)
