@@ -6,7 +6,7 @@ from typing import Annotated
 
 import typer
 
-from fedmatch.cli import certs, cluster, dashboard, match, node, run, serve, simulate, site
+from fedmatch.cli import backup, certs, cluster, dashboard, match, node, run, serve, simulate, site
 from fedmatch.cli.exit_codes import ExitCode, get_exit_code
 from fedmatch.cli.signals import install_signal_handlers
 from fedmatch.errors import FedmatchError
@@ -23,6 +23,8 @@ app.command("simulate")(simulate.simulate)
 app.command("match", epilog=match.EPILOG)(match.match_datasets)
 app.command("init", epilog=node.INIT_EPILOG)(node.create_node)
 app.command("check", epilog=node.CHECK_EPILOG)(node.check_node)
+app.command("backup", epilog=backup.BACKUP_EPILOG)(backup.back_up_node)
+app.command("restore", epilog=backup.RESTORE_EPILOG)(backup.restore_node)
 app.command("server", epilog="Example: fedmatch server --directory server-1")(serve.start_server)
 app.command("shard", epilog="Example: fedmatch shard --directory shard-1")(serve.start_shard)
 app.command("dashboard", epilog=dashboard.EPILOG)(dashboard.start_dashboard)

@@ -97,11 +97,11 @@ def withdraw_donor(
                 "this command, or remove it with `fedmatch site remove-dataset`."
             )
 
-    with lock_datasets(layout):
-        for version in versions:
-            search_dataset(version.info.digest, version)
-        if not scope.withdrawals:
-            raise NotFoundError(f"dataset {name} has no cell whose column {donor_column!r} is {donor!r}")
+    for version in versions:
+        search_dataset(version.info.digest, version)
+    if not scope.withdrawals:
+        raise NotFoundError(f"dataset {name} has no cell whose column {donor_column!r} is {donor!r}")
+    with lock_datasets(layout):  # A preparation that is installed after this sees the tombstones above.
         registrations = {item.info.digest: item for item in list_all_registrations(layout)}
         digests = registrations.keys() | list_stored_directories(layout).keys()
         for digest in sorted(digests - {version.info.digest for version in versions}):

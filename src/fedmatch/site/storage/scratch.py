@@ -9,7 +9,7 @@ from pathlib import Path
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.storage.files import create_directory, lock_file, replace_file, sync_path
 
-_PREFIX = "preparing-"
+SCRATCH_PREFIX = "preparing-"
 _OWNER_LOCK = "owner.lock"
 """In each scratch directory; its process holds it."""
 _LISTING_LOCK = "scratch.lock"
@@ -20,7 +20,10 @@ _OUTPUT_LINK = "output"
 def remove_scratch_directories(layout: SiteLayout) -> None:
     """Delete the scratch directories of killed processes, and the partial output files that those link to."""
     with lock_file(layout.directory / _LISTING_LOCK):
-        for directory in (*layout.data_directory.glob(f"{_PREFIX}*"), *layout.mirror_directory.glob(f"{_PREFIX}*")):
+        for directory in (
+            *layout.data_directory.glob(f"{SCRATCH_PREFIX}*"),
+            *layout.mirror_directory.glob(f"{SCRATCH_PREFIX}*"),
+        ):
             with suppress(OSError), lock_file(directory / _OWNER_LOCK, is_blocking=False):
                 if (link := directory / _OUTPUT_LINK).is_symlink() and link.readlink().suffix == ".tmp":
                     link.readlink().unlink(missing_ok=True)
@@ -35,7 +38,7 @@ def create_scratch_directory(layout: SiteLayout, root: Path | None = None) -> It
     remove_scratch_directories(layout)
     with ExitStack() as stack:
         with lock_file(layout.directory / _LISTING_LOCK):
-            directory = Path(tempfile.mkdtemp(prefix=_PREFIX, dir=root))
+            directory = Path(tempfile.mkdtemp(prefix=SCRATCH_PREFIX, dir=root))
             stack.callback(shutil.rmtree, directory, ignore_errors=True)
             stack.enter_context(lock_file(directory / _OWNER_LOCK))
         yield directory

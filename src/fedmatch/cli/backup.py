@@ -1,0 +1,48 @@
+"""`fedmatch backup` and `fedmatch restore`."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from fedmatch.cli.options import NodeDirectory
+
+BACKUP_EPILOG = "Example: fedmatch backup --directory site --output /backups/site.zip"
+RESTORE_EPILOG = "Example: fedmatch restore /backups/site.zip --directory site --mirror /mnt/second-disk/fedmatch"
+
+
+def back_up_node(
+    directory: NodeDirectory,
+    output_path: Annotated[Path, typer.Option("--output", help="The ZIP file to write.")],
+) -> None:
+    """Write a node's keys, configuration and stored data to one file. The node may be running."""
+    from fedmatch.deploy.backup import write_backup
+
+    manifest = write_backup(directory, output_path)
+    content = "private key and cell-level data, but not its source files" if manifest.role == "site" else "private key"
+    print(f"Wrote {output_path}. It is not encrypted, and holds the {manifest.role}'s {content}.")
+
+
+def restore_node(
+    backup_path: Annotated[Path, typer.Argument(metavar="FILE", help="An output of `fedmatch backup`.")],
+    directory: Annotated[Path, typer.Option(help="The node directory to create.")],
+    mirror_directory: Annotated[
+        Path | None,
+        typer.Option("--mirror", help="Site: its surviving mirror, or a new one. Default: as in the backup."),
+    ] = None,
+    data_directory: Annotated[
+        Path | None, typer.Option("--data", help="A new data directory. Default: as in the backup.")
+    ] = None,
+) -> None:
+    """Create a node's directory from a backup. Stop the original node before you start the restored one."""
+    from fedmatch.deploy.backup import restore_backup
+    from fedmatch.site.storage.catalog import list_all_registrations
+    from fedmatch.site.storage.layout import load_layout
+
+    manifest = restore_backup(backup_path, directory, data_directory=data_directory, mirror_directory=mirror_directory)
+    print(f"Restored {manifest.role} {manifest.name} in {directory}, as of {manifest.time:%Y-%m-%d %H:%M:%SZ}.")
+    if manifest.role == "site":
+        sources = {item.source for item in list_all_registrations(load_layout(directory))}
+        for source in sorted(source for source in sources if isinstance(source, str) and not Path(source).exists()):
+            print(f"Releases need the source {source}, which is not on this machine.")
+        print("Start the site before you export: it learns of later runs, removals and withdrawals from the servers.")

@@ -1,0 +1,247 @@
+"""Backs up a node of any role to one ZIP file, and restores it. The node may be running during a backup.
+
+The members are `backup.json` and the files below `node/`, `data/` and `mirror/`. A file of the mirror that equals its
+copy in the data directory is stored once. Source files, logs and temporary files are left out.
+"""
+
+import filecmp
+import os
+import shutil
+import sqlite3
+import zipfile
+from collections.abc import Iterator
+from contextlib import ExitStack, closing, suppress
+from datetime import UTC, datetime
+from pathlib import Path, PurePosixPath
+
+import msgspec
+from msgspec.structs import replace
+
+from fedmatch.errors import InputError, UnavailableError
+from fedmatch.pki.identity import Role
+from fedmatch.pki.signatures import read_identity
+from fedmatch.site.governance.erasure import complete_erasures
+from fedmatch.site.storage.datasets import lock_datasets
+from fedmatch.site.storage.layout import SiteLayout
+from fedmatch.site.storage.scratch import SCRATCH_PREFIX, replace_output_file
+from fedmatch.site.storage.tombstones import DIRECTORY_NAMES
+from fedmatch.storage.files import create_directory, replace_file, sync_path, write_file
+from fedmatch.storage.ledger import LEDGER_FILE_NAME
+from fedmatch.transport.config import CONFIG_FILE, NodeConfig, load_node_config, write_node_config
+
+FORMAT_VERSION = 1
+_MANIFEST_NAME = "backup.json"
+_MARKER_NAME = "restore.incomplete"
+_BUFFER_BYTES = 1 << 20
+
+
+class _Header(msgspec.Struct, frozen=True):
+    format_version: int
+
+
+class Manifest(_Header, frozen=True):
+    name: str
+    role: Role
+    time: datetime
+    config: NodeConfig
+    mirrored_paths: list[str]
+    """The files below `data/` that the mirror has too."""
+
+
+def _list_files(root: Path) -> Iterator[str]:
+    """Yield the relative paths of the files below `root`, other than temporary files and the ledger."""
+
+    def raise_unless_deleted(error: OSError) -> None:
+        if not isinstance(error, FileNotFoundError):
+            raise error
+
+    for directory, subdirectories, names in os.walk(root, onerror=raise_unless_deleted, followlinks=True):
+        subdirectories[:] = sorted(
+            name for name in subdirectories if not name.startswith((SCRATCH_PREFIX, "lost+found"))
+        )
+        for name in sorted(names):
+            if not name.startswith((".", LEDGER_FILE_NAME)):
+                yield Path(directory, name).relative_to(root).as_posix()
+
+
+def _add_file(archive: zipfile.ZipFile, member: str, path: Path) -> bool:
+    """Return False if the running node has deleted the file."""
+    try:
+        source = path.open("rb")
+    except FileNotFoundError:
+        return False
+    with source, archive.open(member, "w", force_zip64=True) as target:
+        shutil.copyfileobj(source, target, _BUFFER_BYTES)
+    return True
+
+
+def _add_ledger(archive: zipfile.ZipFile, path: Path) -> None:
+    try:
+        with closing(sqlite3.connect(path)) as ledger, closing(sqlite3.connect(":memory:")) as snapshot:
+            ledger.backup(snapshot)
+            archive.writestr(f"data/{LEDGER_FILE_NAME}", snapshot.serialize())
+    except sqlite3.Error as error:
+        raise UnavailableError(f"cannot read the ledger {path}: {error}; start the node, which rebuilds it") from error
+
+
+def _add_site_files(archive: zipfile.ZipFile, layout: SiteLayout) -> list[str]:
+    """Return the `mirrored_paths`. The tombstones come last, so that they cover whatever was deleted meanwhile."""
+    data, mirror, mirrored_paths = layout.data_directory, layout.mirror_directory, []
+    data_paths = {path for path in _list_files(data) if _add_file(archive, f"data/{path}", data / path)}
+    for path in _list_files(mirror):
+        with suppress(FileNotFoundError):
+            if path in data_paths and filecmp.cmp(data / path, mirror / path, shallow=False):
+                mirrored_paths.append(path)
+                continue
+        _add_file(archive, f"mirror/{path}", mirror / path)
+    for name in (layout.catalog_directory.name, *DIRECTORY_NAMES):
+        for path in _list_files(layout.directory / name):
+            _add_file(archive, f"node/{name}/{path}", layout.directory / name / path)
+    return mirrored_paths
+
+
+def _check_output_path(path: Path, layout: SiteLayout, role: Role) -> None:
+    if path.is_dir() or not path.parent.is_dir():
+        raise InputError(f"the output {path} must be a file in an existing directory")
+    if role == "site" and any(
+        path.resolve().is_relative_to(root.resolve())
+        for root in (layout.directory, layout.data_directory, layout.mirror_directory)
+    ):
+        raise InputError(f"the output {path} must lie outside the site's node, data and mirror directories")
+    if path.exists():
+        with _open_archive(path, "; choose another output") as archive:
+            previous, identity = _read_manifest(archive), read_identity(layout.directory)
+        if (previous.name, previous.role) != identity:
+            raise InputError(f"{path} is a backup of {previous.role} {previous.name}; choose another output")
+
+
+def write_backup(directory: Path, output_path: Path) -> Manifest:
+    """Write the backup of the node in `directory`. It replaces an existing file only if that is one of this node."""
+    layout, identity = SiteLayout(directory, load_node_config(directory)), read_identity(directory)
+    _check_output_path(output_path, layout, identity.role)
+    is_site, time = identity.role == "site", datetime.now(UTC)
+    with ExitStack() as stack:
+        if is_site:
+            complete_erasures(layout)
+            stack.enter_context(lock_datasets(layout))
+        path = stack.enter_context(replace_output_file(layout, output_path) if is_site else replace_file(output_path))
+        archive = stack.enter_context(zipfile.ZipFile(path, "w"))
+        for file in sorted((*directory.glob("*.pem"), *directory.glob("*.toml"))):
+            if file.name != CONFIG_FILE:
+                _add_file(archive, f"node/{file.name}", file)
+        # First, because a site writes a result before the record that reports it.
+        if (ledger_path := layout.data_directory / LEDGER_FILE_NAME).exists():
+            _add_ledger(archive, ledger_path)
+        mirrored_paths = _add_site_files(archive, layout) if is_site else []
+        manifest = Manifest(FORMAT_VERSION, *identity, time, layout.config, mirrored_paths)
+        archive.writestr(_MANIFEST_NAME, msgspec.json.encode(manifest))
+    return manifest
+
+
+def _open_archive(path: Path, advice: str = "") -> zipfile.ZipFile:
+    try:
+        archive = zipfile.ZipFile(path)
+    except (OSError, zipfile.BadZipFile) as error:
+        raise InputError(f"{path} is not a complete backup: {error}{advice}") from error
+    if _MANIFEST_NAME not in archive.namelist():
+        archive.close()
+        raise InputError(f"{path} is not an output of `fedmatch backup`{advice}")
+    return archive
+
+
+def _read_manifest(archive: zipfile.ZipFile) -> Manifest:
+    try:
+        content = archive.read(_MANIFEST_NAME)
+        if (version := msgspec.json.decode(content, type=_Header).format_version) > FORMAT_VERSION:
+            raise InputError(f"{archive.filename} has format version {version}; this release reads {FORMAT_VERSION}")
+        return msgspec.json.decode(content, type=Manifest)
+    except (zipfile.BadZipFile, msgspec.DecodeError) as error:
+        raise InputError(f"the backup {archive.filename} is damaged: {error}") from error
+
+
+def _list_targets(archive: zipfile.ZipFile, manifest: Manifest, layout: SiteLayout) -> list[tuple[str, Path]]:
+    """Return each member with a path that it is restored to, tombstones first."""
+    roots = {"node": layout.directory, "data": layout.data_directory}
+    if manifest.role == "site":
+        roots["mirror"] = layout.mirror_directory
+    members = archive.namelist()
+    names = [(member, member) for member in members if member != _MANIFEST_NAME]
+    names += [(f"data/{path}", f"mirror/{path}") for path in manifest.mirrored_paths]
+    targets = []
+    for member, name in sorted(names, key=lambda names: not names[0].startswith("node/")):
+        root, *parts = PurePosixPath(name).parts or ("",)
+        if root not in roots or not parts or ".." in parts or member not in archive.NameToInfo:
+            raise InputError(f"the backup {archive.filename} is damaged: it has the member {name!r}")
+        targets.append((member, roots[root].joinpath(*parts)))
+    return targets
+
+
+def _is_empty(directory: Path) -> bool:
+    return not directory.exists() or all(path.name == "lost+found" for path in directory.iterdir())
+
+
+def _select_directory(directory: Path, configured: str, requested: Path | None, option: str) -> str:
+    """A directory outside the node's is never reused unasked, because the original node may still be using it."""
+    if requested is not None:
+        return str(requested.absolute())
+    if not (directory / configured).resolve().is_relative_to(directory.resolve()):
+        raise InputError(f"the node used {configured}; name that directory or another one with {option}")
+    return configured
+
+
+def restore_backup(
+    backup_path: Path, directory: Path, *, data_directory: Path | None = None, mirror_directory: Path | None = None
+) -> Manifest:
+    """Create the node `directory` from a backup. A site's mirror may have survived; its files are then kept."""
+    marker_path = directory / _MARKER_NAME
+    with _open_archive(backup_path) as archive:
+        manifest = _read_manifest(archive)
+        config = manifest.config
+        config = replace(
+            config, data_directory=_select_directory(directory, config.data_directory, data_directory, "--data")
+        )
+        if config.mirror_directory is not None:
+            mirror = _select_directory(directory, config.mirror_directory, mirror_directory, "--mirror")
+            config = replace(config, mirror_directory=mirror)
+        layout, marker = SiteLayout(directory, config), msgspec.json.encode([manifest.name, manifest.time, config])
+        targets = _list_targets(archive, manifest, layout)
+        if not (marker_path.exists() and marker_path.read_bytes() == marker):
+            _check_directories(layout, manifest, [path for _, path in targets])
+        _verify_members(archive)
+        create_directory(directory)
+        write_file(marker_path, marker)
+        for member, path in targets:
+            _extract_member(archive, member, path)
+    # Without node.toml, no command accepts the directory.
+    write_node_config(directory, config)
+    marker_path.unlink()
+    sync_path(directory)
+    if manifest.role == "site":
+        complete_erasures(layout)
+    return manifest
+
+
+def _check_directories(layout: SiteLayout, manifest: Manifest, paths: list[Path]) -> None:
+    for directory in (layout.directory, layout.data_directory):
+        if not _is_empty(directory):
+            raise InputError(f"{directory} is not empty; restore into a new directory")
+    if manifest.role == "site" and not _is_empty(layout.mirror_directory) and not any(map(Path.exists, paths)):
+        raise InputError(f"{layout.mirror_directory} is neither empty nor the mirror of site {manifest.name}")
+
+
+def _verify_members(archive: zipfile.ZipFile) -> None:
+    try:
+        member = archive.testzip()
+    except (EOFError, NotImplementedError, RuntimeError, ValueError) as error:
+        raise InputError(f"the backup {archive.filename} is damaged: {error}") from error
+    if member is not None:
+        raise InputError(f"the backup {archive.filename} is damaged: {member} fails its checksum")
+
+
+def _extract_member(archive: zipfile.ZipFile, member: str, path: Path) -> None:
+    create_directory(path.parent)
+    for temporary_path in path.parent.glob(f".{path.name}.*.tmp"):
+        temporary_path.unlink()
+    if not path.exists():
+        with archive.open(member) as source, replace_file(path) as temporary_path, temporary_path.open("wb") as target:
+            shutil.copyfileobj(source, target, _BUFFER_BYTES)
