@@ -19,7 +19,7 @@ from benchmarks import DATA_DIRECTORY
 from fedmatch import Client
 from fedmatch.deploy.consortium import start_cluster
 from fedmatch.deploy.local import LocalCluster
-from fedmatch.deploy.nodes import get_node_directory
+from fedmatch.deploy.nodes import get_node_directory, write_open_policy
 from fedmatch.links.resolve import read_links
 from fedmatch.protocol.releases import MAX_GENE_COUNT
 from fedmatch.protocol.spec import SIDES
@@ -60,6 +60,7 @@ def start_sites(case_directory: Path) -> Iterator[LocalCluster]:
                 load_layout(get_node_directory(cluster.directory, side)),
                 create_options(side, extra_genes=genes),
             )
+            write_open_policy(layout.directory, min_metacell_donors=1)
             register_dataset(layout, "cells", str(paths[side].absolute()), options, thread_count=1)
         start_cluster(cluster)
         try:

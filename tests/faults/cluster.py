@@ -17,6 +17,7 @@ from fedmatch.deploy.consortium import describe_sites, prepare_sites
 from fedmatch.deploy.local import LOG_NAME, LocalCluster
 from fedmatch.deploy.nodes import get_start_arguments
 from fedmatch.deploy.warm_up import warm_up_kernels
+from fedmatch.site.governance.policy import load_policy
 from fedmatch.site.storage.catalog import create_options, register_dataset
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.storage.files import write_file
@@ -140,7 +141,10 @@ class RecordedCluster:
 
     def prepare_site(self, name, side, path, **options):
         layout = load_layout(self.nodes[name].directory)
-        register_dataset(layout, "cells", str(path), create_options(side, **options), thread_count=2)
+        options = create_options(
+            side, min_metacell_donors=load_policy(layout.policy_path).min_metacell_donors, **options
+        )
+        register_dataset(layout, "cells", str(path), options, thread_count=2)
 
     def start_processes(self):
         """Start the nodes that are not running, and wait until all are ready."""

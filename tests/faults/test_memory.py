@@ -35,7 +35,7 @@ def test_concurrent_full_size_runs_queue_instead_of_exhausting_memory(tmp_path):
     with RecordedCluster(tmp_path, ["protein", "rna"], 1, 1, launcher="gate") as cluster:
         for side, names in zip(("protein", "rna"), zip(*get_links(), strict=True), strict=True):
             policy_path = cluster.nodes[side].directory / "policy.toml"
-            policy = replace(load_policy(policy_path), min_metacell_size=METACELL_SIZE)
+            policy = replace(load_policy(policy_path), min_metacell_size=METACELL_SIZE, min_metacell_donors=1)
             write_policy(policy_path, policy)
             path = write_cells(tmp_path / f"{side}.h5ad", sorted(set(names)))
             cluster.prepare_site(side, side, path, metacell_count=METACELL_COUNT, min_metacell_size=METACELL_SIZE)

@@ -50,7 +50,10 @@ def data_directory(tmp_path_factory):
 def cluster(data_directory):
     cluster = LocalCluster.create(data_directory.parent / "cluster", SIDES, 1, 1, NodeConfig())
     for side in SIDES:
-        source, options = str(data_directory / f"{side}.h5ad"), create_options(side, donor_column="donor")
+        source, options = (
+            str(data_directory / f"{side}.h5ad"),
+            create_options(side, min_metacell_donors=3, donor_column="donor"),
+        )
         register_dataset(load_layout(get_directory(cluster, side)), "cells", source, options, thread_count=1)
     start_cluster(cluster)
     yield cluster
@@ -92,8 +95,10 @@ def change_policy(cluster, site, **fields):
     path = load_layout(get_directory(cluster, site)).policy_path
     policy = load_policy(path)
     write_policy(path, msgspec.structs.replace(policy, **fields))
-    yield
-    write_policy(path, policy)
+    try:
+        yield
+    finally:
+        write_policy(path, policy)
 
 
 def test_labels_arrive_in_both_directions(cluster, data_directory, run_id):
@@ -150,7 +155,7 @@ def test_server_and_shard_store_no_release(cluster, run_id):
         ({"researchers": ()}, "researcher"),
         ({"partners": ()}, "partner"),
         ({"min_metacell_size": 50}, "at least 50 cells"),
-        ({"format_version": 2}, "missing or invalid"),
+        ({"format_version": 3}, "missing or invalid"),
     ],
 )
 def test_policy_refuses_before_anything_leaves(cluster, client, run_id, fields, cause):
@@ -271,6 +276,7 @@ def test_releases_survive_the_loss_of_the_data_directory(cluster, client, run_id
     shutil.rmtree(directory / "data")
     cluster.start_processes()
     wait_until((directory / "data" / "results" / run_id).exists)
+    wait_until(lambda: run_id in run_command("site", "runs", "--directory", directory).stdout)
     actual = load_result(directory, run_id)
     pd.testing.assert_frame_equal(actual.obs, expected.obs)
     pd.testing.assert_frame_equal(actual.obsm["match_imputed"], expected.obsm["match_imputed"])

@@ -22,10 +22,9 @@ def extract_script():
     return "".join(templates[language].format(code) for language, code in blocks)
 
 
-def test_tutorial_leads_to_labels_genes_and_reports(shared_data, tmp_path):
-    data_directory, log_path = shared_data / "teaseq", tmp_path / "tutorial.log"
+def test_tutorial_leads_to_labels_genes_and_reports(tmp_path):
+    data_directory, log_path = tmp_path / "data", tmp_path / "tutorial.log"
     environment = os.environ | {
-        "DATA": str(data_directory),
         "PORT": str(_find_free_ports(1)[0]),
         "PATH": f"{Path(sys.executable).parent}{os.pathsep}{os.environ['PATH']}",
     }
@@ -42,8 +41,8 @@ def test_tutorial_leads_to_labels_genes_and_reports(shared_data, tmp_path):
     labels = pd.read_csv(data_directory / "protein_labels.csv", index_col="cell")["label"][cells.obs_names]
     assert (cells.obs["match_label"].astype(str) == labels).mean() > 0.6
     highest_labels = cells.obsm["match_imputed"].groupby(labels).mean().idxmax()
-    assert highest_labels["GNLY"] == "NK"
-    assert highest_labels["BANK1"].startswith("B.")
+    assert highest_labels["NCAM1"].startswith("NK ")
+    assert highest_labels["MS4A1"].startswith("B ")
     assert pd.read_csv(tmp_path / "result.csv")["cell"].tolist() == cells.obs_names.tolist()
     for name in ("report.html", "site-report.html"):
         assert cells.uns["match"]["run_id"] in (tmp_path / name).read_text()

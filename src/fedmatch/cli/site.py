@@ -54,17 +54,19 @@ def prepare_file(
 ) -> None:
     """Reduce a file to meta-cells that meet the policy's floors. The policy decides whether it is published."""
     from fedmatch.links.resolve import read_links
-    from fedmatch.site.governance.policy import Policy, is_allowed, load_policy
+    from fedmatch.site.governance.policy import Policy, load_policy
     from fedmatch.site.storage.catalog import create_options, register_dataset
     from fedmatch.site.storage.layout import load_layout
 
     layout = load_layout(directory)
     policy = load_policy(layout.policy_path) if layout.policy_path.exists() else Policy()
+    rules = policy.get_rules(name)
+    rules.check_donor_column(donor_column)
     options = create_options(
         side,
         metacell_count=metacell_count,
-        min_metacell_size=policy.min_metacell_size,
-        min_metacell_donors=policy.min_metacell_donors,
+        min_metacell_size=rules.min_metacell_size,
+        min_metacell_donors=rules.min_metacell_donors,
         donor_column=donor_column,
         correct_donors=correct_donors,
         value_scale=value_scale,
@@ -90,7 +92,7 @@ def prepare_file(
     info = registration.info
     print(f"The values were read as {registration.value_scale}; --value-scale overrides that.")
     print(f"Prepared {name}: {info.cell_count:,} cells in {info.metacell_count:,} meta-cells; digest {info.digest}.")
-    if not is_allowed(policy.datasets, name):
+    if not policy.is_published(name):
         print(f'To publish it, add "{name}" to datasets in {layout.policy_path}.')
 
 

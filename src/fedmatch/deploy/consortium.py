@@ -7,6 +7,7 @@ from fedmatch.deploy.local import LocalCluster
 from fedmatch.deploy.nodes import get_node_directory
 from fedmatch.deploy.warm_up import warm_up_kernels
 from fedmatch.protocol.spec import SIDES
+from fedmatch.site.governance.policy import DEFAULT_MIN_DONOR_COUNT
 from fedmatch.site.storage.catalog import PrepareOptions, ReportProgress, register_dataset
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.synthetic.sites import DONOR_COLUMN, SyntheticSite
@@ -40,7 +41,9 @@ def prepare_sites(
 
     def prepare_site(name: str) -> None:
         layout, site = load_layout(get_node_directory(cluster.directory, name)), sites[name]
-        options = PrepareOptions(site.side, metacell_count, donor_column=DONOR_COLUMN)
+        options = PrepareOptions(
+            site.side, metacell_count, min_metacell_donors=DEFAULT_MIN_DONOR_COUNT, donor_column=DONOR_COLUMN
+        )
         register_dataset(layout, DATASET_NAME, site, options, thread_count=thread_count)
 
     report_progress("Preparing sites", 0.0 if names else 1.0)

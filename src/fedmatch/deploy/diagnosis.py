@@ -18,7 +18,7 @@ from fedmatch.pki.identity import CA_FILE, CERTIFICATE_FILE, CRL_FILE
 from fedmatch.pki.signatures import read_identity
 from fedmatch.pki.tls import create_client_context
 from fedmatch.protocol import api
-from fedmatch.site.governance.policy import is_allowed, load_policy
+from fedmatch.site.governance.policy import load_policy
 from fedmatch.site.storage.catalog import list_registrations
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.storage.files import create_directory
@@ -64,13 +64,17 @@ def _check_policy(directory: Path) -> str:
         policy = load_policy(layout.policy_path)
     except PolicyError as error:
         raise PolicyError(f"{error}: {error.__cause__}") from error
-    required_fields = ("researchers", "partners", "datasets", "linkable_features")
-    if empty_fields := [name for name in required_fields if not getattr(policy, name)]:
-        raise PolicyError(f"every run is refused, because these lists are empty: {', '.join(empty_fields)}")
-    names = [item.info.name for item in list_registrations(layout) if is_allowed(policy.datasets, item.info.name)]
+    sides = {item.info.name: item.info.side for item in list_registrations(layout)}
+    names = [name for name in sides if policy.is_published(name)]
     if not names:
         raise PolicyError("it publishes no prepared dataset; see `fedmatch site datasets`")
-    return f"publishes {', '.join(names)}"
+    for name in names:
+        rules, required_fields = policy.get_rules(name), ("researchers", "partners", "linkable_features")
+        if empty_fields := [field for field in required_fields if not getattr(rules, field)]:
+            raise PolicyError(
+                f"every run of {name} is refused, because these lists are empty: {', '.join(empty_fields)}"
+            )
+    return "; ".join([f"publishes {', '.join(names)}", *policy.list_notices(sides)])
 
 
 def _check_storage(directory: Path) -> str:

@@ -11,7 +11,7 @@ import msgspec
 
 from fedmatch.client import Client, RunPlan, Where, create_filter, create_parameters
 from fedmatch.deploy.local import LocalCluster
-from fedmatch.deploy.nodes import get_node_directory
+from fedmatch.deploy.nodes import get_node_directory, write_open_policy
 from fedmatch.errors import InputError, RunError
 from fedmatch.links.resolve import read_links, resolve_links
 from fedmatch.protocol.api import RunStatus
@@ -154,9 +154,11 @@ def _check_names(
 def _prepare_site(cluster: LocalCluster, path: Path, options: PrepareOptions, report_progress: ReportProgress) -> str:
     """Register the file at the site of its side, and return its value scale."""
     side = options.side
+    directory = get_node_directory(cluster.directory, side)
+    write_open_policy(directory, options.min_metacell_donors)  # Nothing leaves the custodian, so no donors are needed.
     try:
         return register_dataset(
-            load_layout(get_node_directory(cluster.directory, side)),
+            load_layout(directory),
             "input",
             str(path.absolute()),
             options,

@@ -12,7 +12,7 @@ from fedmatch.pki.identity import CA_FILE, CERTIFICATE_FILE, Identity
 from fedmatch.pki.signatures import read_identity
 from fedmatch.protocol.ownership import rank_servers
 from fedmatch.protocol.records import Name
-from fedmatch.site.governance.policy import WILDCARD, Policy, write_policy
+from fedmatch.site.governance.policy import BUILT_IN_LINKS, DEFAULT_MIN_DONOR_COUNT, WILDCARD, Policy, write_policy
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.storage.files import create_directory
 from fedmatch.transport.config import NodeConfig, ServerAddress, write_node_config
@@ -82,14 +82,15 @@ def _issue_certificate_once(authority_directory: Path, node_directory: Path, ide
         raise InputError(f"{node_directory} belongs to {existing}, so it cannot become {identity}")
 
 
-def write_open_policy(node_directory: Path) -> None:
-    """Allow the cluster's researcher everything but lower floors. For synthetic data, or for one custodian's files."""
+def write_open_policy(node_directory: Path, min_metacell_donors: int = DEFAULT_MIN_DONOR_COUNT) -> None:
+    """Allow the cluster's researcher everything above the floors. For synthetic data, or for one custodian's files."""
     policy = Policy(
         researchers=(RESEARCHER_NAME,),
         partners=(WILDCARD,),
         datasets=(WILDCARD,),
-        linkable_features=(WILDCARD,),
+        linkable_features=(WILDCARD, BUILT_IN_LINKS),
         released_labels=(WILDCARD,),
         released_genes=(WILDCARD,),
+        min_metacell_donors=min_metacell_donors,
     )
     write_policy(load_layout(node_directory).policy_path, policy)

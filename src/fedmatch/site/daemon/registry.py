@@ -10,10 +10,10 @@ from msgspec.structs import replace
 from fedmatch.datasets.prepared import PreparedDataset, load_dataset, verify_dataset
 from fedmatch.errors import FedmatchError, InputError, PolicyError
 from fedmatch.protocol.instructions import RejectionError
-from fedmatch.protocol.messages import Catalog
+from fedmatch.protocol.messages import Catalog, DatasetInfo
 from fedmatch.protocol.records import RunRequest
 from fedmatch.protocol.spec import ALGORITHM_VERSION, MIN_LINK_COUNT, Side
-from fedmatch.site.governance.policy import Policy, is_allowed, load_policy
+from fedmatch.site.governance.policy import Policy, Rules, load_policy
 from fedmatch.site.storage.catalog import Registration, list_registrations, restore_dataset
 from fedmatch.site.storage.layout import SiteLayout
 
@@ -98,18 +98,24 @@ class DatasetRegistry:
             policy = load_policy(self._layout.policy_path)
         except PolicyError:
             policy = Policy()
-        infos = (item.info for item in self._registrations if is_allowed(policy.datasets, item.info.name))
-        return Catalog(
-            tuple(
-                replace(
-                    info,
-                    linkable_features=tuple(
-                        name for name in info.linkable_features if is_allowed(policy.linkable_features, name)
-                    ),
-                )
-                for info in infos
-            )
-        )
+        infos = []
+        for info in (item.info for item in self._registrations if policy.is_published(item.info.name)):
+            features = policy.get_rules(info.name).select_linkable_features(info.side, info.linkable_features)
+            infos.append(replace(info, linkable_features=features))
+        return Catalog(tuple(infos))
+
+    def _find_info(self, policy: Policy, request: RunRequest) -> DatasetInfo:
+        """Return the run's dataset. Of several names of one digest, the oldest published one has its rules applied."""
+        side = request.get_side(self._site)
+        digest = request.spec.get_dataset(side)
+        infos = [item.info for item in self._registrations if (item.info.digest, item.info.side) == (digest, side)]
+        if not infos:
+            raise PolicyError(f"no {side} dataset has digest {digest}")
+        return max(infos, key=lambda info: policy.is_published(info.name))
+
+    def get_rules(self, request: RunRequest) -> Rules:
+        policy = self.read_policy()
+        return policy.get_rules(self._find_info(policy, request).name)
 
     def authorize_run(self, request: RunRequest) -> PreparedDataset:
         """Return the run's dataset, or raise `RejectionError` if this site may not or cannot compute for the run."""
@@ -122,17 +128,14 @@ class DatasetRegistry:
         try:
             policy = load_policy(self._layout.policy_path)
             digest = spec.get_dataset(side)
-            infos = [item.info for item in self._registrations if (item.info.digest, item.info.side) == (digest, side)]
-            if not infos:
-                raise PolicyError(f"no {side} dataset has digest {digest}")
-            info = max(infos, key=lambda info: is_allowed(policy.datasets, info.name))
+            info = self._find_info(policy, request)
             policy.check_run(request, self._site, info.name)
             _check_links(request, side, info.linkable_features)
             if digest in self._lost:
                 raise RejectionError("unavailable", f"dataset {info.name} is lost and has to be prepared again")
             if (dataset := self._datasets.get(digest)) is None:
                 raise RejectionError("busy", f"dataset {info.name} is being verified")
-            policy.check_floors(dataset.min_metacell_size, dataset.min_metacell_donors)
+            policy.get_rules(info.name).check_floors(dataset.min_metacell_size, dataset.min_metacell_donors)
         except PolicyError as error:
             raise RejectionError("refused", str(error)) from error
         return dataset

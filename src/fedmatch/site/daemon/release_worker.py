@@ -14,8 +14,8 @@ from fedmatch.errors import FedmatchError, UnavailableError
 from fedmatch.protocol.messages import Rejected
 from fedmatch.protocol.releases import ReleaseContent, ReleaseRequest
 from fedmatch.releases.aggregation import Aggregator, ReleaseError
-from fedmatch.site.half import load_half
 from fedmatch.site.storage.layout import load_layout
+from fedmatch.site.storage.results import load_stored_result
 from fedmatch.site.storage.sources import open_verified_source
 
 _NICENESS = 10
@@ -27,7 +27,7 @@ def _print_progress(fraction: float) -> None:
 
 def _compute_release(directory: Path, request: ReleaseRequest) -> ReleaseContent | Rejected:
     try:
-        layout, half = load_layout(directory), load_half(directory, request.run_id)
+        layout, half = load_layout(directory), load_stored_result(directory, request.run_id)
         with open_verified_source(layout, half.dataset, lambda _, fraction: _print_progress(fraction / 2)) as source:
             return Aggregator(half.dataset, source).compute_release(
                 request.kind,

@@ -20,7 +20,6 @@ from fedmatch.releases.aggregation import Aggregator
 from fedmatch.site.daemon.registry import DatasetRegistry
 from fedmatch.site.governance.audit import AuditEntry
 from fedmatch.site.governance.egress import Egress
-from fedmatch.site.governance.policy import is_allowed
 from fedmatch.site.storage.catalog import ReportProgress, list_registrations
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.sources import open_verified_source
@@ -77,8 +76,10 @@ def simulate_run(
         raise NotFoundError(f"this site has no dataset {dataset_name}; it has: {', '.join(infos) or 'none'}")
     if partner == site:
         raise PolicyError(f"site {site} cannot be its own partner")
-    allowed_features = registry.read_policy().linkable_features
-    links = tuple(Link(name, (name,)) for name in info.linkable_features if is_allowed(allowed_features, name))
+    features = (
+        registry.read_policy().get_rules(dataset_name).select_linkable_features(info.side, info.linkable_features)
+    )
+    links = tuple(Link(name, (name,)) for name in features)
     spec = Spec(info.digest, info.digest, links[:MAX_LINK_COUNT], Parameters())
     sites = (site, partner) if info.side == "protein" else (partner, site)
     record = RunRecord(_wrap_statement(RunRequest("dry run", researcher, *sites, spec)), submitted_at=0.0)

@@ -6,7 +6,8 @@ import msgspec
 from prometheus_client import Counter
 
 from fedmatch.arrays import Arrays, decode_arrays
-from fedmatch.errors import PolicyError
+from fedmatch.errors import InputError, PolicyError
+from fedmatch.method.schema import check_message
 from fedmatch.protocol import messages
 from fedmatch.protocol.instructions import RejectionError
 from fedmatch.protocol.records import RunRecord
@@ -14,10 +15,9 @@ from fedmatch.protocol.releases import ReleaseRequest, decode_release_request
 from fedmatch.protocol.versions import compute_digest
 from fedmatch.site.daemon.registry import DatasetRegistry
 from fedmatch.site.governance.audit import AuditEntry
+from fedmatch.site.governance.policy import check_allowed
 
 _RELEASED_BYTES = Counter("fedmatch_released_bytes", "Bytes that have left this site, by kind.", ["kind"])
-_MAX_TOTAL_COUNT = 4096
-"""An array may have more rows than the dataset has meta-cells only if it is this small."""
 
 
 class AuditSink(Protocol):
@@ -73,7 +73,12 @@ class Egress:
     def authorize_release(self, request: ReleaseRequest, record: RunRecord) -> None:
         """Raise `PolicyError` or `RejectionError` unless the current policy allows both the run and the release."""
         dataset = self._registry.authorize_run(record.request)
-        self._registry.read_policy().check_release(request)
+        rules = self._registry.get_rules(record.request)
+        for name in request.names:
+            if request.kind == "labels":
+                check_allowed(rules.released_labels, name, "the release of column")
+            else:
+                check_allowed(rules.released_genes, name, "the release of gene")
         if request.kind == "labels" and request.names[0] == dataset.options.donor_column:
             raise PolicyError("the donor column is never released")
 
@@ -99,10 +104,17 @@ class Egress:
     def _release_arrays(self, output: messages.StepOutput, server: str, record: RunRecord) -> None:
         dataset = self._registry.authorize_run(record.request)
         arrays = decode_arrays(output.arrays)
-        for name, array in arrays.items():
-            is_cell_level = array.size > _MAX_TOTAL_COUNT and len(array) > dataset.metacell_count
-            if array.dtype.kind not in "iu" or is_cell_level or array.shape[:1] == (dataset.cell_count,):
-                raise RejectionError("failed", f"array {name} is not an integer array at the meta-cell level")
+        try:
+            check_message(
+                arrays,
+                output.position.round_index,
+                output.position.step_index,
+                output.is_summary,
+                metacell_count=dataset.shared_metacell_count,
+                link_count=len(record.request.spec.links),
+            )
+        except InputError as error:
+            raise RejectionError("failed", f"the site's message does not fit its schema: {error}") from error
         if arrays:
             self._audit_release(
                 "summary" if output.is_summary else "scores",

@@ -1,75 +1,106 @@
 """The site's policy. It fails closed: what the file does not list is forbidden."""
 
+from collections.abc import Iterable, Mapping
 from functools import lru_cache
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import Annotated, Any, Literal
 
 import msgspec
 
-from fedmatch.errors import PolicyError
-from fedmatch.protocol.records import RunRequest
-from fedmatch.protocol.releases import ReleaseRequest
+from fedmatch.errors import InputError, PolicyError
+from fedmatch.links.resolve import resolve_links, select_linkable_genes
+from fedmatch.protocol.records import Name, RunRequest
+from fedmatch.protocol.spec import Link, Side
 from fedmatch.storage.files import write_file
 
 WILDCARD = "*"
+BUILT_IN_LINKS = "built-in"
+"""In `linkable_features`, allows each gene of the built-in table in the link to its own marker."""
+DEFAULT_MIN_DONOR_COUNT = 3
+
 POLICY_TEMPLATE = """\
 # What this site allows. Whatever is not listed is forbidden, and so is everything if this file is invalid.
 # An edit takes effect at once. In any list, "*" allows every name.
+format_version = 2
 
-# Researchers who may start runs and request releases, by certificate name.
+# Prepared datasets to publish.
+datasets = []
+# Researchers who may see the datasets and their runs, start runs and request releases, by certificate name.
 researchers = []
 # Sites that this site may be matched with.
 partners = []
-# Prepared datasets to publish. Every researcher sees their names, sizes and allowed linkable features.
-datasets = []
-# Markers or genes that a run may link. Their smoothed meta-cell averages go to the shards.
+# Markers or genes that a run may link. Their pooled meta-cell averages go to the shards. Of the genes, "*" allows only
+# those in released_genes. "built-in" allows each gene of the built-in table in the link to its own marker.
 linkable_features = []
 
-# Annotation columns whose pooled labels may be released to the partner of a succeeded run.
+# Annotation columns whose meta-cell labels may be released to the partner of a succeeded run, or filter a run.
 released_labels = []
 # Genes whose pooled means may be released to the partner of a succeeded run.
 released_genes = []
 
-# The fewest cells, and the fewest donors, behind any value that leaves. `site prepare` applies both, so a dataset
-# has to be prepared again after one is raised. A donor floor above 1 needs `site prepare --donor-column`.
+# The fewest cells, and the fewest donors, of a meta-cell that leaves. `site prepare` applies both, so a dataset has to
+# be prepared again after one is raised. A donor floor above 1 needs `site prepare --donor-column`.
 min_metacell_size = 10
-min_metacell_donors = 1
+min_metacell_donors = 3
 
-format_version = 1
+# A table replaces any of these keys, except datasets, for one dataset:
+# [dataset.tumours]
+# researchers = ["ada"]
+# min_metacell_donors = 5
 """
 
 
-class Policy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """The content of policy.toml. Each list holds names, or `WILDCARD` to allow all."""
+class Rules(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """What the policy allows for one dataset. Each list holds names, or `WILDCARD` to allow all."""
 
     researchers: tuple[str, ...] = ()
+    """Who may see the dataset's catalog entry and the reports of its runs, start runs and request releases."""
     partners: tuple[str, ...] = ()
-    datasets: tuple[str, ...] = ()
-    """The published datasets."""
     linkable_features: tuple[str, ...] = ()
     released_labels: tuple[str, ...] = ()
-    """The annotation columns that label transfer may release."""
+    """The annotation columns that a label transfer may release and that a run may filter on."""
     released_genes: tuple[str, ...] = ()
     min_metacell_size: Annotated[int, msgspec.Meta(ge=2)] = 10
-    min_metacell_donors: Annotated[int, msgspec.Meta(ge=1)] = 1
-    format_version: Literal[1] = 1
+    min_metacell_donors: Annotated[int, msgspec.Meta(ge=1)] = DEFAULT_MIN_DONOR_COUNT
 
-    def check_run(self, request: RunRequest, site: str, dataset_name: str) -> None:
-        """Raise `PolicyError` unless `site` may take part in the run with its dataset `dataset_name`."""
+    def check_request(self, request: RunRequest, site: str) -> None:
+        """Raise `PolicyError` unless `site` may take part in the run."""
         check_allowed(self.researchers, request.researcher, "researcher")
         check_allowed(self.partners, request.get_partner(site), "partner")
-        check_allowed(self.datasets, dataset_name, "dataset")
         side = request.get_side(site)
         for link in request.spec.links:
             for feature in link.get_features(side):
-                check_allowed(self.linkable_features, feature, "linkable feature")
+                if not self._is_freely_linkable(side, feature):
+                    self._check_built_in_link(side, link, feature)
 
-    def check_release(self, request: ReleaseRequest) -> None:
-        for name in request.names:
-            if request.kind == "labels":
-                check_allowed(self.released_labels, name, "the release of column")
-            else:
-                check_allowed(self.released_genes, name, "the release of gene")
+    def _is_freely_linkable(self, side: Side, feature: str) -> bool:
+        """A linked gene leaves as a released one does, so the wildcard covers only the genes that may be released."""
+        is_covered = side == "protein" or is_allowed(self.released_genes, feature)
+        return feature in self.linkable_features or (WILDCARD in self.linkable_features and is_covered)
+
+    def _check_built_in_link(self, side: Side, link: Link, feature: str) -> None:
+        if side == "protein" or BUILT_IN_LINKS not in self.linkable_features:
+            raise PolicyError(f"the policy does not allow linkable feature {feature}")
+        if feature not in _find_built_in_genes(link):
+            raise PolicyError(
+                f"the policy does not allow linkable feature {feature}: it is not listed, and the built-in table does "
+                f"not link it to marker {link.protein}"
+            )
+
+    def select_linkable_features(self, side: Side, features: Iterable[str]) -> tuple[str, ...]:
+        """Return those of `features` that some link may use."""
+        features = tuple(features)
+        has_built_in_links = side == "rna" and BUILT_IN_LINKS in self.linkable_features
+        built_in_genes = _select_built_in_genes(features) if has_built_in_links else ()
+        return tuple(name for name in features if name in built_in_genes or self._is_freely_linkable(side, name))
+
+    def check_donor_column(self, donor_column: str | None) -> None:
+        """Raise `InputError` if a dataset that is prepared with `donor_column` cannot meet the donor floor."""
+        if donor_column is None and self.min_metacell_donors > 1:
+            raise InputError(
+                f"--donor-column is required, because the policy has min_metacell_donors = {self.min_metacell_donors}. "
+                "If values of a single donor may leave this site, set min_metacell_donors = 1 in policy.toml"
+            )
 
     def check_floors(self, min_metacell_size: int, min_metacell_donors: int) -> None:
         """Raise `PolicyError` unless a dataset with these minima meets the floors. A donor count of 0 is unknown."""
@@ -77,6 +108,71 @@ class Policy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             raise PolicyError(f"the policy requires meta-cells of at least {self.min_metacell_size} cells")
         if max(min_metacell_donors, 1) < self.min_metacell_donors:
             raise PolicyError(f"the policy requires meta-cells of at least {self.min_metacell_donors} donors")
+
+
+class Policy(Rules, frozen=True, forbid_unknown_fields=True):
+    """The content of policy.toml. Its own rules are the defaults; `get_rules` returns those of a dataset."""
+
+    datasets: tuple[str, ...] = ()
+    """The published datasets."""
+    format_version: Literal[1, 2] = 2
+    dataset: dict[Name, dict[str, Any]] = {}
+    """For each dataset name, the fields of `Rules` that replace the defaults."""
+
+    def __post_init__(self) -> None:
+        for dataset_name in self.dataset:
+            try:
+                self.get_rules(dataset_name)
+            except msgspec.ValidationError as error:
+                raise ValueError(f"in [dataset.{dataset_name}]: {error}") from error
+
+    def is_published(self, dataset_name: str) -> bool:
+        return is_allowed(self.datasets, dataset_name)
+
+    def check_run(self, request: RunRequest, site: str, dataset_name: str) -> None:
+        """Raise `PolicyError` unless `site` may take part in the run with its dataset `dataset_name`."""
+        check_allowed(self.datasets, dataset_name, "dataset")
+        self.get_rules(dataset_name).check_request(request, site)
+
+    def get_rules(self, dataset_name: str) -> Rules:
+        defaults = {name: getattr(self, name) for name in Rules.__struct_fields__}
+        rules = msgspec.convert(defaults | self.dataset.get(dataset_name, {}), Rules)
+        # In version 1 the wildcard covered every gene. The built-in links are the part that its runs depend on.
+        if self.format_version == 1 and WILDCARD in rules.linkable_features:
+            return msgspec.structs.replace(rules, linkable_features=(*rules.linkable_features, BUILT_IN_LINKS))
+        return rules
+
+    def list_notices(self, dataset_sides: Mapping[str, Side]) -> list[str]:
+        """Return what the steward of the prepared datasets `dataset_sides` has to review in the file."""
+        notices = [f"[dataset.{name}] names no prepared dataset" for name in self.dataset if name not in dataset_sides]
+        gene_rules = [self.get_rules(name) for name, side in dataset_sides.items() if side == "rna"]
+        has_narrowed_wildcard = any(
+            WILDCARD in rules.linkable_features and WILDCARD not in rules.released_genes for rules in gene_rules
+        )
+        if self.format_version == 1 and has_narrowed_wildcard:
+            notices.append(
+                'the policy has version 1, and its "*" in linkable_features now allows only released genes and '
+                f'built-in links; list "{BUILT_IN_LINKS}" and any other gene to link, and set format_version = 2'
+            )
+        if self.format_version == 1 and self.min_metacell_donors < DEFAULT_MIN_DONOR_COUNT:
+            notices.append(
+                f"the policy has version 1 and min_metacell_donors = {self.min_metacell_donors}, below today's default "
+                f"of {DEFAULT_MIN_DONOR_COUNT}; raise it and prepare the datasets again with --donor-column, or keep "
+                "it, and set format_version = 2"
+            )
+        return notices
+
+
+@lru_cache(maxsize=4096)
+def _find_built_in_genes(link: Link) -> frozenset[str]:
+    """Return those genes of `link` that the built-in table links to its marker."""
+    links = resolve_links([link.protein], select_linkable_genes(link.genes, ()), None).links
+    return frozenset(gene for link in links for gene in link.genes)
+
+
+@lru_cache(maxsize=64)
+def _select_built_in_genes(genes: tuple[str, ...]) -> frozenset[str]:
+    return frozenset(select_linkable_genes(genes, ()))
 
 
 def is_allowed(allowed: tuple[str, ...], name: str) -> bool:
@@ -90,7 +186,7 @@ def check_allowed(allowed: tuple[str, ...], name: str, kind: str) -> None:
 
 @lru_cache(maxsize=4)
 def _decode_policy(data: bytes) -> Policy:
-    return msgspec.toml.decode(data.decode("utf-8-sig"), type=Policy)
+    return msgspec.convert({"format_version": 1} | msgspec.toml.decode(data.decode("utf-8-sig")), Policy)
 
 
 def load_policy(path: Path) -> Policy:

@@ -11,7 +11,6 @@ from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.datasets.sources.base import CellSource
 from fedmatch.datasets.sources.formats import open_source
 from fedmatch.errors import InputError
-from fedmatch.site.half import load_half
 from fedmatch.site.storage.catalog import (
     ReportProgress,
     create_scratch_directory,
@@ -19,6 +18,7 @@ from fedmatch.site.storage.catalog import (
     materialize_source,
 )
 from fedmatch.site.storage.layout import SiteLayout, load_layout
+from fedmatch.site.storage.results import load_stored_result
 from fedmatch.system import count_cores
 
 _MAX_THREAD_COUNT = 4
@@ -42,5 +42,7 @@ def open_verified_source(
 
 def read_source_column(directory: Path, run_id: str, column: str, report_progress: ReportProgress) -> pd.Series:
     """Return the categorical `column` of the source that this site used in the run, in input order."""
-    with open_verified_source(load_layout(directory), load_half(directory, run_id).dataset, report_progress) as source:
+    with open_verified_source(
+        load_layout(directory), load_stored_result(directory, run_id).dataset, report_progress
+    ) as source:
         return pd.Series(source.read_column(column), name=column)
