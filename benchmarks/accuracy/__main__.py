@@ -15,10 +15,11 @@ import pandas as pd
 from benchmarks import DATA_DIRECTORY, REPOSITORY
 from benchmarks.accuracy.datasets import REAL_DATASETS
 from benchmarks.accuracy.inputs import Input, InputCache, Simulation
-from benchmarks.accuracy.parts import invariance, links, overlap, real, simulations
+from benchmarks.accuracy.parts import cohorts, invariance, links, overlap, real, simulations
 from benchmarks.accuracy.parts.base import REFERENCE_PATH, SCORE_COLUMNS, Check, Settings, Trial, average_seeds
 from benchmarks.accuracy.runs import execute_run
 from fedmatch.cli.progress import show_progress
+from fedmatch.protocol.spec import SIDES
 from fedmatch.synthetic.sites import SCENARIOS
 from fedmatch.system import count_cores
 
@@ -30,6 +31,8 @@ PARTS = {
     "few-links": links.FEW_LINKS,
     "order": invariance.ORDER,
     "scales": invariance.SCALES,
+    "tissue": cohorts.TISSUE,
+    "donors": cohorts.DONORS,
     "held-out": simulations.HELD_OUT,
     "independent": simulations.INDEPENDENT,
     "tuning": simulations.TUNING,
@@ -46,7 +49,7 @@ def parse_arguments() -> argparse.Namespace:
     )
     parser.add_argument("parts", nargs="*", metavar="PART", help="default: all but tuning")
     parser.add_argument("--datasets", nargs="+", choices=REAL_DATASETS, default=list(REAL_DATASETS), metavar="NAME")
-    parser.add_argument("--scenarios", nargs="+", choices=SCENARIOS, metavar="NAME", help="default: all")
+    parser.add_argument("--scenarios", nargs="+", choices=SCENARIOS, default=SCENARIOS, metavar="NAME")
     parser.add_argument("--cells", nargs="+", type=int, default=[20_000], help="simulated cells per site")
     parser.add_argument("--seeds", type=int, default=3, help="run seeds of each case (default: 3)")
     parser.add_argument("--draws", type=int, default=10, help="draws of links for each dataset and count (default: 10)")
@@ -110,9 +113,8 @@ def measure_trials(
 
 
 def update_reference(results: pd.DataFrame) -> None:
-    figures = average_seeds(results, ["dataset", "case"]).reindex(
-        columns=[*SCORE_COLUMNS, "protein_auroc", "rna_auroc"]
-    )
+    columns = [*SCORE_COLUMNS, *(f"{side}_{name}" for side in SIDES for name in ("auroc", "wrong_lineage"))]
+    figures = average_seeds(results, ["dataset", "case"]).reindex(columns=columns)
     stored = pd.read_csv(REFERENCE_PATH, index_col=["dataset", "case"])
     pd.concat([stored.drop(figures.index, errors="ignore"), figures]).astype(float).round(4).to_csv(REFERENCE_PATH)
 

@@ -151,7 +151,7 @@ class InputCache:
         else:
             site = describe_pair(source.cell_count, source.seed, source.scenario)[SIDES.index(side)]
             write_site(site, output_path, thread_count=thread_count)
-            return output_path, np.array(TYPE_NAMES)[generate_labels(site)], get_links()
+            return output_path, np.array(TYPE_NAMES)[generate_labels(site)], get_links(source.scenario)
 
         path, links = data_directory / name / f"{side}.h5ad", read_links(data_directory / name / "links.csv")
         table = anndata.read_h5ad(path)

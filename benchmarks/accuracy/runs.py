@@ -1,6 +1,7 @@
 """One run of the production method in this process."""
 
 import time
+import zlib
 from dataclasses import dataclass
 
 import numpy as np
@@ -16,6 +17,10 @@ from fedmatch.method.in_process import run_rounds
 from fedmatch.method.site.dataset import Selection
 from fedmatch.method.site.model import SiteModel
 from fedmatch.protocol.spec import PARTNER_SIDES, SIDES, Parameters, Side, Spec
+from fedmatch.synthetic.panel import TISSUE_PANEL, get_lineage
+
+_SIMULATED_LINEAGES = {cell_type.name: get_lineage(cell_type) for cell_type in TISSUE_PANEL.cell_types}
+_CLONAL_TYPES = tuple(cell_type.name for cell_type in TISSUE_PANEL.cell_types if cell_type.is_clonal)
 
 
 @dataclass(frozen=True)
@@ -39,7 +44,7 @@ class Run:
 
 def draw_links(links: list[tuple[str, str]], run: Run) -> list[tuple[str, str]]:
     """Return the links of `run`. In shuffled links, no marker keeps a gene of its own."""
-    generator = np.random.default_rng([run.seed, run.link_count or 0])
+    generator = np.random.default_rng([run.seed, zlib.crc32(repr(run).encode())])
     drawn = links
     while run.has_shuffled_links and not set(drawn).isdisjoint(links):
         order = generator.permutation(len(links))
@@ -81,7 +86,7 @@ def execute_run(run: Run, cache: InputCache) -> dict[str, object]:
 
     source, outcomes, embeddings = run.protein.source, {}, []
     for side, prepared in inputs.items():
-        lineages = get_lineages(source, side) if source in REAL_DATASETS else {}
+        lineages = get_lineages(source, side) if source in REAL_DATASETS else _SIMULATED_LINEAGES
         outcomes[side] = SiteOutcome(
             labels=prepared.labels,
             lineages=pd.Series(prepared.labels).map(lineages).fillna("").to_numpy(str),
@@ -93,7 +98,7 @@ def execute_run(run: Run, cache: InputCache) -> dict[str, object]:
         )
         embedding = models[side].embed_cells(states[side], prepared.dataset.cell_order)
         embeddings.append(pd.DataFrame(embedding, prepared.dataset.read_cell_names().to_pandas()))
-    exempt_labels = REAL_DATASETS[source].patient_specific_labels if source in REAL_DATASETS else ()
+    exempt_labels = REAL_DATASETS[source].patient_specific_labels if source in REAL_DATASETS else _CLONAL_TYPES
     for side in SIDES:
         own, partner = outcomes[side], outcomes[PARTNER_SIDES[side]]
         metrics = score_lineages(own, partner)

@@ -3,32 +3,31 @@ import pytest
 from scipy.spatial import KDTree
 
 from fedmatch.errors import InputError
-from fedmatch.synthetic import panel
 from fedmatch.synthetic.biology import generate_biology
-from fedmatch.synthetic.cohort import Cohort
+from fedmatch.synthetic.panel import IMMUNE_PANEL, TISSUE_PANEL, get_ancestry
 from fedmatch.synthetic.scoring import Scores, compute_accuracy
-from fedmatch.synthetic.sites import SCENARIOS, SyntheticSite, describe_pair
-from fedmatch.synthetic.truth import TYPE_NAMES, generate_labels
+from fedmatch.synthetic.sites import PAIRED_SCENARIOS, SyntheticSite, describe_pair
+from fedmatch.synthetic.truth import create_cohort, generate_labels
 
 
 def compute_shares(site):
-    return np.bincount(generate_labels(site), minlength=len(TYPE_NAMES)) / site.cell_count
+    return np.bincount(generate_labels(site), minlength=len(IMMUNE_PANEL.cell_types)) / site.cell_count
 
 
 def get_types_by_name(site):
-    cohort = Cohort(site)
+    cohort = create_cohort(site)
     cells = cohort.generate_cells(0, site.cell_count)
     return dict(zip(cohort.format_names(cells), cells.types, strict=True))
 
 
 def test_the_type_hierarchy_names_only_markers_of_the_panel():
-    assert len(panel.MARKER_NAMES) == 46
-    for cell_type in panel.CELL_TYPES:
-        entries = [entry for _, markers in panel.get_ancestry(cell_type) for entry in markers.split()]
-        assert {entry.split("=")[0] for entry in entries} <= set(panel.MARKER_NAMES)
+    assert (len(IMMUNE_PANEL.marker_names), len(TISSUE_PANEL.marker_names)) == (46, 52)
+    for cell_type in TISSUE_PANEL.cell_types:
+        entries = [entry for _, markers in get_ancestry(cell_type) for entry in markers.split()]
+        assert {entry.split("=")[0] for entry in entries} <= set(TISSUE_PANEL.marker_names)
 
 
-@pytest.mark.parametrize("scenario", SCENARIOS)
+@pytest.mark.parametrize("scenario", PAIRED_SCENARIOS)
 def test_equal_names_denote_the_same_cell_in_different_rows(scenario):
     protein, rna = map(get_types_by_name, describe_pair(10_000, 4, scenario))
     assert (len(protein), len(rna)) == (10_000, 1000 if scenario == "unequal" else 10_000)
@@ -61,7 +60,7 @@ def test_consortium_sites_have_distinct_cells_and_compositions():
 @pytest.mark.parametrize(("scenario", "expected_count"), [("balanced", 26), ("weak", 12)])
 def test_useful_link_count(scenario, expected_count):
     assays = generate_biology(1, scenario).assays
-    markers = [panel.MARKER_NAMES.index(marker) for marker, _ in panel.LINKS]
+    markers = [IMMUNE_PANEL.marker_names.index(marker) for marker, _ in IMMUNE_PANEL.links]
     products = assays["protein"].loadings[:6, markers] * assays["rna"].loadings[:6, : len(markers)]
     has_loading = assays["protein"].loadings[:6, markers].any(axis=0)
     assert expected_count - (~has_loading).sum() <= (products.sum(axis=0) > 0).sum() <= expected_count
@@ -69,7 +68,7 @@ def test_useful_link_count(scenario, expected_count):
 
 
 def test_neighbors_in_the_tissue_tend_to_share_a_type():
-    cohort = Cohort(SyntheticSite("protein", 20_000, 1, 1))
+    cohort = create_cohort(SyntheticSite("protein", 20_000, 1, 1))
     cells = cohort.generate_cells(0, 20_000)
     coordinates = cohort.generate_coordinates(cells)
     nearest = KDTree(coordinates).query(coordinates, k=2)[1][:, 1]

@@ -22,7 +22,7 @@ class Settings(NamedTuple):
     datasets: list[str]
     seed_count: int
     draw_count: int
-    scenarios: list[str] | None
+    scenarios: list[str]
     cell_counts: list[int]
 
 

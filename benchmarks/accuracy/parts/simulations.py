@@ -24,14 +24,14 @@ from benchmarks.accuracy.parts.base import (
 )
 from benchmarks.accuracy.runs import Run
 from fedmatch.protocol.spec import SIDES
-from fedmatch.synthetic.sites import SCENARIOS
+from fedmatch.synthetic.sites import PAIRED_SCENARIOS
 
 LARGE_CELL_COUNT = 200_000
 """A simulation above this size runs once for each of two biologies."""
 
 
 def _list_trials(settings: Settings, biology_seeds: tuple[int, ...], is_independent: bool = False) -> Iterator[Trial]:
-    scenarios = [scenario for scenario in SCENARIOS if scenario in (settings.scenarios or SCENARIOS)]
+    scenarios = [scenario for scenario in PAIRED_SCENARIOS if scenario in settings.scenarios]
     for cell_count, scenario in product(settings.cell_counts, scenarios):
         if is_independent and cell_count > independent_generator.MAX_CELL_COUNT:
             continue

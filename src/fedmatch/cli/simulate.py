@@ -20,7 +20,7 @@ def simulate(
     seed: Annotated[int, typer.Option(help="Selects the biology and the cells. Equal seeds give equal data.")] = 0,
     scenario: Annotated[str, typer.Option(help=f"One of {', '.join(SCENARIOS)}.")] = "balanced",
 ) -> None:
-    """Simulate a protein site and an RNA site with known cell types and partners.
+    """Simulate a protein site and an RNA site with known cell types.
 
     Writes protein.h5ad, rna.h5ad, links.csv, protein_labels.csv and rna_labels.csv.
     Each site has 8 donors; prepare it with --donor-column donor.

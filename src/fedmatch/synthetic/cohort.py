@@ -1,23 +1,13 @@
 """The cells of a site: their ids, donors, types and positions in the tissue."""
 
-import math
+from abc import ABC, abstractmethod
 from dataclasses import dataclass
 
-import numpy as np
-
 from fedmatch.arrays import Array
-from fedmatch.protocol.spec import SIDES, Side
-from fedmatch.synthetic.biology import create_stream, generate_proportions
-from fedmatch.synthetic.panel import CELL_TYPES
-from fedmatch.synthetic.sampling import RandomStream, compute_exponential
-from fedmatch.synthetic.sites import MAX_CELL_COUNT, SyntheticSite
+from fedmatch.synthetic.sampling import RandomStream
+from fedmatch.synthetic.sites import SyntheticSite
 
 DONOR_COUNT = 8
-_TYPE_COUNT = len(CELL_TYPES)
-_SITE_ONLY_TYPE_COUNT = 2
-_CELLS_PER_FOLLICLE = 2500
-_FOLLICLE_SPACING_MICROMETRES = 500
-_RADII = np.array([cell_type.radius for cell_type in CELL_TYPES])
 
 
 @dataclass(frozen=True)
@@ -28,61 +18,21 @@ class Cells:
     types: Array
 
 
-class Cohort:
-    """The donors of a site, and the cell in each row of its matrix."""
+class Cohort(ABC):
+    """The donors of a site, and the cell in each row of its matrix. `name` is the prefix of their names."""
 
-    def __init__(self, site: SyntheticSite) -> None:
+    def __init__(self, site: SyntheticSite, name: str) -> None:
         self.site = site
-        self.name = f"{site.side}{site.site_index}-" if site.site_index else ""
-        self.stream = RandomStream(f"cohort/{site.biology_seed}/{site.seed}/{self.name}")
+        self.name = name
+        self.stream = RandomStream(f"cohort/{site.biology_seed}/{site.seed}/{name}")
 
-        # A maximal coupling of the two sides' compositions: each side measures as many of the other's cells as the
-        # compositions allow. A donor's first _TYPE_COUNT intervals are common to both sides.
-        compositions = {side: self._generate_composition(side) for side in SIDES}
-        common = np.minimum(*compositions.values())
-        boundaries = np.cumsum(np.hstack([common, compositions[site.side] - common]), axis=1)
-        boundaries[boundaries == boundaries[:, -1:]] = 1.0
-        self._boundaries = (np.arange(DONOR_COUNT)[:, None] + boundaries).ravel()
-
-        self._row_stride = int(self.stream.derive("stride", site.side).draw_scalar(1, site.cell_count))
-        while math.gcd(self._row_stride, site.cell_count) != 1:
-            self._row_stride += 1
-
+    @abstractmethod
     def generate_cells(self, start: int, stop: int) -> Cells:
         """Return the cells in the rows from `start` to `stop`."""
-        ids = np.arange(start + 1, stop + 1) * self._row_stride % self.site.cell_count
-        positions = self.stream.derive("types").draw_uniform(ids, 1, 0, DONOR_COUNT)[:, 0]
-        donors, intervals = np.divmod(np.searchsorted(self._boundaries, positions, side="right"), 2 * _TYPE_COUNT)
-        is_unpaired, types = np.divmod(intervals, _TYPE_COUNT)
-        return Cells(ids + is_unpaired * MAX_CELL_COUNT * (1 + SIDES.index(self.site.side)), donors, types)
+
+    @abstractmethod
+    def generate_coordinates(self, cells: Cells) -> Array:
+        """Return float32 positions in micrometres."""
 
     def format_names(self, cells: Cells) -> list[str]:
         return [f"{self.name}cell-{cell_id:08d}" for cell_id in cells.ids.tolist()]
-
-    def generate_coordinates(self, cells: Cells) -> Array:
-        """Return positions in micrometres. Types form rings around follicles; each donor is one band of follicles."""
-        width = max(1, math.isqrt(self.site.cell_count // _CELLS_PER_FOLLICLE))
-        follicles = (cells.donors + self.stream.derive("follicle").draw_uniform(cells.ids, 1)[:, 0]) / DONOR_COUNT
-        follicles = (follicles * width * width).astype(np.int64)
-        rows, columns = np.divmod(follicles, width)
-        centers = np.column_stack([columns + rows % 2 / 2, rows * 0.87]) + 1
-        centers += 0.06 * self.stream.derive("center").draw_normal(follicles, 2)
-        offsets = self.stream.derive("offset").draw_normal(cells.ids, 4)
-        lengths = np.sqrt(offsets[:, 0] * offsets[:, 0] + offsets[:, 1] * offsets[:, 1])
-        positions = centers + offsets[:, :2] * (_RADII[cells.types] / lengths)[:, None] + 0.04 * offsets[:, 2:]
-        return (positions * _FOLLICLE_SPACING_MICROMETRES).astype(np.float32)
-
-    def _generate_composition(self, side: Side) -> Array:
-        """Return the share of each type in each donor's sample for `side`."""
-        proportions = generate_proportions(self.site.biology_seed)
-        log_ratios = 0.25 * self.stream.derive("donor composition").draw_normal(DONOR_COUNT, _TYPE_COUNT)
-        if self.site.site_index:
-            log_ratios += 0.15 * self.stream.derive("site composition").draw_normal(1, _TYPE_COUNT)
-        if self.site.scenario == "shifted":
-            log_ratios += self.stream.derive("shift", side).draw_uniform(1, _TYPE_COUNT, -1.3, 1.3)
-        weights = proportions * compute_exponential(log_ratios)
-        if self.site.scenario == "site-only":
-            order = create_stream(self.site.biology_seed).derive("site-only").draw_permutation(_TYPE_COUNT)
-            candidates = order[(proportions[order] > 0.015) & (proportions[order] < 0.08)]
-            weights[:, candidates[SIDES.index(side) :: 2][:_SITE_ONLY_TYPE_COUNT]] = 0.0
-        return weights / weights.sum(axis=1, keepdims=True)

@@ -6,26 +6,36 @@ from fedmatch.arrays import Array
 from fedmatch.numerics.linear_algebra import multiply_matrices
 from fedmatch.protocol.spec import Side
 from fedmatch.synthetic.biology import PRIVATE_FACTOR_COUNT, SHARED_FACTOR_COUNT, Biology
-from fedmatch.synthetic.cohort import DONOR_COUNT, Cells
-from fedmatch.synthetic.panel import CELL_TYPES, GENE_COUNT, TYPE_NAMES
+from fedmatch.synthetic.cohort import DONOR_COUNT, Cells, Cohort
+from fedmatch.synthetic.imaging import image_cells
+from fedmatch.synthetic.panel import GENE_COUNT
 from fedmatch.synthetic.sampling import RandomStream, compute_exponential
+from fedmatch.synthetic.tissue import TissueCohort
 
-_NEIGHBORS = np.array([TYPE_NAMES.index(cell_type.neighbor or cell_type.name) for cell_type in CELL_TYPES])
 _TRAJECTORY_LENGTH = 0.5
+_CLONE_SCALE, _CLONE_DENSITY = 1.2, 0.5
 
 
-def measure_markers(biology: Biology, stream: RandomStream, cells: Cells) -> Array:
-    """Return uint16 counts [cell, marker]. `stream` is the cohort's."""
+def measure_markers(biology: Biology, cohort: Cohort, cells: Cells) -> Array:
+    """Return uint16 counts [cell, marker]."""
+    stream = cohort.stream
     signals, sizes = _compute_rates(biology, "protein", stream, cells)
-    rates = signals + biology.background_rates
+    background = biology.background_rates
+    if isinstance(cohort, TissueCohort):
+        neighbor_signals = [
+            _compute_rates(biology, "protein", stream, other)[0] for other in cohort.generate_neighbors(cells)
+        ]
+        signals, background = image_cells(biology, cohort, cells, signals, neighbor_signals)
+    rates = signals + background
     spilled = signals * biology.spillover
     rates[:, 1:] += spilled[:, :-1]
     rates[:, :-1] += 0.3 * spilled[:, 1:]
     return stream.derive("marker counts").draw_poisson(cells.ids, rates * sizes)
 
 
-def measure_transcripts(biology: Biology, stream: RandomStream, cells: Cells) -> tuple[Array, Array, Array]:
-    """Return the values, indices and offsets of the CSR counts [cell, gene]. `stream` is the cohort's."""
+def measure_transcripts(biology: Biology, cohort: Cohort, cells: Cells) -> tuple[Array, Array, Array]:
+    """Return the values, indices and offsets of the CSR counts [cell, gene]."""
+    stream = cohort.stream
     rates, sizes = _compute_rates(biology, "rna", stream, cells)
     program_counts = stream.derive("program counts").draw_poisson(cells.ids, rates * sizes)
     return stream.derive("transcripts").draw_transcripts(cells.ids, program_counts, biology.gene_tables, GENE_COUNT)
@@ -33,7 +43,7 @@ def measure_transcripts(biology: Biology, stream: RandomStream, cells: Cells) ->
 
 def _compute_rates(biology: Biology, side: Side, stream: RandomStream, cells: Cells) -> tuple[Array, Array]:
     """Return the rates [cell, feature] and the size factors [cell, 1]."""
-    assay = biology.assays[side]
+    assay, cell_types = biology.assays[side], biology.panel.cell_types
     feature_count = assay.type_profiles.shape[1]
     # The trajectory position and the shared factors belong to the cell; everything else belongs to the assay.
     positions = stream.derive("trajectory").draw_uniform(cells.ids, 1)
@@ -44,9 +54,13 @@ def _compute_rates(biology: Biology, side: Side, stream: RandomStream, cells: Ce
 
     log_rates = multiply_matrices(np.hstack([shared_factors, private_factors]), assay.loadings)
     log_rates += assay.type_profiles[cells.types]
-    directions = assay.type_profiles[_NEIGHBORS] - assay.type_profiles
+    neighbors = [biology.panel.type_names.index(cell_type.neighbor or cell_type.name) for cell_type in cell_types]
+    directions = assay.type_profiles[neighbors] - assay.type_profiles
     log_rates += _TRAJECTORY_LENGTH * positions * positions * directions[cells.types]
     log_rates += (assay.donor_scale * stream.derive("donors").draw_normal(DONOR_COUNT, feature_count))[cells.donors]
     log_rates += assay.noise_scale * stream.derive("noise").draw_normal(cells.ids, feature_count)
+    is_clonal = np.array([cell_type.is_clonal for cell_type in cell_types])[cells.types]
+    clone_effects = _CLONE_SCALE * stream.derive("clones").draw_sparse(DONOR_COUNT, feature_count, _CLONE_DENSITY)
+    log_rates[is_clonal] += clone_effects[cells.donors[is_clonal]]
     log_sizes = assay.size_scale * stream.derive("size").draw_normal(cells.ids, 1)
     return compute_exponential(log_rates), compute_exponential(log_sizes)

@@ -1,8 +1,9 @@
-"""The antibody panel, its links to genes, and the hierarchy of immune cell types.
+"""The antibody panels, their links to genes, and the hierarchy of cell types.
 
 The marker levels are model-written from common gating conventions. They are meant for tests, not for annotation.
 """
 
+from collections.abc import Mapping
 from typing import NamedTuple
 
 _MARKER_GENES = {
@@ -14,12 +15,10 @@ _MARKER_GENES = {
     "KLRG1": "KLRG1", "CD40": None, "CD161": "KLRB1", "CD86": "CD86", "TCRgd": None, "CD38": "CD38", "CD69": "CD69",
     "CD31": None, "CD103": None, "HLA-DR": "HLA-DRA", "GranzymeB": "GZMB", "Ki67": "MKI67",
 }  # fmt: skip
-
-MARKER_NAMES = tuple(_MARKER_GENES)
-"""In channel order: adjacent channels spill over into each other."""
-LINKS = tuple((marker, gene) for marker, gene in _MARKER_GENES.items() if gene)
+_TISSUE_MARKER_GENES = {
+    "CK8": "KRT8", "Vimentin": "VIM", "E-cadherin": "CDH1", "SMA": "ACTA2", "EGFR": "EGFR", "CD34": "CD34",
+}  # fmt: skip
 GENE_COUNT = 5000
-GENE_NAMES = (*(gene for _, gene in LINKS), *(f"GENE{index:04d}" for index in range(len(LINKS), GENE_COUNT)))
 
 
 class CellType(NamedTuple):
@@ -32,10 +31,25 @@ class CellType(NamedTuple):
     """Levels from 0 (negative) to 3 (bright) that override those of `parent`."""
     neighbor: str | None = None
     """The type towards which this type's trajectory extends."""
+    is_clonal: bool = False
+    """Whether each donor has a variant of its own."""
+
+
+class Panel(NamedTuple):
+    marker_names: tuple[str, ...]
+    """In channel order: adjacent channels spill over into each other."""
+    links: tuple[tuple[str, str], ...]
+    gene_names: tuple[str, ...]
+    cell_types: tuple[CellType, ...]
+    """The types of a lineage are adjacent."""
+
+    @property
+    def type_names(self) -> tuple[str, ...]:
+        return tuple(cell_type.name for cell_type in self.cell_types)
 
 
 LINEAGES = {
-    "leukocyte": (None, "CD45=3"),
+    "leukocyte": (None, "CD45=3 Vimentin=1"),
     "T": ("leukocyte", "CD3=3 CD27=2 CD28=2 CD127=2 CD45RO=2"),
     "CD4 T": ("T", "CD4=3"),
     "CD8 T": ("T", "CD8=3"),
@@ -44,11 +58,14 @@ LINEAGES = {
     "myeloid": ("leukocyte", "HLA-DR=2 CD11c=2 CD86=2 CD4=1 CD31=2 CD45RO=1"),
     "monocyte": ("myeloid", "CD11b=3 CD68=2 CD14=2"),
     "dendritic": ("myeloid", "HLA-DR=3 CD38=1 CD40=1"),
+    "resident": (None, ""),
+    "stroma": ("resident", "Vimentin=3"),
+    "epithelium": ("resident", "CK8=2 E-cadherin=2 EGFR=1"),
 }
 """The parent and the marker levels of each inner node of the hierarchy."""
 
 _NAIVE = "CD45RA=3 CD45RO=0 CCR7=3 CD62L=3 CD27=3 CD31=1"
-CELL_TYPES = (
+_IMMUNE_TYPES = (
     CellType("CD4 naive", "CD4 T", 13, 0.33, f"{_NAIVE} CD38=1", "CD4 central memory"),
     CellType("CD4 central memory", "CD4 T", 9, 0.33, "CCR7=2 CD62L=2 CD127=3 CD25=1 ICOS=1", "CD4 effector memory"),
     CellType("CD4 effector memory", "CD4 T", 5, 0.4, "CD45RO=3 CD27=0 KLRG1=1 CD161=1 PD-1=1", "CD4 central memory"),
@@ -77,7 +94,22 @@ CELL_TYPES = (
     CellType("cDC2", "dendritic", 2, 0.35, "CD1c=3 CD11c=3 CD11b=1 CD163=1 CD123=1", "Monocyte classical"),
     CellType("pDC", "dendritic", 0.6, 0.38, "CD123=3 CD11c=0 CD4=2 CD45RA=3 CD45RO=0 GranzymeB=2 CD86=1 HLA-DR=2"),
 )  # fmt: skip
-TYPE_NAMES = tuple(cell_type.name for cell_type in CELL_TYPES)
+_RESIDENT_TYPES = (
+    CellType("Fibroblast", "stroma", 5, 0, "SMA=3 EGFR=1 CD34=1"),
+    CellType("Endothelial", "stroma", 3, 0, "CD31=3 CD34=3 CD141=2 HLA-DR=1"),
+    CellType("Tumour", "epithelium", 20, 0, "Ki67=1 CD138=1", is_clonal=True),
+)
+
+
+def _create_panel(marker_genes: Mapping[str, str | None], cell_types: tuple[CellType, ...]) -> Panel:
+    links = tuple((marker, gene) for marker, gene in marker_genes.items() if gene)
+    gene_names = (*(gene for _, gene in links), *(f"GENE{index:04d}" for index in range(len(links), GENE_COUNT)))
+    return Panel(tuple(marker_genes), links, gene_names, cell_types)
+
+
+IMMUNE_PANEL = _create_panel(_MARKER_GENES, _IMMUNE_TYPES)
+TISSUE_PANEL = _create_panel(_MARKER_GENES | _TISSUE_MARKER_GENES, _IMMUNE_TYPES + _RESIDENT_TYPES)
+"""Extends the markers, links and types of `IMMUNE_PANEL`, which keep their indices."""
 
 
 def get_ancestry(cell_type: CellType) -> list[tuple[str, str]]:
@@ -91,6 +123,10 @@ def get_ancestry(cell_type: CellType) -> list[tuple[str, str]]:
     return nodes[::-1]
 
 
-def get_marker_levels(cell_type: CellType) -> list[int]:
+def get_lineage(cell_type: CellType) -> str:
+    return get_ancestry(cell_type)[1][0]
+
+
+def get_marker_levels(cell_type: CellType, panel: Panel) -> list[int]:
     levels = dict(entry.split("=") for _, markers in get_ancestry(cell_type) for entry in markers.split())
-    return [int(levels.get(marker, 0)) for marker in MARKER_NAMES]
+    return [int(levels.get(marker, 0)) for marker in panel.marker_names]

@@ -118,6 +118,11 @@ class RandomStream:
     def draw_normal(self, rows: int | Array, column_count: int) -> Array:
         return self._draw_matrix(rows, column_count, is_normal=True)
 
+    def draw_sparse(self, row_count: int, column_count: int, density: float) -> Array:
+        """Return normal values, of which the share `density` is nonzero."""
+        is_nonzero = self.derive("mask").draw_uniform(row_count, column_count) < density
+        return is_nonzero * self.draw_normal(row_count, column_count)
+
     def draw_scalar(self, low: float, high: float) -> float:
         return float(self.draw_uniform(1, 1, low, high)[0, 0])
 

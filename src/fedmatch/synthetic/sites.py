@@ -1,14 +1,15 @@
 """Descriptions of synthetic sites. A description determines the site's data."""
 
-from typing import Literal, get_args
-
 import msgspec
 
 from fedmatch.errors import InputError
 from fedmatch.protocol.spec import SIDES, Side
+from fedmatch.synthetic.panel import IMMUNE_PANEL, TISSUE_PANEL, Panel
 
-Scenario = Literal["balanced", "shifted", "site-only", "weak", "unequal"]
-SCENARIOS: tuple[str, ...] = get_args(Scenario)
+PAIRED_SCENARIOS = ("balanced", "shifted", "site-only", "weak", "unequal")
+TISSUE_SCENARIOS = ("imaging", "tumour", "missing-lineage", "one-lineage")
+"""The protein site images tissue sections, and the RNA site has other donors."""
+SCENARIOS = PAIRED_SCENARIOS + TISSUE_SCENARIOS
 DONOR_COLUMN = "donor"
 """The column of `obs` that names each cell's donor."""
 MAX_CELL_COUNT = 10_000_000
@@ -26,7 +27,7 @@ class SyntheticSite(msgspec.Struct, frozen=True):
     """Selects the type proportions, gene programs, link strengths and noise levels."""
     scenario: str = "balanced"
     site_index: int = 0
-    """The two sides of index 0 measure one cohort. With any other index, each side has a cohort of its own."""
+    """In a paired scenario, the two sides of index 0 measure one cohort. Every other site has a cohort of its own."""
 
     def __post_init__(self) -> None:
         if self.side not in SIDES:
@@ -37,6 +38,10 @@ class SyntheticSite(msgspec.Struct, frozen=True):
             raise InputError(
                 f"the {self.side} site would have {self.cell_count:,} cells; expected 1 to {MAX_CELL_COUNT:,}"
             )
+
+
+def get_panel(scenario: str) -> Panel:
+    return TISSUE_PANEL if scenario in TISSUE_SCENARIOS else IMMUNE_PANEL
 
 
 def describe_pair(cell_count: int, seed: int, scenario: str) -> tuple[SyntheticSite, SyntheticSite]:

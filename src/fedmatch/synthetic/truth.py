@@ -4,17 +4,27 @@ import numpy as np
 
 from fedmatch.arrays import Array
 from fedmatch.synthetic.cohort import Cohort
-from fedmatch.synthetic.panel import LINKS, TYPE_NAMES
-from fedmatch.synthetic.sites import SyntheticSite
+from fedmatch.synthetic.paired import PairedCohort
+from fedmatch.synthetic.panel import TISSUE_PANEL
+from fedmatch.synthetic.sites import TISSUE_SCENARIOS, SyntheticSite, get_panel
+from fedmatch.synthetic.tissue import TissueCohort
 
-__all__ = ["TYPE_NAMES", "generate_labels", "get_links"]
+TYPE_NAMES = TISSUE_PANEL.type_names
+"""The types of all scenarios."""
+_BLOCK_SIZE = 2**16
+
+
+def create_cohort(site: SyntheticSite) -> Cohort:
+    return TissueCohort(site) if site.scenario in TISSUE_SCENARIOS else PairedCohort(site)
 
 
 def generate_labels(site: SyntheticSite) -> Array:
     """Return each cell's index into `TYPE_NAMES`, in input order."""
-    return Cohort(site).generate_cells(0, site.cell_count).types.astype(np.int32)
+    cohort, starts = create_cohort(site), range(0, site.cell_count, _BLOCK_SIZE)
+    blocks = (cohort.generate_cells(start, min(start + _BLOCK_SIZE, site.cell_count)) for start in starts)
+    return np.concatenate([cells.types for cells in blocks], dtype=np.int32)
 
 
-def get_links() -> list[tuple[str, str]]:
+def get_links(scenario: str = "balanced") -> list[tuple[str, str]]:
     """Return the (protein, gene) links. They are the same in every biology; their strengths are not."""
-    return list(LINKS)
+    return list(get_panel(scenario).links)

@@ -19,8 +19,9 @@ from fedmatch.storage.files import replace_file
 from fedmatch.synthetic.biology import generate_biology
 from fedmatch.synthetic.cohort import DONOR_COUNT, Cells, Cohort
 from fedmatch.synthetic.measurement import measure_markers, measure_transcripts
-from fedmatch.synthetic.panel import GENE_NAMES, LINKS, MARKER_NAMES, TYPE_NAMES
-from fedmatch.synthetic.sites import DONOR_COLUMN, SyntheticSite, describe_pair
+from fedmatch.synthetic.sites import DONOR_COLUMN, SyntheticSite, describe_pair, get_panel
+from fedmatch.synthetic.tissue import IMAGE_COUNT, TissueCohort
+from fedmatch.synthetic.truth import TYPE_NAMES, create_cohort, get_links
 
 ProgressCallback = Callable[[str, float], None]
 
@@ -32,7 +33,7 @@ _PAIR_FILE_NAMES = ("protein.h5ad", "rna.h5ad", "protein_labels.csv", "rna_label
 def write_site(
     site: SyntheticSite, path: Path, *, thread_count: int, report_progress: ProgressCallback | None = None
 ) -> None:
-    """Write `site` to `path` atomically. `obs` has the columns `donor` and `label`."""
+    """Write `site` to `path` atomically. `obs` has the columns `donor`, `label` and, for imaged tissue, `image`."""
     with replace_file(path) as temporary_path, h5py.File(temporary_path, "w") as file:
         _write_content(file, site, thread_count, report_progress)
 
@@ -58,7 +59,7 @@ def simulate_pair(
                 path = directory / f"{site.side}.h5ad"
                 write_site(site, path, thread_count=thread_count, report_progress=report_progress)
                 _write_table(directory / f"{site.side}_labels.csv", ("cell", "label"), _iterate_labels(site))
-            _write_table(directory / "links.csv", ("protein", "gene"), LINKS)
+            _write_table(directory / "links.csv", ("protein", "gene"), get_links(scenario))
             output_directory.mkdir(parents=True, exist_ok=True)
             for name in _PAIR_FILE_NAMES:
                 (directory / name).replace(output_directory / name)
@@ -80,7 +81,7 @@ def _iterate_cells(cohort: Cohort) -> Iterator[tuple[slice, Cells]]:
 
 
 def _iterate_labels(site: SyntheticSite) -> Iterator[tuple[str, str]]:
-    cohort = Cohort(site)
+    cohort = create_cohort(site)
     for _, cells in _iterate_cells(cohort):
         yield from zip(cohort.format_names(cells), (TYPE_NAMES[index] for index in cells.types.tolist()), strict=True)
 
@@ -92,7 +93,7 @@ def _measure_blocks(cohort: Cohort, thread_count: int) -> Iterator[tuple[slice, 
     pending: deque[Future[tuple[slice, Cells, Any]]] = deque()
 
     def measure_block(rows: slice, cells: Cells) -> tuple[slice, Cells, Any]:
-        return rows, cells, measure(biology, cohort.stream, cells)
+        return rows, cells, measure(biology, cohort, cells)
 
     with ThreadPoolExecutor(thread_count) as executor:
         for rows, cells in _iterate_cells(cohort):
@@ -117,13 +118,13 @@ def _append_values(dataset: h5py.Dataset, values: Array) -> None:
 def _write_content(
     file: h5py.File, site: SyntheticSite, thread_count: int, report_progress: ProgressCallback | None
 ) -> None:
-    cohort = Cohort(site)
+    cohort, panel = create_cohort(site), get_panel(site.scenario)
     is_protein = site.side == "protein"
-    feature_names = MARKER_NAMES if is_protein else GENE_NAMES
+    feature_names = panel.marker_names if is_protein else panel.gene_names
     shape = (site.cell_count, len(feature_names))
     _set_encoding(file, "anndata", "0.1.0")
-    _create_table(file, "var", len(feature_names), [])["_index"][:] = feature_names
-    obs = _create_table(file, "obs", site.cell_count, [DONOR_COLUMN, "label"])
+    _create_table(file, "var", len(feature_names))["_index"][:] = feature_names
+    obs = _create_table(file, "obs", site.cell_count)
     cell_names = obs["_index"]
     obsm = _set_encoding(file.create_group("obsm"), "dict", "0.1.0")
     if is_protein:
@@ -152,14 +153,21 @@ def _write_content(
 
     if not is_protein:
         matrix["indptr"] = offsets.astype(np.int32) if offsets[-1] <= np.iinfo(np.int32).max else offsets
-    donor_names = [f"{cohort.name}donor-{index + 1}" for index in range(DONOR_COUNT)]
-    for column, codes, names in ((DONOR_COLUMN, donors, donor_names), ("label", types, TYPE_NAMES)):
+    columns = {
+        DONOR_COLUMN: (donors, [f"{cohort.name}donor-{index + 1}" for index in range(DONOR_COUNT)]),
+        "label": (types, list(panel.type_names)),
+    }
+    if is_protein and isinstance(cohort, TissueCohort):
+        images = cohort.get_images(np.arange(site.cell_count))
+        columns["image"] = images, [f"image-{index + 1}" for index in range(IMAGE_COUNT)]
+    obs.attrs["column-order"] = np.array(list(columns), h5py.string_dtype())
+    for column, (codes, names) in columns.items():
         anndata.io.write_elem(obs, column, pd.Categorical.from_codes(codes, pd.Index(names, dtype=object)))
 
 
-def _create_table(file: h5py.File, name: str, row_count: int, column_names: list[str]) -> h5py.Group:
+def _create_table(file: h5py.File, name: str, row_count: int) -> h5py.Group:
     """Create an AnnData data frame whose index and columns the caller writes."""
     table = _set_encoding(file.create_group(name), "dataframe", "0.2.0", _index="_index")
-    table.attrs["column-order"] = np.array(column_names, h5py.string_dtype())
+    table.attrs["column-order"] = np.array([], h5py.string_dtype())
     _set_encoding(table.create_dataset("_index", (row_count,), h5py.string_dtype()), "string-array", "0.2.0")
     return table

@@ -1,0 +1,77 @@
+"""Cohorts with the faults of real tissue, and what the floor on donors costs on them."""
+
+from collections.abc import Iterator
+from dataclasses import replace
+from itertools import product
+
+import pandas as pd
+
+from benchmarks.accuracy.inputs import Input, Simulation
+from benchmarks.accuracy.parts.base import (
+    Check,
+    Part,
+    Settings,
+    Table,
+    Trial,
+    average_seeds,
+    check_maximum,
+    check_no_failure,
+    read_reference,
+    select_columns,
+)
+from benchmarks.accuracy.runs import Run
+from fedmatch.protocol.spec import SIDES
+from fedmatch.synthetic.sites import TISSUE_SCENARIOS
+
+_BIOLOGY_SEEDS = (1, 2, 3, 4, 5)
+_COMPLETE_SCENARIOS = ("imaging", "tumour")
+"""Both sites have every lineage."""
+_REAL_COHORT = "mibi_breast"
+"""The only real dataset with three or more donors, which are all at its protein site."""
+
+
+def _list_simulated_trials(settings: Settings, scenarios: tuple[str, ...] = TISSUE_SCENARIOS) -> Iterator[Trial]:
+    """The sites are prepared without their donor column, as by `fedmatch match`."""
+    scenarios = tuple(scenario for scenario in scenarios if scenario in settings.scenarios)
+    for cell_count, scenario, biology_seed in product(settings.cell_counts, scenarios, _BIOLOGY_SEEDS):
+        inputs = [Input(Simulation(scenario, cell_count, biology_seed), side) for side in SIDES]
+        for seed in range(settings.seed_count):
+            yield Trial(f"{scenario} {cell_count}", f"biology {biology_seed}", Run(*inputs, seed), scenario)
+
+
+def _summarize_tissue(results: pd.DataFrame) -> Iterator[Table | Check]:
+    figures = average_seeds(results, ["dataset", "case"])
+    columns = {
+        name: select_columns(table, ("accuracy", "macro_recall", "wrong_lineage")).groupby("dataset", sort=False).mean()
+        for name, table in (("current", figures), ("version 1", read_reference(figures.index)))
+    }
+    yield Table("P: from protein to RNA; R: from RNA to protein", pd.concat(columns, axis=1))
+    details = select_columns(figures, ("accuracy", "wrong_lineage", "shared_unmatched", "auroc"))
+    yield Table("By biology", details.join(figures["failed"]))
+    if (is_complete := results["group"].isin(_COMPLETE_SCENARIOS)).any():
+        yield check_no_failure(results[is_complete])
+    wrong_shares = select_columns(results.set_index(["dataset", "case", "seed"]), ["wrong_lineage"]).max(axis=1)
+    yield from check_maximum("cells of a site with a wrong lineage", wrong_shares, 0.25)
+
+
+def _list_donor_trials(settings: Settings) -> Iterator[Trial]:
+    trials = list(_list_simulated_trials(settings, _COMPLETE_SCENARIOS))
+    if _REAL_COHORT in settings.datasets and settings.data_directory.is_dir():
+        inputs = [Input(_REAL_COHORT, side) for side in SIDES]
+        trials += [Trial(_REAL_COHORT, "", Run(*inputs, seed)) for seed in range(settings.seed_count)]
+    for trial in trials:
+        protein = replace(trial.run.protein, has_donors=True)
+        rna = replace(trial.run.rna, has_donors=trial.dataset != _REAL_COHORT)
+        yield trial._replace(case="without donors")
+        yield trial._replace(case="with donors", run=replace(trial.run, protein=protein, rna=rna))
+
+
+def _summarize_donors(results: pd.DataFrame) -> Iterator[Table | Check]:
+    figures = average_seeds(results, ["dataset", "case"])
+    table = select_columns(figures, ("accuracy", "macro_recall", "wrong_lineage", "coverage"))
+    yield Table("P: from protein to RNA; R: from RNA to protein", table.join(figures["failed"]))
+    yield check_no_failure(results[results["case"] == "with donors"])
+
+
+TISSUE = Part("simulated tissue", _list_simulated_trials, _summarize_tissue, needs_real_data=False, has_reference=True)
+DONORS = Part("tissue with and without its donor column", _list_donor_trials, _summarize_donors, needs_real_data=False)
