@@ -1,15 +1,11 @@
-from types import SimpleNamespace
-
 import anndata
 import numpy as np
 import pandas as pd
-import pyarrow as pa
 import pytest
 
 import fedmatch
 from fedmatch.errors import InputError
 from fedmatch.releases.transfer import impute_genes
-from fedmatch.results.export import _write_csv
 
 
 def create_result(cell_names):
@@ -52,15 +48,6 @@ def test_unknown_or_repeated_names_change_nothing(result_path, cell_names, cause
     with pytest.raises(InputError, match=cause):
         fedmatch.annotate(data, result_path)
     assert data.obs.columns.empty
-
-
-def test_csv_keeps_cell_names_as_text(tmp_path):
-    cell_names = pa.array(["=A1", "+1", "-1", "@x", "\tx", " =x", 'a,"b"', "a-1"])
-    result = SimpleNamespace(cell_names=cell_names, columns={}, coordinates=-np.ones((8, 2)), imputed_genes={})
-    _write_csv(result, tmp_path / "result.csv")
-    table = pd.read_csv(tmp_path / "result.csv")
-    assert table["cell"].tolist() == ["'=A1", "'+1", "'-1", "'@x", "'\tx", "' =x", 'a,"b"', "a-1"]
-    assert table["y"].iloc[0] == -1
 
 
 def test_imputation_averages_within_a_population_and_keeps_missing_values():

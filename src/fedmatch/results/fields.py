@@ -1,9 +1,9 @@
 """The exported fields of a stored result and of the releases that the site has received. They stay at the site."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import cached_property
-from typing import Any, Protocol
+from typing import Any, NamedTuple, Protocol
 
 import msgspec
 import numpy as np
@@ -11,11 +11,21 @@ import pandas as pd
 
 from fedmatch.arrays import Array, decode_arrays
 from fedmatch.errors import InputError
-from fedmatch.protocol.releases import ReleaseContent, ReleaseRequest
+from fedmatch.protocol.releases import MAX_GENE_COUNT, ReleaseContent, ReleaseRequest
 from fedmatch.releases.transfer import assign_labels, impute_genes
 from fedmatch.results.encoding import CELL_PREFIX, METACELL_PREFIX
 from fedmatch.results.stored import STATUS_NAMES, StoredResult
 from fedmatch.system import get_default_thread_count
+
+_TILE_BYTES = 2**26
+
+
+class Tile(NamedTuple):
+    """A rectangle of the imputed values: float32[cell, gene]."""
+
+    rows: slice
+    columns: slice
+    values: Array
 
 
 class ReceivedRelease(Protocol):
@@ -51,6 +61,7 @@ class ResultFields:
         self._result = result
         record, dataset, cells = result.record, result.dataset, result.arrays
         self._genes = _collect_genes(releases)
+        self.imputed_names = list(self._genes)
         indices = np.empty(dataset.cell_count, np.intp)
         indices[dataset.cell_order] = np.arange(dataset.cell_count)
         indices = result.drop_withdrawn_rows(indices)
@@ -91,10 +102,10 @@ class ResultFields:
         with ThreadPoolExecutor(get_default_thread_count()) as executor:
             return self._result.drop_withdrawn_rows(self._result.embed_cells(executor))
 
-    @cached_property
-    def imputed_genes(self) -> dict[str, Array]:
-        if not self._genes:
-            return {}
+    def generate_imputed_tiles(self) -> Iterator[Tile]:
+        """Yield tiles that cover the matrix of cells by `imputed_names` once, each of about `_TILE_BYTES` at most."""
         pairs, metacells = self.columns["match_pair"], self.columns["match_metacell"]
-        values = impute_genes(np.column_stack(list(self._genes.values())), pairs, metacells, self.embedding)
-        return dict(zip(self._genes, values.T, strict=True))
+        genes, width = list(self._genes.values()), min(max(_TILE_BYTES // (4 * len(pairs)), 1), MAX_GENE_COUNT)
+        for start in range(0, len(genes), width):
+            values = impute_genes(np.column_stack(genes[start : start + width]), pairs, metacells, self.embedding)
+            yield Tile(slice(0, len(pairs)), slice(start, start + values.shape[1]), values)
