@@ -16,6 +16,7 @@ from fedmatch.links.resolve import resolve_links
 from fedmatch.method.in_process import run_rounds
 from fedmatch.method.site.dataset import Selection
 from fedmatch.method.site.model import SiteModel
+from fedmatch.numerics.embedding import embed_cells
 from fedmatch.protocol.spec import PARTNER_SIDES, SIDES, Parameters, Side, Spec
 from fedmatch.synthetic.panel import TISSUE_PANEL, get_lineage
 
@@ -81,7 +82,7 @@ def execute_run(run: Run, cache: InputCache) -> dict[str, object]:
     states, reports = run_rounds(models, spec.parameters)
     if reports[-1].failure is not None:
         return {"failed": True, "failure": reports[-1].failure}
-    cells = {side: models[side].match_cells(states[side]) for side in SIDES}
+    results = {side: models[side].compute_result(states[side]) for side in SIDES}
     record: dict[str, object] = {"failed": False, "cpu_seconds": time.process_time() - start_seconds}
 
     source, outcomes, embeddings = run.protein.source, {}, []
@@ -91,12 +92,12 @@ def execute_run(run: Run, cache: InputCache) -> dict[str, object]:
             labels=prepared.labels,
             lineages=pd.Series(prepared.labels).map(lineages).fillna("").to_numpy(str),
             is_selected=selections[side].cells if selections[side] else np.ones(len(prepared.labels), bool),
-            pairs=cells[side]["pair"],
-            confidences=cells[side]["score"],
+            pairs=results[side]["pair"],
+            confidences=results[side]["score"],
             metacells=_get_metacells(prepared),
-            pair_metacells=models[side].get_pair_metacells(states[side]),
+            pair_metacells=results[side]["pair_metacells"],
         )
-        embedding = models[side].embed_cells(states[side], prepared.dataset.cell_order)
+        embedding = embed_cells(prepared.dataset, results[side], prepared.dataset.cell_order)
         embeddings.append(pd.DataFrame(embedding, prepared.dataset.read_cell_names().to_pandas()))
     exempt_labels = REAL_DATASETS[source].patient_specific_labels if source in REAL_DATASETS else _CLONAL_TYPES
     for side in SIDES:
