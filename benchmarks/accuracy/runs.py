@@ -97,7 +97,7 @@ def execute_run(run: Run, cache: InputCache) -> dict[str, object]:
             metacells=_get_metacells(prepared),
             pair_metacells=results[side]["pair_metacells"],
         )
-        embedding = embed_cells(prepared.dataset, results[side], prepared.dataset.cell_order)
+        embedding = embed_cells(prepared.dataset, results[side], prepared.dataset.cell_order, None)
         embeddings.append(pd.DataFrame(embedding, prepared.dataset.read_cell_names().to_pandas()))
     exempt_labels = REAL_DATASETS[source].patient_specific_labels if source in REAL_DATASETS else _CLONAL_TYPES
     for side in SIDES:
