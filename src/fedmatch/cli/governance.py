@@ -125,27 +125,27 @@ def show_dry_run(
 
 @app.command("datasets", epilog="Example: fedmatch site datasets --directory site")
 def list_datasets(directory: NodeDirectory, as_json: JsonFlag = False) -> None:
-    """List the prepared datasets, whether the policy publishes each, and how many runs refer to it."""
-    from fedmatch.site.governance.policy import is_allowed, load_policy
-    from fedmatch.site.governance.removal import list_runs, select_dataset_runs
-    from fedmatch.site.storage.catalog import list_registrations
+    """List the prepared datasets, whether the policy publishes each, its runs, and what keeps new runs from it."""
+    from fedmatch.site.governance.inventory import list_dataset_statuses
+    from fedmatch.site.governance.policy import load_policy
     from fedmatch.site.storage.layout import load_layout
 
     layout = load_layout(directory)
-    records, policy = list_runs(layout), load_policy(layout.policy_path)
-    rows = [
-        {name: getattr(item.info, name) for name in ("name", "side", "digest", "cell_count", "metacell_count")}
-        | {
-            "state": "published" if is_allowed(policy.datasets, item.info.name) else "private",
-            "run_count": len(select_dataset_runs(records, {item.info.digest})),
-            "source": item.source if isinstance(item.source, str) else "synthetic",
-        }
-        for item in list_registrations(layout)
-    ]
-    template = (
-        "{name}  {side}  {cell_count:,} cells  {metacell_count:,} meta-cells  {state}  {run_count} runs  {source}"
-    )
-    _print_rows(rows, template, as_json)
+    policy = load_policy(layout.policy_path)
+    statuses = list_dataset_statuses(layout, policy)
+    if as_json:
+        print_json(statuses)
+        return
+    for status in statuses:
+        state = f"{status.state} {status.digest}" if status.state == "superseded" else status.state
+        sizes = (
+            f"{status.side}  {status.cell_count:,} cells  {status.metacell_count:,} meta-cells  " if status.side else ""
+        )
+        print(f"{status.name}  {sizes}{state}  {status.run_count} runs  {status.source or ''}".rstrip())
+        if status.problem:
+            print(f"  Problem: {status.problem}")
+    for notice in policy.list_notices({status.name: status.side for status in statuses if status.side}):
+        print(f"Policy: {notice}")
 
 
 @app.command("runs", epilog="Example: fedmatch site runs --directory site")

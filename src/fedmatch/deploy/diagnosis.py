@@ -18,7 +18,9 @@ from fedmatch.pki.identity import CA_FILE, CERTIFICATE_FILE, CRL_FILE
 from fedmatch.pki.signatures import read_identity
 from fedmatch.pki.tls import create_client_context
 from fedmatch.protocol import api
-from fedmatch.site.governance.policy import load_policy
+from fedmatch.site.governance.erasure import count_pending_erasures
+from fedmatch.site.governance.inventory import list_dataset_statuses
+from fedmatch.site.governance.policy import Policy, load_policy
 from fedmatch.site.storage.catalog import list_registrations
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.storage.files import create_directory
@@ -87,6 +89,25 @@ def _check_storage(directory: Path) -> str:
     return "writable" + (", but the mirror is on the same file system as the data" if is_shared else "")
 
 
+def _check_datasets(directory: Path) -> Iterator[Finding]:
+    """Read every stored dataset completely. The steward has to act on each finding that is not ok."""
+    layout = load_layout(directory)
+    try:
+        policy = load_policy(layout.policy_path)
+    except PolicyError:  # It has its own finding.
+        policy = Policy(min_metacell_size=2, min_metacell_donors=1)
+    try:
+        for status in list_dataset_statuses(layout, policy, verifies_content=True):
+            subject = f"dataset {status.name}" + (f" {status.digest[:12]}" if status.state == "superseded" else "")
+            is_ok = status.is_intact and not (status.problem and status.state == "published")
+            yield Finding(subject, is_ok, status.problem or f"{status.state}; both copies are intact")
+        if count := count_pending_erasures(layout):
+            detail = f"files of {count} erased run(s) or dataset(s) remain; start the site, or read its log"
+            yield Finding("erasures", False, detail)
+    except (FedmatchError, OSError) as error:
+        yield Finding("datasets", False, str(error))
+
+
 def _check_server(directory: Path, config: NodeConfig, server: ServerAddress) -> str:
     """Post to the researcher API, because dialling as a site or shard would displace the running process."""
     proxy = select_proxy(server.url, config.proxy)
@@ -128,6 +149,7 @@ def diagnose_node(directory: Path, awaited_sites: Sequence[str], timeout_seconds
     if role == "site":
         yield _run_check("policy", partial(_check_policy, directory))
         yield _run_check("storage", partial(_check_storage, directory))
+        yield from _check_datasets(directory)
     if role != "server" and not config.servers:
         yield Finding("servers", False, "node.toml lists none")
     for server in config.servers:

@@ -9,7 +9,7 @@ import msgspec
 from msgspec.structs import replace
 
 from fedmatch.datasets.options import PrepareOptions
-from fedmatch.datasets.prepared import PreparedDataset
+from fedmatch.datasets.prepared import FORMAT_VERSION, PreparedDataset
 from fedmatch.datasets.sources.base import SourceOptions
 from fedmatch.errors import InputError, NotFoundError
 from fedmatch.pki.identity import validate_name
@@ -35,14 +35,17 @@ class Registration(msgspec.Struct, frozen=True):
     registered_at: float
     format_version: Literal[1, 2] = 2
     """Also the format version of the dataset. New runs need version 2."""
-    is_successor: bool = False
-    """Whether a withdrawal derived the dataset from its predecessor."""
     predecessors: tuple["Registration", ...] = ()
-    """The datasets that had this name before an upgrade or a withdrawal, oldest first. They stay for their runs."""
+    """The datasets that had this name before an upgrade, a withdrawal or a raised floor, oldest first."""
 
     @property
     def key(self) -> RegistrationKey:
         return RegistrationKey(self.info.name, self.info.digest, self.registered_at)
+
+    @property
+    def is_reproducible(self) -> bool:
+        """Whether this release can prepare the same dataset from the source."""
+        return self.format_version == FORMAT_VERSION
 
     def list_versions(self) -> list["Registration"]:
         """Return the predecessors and then this registration, none of them with predecessors of its own."""
@@ -140,14 +143,19 @@ def _prepare_source(
     )
 
 
-def _list_predecessors(layout: SiteLayout, info: DatasetInfo) -> tuple[Registration, ...]:
-    """Return the predecessors of a new registration; raise `InputError` if its name is taken."""
+def _list_predecessors(layout: SiteLayout, info: DatasetInfo, options: PrepareOptions) -> tuple[Registration, ...]:
+    """Return the predecessors of a new registration. Only a dataset that new runs cannot use gives up its name."""
     current = next((item for item in list_registrations(layout) if item.info.name == info.name), None)
     if current is None:
         return ()
     if current.info.digest == info.digest:
         return current.predecessors
-    if current.format_version == 1:
+    has_lower_floors = (
+        current.options.min_metacell_size < options.min_metacell_size
+        or current.options.min_metacell_donors < options.min_metacell_donors
+    )
+    is_unusable = current.format_version < FORMAT_VERSION or list_withdrawals(layout, current.info.digest)
+    if current.info.side == info.side and (is_unusable or has_lower_floors):
         return tuple(current.list_versions())
     raise InputError(
         f"dataset {info.name} was prepared from other content or options, and runs may refer to it; use another name"
@@ -169,7 +177,7 @@ def register_dataset(
         dataset = _prepare_source(source, options, scratch_directory, thread_count, report_progress)
         info = describe_dataset(name, dataset)
         with stage_dataset(layout, dataset.directory) as install_copies, lock_datasets(layout):
-            predecessors = _list_predecessors(layout, info)
+            predecessors = _list_predecessors(layout, info, options)
             registration = Registration(
                 info, source, options, dataset.value_scale, time.time(), predecessors=predecessors
             )
@@ -181,7 +189,7 @@ def register_dataset(
 def restore_dataset(layout: SiteLayout, registration: Registration, *, thread_count: int) -> None:
     """Prepare a dataset again after the loss of both copies; raise `InputError` unless that gives the same digest."""
     info = registration.info
-    if registration.format_version == 1 or registration.is_successor or list_withdrawals(layout, info.digest):
+    if not registration.is_reproducible or list_withdrawals(layout, info.digest):
         raise InputError(f"dataset {info.name} cannot be prepared again from its source; restore it from a backup")
     with create_scratch_directory(layout) as scratch_directory:
         dataset = _prepare_source(registration.source, registration.options, scratch_directory, thread_count)

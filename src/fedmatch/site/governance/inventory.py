@@ -1,0 +1,121 @@
+"""What a site stores of each dataset, and what keeps new runs from using it."""
+
+import shlex
+from typing import Literal
+
+import msgspec
+
+from fedmatch.datasets.prepared import FORMAT_VERSION
+from fedmatch.datasets.verified import DamagedDatasetError
+from fedmatch.errors import PolicyError
+from fedmatch.protocol.spec import Side
+from fedmatch.site.governance.policy import Policy
+from fedmatch.site.governance.removal import list_runs, select_dataset_runs
+from fedmatch.site.storage.catalog import Registration, list_registrations
+from fedmatch.site.storage.datasets import (
+    find_damaged_files,
+    get_dataset_directories,
+    list_lost_files,
+    list_stored_directories,
+    open_copies,
+    open_dataset,
+)
+from fedmatch.site.storage.layout import SiteLayout
+from fedmatch.site.storage.tombstones import list_withdrawals
+
+
+class DatasetStatus(msgspec.Struct, frozen=True):
+    name: str
+    side: Side | None
+    digest: str
+    cell_count: int | None
+    metacell_count: int | None
+    state: Literal["published", "private", "superseded", "unregistered"]
+    run_count: int
+    source: str | None
+    problem: str | None
+    """Why new runs cannot use the dataset or what is damaged, with the remedy."""
+    is_intact: bool
+
+
+def _get_source_name(registration: Registration) -> str:
+    return registration.source if isinstance(registration.source, str) else "synthetic"
+
+
+def _format_prepare_command(layout: SiteLayout, registration: Registration, policy: Policy) -> str:
+    info, column = registration.info, registration.options.donor_column
+    words = ["fedmatch", "site", "prepare", _get_source_name(registration), "--directory", str(layout.directory)]
+    words += ["--side", info.side, "--name", info.name]
+    if column is not None or policy.get_rules(info.name).min_metacell_donors > 1:
+        words += ["--donor-column", column or "COLUMN"]
+    return f"prepare it again under the same name, adding any other option that it had: {shlex.join(words)}"
+
+
+def _find_obstacle(layout: SiteLayout, registration: Registration, policy: Policy) -> str | None:
+    """Return why the current dataset `registration` has to be prepared again, and how. This reads no large array."""
+    info, command = registration.info, _format_prepare_command(layout, registration, policy)
+    if list_withdrawals(layout, info.digest):
+        return f"a donor has been withdrawn and it has no successor yet; {command}"
+    dataset = open_dataset(layout, info.digest)
+    if registration.format_version < FORMAT_VERSION:
+        return f"it has format version {registration.format_version}, which serves only its finished runs; {command}"
+    try:
+        policy.get_rules(info.name).check_floors(dataset.min_metacell_size, dataset.min_metacell_donors)
+    except PolicyError as error:
+        return f"it does not meet the floors: {error}; {command}"
+    return None
+
+
+def _find_damage(layout: SiteLayout, registration: Registration) -> str | None:
+    """Read both copies of a dataset completely, and return what is wrong with them."""
+    directories = get_dataset_directories(layout, registration.info.digest)
+    try:
+        paths = find_damaged_files(open_copies(directories), directories)
+    except DamagedDatasetError:
+        return _describe_loss(layout, registration)
+    if list_lost_files(paths):
+        return _describe_loss(layout, registration)
+    if paths:
+        return f"{len(paths)} file(s), such as {paths[0]}, are missing or damaged; a serving site repairs them"
+    return None
+
+
+def _describe_loss(layout: SiteLayout, registration: Registration) -> str:
+    remedy = "restore the site from a backup"
+    if registration.is_reproducible and not list_withdrawals(layout, registration.info.digest):
+        remedy = f"a serving site prepares it again if its source is unchanged; otherwise {remedy}"
+    return f"it is lost or damaged in both the data directory and the mirror; {remedy}"
+
+
+def list_dataset_statuses(layout: SiteLayout, policy: Policy, *, verifies_content: bool = False) -> list[DatasetStatus]:
+    """Return the current datasets, oldest first, each followed by its predecessors; then the unregistered ones."""
+    records, statuses = list_runs(layout), []
+    for registration in list_registrations(layout):
+        for version in registration.list_versions()[::-1]:
+            info, is_current = version.info, version.key == registration.key
+            damage = _find_damage(layout, version) if verifies_content else None
+            try:
+                obstacle = _find_obstacle(layout, version, policy) if is_current else None
+            except DamagedDatasetError:
+                damage, obstacle = _describe_loss(layout, version), None
+            statuses.append(
+                DatasetStatus(
+                    info.name,
+                    info.side,
+                    info.digest,
+                    info.cell_count,
+                    info.metacell_count,
+                    ("published" if policy.is_published(info.name) else "private") if is_current else "superseded",
+                    len(select_dataset_runs(records, {info.digest})),
+                    _get_source_name(version),
+                    "; and ".join(filter(None, (damage, obstacle))) or None,
+                    is_intact=damage is None,
+                )
+            )
+    for digest in sorted(list_stored_directories(layout).keys() - {status.digest for status in statuses}):
+        problem = f"the catalog does not list it; restore catalog/, or run `fedmatch site remove-dataset {digest}`"
+        run_count = len(select_dataset_runs(records, {digest}))
+        statuses.append(
+            DatasetStatus(digest, None, digest, None, None, "unregistered", run_count, None, problem, False)
+        )
+    return statuses
