@@ -10,7 +10,7 @@ import pytest
 from fedmatch.arrays import encode_arrays
 from fedmatch.errors import InputError, UnavailableError
 from fedmatch.site.export import load_result
-from fedmatch.site.storage import results, runs
+from fedmatch.site.storage import content, results
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.runs import RunStorage
 from tests.archives.crash_points import copy_at_crash_points
@@ -101,8 +101,8 @@ def test_full_mirror_postpones_the_migration(archive, directory, storage, monkey
             raise OSError(28, "No space left on device")
         original(path, *parts)
 
-    original = runs.write_file
-    monkeypatch.setattr(runs, "write_file", write_file)
+    original = content.write_file
+    monkeypatch.setattr(content, "write_file", write_file)
     storage.recover_files()
     assert_exports_are_unchanged(archive, directory)
     monkeypatch.undo()
@@ -112,10 +112,10 @@ def test_full_mirror_postpones_the_migration(archive, directory, storage, monkey
 
 def test_newer_result_is_refused_and_kept(archive, directory, storage, monkeypatch):
     with monkeypatch.context() as patch:
-        patch.setattr(runs, "FORMAT_VERSION", runs.FORMAT_VERSION + 1)
+        patch.setattr(content, "FORMAT_VERSION", content.FORMAT_VERSION + 1)
         storage.recover_files()
     expected = read_result_files(directory)
-    with pytest.raises(InputError, match=f"format version {runs.FORMAT_VERSION + 1}"):
+    with pytest.raises(InputError, match=f"format version {content.FORMAT_VERSION + 1}"):
         load_result(directory, archive.run_ids["released"])
     assert read_result_files(directory) == expected
 

@@ -7,8 +7,8 @@ import msgspec
 
 from fedmatch.protocol.releases import ReleaseContent, ReleaseRequest
 from fedmatch.protocol.versions import compute_digest
+from fedmatch.site.storage.content import read_content, write_content
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.site.storage.runs import read_content, write_content
 
 
 class StoredRelease(msgspec.Struct, frozen=True):

@@ -1,17 +1,11 @@
-"""Checkpoints and cell-level results on a site's disk.
-
-A file is a 4-byte magic number, a format version, a CRC-32 and a MessagePack body. A corrupt file reads as missing.
-"""
+"""Checkpoints and cell-level results on a site's disk."""
 
 import logging
 import shutil
-import struct
 import threading
-import zlib
 from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
-from typing import TypeVar
 
 import msgspec
 
@@ -21,14 +15,11 @@ from fedmatch.protocol.instructions import Checkpoint
 from fedmatch.protocol.records import OutcomeStage, RunRecord
 from fedmatch.results.encoding import decode_result, encode_result, redact_cells
 from fedmatch.results.version_1 import merge_final_state
+from fedmatch.site.storage.content import read_content, write_content
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.storage.files import create_directory, sync_path, write_file
+from fedmatch.storage.files import create_directory, sync_path
 
-FORMAT_VERSION = 2
-_MAGIC = b"FDMS"
-_HEADER = struct.Struct("<4sII")
 _LOGGER = logging.getLogger(__name__)
-_Content = TypeVar("_Content")
 
 
 class _Result(msgspec.Struct, frozen=True):
@@ -36,31 +27,6 @@ class _Result(msgspec.Struct, frozen=True):
     arrays: bytes
     is_self_contained: bool = False
     """False in format version 1, which left the pairs and the embedding in the final checkpoint."""
-
-
-def _compute_checksum(format_version: int, body: bytes | memoryview) -> int:
-    return zlib.crc32(body, zlib.crc32(format_version.to_bytes(4, "little")))
-
-
-def write_content(path: Path, content: msgspec.Struct) -> None:
-    body = msgspec.msgpack.encode(content)
-    create_directory(path.parent)
-    write_file(path, _HEADER.pack(_MAGIC, FORMAT_VERSION, _compute_checksum(FORMAT_VERSION, body)), body)
-
-
-def read_content(path: Path, content_type: type[_Content]) -> _Content | None:
-    try:
-        data = memoryview(path.read_bytes())
-    except FileNotFoundError:
-        return None
-    if len(data) >= _HEADER.size:
-        magic, format_version, checksum = _HEADER.unpack_from(data)
-        if magic == _MAGIC and checksum == _compute_checksum(format_version, data[_HEADER.size :]):
-            if format_version > FORMAT_VERSION:
-                raise InputError(f"{path} has format version {format_version}; this release reads {FORMAT_VERSION}")
-            return msgspec.msgpack.decode(data[_HEADER.size :], type=content_type)
-    _LOGGER.warning("ignoring the corrupt file %s", path)
-    return None
 
 
 class RunStorage:
