@@ -6,7 +6,7 @@ WARMED := .venv/.warmed
 TEST_WORKERS ?= $(shell nproc 2>/dev/null || echo auto)
 MAX_TEST_WORKERS ?= 8
 
-.PHONY: setup test lint demo bench bench-scale accuracy faults lock
+.PHONY: setup test lint demo bench bench-scale accuracy faults portability lock
 
 setup: $(WARMED)
 
@@ -46,6 +46,10 @@ accuracy: setup
 
 faults: setup
 	@$(BIN)/python -m tests.faults $(ARGS)
+
+# Needs micromamba.
+portability: setup
+	$(BIN)/python -m tests.portability $(ARGS)
 
 # Pins new dependencies of pyproject.toml and keeps the existing pins; ARGS=--upgrade refreshes them all.
 lock:
