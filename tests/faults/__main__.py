@@ -2,19 +2,24 @@
 
 On one machine:
 
-    python -m tests.faults [--faults 300] [--seed 0] [--sites 14] [--cells 4000] [--directory KEPT_DIRECTORY]
+    python -m tests.faults [--faults 300] [--seed 0] [--defect NAME] [--directory KEPT_DIRECTORY]
+
+Two clusters run in turn. `burst` has many small runs and gets every kind of fault. `scans` has two large runs at a
+time, whose solves use scan shards, and gets a sixth of the faults: those of shards, and crashes and pauses.
 
 On separate machines, from the repository's root, with node directories from `fedmatch.deploy.nodes.create_nodes`:
 
 1. On each node, at every start:
        python -m tests.faults.recorder server --directory NODE >> RECORDS/NAME.jsonl    # or: shard, site serve
 2. On the client, once all nodes are ready and before any fault:
-       python -m tests.faults.load --cluster CLUSTER --twins >> RECORDS/client.jsonl
+       python -m tests.faults.load --cluster CLUSTER --references >> RECORDS/client.jsonl
+   Then, on each site:
+       python -m tests.faults.collector --directory NODE --references >> RECORDS/NAME-collected.jsonl
 3. On the client, while faults are injected from outside. Heal everything before the drain time ends:
        python -m tests.faults.load --cluster CLUSTER --seconds 300 >> RECORDS/client.jsonl
 4. On each site, while it serves:
        python -m tests.faults.collector --directory NODE >> RECORDS/NAME-collected.jsonl
-   When it has ended on all sites, repeat it with --audit-only, because an export can make the partner send arrays.
+   When it has ended on all sites, run it with --audit-only, because an export can make the partner send arrays.
 5. Copy the records (about 350 KB a run, or 40 KB with gzip) into any directory tree, then:
        python -m tests.faults.checker DIRECTORY [--faults NUMBER_INJECTED]
 
@@ -31,27 +36,17 @@ from pathlib import Path
 
 from fedmatch.protocol.spec import DEFAULT_SAMPLE_SIZE
 from tests.faults.checker import print_report
+from tests.faults.defects import DEFECTS
 from tests.faults.experiment import Experiment, run_experiment
-from tests.faults.injector import create_faults
+from tests.faults.injector import ALL_FAULTS, create_faults
+
+_SCAN_FAULTS = tuple((kind, role) for kind, role in ALL_FAULTS if role == "shard" or kind in ("kill", "stop"))
 
 
-def main():
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("--faults", type=int, default=300)
-    parser.add_argument("--seed", type=int, default=0)
-    parser.add_argument("--sites", type=int, default=14)
-    parser.add_argument("--servers", type=int, default=3)
-    parser.add_argument("--shards", type=int, default=6)
-    parser.add_argument("--cells", type=int, default=4000, help="cells at each site")
-    parser.add_argument("--sample-size", type=int, default=DEFAULT_SAMPLE_SIZE, help="meta-cells in early rounds")
-    parser.add_argument("--concurrency", type=int, default=40, help="runs in flight")
-    parser.add_argument("--interval-seconds", type=float, default=0.8, help="mean time between faults")
-    parser.add_argument("--directory", type=Path, help="keep the cluster and the record in this new directory")
-    options = parser.parse_args()
-    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
-    signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))
-    experiment = Experiment(
-        create_faults(options.faults, options.seed),
+def create_experiments(options):
+    scan_fault_count = {"burst": 0, "scans": options.faults}.get(options.only, options.faults // 6)
+    burst = Experiment(
+        create_faults(ALL_FAULTS, options.faults - scan_fault_count, options.seed),
         options.seed,
         options.sites,
         options.servers,
@@ -60,10 +55,44 @@ def main():
         options.concurrency,
         options.interval_seconds,
         options.sample_size,
+        tuple(options.defect),
     )
+    scans = burst._replace(
+        faults=create_faults(_SCAN_FAULTS, scan_fault_count, options.seed),
+        site_count=2,
+        server_count=2,
+        shard_count=8,
+        cell_count=160_000,
+        concurrency=2,
+        sample_size=DEFAULT_SAMPLE_SIZE,
+    )
+    return {name: experiment for name, experiment in (("burst", burst), ("scans", scans)) if experiment.faults}
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--faults", type=int, default=300)
+    parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--only", choices=("burst", "scans"), help="give all faults to one cluster")
+    parser.add_argument("--defect", choices=DEFECTS, action="append", default=[], help="plant it in the servers")
+    parser.add_argument("--interval-seconds", type=float, default=0.8, help="mean time between faults")
+    parser.add_argument("--directory", type=Path, help="keep the clusters and the records in this new directory")
+    burst = parser.add_argument_group("the burst cluster")
+    burst.add_argument("--sites", type=int, default=14)
+    burst.add_argument("--servers", type=int, default=3)
+    burst.add_argument("--shards", type=int, default=6)
+    burst.add_argument("--cells", type=int, default=4000, help="cells at each site")
+    burst.add_argument("--sample-size", type=int, default=200, help="meta-cells in the early rounds of half the jobs")
+    burst.add_argument("--concurrency", type=int, default=40, help="runs in flight")
+    options = parser.parse_args()
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))
+    experiments = create_experiments(options)
     with tempfile.TemporaryDirectory(prefix="fedmatch-faults-") as temporary_directory:
-        record_directory = run_experiment(experiment, options.directory or Path(temporary_directory))
-        sys.exit(print_report(record_directory))
+        directory = (options.directory or Path(temporary_directory)).absolute()
+        records = [run_experiment(experiment, directory / name) for name, experiment in experiments.items()]
+        required_totals = ["sampled_summaries"] + ["scans"] * ("scans" in experiments)
+        sys.exit(print_report(records, required_totals=required_totals))
 
 
 if __name__ == "__main__":

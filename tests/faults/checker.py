@@ -10,7 +10,8 @@ import sys
 from collections import Counter, defaultdict
 from pathlib import Path
 
-from tests.faults.checks import CHECKS, list_overdue_replies
+from tests.faults.checks import CHECKS
+from tests.faults.checks.stalls import list_overdue_replies
 from tests.faults.history import History
 from tests.faults.record import load_record
 
@@ -22,9 +23,10 @@ def find_violations(history):
     """Return the distinct violations of each check that has any."""
     violations = {check.__name__: list(dict.fromkeys(check(history))) for check in CHECKS}
     if not any(
-        status["state"] == "succeeded" and not history.plans[run]["is_twin"] for run, status in history.outcomes.items()
+        status["state"] == "succeeded" and not history.plans[run]["is_reference"]
+        for run, status in history.outcomes.items()
     ):
-        violations["the record proves nothing"] = ["no run other than a twin succeeded"]
+        violations["the record proves nothing"] = ["no run other than a reference succeeded"]
     return {name: descriptions for name, descriptions in violations.items() if descriptions}
 
 
@@ -41,28 +43,52 @@ def list_mid_round_faults(history):
     return list(filter(is_mid_round, history.faults))
 
 
-def print_report(record_directory, external_fault_count=0):
-    """Print the violations and the totals, and return the exit code."""
-    history = History(load_record(record_directory))
-    violations = find_violations(history)
+def count_coverage(history):
+    """Return how often each situation that the checks need has occurred."""
+    run_ids = {run_id for run_id, plan in history.plans.items() if not plan["is_reference"]}
+    mid_round_faults = [fault for fault in list_mid_round_faults(history) if not fault["is_part"]]
+    summaries = (e for e in history.list_events("site", "send", "StepOutput") if e.get("is_summary"))
+    totals = Counter(
+        runs=len(run_ids),
+        faults=sum(not fault["is_part"] for fault in history.faults),
+        mid_round_faults=len(mid_round_faults),
+        sampled_summaries=sum(any(history.plans[e["run"]]["job"][3] in s for _, s in e["shapes"]) for e in summaries),
+        scans=len(history.list_events("shard", "send", "Scanned")),
+        delivered_releases=sum(e["state"] == "delivered" for e in history.list_events("client", "release")),
+        exports_under_load=len(history.list_events("injector", "export")),
+        final_exports=sum(export["is_final"] for export in history.exports),
+        researcher_removals=len(history.confirmations["remove"]),
+        steward_removals=len(history.list_events("injector", "removal")),
+        killed_commands=sum(event["is_killed"] for event in history.list_events("injector", "command")),
+        replies_past_deadline=sum(1 for _ in list_overdue_replies(history)),
+        rolled_back_runs=sum(map(history.was_rolled_back, run_ids)),
+        runs_lost_with_all_copies=sum(
+            history.was_lost_with_all_copies("submit", r) for r in run_ids - {*history.outcomes}
+        ),
+        restarts_with_intact_disk=sum("previous_process_id" in process.start for process in history.processes),
+        clock_steps=len(history.list_events("client", "clock-step")),
+        events=sum(len(process.events) for process in history.processes),
+    )
+    totals.update(status["state"] for run_id, status in history.outcomes.items() if run_id in run_ids)
+    for role in ("site", "server", "shard"):
+        totals.update(f"{e['kind'].replace('-', '_')}_hits" for e in history.list_events(role, "blocked"))
+    return totals
+
+
+def print_report(record_directories, external_fault_count=0, required_totals=()):
+    """Print the violations and the totals of all records, and return the exit code."""
+    totals, violations = Counter(runs=0, faults=external_fault_count, violations=0), defaultdict(list)
+    for directory in record_directories:
+        history = History(load_record(directory))
+        totals.update(count_coverage(history))
+        for name, descriptions in find_violations(history).items():
+            violations[name] += descriptions
+    for name in required_totals:
+        if not totals[name]:
+            violations["the record proves nothing"].append(f"it has no {name}")
     for name, descriptions in violations.items():
         print(f"{name}: {len(descriptions)} violations", *descriptions[:_MAX_PRINTED_VIOLATIONS], sep="\n    ")
-    states = Counter(s["state"] for run_id, s in history.outcomes.items() if not history.plans[run_id]["is_twin"])
-    mid_round_faults = list_mid_round_faults(history)
-    totals = {
-        "runs": len(history.plans) - len(history.twin_run_ids),
-        "faults": len(history.faults) + external_fault_count,
-        "violations": sum(map(len, violations.values())),
-        "twins": len(history.twin_run_ids),
-        "states": states,
-        "mid_round_faults": len(mid_round_faults),
-        "mid_round_kind_role_pairs": len({(fault["kind"], fault["role"]) for fault in mid_round_faults}),
-        "replies_past_deadline": sum(1 for _ in list_overdue_replies(history)),
-        "restarts_with_intact_disk": sum("previous_process_id" in process.start for process in history.processes),
-        "clock_steps": len(history.list_events("client", "clock-step")),
-        "exported_halves": len(history.list_events("collector", "export")),
-        "events": sum(len(process.events) for process in history.processes),
-    }
+        totals["violations"] += len(descriptions)
     print(json.dumps(totals))
     return int(bool(violations))
 
@@ -72,4 +98,4 @@ if __name__ == "__main__":
     parser.add_argument("record_directory", type=Path)
     parser.add_argument("--faults", type=int, default=0)
     options = parser.parse_args()
-    sys.exit(print_report(options.record_directory, options.faults))
+    sys.exit(print_report([options.record_directory], options.faults))

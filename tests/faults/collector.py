@@ -1,12 +1,14 @@
-"""Writes a site's audit log, and the digest of each half that it exports, to standard output.
+"""Writes the digests of a site's exports, or its audit log and the list of its files, to standard output.
 
-    python -m tests.faults.collector --directory NODE_DIRECTORY [--audit-only] >> RECORD.jsonl
+    python -m tests.faults.collector --directory NODE_DIRECTORY [--references | --audit-only] >> RECORD.jsonl
 
-Run it while the site serves: it waits for the site to catch up and to restore lost halves.
+Run it while the site serves: it waits for the site to catch up and to restore lost results.
 """
 
 import argparse
 import logging
+import os
+import re
 import time
 from contextlib import closing, suppress
 from pathlib import Path
@@ -17,20 +19,41 @@ from fedmatch.errors import FedmatchError, UnavailableError
 from fedmatch.pki.signatures import read_identity
 from fedmatch.protocol.api import MAX_LIST_COUNT
 from fedmatch.site.governance.audit import read_audit_entries
+from fedmatch.site.governance.removal import list_runs
+from fedmatch.site.storage.catalog import list_registrations
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.storage.ledger import Ledger
 from tests.faults.record import RecordWriter, compute_short_digest, shorten_digest
 
 _QUIET_SECONDS = 3.0
 """How long no new run must have appeared in the site's ledger."""
+_RELEASE_FIELD_PREFIXES = {"labels": "match_label", "genes": "match_imputed"}
+_RUN_ID = re.compile(r"(?<![0-9a-f])[0-9a-f]{24}(?![0-9a-f])")
+_DATASET_DIGEST = re.compile(r"(?:datasets|columns)/[^/]*?([0-9a-f]{64})")
+_KEPT_DIRECTORY = re.compile(r"/(removed-[a-z]+|audit)$")
+_FINAL_REFUSAL = re.compile("has no matching|removed")
 
 
-def describe_half(half):
-    """Return the version of an exported half, and a digest of its cell names, columns and embeddings."""
-    arrays = [half.obs_names, *(half.obs[name] for name in half.obs), *half.obsm.values()]
-    arrays = map(np.asarray, [*arrays, half.uns["match"]["pair_metacells"]])
-    content = b"".join((array.astype(str) if array.dtype == object else array).tobytes() for array in arrays)
-    return {"version": shorten_digest(half.uns["match"]["version"]), "digest": compute_short_digest(content)}
+def describe_export(export):
+    """Return the export's version, and a digest of the fields of its matching and of each kind of release in it."""
+    fields = {"names": export.obs_names, "pairs": export.uns["match"]["pair_metacells"], **export.obs, **export.obsm}
+    contents = {}
+    for name, values in sorted(fields.items()):
+        kind = next((k for k, prefix in _RELEASE_FIELD_PREFIXES.items() if name.startswith(prefix)), "matching")
+        array = np.asarray(values)
+        contents[kind] = contents.get(kind, b"") + (array.astype(str) if array.dtype == object else array).tobytes()
+    digests = {kind: compute_short_digest(content) for kind, content in contents.items()}
+    return {"version": shorten_digest(export.uns["match"]["version"]), "digests": digests}
+
+
+def list_data_files(directory):
+    """Return the relative paths of the site's files, except for tombstones, the audit log and empty files."""
+    paths = []
+    for parent, _, names in os.walk(directory):
+        for path in (Path(parent, name) for name in names if not _KEPT_DIRECTORY.search(parent)):
+            with suppress(FileNotFoundError):
+                paths += [str(path.relative_to(directory))] if path.stat().st_size else []
+    return paths
 
 
 def collect_audit_log(directory, writer):
@@ -39,32 +62,47 @@ def collect_audit_log(directory, writer):
         writer.write_event(
             "audit",
             site=site,
+            kind=entry.kind,
             key=[entry.server, entry.run_id, entry.round_index, entry.step_index, shorten_digest(entry.digest)],
             logged_time=round(entry.time.timestamp(), 3),
         )
 
 
-def collect_halves(directory, writer, timeout_seconds):
+def collect_inventory(directory, writer):
+    """Record what the site lists and what its disks hold. The site must be idle."""
+    layout, paths = load_layout(directory), list_data_files(directory)
+    writer.write_event(
+        "inventory",
+        site=read_identity(directory).name,
+        listed=[record.run_id for record in list_runs(layout)] + [r.info.digest for r in list_registrations(layout)],
+        stored={name: path for path in paths for name in _RUN_ID.findall(path) + _DATASET_DIGEST.findall(path)},
+        temporary_files=[path for path in paths if "/." in f"/{path}"],
+    )
+
+
+def collect_exports(directory, writer, timeout_seconds, is_final):
+    """Export every run of the site's ledger; give up when none has been exported or added for `timeout_seconds`."""
     from fedmatch.site.export import load_result
 
     site, data_directory = read_identity(directory).name, load_layout(directory).data_directory
-    deadline, change_time = time.monotonic() + timeout_seconds, time.monotonic()
-    known_run_ids, errors = set(), {}
-    while time.monotonic() < deadline and (errors or time.monotonic() < change_time + _QUIET_SECONDS):
+    known_run_ids, errors, change_time = set(), {}, time.monotonic()
+    while time.monotonic() < change_time + (timeout_seconds if errors else _QUIET_SECONDS):
         with suppress(UnavailableError), closing(Ledger(data_directory, is_owner=False)) as ledger:
             for record in ledger.list_newest_records(MAX_LIST_COUNT):
                 if record.run_id not in known_run_ids:
                     known_run_ids.add(record.run_id)
                     errors[record.run_id], change_time = "not tried", time.monotonic()
         for run_id in list(errors):
+            fields = {"site": site, "run": run_id, "start_time": time.time(), "is_final": is_final}
             try:
-                writer.write_event("export", site=site, run=run_id, **describe_half(load_result(directory, run_id)))
+                writer.write_event("export", **fields, **describe_export(load_result(directory, run_id)))
             except FedmatchError as error:
                 errors[run_id] = str(error)
-                if "has no matching" not in str(error):
+                if isinstance(error, UnavailableError) or not _FINAL_REFUSAL.search(str(error)):
                     continue
             del errors[run_id]
-        time.sleep(0.5)
+            change_time = time.monotonic()
+        time.sleep(1.0)
     for run_id, text in errors.items():
         writer.write_event("export-timeout", site=site, run=run_id, text=text)
 
@@ -72,14 +110,17 @@ def collect_halves(directory, writer, timeout_seconds):
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--directory", type=Path, required=True)
-    parser.add_argument("--audit-only", action="store_true", help="use before a site loses both of its disks")
-    parser.add_argument("--timeout-seconds", type=float, default=240.0)
+    parser.add_argument("--audit-only", action="store_true", help="the audit log and the files, instead of the exports")
+    parser.add_argument("--references", action="store_true", help="export the reference runs, before any fault")
+    parser.add_argument("--timeout-seconds", type=float, default=60.0, help="without any progress")
     options = parser.parse_args()
     logging.disable(logging.WARNING)  # Corrupt files are expected.
     writer = RecordWriter("collector", "collector")
-    if not options.audit_only:
-        collect_halves(options.directory, writer, options.timeout_seconds)
-    collect_audit_log(options.directory, writer)
+    if options.audit_only:
+        collect_audit_log(options.directory, writer)
+        collect_inventory(options.directory, writer)
+    else:
+        collect_exports(options.directory, writer, options.timeout_seconds, is_final=not options.references)
 
 
 if __name__ == "__main__":

@@ -1,14 +1,15 @@
-"""One fault experiment on this machine: twin runs, load with faults, recovery, and collection of the results."""
+"""One fault experiment on this machine: reference runs, load with faults, recovery, and collection of the results."""
 
 import sys
 import time
 from contextlib import ExitStack
 from typing import NamedTuple
 
-from fedmatch.protocol.spec import DEFAULT_SAMPLE_SIZE
 from tests.faults.cluster import RecordedCluster, list_site_names, start_module
-from tests.faults.collector import collect_audit_log
+from tests.faults.collector import collect_audit_log, collect_inventory
+from tests.faults.defects import DEFECTS_FILE_NAME
 from tests.faults.injector import Injector
+from tests.faults.load import create_jobs
 from tests.faults.record import RecordWriter
 
 ROUND_DEADLINE_SECONDS = 5.0
@@ -23,7 +24,9 @@ class Experiment(NamedTuple):
     cell_count: int
     concurrency: int
     interval_seconds: float
-    sample_size: int = DEFAULT_SAMPLE_SIZE
+    sample_size: int
+    """Of every second job."""
+    defects: tuple = ()
 
 
 def run_experiment(experiment, directory):
@@ -31,7 +34,7 @@ def run_experiment(experiment, directory):
     start_time = time.monotonic()
 
     def print_stage(stage):
-        print(f"{time.monotonic() - start_time:5.0f} s  {stage}", file=sys.stderr, flush=True)
+        print(f"{time.monotonic() - start_time:5.0f} s  {directory.name}: {stage}", file=sys.stderr, flush=True)
 
     with ExitStack() as stack:
         cluster = stack.enter_context(
@@ -40,6 +43,7 @@ def run_experiment(experiment, directory):
                 list_site_names(experiment.site_count),
                 experiment.server_count,
                 experiment.shard_count,
+                launcher="process_faults",
                 round_deadline_seconds=ROUND_DEADLINE_SECONDS,
             )
         )
@@ -53,31 +57,45 @@ def run_experiment(experiment, directory):
             return process
 
         def wait_for_tool(process):
-            if process.wait():
+            while process.poll() is None:
+                injector.restart_exited_nodes()
+                time.sleep(0.1)
+            if process.returncode:
                 raise RuntimeError(f"{process.args} exited with code {process.returncode}")
 
+        def collect_exports(*options):
+            arguments = {site.name: ["collector", "--directory", site.directory, *options] for site in sites}
+            for collector in [start_tool(f"{name}-collected", *arguments[name]) for name in arguments]:
+                wait_for_tool(collector)
+
+        sites = cluster.list_nodes("site")
         print_stage("preparing and starting the cluster")
         cluster.prepare_synthetic_sites(experiment.cell_count)
+        for server in cluster.list_nodes("server") if experiment.defects else ():
+            (server.directory / DEFECTS_FILE_NAME).write_text(" ".join(experiment.defects))
         cluster.start_processes()
-        load_arguments = ["load", "--cluster", cluster.directory, "--seed", experiment.seed]
-        load_arguments += ["--concurrency", experiment.concurrency, "--jobs", 3 * experiment.concurrency // 2]
-        load_arguments += ["--sample-size", experiment.sample_size]
-        print_stage("running the twins")
-        wait_for_tool(start_tool("client", *load_arguments, "--twins"))
-        print_stage(f"injecting {len(experiment.faults)} faults")
+        job_count = 3 * experiment.concurrency // 2
+        load_arguments = ["load", "--cluster", cluster.directory, "--seed", experiment.seed, "--jobs", job_count]
+        load_arguments += ["--concurrency", experiment.concurrency, "--sample-size", experiment.sample_size]
         writer = RecordWriter("injector", "injector", open_record("injector").fileno())
-        injector = Injector(cluster, writer, ROUND_DEADLINE_SECONDS)
+        client_writer = RecordWriter("injector", "client", open_record("injector-client").fileno())
+        jobs = create_jobs(cluster.client, job_count, experiment.seed, experiment.sample_size)
+        injector = Injector(cluster, writer, client_writer, jobs, ROUND_DEADLINE_SECONDS)
+        print_stage("running each job without faults")
+        wait_for_tool(start_tool("client", *load_arguments, "--references"))
+        collect_exports("--references")
+        print_stage(f"injecting {len(experiment.faults)} faults")
+        injector.save_reference_state()
         load = start_tool("client", *load_arguments)
         injector.inject_faults(experiment.faults, experiment.seed, experiment.interval_seconds)
         print_stage("waiting for the runs in flight")
         load.terminate()
         wait_for_tool(load)
-        print_stage("exporting every half")
-        sites = cluster.list_nodes("site")
-        for collector in [start_tool(f"{s.name}-collected", "collector", "--directory", s.directory) for s in sites]:
-            wait_for_tool(collector)
+        print_stage("exporting every result")
+        collect_exports()
         injector.restart_exited_nodes()
         for site in sites:  # One site's export can start a replay, so the audit logs are complete only now.
+            collect_inventory(site.directory, writer)
             site.kill_process()
             collect_audit_log(site.directory, writer)
         print_stage("checking the record")

@@ -1,10 +1,19 @@
 """Indexes of a record that several checks need."""
 
+import math
+import re
 from collections import defaultdict
 
 CLOCK_TOLERANCE_SECONDS = 0.2
 TERMINAL_STATES = ("succeeded", "failed", "refused", "cancelled")
 SIDES = ("protein", "rna")
+REQUEST_FLAGS = {"cancel": "is_cancel_requested", "remove": "is_remove_requested"}
+RECOVERY_SECONDS = 10.0
+"""How long after a fault its target may still be starting or catching up."""
+_LOSS_WINDOW_SECONDS = 30.0
+"""Disk losses that are further apart leave time to copy a record, because nodes pull at this interval."""
+_LEDGER_LOSS = re.compile("^(old-disk|empty-disk|corrupt-files$|truncated-files)")
+_STEWARD_KIND = re.compile("removal|export")
 
 
 def get_position(event, step_offset=0):
@@ -28,13 +37,35 @@ class History:
         self.plans = {event["run"]: event for event in self.list_events("client", "plan")}
         self.faults = self.list_events("injector", "fault")
         self.statuses = self.list_events("client", "status") + self.list_events("client", "reply")
+        self.final_lists = {}
+        """For each server, the status of each run that it lists in the end."""
+        for event in self.list_events("client", "final-list"):
+            times = {"time": event["time"], "start_time": event["time"], "node": event["node"]}
+            self.final_lists[event["server"]] = {status["run"]: status | times for status in event["statuses"]}
+            self.statuses += self.final_lists[event["server"]].values()
         self.statuses.sort(key=lambda status: status["time"])
         self.outcomes = {}
         """The first terminal status that a client got for each run."""
         for status in self.statuses:
             if status["state"] in TERMINAL_STATES:
                 self.outcomes.setdefault(status["run"], status)
-        self.twin_run_ids = {tuple(plan["job"]): run for run, plan in self.plans.items() if plan["is_twin"]}
+        self.reference_run_ids = {tuple(plan["job"]): run for run, plan in self.plans.items() if plan["is_reference"]}
+        self.confirmations = defaultdict(dict)
+        """For each operation and run, the first status that a client got."""
+        for status in self.list_events("client", "status"):
+            self.confirmations[status["operation"]].setdefault(status["run"], status)
+        self.removals = defaultdict(dict)
+        """For each run and dataset, the removal by the steward of each site; a complete one if there is any."""
+        for event in sorted(self.list_events("injector", "removal"), key=lambda event: not event["is_complete"]):
+            self.removals[event["name"]].setdefault(event["site"], event)
+        self.exports = self._list_collected_events("export")
+        self.audit_entries = self._list_collected_events("audit")
+        self.inventories = {event["site"]: event for event in self._list_collected_events("inventory")}
+        self.deadline_seconds = max(process.start["deadline_seconds"] for process in self.list_processes("server"))
+        self._node_names = {process.node for process in self.list_processes("site", "server", "shard")}
+        self._node_faults = defaultdict(list)
+        for fault in self.faults:
+            self._node_faults[fault["target"]].append(fault)
         self.acknowledgements = defaultdict(dict)
         """For each (run, round, version), when each site first acknowledged it."""
         for event in self.list_events("site", "send", "Accepted"):
@@ -44,6 +75,9 @@ class History:
 
     def list_events(self, role, event, message_type=None):
         return self._events[role, event, message_type]
+
+    def _list_collected_events(self, event):
+        return self.list_events("injector", event) + self.list_events("collector", event)
 
     def list_processes(self, *roles):
         return [process for process in self.processes if process.role in roles]
@@ -56,8 +90,8 @@ class History:
         sites = self.get_sites(run_id)
         return sites[1 - sites.index(site)]
 
-    def get_twin(self, run_id):
-        return self.twin_run_ids.get(tuple(self.plans[run_id]["job"]))
+    def get_reference(self, run_id):
+        return self.reference_run_ids.get(tuple(self.plans[run_id]["job"]))
 
     def get_elapsed_seconds(self, start_time, end_time):
         """Return the time between two wall-clock times without the clock's steps, which are noticed within 1 s."""
@@ -86,6 +120,59 @@ class History:
                     start_time = event["time"]
                 if link_count == 0:
                     yield process.node, site, start_time, process.events[-1]["time"]
+
+    def list_named_nodes(self, text):
+        return self._node_names.intersection(re.findall("[a-z0-9-]+", text or ""))
+
+    def list_faults(self, node, start_time, end_time, kind_pattern=""):
+        """Return the faults of `node` that overlap the period and whose kind matches `kind_pattern`."""
+        faults = (f for f in self._node_faults[node] if f["start_time"] <= end_time and f["end_time"] >= start_time)
+        return [fault for fault in faults if re.search(kind_pattern, fault["kind"])]
+
+    def was_undisturbed(self, node, start_time, end_time):
+        faults = self.list_faults(node, start_time - RECOVERY_SECONDS, end_time)
+        return all(_STEWARD_KIND.search(fault["kind"]) for fault in faults)
+
+    def was_rolled_back(self, run_id):
+        """Whether both sites were restored to before the run's end, and then reached only a server that missed it."""
+        outcome, sites = self.outcomes.get(run_id), list(self.get_sites(run_id))
+        faults = (fault for fault in self.faults if outcome and fault.get("sites") == sites)
+        return any(
+            f["start_time"] - 1.0 < outcome["time"] and self.plans[run_id]["time"] < f["end_time"] for f in faults
+        )
+
+    def get_final_outcome(self, run_id):
+        """Return the first outcome; for a run that was rolled back, the one that the servers list in the end."""
+        listed = [statuses[run_id] for statuses in self.final_lists.values() if run_id in statuses]
+        return listed[0] if listed and self.was_rolled_back(run_id) else self.outcomes.get(run_id, {})
+
+    def was_lost_with_all_copies(self, action, run_id):
+        """Whether a server and a site had stored the request, and all holders lost their ledgers together."""
+        store_times, losses = {}, []
+        for role in ("server", "site"):
+            events = [e for e in self.list_events(role, "store-request") if (e["action"], e["run"]) == (action, run_id)]
+            if not events:
+                return False
+            store_times |= {event["node"]: event["time"] for event in events}
+        for node, store_time in store_times.items():
+            if not (faults := self.list_faults(node, store_time, math.inf, _LEDGER_LOSS)):
+                return False
+            losses.append(min(faults, key=lambda fault: fault["start_time"]))
+        return max(f["start_time"] for f in losses) - min(f["end_time"] for f in losses) < _LOSS_WINDOW_SECONDS
+
+    def is_removed_by_researcher(self, run_id):
+        is_listed = any(run_id in statuses for statuses in self.final_lists.values())
+        is_lost = (
+            is_listed and run_id in self.confirmations["remove"] and self.was_lost_with_all_copies("remove", run_id)
+        )
+        return run_id in self.confirmations["remove"] and not is_lost
+
+    def is_removed_at(self, run_id, site, *, by_steward_only=False):
+        """A steward's killed command has removed a run if the site no longer lists it."""
+        removal, is_removed = self.removals.get(run_id, {}).get(site), self.is_removed_by_researcher(run_id)
+        if removal and (removal["is_complete"] or (run_id not in self.inventories[site]["listed"] and not is_removed)):
+            return True
+        return is_removed and not by_steward_only
 
     def was_disk_damaged(self, site, start_time, end_time):
         """Whether files of `site` may have been lost or changed in the period."""

@@ -9,18 +9,20 @@ its length in 4 bytes.
 import itertools
 import os
 import shutil
+import sqlite3
 import sys
 import tempfile
 from contextlib import closing, suppress
 from pathlib import Path
 
 import msgspec
+from aiohttp import web
 
 from fedmatch.cli.main import main as run_fedmatch
 from fedmatch.pki.signatures import read_identity
-from fedmatch.protocol import messages
-from fedmatch.protocol.api import MAX_LIST_COUNT
-from fedmatch.protocol.records import RunRecord
+from fedmatch.protocol import api, messages
+from fedmatch.protocol.records import RunCommand, RunRecord
+from fedmatch.protocol.releases import decode_release_request
 from fedmatch.protocol.spec import RoundReport
 from fedmatch.storage.files import create_directory, write_file
 from fedmatch.storage.ledger import LEDGER_FILE_NAME, Ledger, LedgerError
@@ -39,14 +41,27 @@ def describe_record(record):
         description["version"] = shorten_digest(record.commits[-1].version)
     if record.cancellation is not None:
         description["is_cancel_requested"] = True
+    if record.tombstone is not None:
+        description["is_remove_requested"] = True
     if record.outcome is not None:
         description |= {"outcome": record.outcome.state, "is_settled": record.is_settled}
     return description
 
 
+def list_requests(record):
+    """Return the researcher's requests that `record` holds."""
+    signed = (
+        {"submit": record.signed_request, "cancel": record.cancellation, "remove": record.tombstone} if record else {}
+    )
+    return [action for action, request in signed.items() if request is not None]
+
+
 def describe_message(message, include_shapes):
     """Yield the fields of `message`, and then those of each message nested in it, with digests in place of arrays."""
     fields, nested = {"type": type(message).__name__}, []
+    if isinstance(message, messages.Release):
+        yield fields | {"run": decode_release_request(message.signed_release).run_id}
+        return
     for name, value in msgspec.structs.asdict(message).items():
         match value:
             case messages.Position(run_id, round_index, parent_version, step_index):
@@ -78,15 +93,15 @@ class Recorder:
     def __init__(self, directory, payload_file):
         identity, config = read_identity(directory), load_node_config(directory)
         data_directory = directory / config.data_directory
-        self._is_site, self._payload_file = identity.role == "site", payload_file
+        self.role, self._is_site, self._payload_file = identity.role, identity.role == "site", payload_file
         self._call_ids = itertools.count(1)
         self._synced_files, self._durable_names = {}, set()
-        self._writer = RecordWriter(
+        self.writer = RecordWriter(
             identity.name, identity.role, deadline_seconds=config.round_deadline_seconds, **_read_disk(data_directory)
         )
         with suppress(OSError):  # The disk may be full.
             create_directory(data_directory)
-            write_file(data_directory / MARKER_FILE_NAME, self._writer.process_id.encode())
+            write_file(data_directory / MARKER_FILE_NAME, self.writer.process_id.encode())
 
     def record_message(self, event, connection, message, call_id=None):
         if message is None:
@@ -100,7 +115,19 @@ class Recorder:
                 fields["is_durable"] = checkpoint_name in self._durable_names
                 self._durable_names.discard(checkpoint_name)
             if fields.keys() & {"run", "records", "datasets", "version", "reason", "shapes", "task"}:
-                self._writer.write_event(event, peer=connection.peer.name, call=call_id, **fields)
+                self.writer.write_event(event, peer=connection.peer.name, call=call_id, **fields)
+
+    async def record_confirmation(self, request, response):
+        """Record a reply that confirms a researcher's request, in order with this server's other events."""
+        if request.path != api.API_PATH or response.status != 200:
+            return
+        message = msgspec.msgpack.decode(await request.read(), type=api.Request)
+        if isinstance(message, api.SubmitRun | api.CommandRun):
+            action = "submit"
+            if isinstance(message, api.CommandRun):
+                action = msgspec.msgpack.decode(message.signed_command.body, type=RunCommand).action
+            status = msgspec.msgpack.decode(response.body, type=api.RunStatus)
+            self.writer.write_event("confirm", action=action, run=status.run_id, state=status.state)
 
     def record_sync(self, descriptor):
         """Note each file whose content, and later whose entry in its directory, has been flushed."""
@@ -132,11 +159,11 @@ class Recorder:
                 self.record_message("send", connection, reply, call_id)
                 return reply
 
-            self._writer.write_event("connect", peer=connection.peer.name)
+            self.writer.write_event("connect", peer=connection.peer.name)
             try:
                 await serve(connection, record_handle)
             finally:
-                self._writer.write_event("disconnect", peer=connection.peer.name)
+                self.writer.write_event("disconnect", peer=connection.peer.name)
 
         def record_fsync(descriptor):
             fsync(descriptor)
@@ -147,9 +174,17 @@ class Recorder:
         def record_store(ledger, *arguments):
             changes = store_records(ledger, *arguments)
             if not self._is_site:
-                self._writer.write_event("store", rounds={record.run_id: len(record.commits) for _, record in changes})
+                self.writer.write_event("store", rounds={record.run_id: len(record.commits) for _, record in changes})
+            for previous, record in changes:
+                for action in set(list_requests(record)) - set(list_requests(previous)):
+                    self.writer.write_event("store-request", action=action, run=record.run_id)
             return changes
 
+        def create_application(application, *arguments, **options):
+            initialize_application(application, *arguments, **options)
+            application.on_response_prepare.append(self.record_confirmation)
+
+        initialize_application, web.Application.__init__ = web.Application.__init__, create_application
         store_records, Ledger.store_records = Ledger.store_records, record_store
         Connection.call, Connection.notify, Connection.serve = record_call, record_notify, record_serve
         os.fsync = record_fsync
@@ -166,19 +201,28 @@ def _read_disk(data_directory):
         for name in (LEDGER_FILE_NAME, f"{LEDGER_FILE_NAME}-wal"):
             with suppress(FileNotFoundError):
                 shutil.copy(data_directory / name, copy_directory)
-        records = []
-        with suppress(LedgerError), closing(Ledger(Path(copy_directory), is_owner=False)) as ledger:
-            records = ledger.list_newest_records(MAX_LIST_COUNT)
+        records, path = [], Path(copy_directory, LEDGER_FILE_NAME)
+        with (
+            suppress(LedgerError, sqlite3.Error),
+            closing(Ledger(path.parent, is_owner=False)) as ledger,
+            closing(sqlite3.connect(path)) as database,  # The ledger's own list omits removed runs.
+        ):
+            records = [
+                ledger.read_record(run_id) for (run_id,) in database.execute("SELECT run_id FROM runs").fetchall()
+            ]
         return {"previous_process_id": previous_process_id, "records": list(map(describe_record, records))}
     return {}
 
 
-def main():
+def main(install_hooks=lambda directory, role, writer: None):
     payload_file = None
     if sys.argv[1] == "--payloads":
         payload_file = Path(sys.argv[2]).open("ab", buffering=0)  # noqa: SIM115 (open until the process ends)
         del sys.argv[1:3]
-    Recorder(Path(sys.argv[sys.argv.index("--directory") + 1]), payload_file).install_wrappers()
+    directory = Path(sys.argv[sys.argv.index("--directory") + 1])
+    recorder = Recorder(directory, payload_file)
+    recorder.install_wrappers()
+    install_hooks(directory, recorder.role, recorder.writer)
     run_fedmatch()
 
 

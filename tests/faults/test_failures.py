@@ -12,7 +12,7 @@ from fedmatch.errors import FedmatchError, UnavailableError
 from fedmatch.site.export import load_result
 from fedmatch.storage.ledger import LEDGER_FILE_NAME
 from tests.faults.cluster import RecordedCluster, list_site_names
-from tests.faults.collector import describe_half
+from tests.faults.collector import describe_export
 from tests.system.commands import wait_until
 
 SITES, OTHER_SITES = ("protein-1", "rna-1"), ("protein-2", "rna-2")
@@ -36,7 +36,7 @@ def cluster(shared_cluster):
 
 
 @pytest.fixture(scope="module")
-def twin(shared_cluster):
+def reference(shared_cluster):
     return shared_cluster.wait_for_end(shared_cluster.client.submit_run(*SITES).run_id)
 
 
@@ -44,26 +44,28 @@ def submit_run(cluster, sites=SITES):
     return cluster.client.submit_run(*sites).run_id
 
 
-def export_half(cluster, site, run_id):
+def describe_result(cluster, site, run_id):
     try:
-        return describe_half(load_result(cluster.nodes[site].directory, run_id))
+        return describe_export(load_result(cluster.nodes[site].directory, run_id))
     except FedmatchError:
         return None
 
 
-def assert_equals_twin(cluster, run_id, twin):
+def assert_equals_reference(cluster, run_id, reference):
     status = cluster.wait_for_end(run_id)
-    assert (status.state, status.rounds, status.version) == (twin.state, twin.rounds, twin.version)
-    for site in SITES if twin.state == "succeeded" else ():
-        halves = [wait_until(lambda r=r, site=site: export_half(cluster, site, r)) for r in (run_id, twin.run_id)]
-        assert halves[0] == halves[1]
+    assert (status.state, status.rounds, status.version) == (reference.state, reference.rounds, reference.version)
+    for site in SITES if reference.state == "succeeded" else ():
+        exports = [
+            wait_until(lambda r=r, site=site: describe_result(cluster, site, r)) for r in (run_id, reference.run_id)
+        ]
+        assert exports[0] == exports[1]
 
 
 def wait_for_pause(cluster, run_id):
     return wait_until(lambda: (status := cluster.client.get_status(run_id)).state == "paused" and status)
 
 
-def test_stopped_site_pauses_only_its_own_runs_and_is_named(cluster, twin):
+def test_stopped_site_pauses_only_its_own_runs_and_is_named(cluster, reference):
     """NVFlare 5220: a job showed RUNNING for ever while a client was away."""
     site = cluster.nodes["rna-1"]
     with site.hold_messages("reply", "Step") as list_held_runs:
@@ -77,41 +79,41 @@ def test_stopped_site_pauses_only_its_own_runs_and_is_named(cluster, twin):
             status = wait_for_pause(cluster, run_id)
             assert status.waiting_for == ("rna-1",)
             assert "rna-1" in status.reason
-            assert export_half(cluster, "protein-1", run_id) is None
+            assert describe_result(cluster, "protein-1", run_id) is None
     finally:
         site.continue_process()
     for run_id in run_ids:
-        assert_equals_twin(cluster, run_id, twin)
+        assert_equals_reference(cluster, run_id, reference)
 
 
-def test_slow_site_does_not_take_all_capacity_of_its_partner(cluster, twin):
+def test_slow_site_does_not_take_all_capacity_of_its_partner(cluster, reference):
     with cluster.nodes["rna-1"].hold_messages("reply", "Step") as list_held_runs:
         run_ids = [submit_run(cluster) for _ in range(8)]
         wait_until(lambda: set(run_ids[:2]) <= set(list_held_runs()))
         cluster.wait_for_end(submit_run(cluster, ("protein-1", "rna-2")))
     for run_id in run_ids:
-        assert_equals_twin(cluster, run_id, twin)
+        assert_equals_reference(cluster, run_id, reference)
 
 
-def test_absent_site_does_not_block_the_replay_of_other_runs(cluster, twin):
+def test_absent_site_does_not_block_the_replay_of_other_runs(cluster, reference):
     sites = ("protein-2", "rna-1")
     other_run_ids = [submit_run(cluster, OTHER_SITES) for _ in range(17)]
     # The run id that sorts last is the one that a bounded list of lost results would omit.
     plan = wait_until(lambda: (plan := cluster.client.plan_run(*sites)).run_id > max(other_run_ids) and plan)
     cluster.client.submit_plan(plan)
     assert {cluster.wait_for_end(run_id).state for run_id in (*other_run_ids, plan.run_id)} == {"succeeded"}
-    expected_half, site = export_half(cluster, "protein-2", plan.run_id), cluster.nodes["protein-2"]
+    expected_export, site = describe_result(cluster, "protein-2", plan.run_id), cluster.nodes["protein-2"]
     cluster.nodes["rna-2"].kill_process()
     site.kill_process()
     for path in [*site.directory.glob("*/checkpoints/*/*"), *site.directory.glob("*/results/*")]:
         path.unlink()
     site.start_process()
-    assert wait_until(lambda: export_half(cluster, "protein-2", plan.run_id), 60) == expected_half
+    assert wait_until(lambda: describe_result(cluster, "protein-2", plan.run_id), 60) == expected_export
     for run_id in other_run_ids:
         cluster.client.remove_run(run_id)
 
 
-def test_site_that_rejoins_with_stale_scores_catches_up(cluster, twin):
+def test_site_that_rejoins_with_stale_scores_catches_up(cluster, reference):
     """The site returns with checkpoint files that are intact, but hold the state of another round."""
     site = cluster.nodes["protein-1"]
     with site.hold_messages("reply", "Accept") as list_held_runs:
@@ -120,12 +122,12 @@ def test_site_that_rejoins_with_stale_scores_catches_up(cluster, twin):
         assert cluster.client.get_status(run_id).rounds == 1
         site.kill_process()
     for path in site.directory.glob(f"*/checkpoints/{run_id}/*"):
-        path.write_bytes(next((site.data_directory / "checkpoints" / twin.run_id).iterdir()).read_bytes())
+        path.write_bytes(next((site.data_directory / "checkpoints" / reference.run_id).iterdir()).read_bytes())
     site.start_process()
-    assert_equals_twin(cluster, run_id, twin)
+    assert_equals_reference(cluster, run_id, reference)
 
 
-def test_round_that_one_site_acknowledged_leaves_both_sites_with_the_same_pivots(cluster, twin):
+def test_round_that_one_site_acknowledged_leaves_both_sites_with_the_same_pivots(cluster, reference):
     server, site = cluster.nodes["server-1"], cluster.nodes["rna-1"]
     with site.hold_messages("request", "Accept"):
         run_id = submit_run(cluster)
@@ -136,10 +138,10 @@ def test_round_that_one_site_acknowledged_leaves_both_sites_with_the_same_pivots
         server.kill_process()
         site.kill_process()
     cluster.start_processes()
-    assert_equals_twin(cluster, run_id, twin)
+    assert_equals_reference(cluster, run_id, reference)
 
 
-def test_lost_acknowledgement_is_harmless_and_blocks_no_other_run(cluster, twin):
+def test_lost_acknowledgement_is_harmless_and_blocks_no_other_run(cluster, reference):
     """FLIP 684: the reply to a stored upload was lost, and the dead run blocked the queue."""
     with cluster.nodes["rna-1"].hold_messages("reply", "Accept") as list_held_runs:
         run_id = submit_run(cluster)
@@ -148,10 +150,10 @@ def test_lost_acknowledgement_is_harmless_and_blocks_no_other_run(cluster, twin)
             cluster.wait_for_end(submit_run(cluster, OTHER_SITES))
             wait_until(lambda: cluster.client.get_status(run_id).waiting_for == ("rna-1",))
             assert cluster.client.get_status(run_id).rounds == 1
-    assert_equals_twin(cluster, run_id, twin)
+    assert_equals_reference(cluster, run_id, reference)
 
 
-def test_long_step_survives_a_proxy_that_closes_idle_links(cluster, twin):
+def test_long_step_survives_a_proxy_that_closes_idle_links(cluster, reference):
     """Flower 775: the connection went idle during a long computation, and the result could not be sent."""
     with cluster.nodes["rna-1"].hold_messages("reply", "Step") as list_held_runs:
         run_id = submit_run(cluster)
@@ -162,7 +164,7 @@ def test_long_step_survives_a_proxy_that_closes_idle_links(cluster, twin):
             wait_until(lambda: len(cluster.read_events("rna-1", "connect")) >= link_count + 2)
         finally:
             cluster.network.idle_timeout_seconds = None
-    assert_equals_twin(cluster, run_id, twin)
+    assert_equals_reference(cluster, run_id, reference)
 
 
 @pytest.mark.parametrize("loses_disk", [False, True])
@@ -182,7 +184,7 @@ def test_cancelled_run_stays_cancelled_after_a_server_restart(cluster, loses_dis
     assert cluster.client.resume_run(run_id).state == "cancelled"
 
 
-def test_three_shard_crashes_pause_the_run_until_a_retry_succeeds(cluster, twin):
+def test_three_shard_crashes_pause_the_run_until_a_retry_succeeds(cluster, reference):
     shard = cluster.nodes["shard-1"]
     with shard.hold_messages("request", "Solve") as list_held_runs:
         run_id = submit_run(cluster)
@@ -195,10 +197,10 @@ def test_three_shard_crashes_pause_the_run_until_a_retry_succeeds(cluster, twin)
         assert "shard-1" in wait_for_pause(cluster, run_id).reason
     shard.start_process()
     cluster.client.resume_run(run_id)
-    assert_equals_twin(cluster, run_id, twin)
+    assert_equals_reference(cluster, run_id, reference)
 
 
-def test_worst_case_solve_is_bounded_and_runs_in_a_process_that_can_be_killed(cluster, twin):
+def test_worst_case_solve_is_bounded_and_runs_in_a_process_that_can_be_killed(cluster, reference):
     """scipy 26147: a layered graph with two vertices a level took exponential time, and ignored signals."""
     level_count = 128
     levels = np.repeat(np.arange(level_count), 2)
@@ -212,40 +214,40 @@ def test_worst_case_solve_is_bounded_and_runs_in_a_process_that_can_be_killed(cl
         cluster.nodes["shard-1"].kill_process()
         assert cluster.client.get_status(run_id).state == "running"
     cluster.start_processes()
-    assert_equals_twin(cluster, run_id, twin)
+    assert_equals_reference(cluster, run_id, reference)
 
 
 @pytest.mark.parametrize("name", ["server-1", "protein-1"])
-def test_full_disk_pauses_the_run_until_there_is_space(cluster, twin, name):
+def test_full_disk_pauses_the_run_until_there_is_space(cluster, reference, name):
     with ExitStack() as stack:
         with cluster.nodes["shard-1"].hold_messages("request", "Solve") as list_held_runs:
             run_id = submit_run(cluster)
             wait_until(lambda: run_id in list_held_runs())
             stack.enter_context(cluster.nodes[name].limit_file_size(0))
         assert wait_for_pause(cluster, run_id).rounds == 1
-    assert_equals_twin(cluster, run_id, twin)
+    assert_equals_reference(cluster, run_id, reference)
 
 
-def test_server_whose_ledger_becomes_corrupt_while_it_serves_never_denies_a_run(cluster, twin):
+def test_server_whose_ledger_becomes_corrupt_while_it_serves_never_denies_a_run(cluster, reference):
     server = cluster.nodes["server-1"]
     run_id = cluster.wait_for_end(submit_run(cluster)).run_id
     time.sleep(1.5)  # The sites' announcements of that run would trigger a pull, which would hide the defect.
     with closing(sqlite3.connect(server.data_directory / LEDGER_FILE_NAME)) as database, database:
-        database.execute("UPDATE runs SET checksum = checksum + 1 WHERE run_id = ?", (twin.run_id,))
+        database.execute("UPDATE runs SET checksum = checksum + 1 WHERE run_id = ?", (reference.run_id,))
     with pytest.raises(UnavailableError):
-        cluster.client.get_status(twin.run_id)
-    assert cluster.client.get_status(run_id).version == twin.version
+        cluster.client.get_status(reference.run_id)
+    assert cluster.client.get_status(run_id).version == reference.version
 
 
-def test_corrupt_dataset_is_never_exported(cluster, twin):
+def test_corrupt_dataset_is_never_exported(cluster, reference):
     site = cluster.nodes["rna-1"]
-    expected_half = export_half(cluster, "rna-1", twin.run_id)
+    expected_export = describe_result(cluster, "rna-1", reference.run_id)
     site.kill_process()
     for path in site.data_directory.glob("datasets/*/cell_components.npy"):
         path.write_bytes(path.read_bytes()[:-8] + bytes(8))
-    assert export_half(cluster, "rna-1", twin.run_id) is None
+    assert describe_result(cluster, "rna-1", reference.run_id) is None
     site.start_process()
-    assert wait_until(lambda: export_half(cluster, "rna-1", twin.run_id)) == expected_half
+    assert wait_until(lambda: describe_result(cluster, "rna-1", reference.run_id)) == expected_export
 
 
 def test_client_restores_a_confirmed_run_after_both_of_its_copies_are_lost(cluster):

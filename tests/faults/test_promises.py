@@ -4,8 +4,8 @@ import copy
 
 import pytest
 
-from tests.faults import checks
-from tests.faults.checker import find_violations, list_mid_round_faults
+from tests.faults.checker import count_coverage, find_violations, list_mid_round_faults
+from tests.faults.checks import CHECKS, commits, exports, outcomes, privacy, requests, rounds, stalls
 from tests.faults.experiment import Experiment, run_experiment
 from tests.faults.history import History
 from tests.faults.record import load_record
@@ -27,6 +27,10 @@ FAULTS = [
     ("old-disk", "site"),
 ]
 OTHER_DIGEST = "0" * 12
+LOST_RELEASE = {"event": "release", "kind": "other", "state": "delivered"}
+PENDING_RELEASE = LOST_RELEASE | {"state": "pending", "text": ""}
+LATE_TIME = 4e9
+"""After every real event."""
 
 
 @pytest.fixture(scope="module")
@@ -40,6 +44,7 @@ def record(tmp_path_factory):
         cell_count=4000,
         concurrency=6,
         interval_seconds=1.0,
+        sample_size=200,
     )
     return load_record(run_experiment(experiment, tmp_path_factory.mktemp("promises")))
 
@@ -47,12 +52,14 @@ def record(tmp_path_factory):
 def test_promises_hold_under_faults(record):
     history = History(record)
     assert find_violations(history) == {}
-    assert len(history.faults) == len(FAULTS)
+    totals = count_coverage(history)
+    assert totals["faults"] == len(FAULTS)
+    assert totals["sampled_summaries"] and totals["delivered_releases"]
     assert {fault["role"] for fault in list_mid_round_faults(history)} == {"site", "server", "shard"}
 
 
 class RecordEditor:
-    """Edits a copy of the record at one twin run, which ended before the first fault."""
+    """Edits a copy of the record at one reference run, which ended before the first fault."""
 
     def __init__(self, record):
         self.processes = [copy.copy(process) for process in record]
@@ -62,9 +69,9 @@ class RecordEditor:
         self.repeated_run_id = next(
             run_id
             for run_id, status in history.outcomes.items()
-            if status["state"] == "succeeded" and not history.plans[run_id]["is_twin"]
+            if status["state"] == "succeeded" and not history.plans[run_id]["is_reference"]
         )
-        self.run_id = history.get_twin(self.repeated_run_id)
+        self.run_id = history.get_reference(self.repeated_run_id)
         self.site = history.get_sites(self.run_id)[0]
 
     def list_events(self, role, event, message_type=None, **fields):
@@ -87,6 +94,17 @@ class RecordEditor:
         """Append a changed copy of `template` to its process, a minute after the template."""
         event = template | {"time": template["time"] + 60, "start_time": template["time"] + 60} | fields
         self.get_process(template).events.append(event)
+
+    def append_fault(self, kind, role, target):
+        fields = {"kind": kind, "role": role, "target": target, "start_time": LATE_TIME, "end_time": LATE_TIME + 60}
+        self.append_event(self.history.faults[0], **fields)
+
+    def append_removal(self, **fields):
+        self.append_event(self.history.faults[0], event="removal", site=self.site, is_complete=True, **fields)
+
+    def append_stalled_status(self, **fields):
+        times = {"start_time": LATE_TIME + 30, "time": LATE_TIME + 31}
+        self.append_event(self.find_outcome(), operation="wait", state="running", rounds=0, **times, **fields)
 
     def find_outcome(self):
         return self.find_event("client", "status", state="succeeded")
@@ -149,6 +167,44 @@ def report_running_after_clock_step(editor):
     editor.append_event(reply, event="clock-step", time=reply["time"] - 1, seconds=2.0)
 
 
+def confirm_before_any_site(editor):
+    confirmation = editor.find_event("server", "confirm")
+    events = editor.get_process(confirmation).events
+    events.remove(confirmation)
+    stored = editor.find_event("server", "store-request", node=confirmation["node"])
+    events[:0] = [stored, confirmation]
+
+
+def succeed_after_cancellation(editor):
+    status = editor.find_event("client", "status", operation="submit")
+    editor.append_event(status, operation="cancel", state="queued", time=status["time"] - 1)
+
+
+def wait_for_frozen_volume(role, reason):
+    def change_record(editor):
+        template = editor.find_event(role, "receive", "Opened" if role == "server" else "Open")
+        editor.append_fault("frozen-volume", role, template["node"])
+        editor.append_event(template, event="blocked", time=LATE_TIME + 1)
+        editor.append_stalled_status(owner=template["node"], reason=reason)
+
+    return change_record
+
+
+def wait_for_hung_solve(editor):
+    request = editor.find_event("server", "send", "Solve")
+    editor.append_fault("hung-solver", "shard", request["peer"])
+    editor.append_event(request, time=LATE_TIME + 1)
+    editor.append_stalled_status()
+
+
+def repeat_solve_on_failing_shard(editor):
+    request = editor.find_event("server", "send", "Solve")
+    editor.append_fault("out-of-memory", "shard", request["peer"])
+    editor.append_event(request, event="receive", type="Solved", peer="other", time=LATE_TIME + 1)
+    for _ in range(3):
+        editor.append_event(request, time=LATE_TIME + 1)
+
+
 def send_array(data_type, shape):
     return lambda editor: editor.find_event("site", "send", "StepOutput").update(shapes=[[data_type, shape]])
 
@@ -162,81 +218,115 @@ def remove_terminal_statuses(editor):
     for status in editor.history.statuses:
         if status["run"] == editor.run_id:
             status["state"] = "paused"
+    for event in editor.history.list_events("client", "final-list"):
+        event["statuses"] = []
 
 
 DOCTORED_RECORDS = [
     (
-        checks.check_commits_are_acknowledged,
+        commits.check_commits_are_acknowledged,
         lambda d: d.remove_events("site", "send", "Accepted", round=1, node=d.site),
     ),
-    (checks.check_commits_are_acknowledged, lambda d: d.find_event("site", "send", "Accepted").update(time=4e9)),
+    (commits.check_commits_are_acknowledged, lambda d: d.find_event("site", "send", "Accepted").update(time=4e9)),
     (
-        checks.check_servers_commit_after_both_acknowledgements,
+        commits.check_servers_commit_after_both_acknowledgements,
         lambda d: d.remove_events("server", "receive", "Accepted", round=1, peer=d.site),
     ),
     (
-        checks.check_each_round_has_one_version,
+        commits.check_each_round_has_one_version,
         lambda d: d.find_event("site", "send", "Accepted").update(version=OTHER_DIGEST),
     ),
-    (checks.check_servers_store_commits_before_using_them, remove_ledger_writes),
-    (checks.check_checkpoints_are_flushed, lambda d: d.find_event("site", "send", "Accepted").update(is_durable=False)),
-    (checks.check_announced_records_survive_restarts, restart_without_records),
+    (commits.check_servers_store_commits_before_using_them, remove_ledger_writes),
     (
-        checks.check_results_come_from_the_last_commit,
+        commits.check_checkpoints_are_flushed,
+        lambda d: d.find_event("site", "send", "Accepted").update(is_durable=False),
+    ),
+    (commits.check_announced_records_survive_restarts, restart_without_records),
+    (
+        commits.check_results_come_from_the_last_commit,
         lambda d: d.remove_events("site", "receive", "Finish"),
     ),
     (
-        checks.check_results_come_from_the_last_commit,
+        commits.check_results_come_from_the_last_commit,
         lambda d: d.find_event("collector", "export").update(version=OTHER_DIGEST),
     ),
-    (checks.check_solves_use_one_round, solve_summary_of_previous_round),
-    (checks.check_solves_use_one_round, lambda d: d.remove_events("site", "send", "Accepted", round=1, node=d.site)),
-    (checks.check_sites_get_scores_of_their_round, relay_scores_of_previous_round),
+    (rounds.check_solves_use_one_round, solve_summary_of_previous_round),
+    (rounds.check_solves_use_one_round, lambda d: d.remove_events("site", "send", "Accepted", round=1, node=d.site)),
+    (rounds.check_sites_get_scores_of_their_round, relay_scores_of_previous_round),
     (
-        checks.check_sites_get_scores_of_their_round,
+        rounds.check_sites_get_scores_of_their_round,
         lambda d: d.append_event(d.find_event("site", "send", "StepOutput"), arrays=OTHER_DIGEST),
     ),
     (
-        checks.check_sites_hold_halves_of_one_solution,
+        rounds.check_sites_hold_parts_of_one_solution,
         lambda d: d.find_event("site", "receive", "Accept").update(assignment=OTHER_DIGEST),
     ),
     (
-        checks.check_sites_hold_halves_of_one_solution,
+        rounds.check_sites_hold_parts_of_one_solution,
         lambda d: d.append_event(d.find_event("shard", "send", "Solved"), report=OTHER_DIGEST),
     ),
-    (checks.check_runs_equal_their_twins, lambda d: d.history.outcomes[d.repeated_run_id].update(version=OTHER_DIGEST)),
-    (checks.check_runs_equal_their_twins, lambda d: d.history.outcomes[d.repeated_run_id].update(state="failed")),
     (
-        checks.check_runs_equal_their_twins,
+        outcomes.check_runs_equal_their_references,
+        lambda d: d.history.outcomes[d.repeated_run_id].update(version=OTHER_DIGEST),
+    ),
+    (
+        outcomes.check_runs_equal_their_references,
+        lambda d: d.history.outcomes[d.repeated_run_id].update(state="failed"),
+    ),
+    (
+        outcomes.check_runs_equal_their_references,
         lambda d: d.find_event("site", "send", "Accepted", run=d.repeated_run_id).update(version=OTHER_DIGEST),
     ),
-    (checks.check_halves_equal_their_twins, lambda d: d.find_event("collector", "export").update(digest=OTHER_DIGEST)),
-    (checks.check_halves_equal_their_twins, lambda d: d.remove_events("collector", "export")),
-    (checks.check_runs_resume_from_the_last_commit, repeat_committed_round),
-    (checks.check_every_run_ends, remove_terminal_statuses),
-    (checks.check_outcomes_never_change, lambda d: d.append_event(d.find_outcome(), state="cancelled")),
-    (checks.check_answers_are_current, lambda d: d.append_event(d.find_outcome(), state="running", start_time=4e9)),
     (
-        checks.check_answers_are_current,
+        exports.check_exports_equal_their_references,
+        lambda d: d.find_event("collector", "export", is_final=True).update(digests={"matching": OTHER_DIGEST}),
+    ),
+    (exports.check_every_result_is_exported, lambda d: d.remove_events("collector", "export", is_final=True)),
+    (exports.check_releases_are_delivered_and_kept, lambda d: d.append_event(d.find_outcome(), **LOST_RELEASE, time=0)),
+    (exports.check_releases_are_delivered_and_kept, lambda d: d.append_event(d.find_outcome(), **PENDING_RELEASE)),
+    (exports.check_removals_are_complete, lambda d: d.append_removal(name="0" * 24, files=["data/results/0"])),
+    (exports.check_removals_are_complete, lambda d: d.append_removal(name=d.run_id, files=[])),
+    (exports.check_no_unlisted_files_remain, lambda d: d.history.inventories[d.site].update(listed=[])),
+    (exports.check_no_unlisted_files_remain, lambda d: d.history.inventories[d.site].update(temporary_files=[".a"])),
+    (exports.check_no_unlisted_files_remain, lambda d: d.find_event("collector", "export").update(other_files=[".a"])),
+    (privacy.check_audit_logs_list_every_removal, lambda d: d.append_removal(name=d.run_id, files=[])),
+    (
+        outcomes.check_servers_agree_in_the_end,
+        lambda d: d.history.list_events("client", "final-list")[0].update(statuses=[]),
+    ),
+    (requests.check_confirmed_requests_have_two_copies, lambda d: d.remove_events("server", "store-request")),
+    (requests.check_confirmed_requests_have_two_copies, confirm_before_any_site),
+    (requests.check_cancellations_take_effect, succeed_after_cancellation),
+    (stalls.check_frozen_volumes_stall_no_run, wait_for_frozen_volume("server", reason=None)),
+    (stalls.check_frozen_volumes_stall_no_run, wait_for_frozen_volume("site", reason="shard-1 is slow")),
+    (stalls.check_hung_solves_move, wait_for_hung_solve),
+    (stalls.check_failing_shards_are_avoided, repeat_solve_on_failing_shard),
+    (stalls.check_pauses_name_a_node, lambda d: d.find_outcome().update(state="paused", reason="server: an error")),
+    (outcomes.check_runs_resume_from_the_last_commit, repeat_committed_round),
+    (outcomes.check_every_run_ends, remove_terminal_statuses),
+    (outcomes.check_outcomes_never_change, lambda d: d.append_event(d.find_outcome(), state="cancelled")),
+    (outcomes.check_answers_are_current, lambda d: d.append_event(d.find_outcome(), state="running", start_time=4e9)),
+    (
+        outcomes.check_answers_are_current,
         lambda d: d.append_event(d.find_outcome(), event="error", type="NotFoundError", text="the run is unknown"),
     ),
-    (checks.check_cancellations_stop_the_work, acknowledge_after_cancellation),
-    (checks.check_processes_keep_running, lambda d: d.append_event(d.history.faults[0], event="exit", code=1)),
-    (checks.check_absent_sites_pause_their_runs, report_running_without_site),
-    (checks.check_absent_sites_pause_their_runs, report_running_after_clock_step),
-    (checks.check_sites_send_only_aggregates, send_array("<i4", [4000])),
-    (checks.check_sites_send_only_aggregates, send_array("<i2", [16, 3000])),
-    (checks.check_sites_send_only_aggregates, send_array("<f4", [400, 16])),
-    (checks.check_audit_logs_list_every_release, remove_audit_entries),
+    (requests.check_cancellations_stop_the_work, acknowledge_after_cancellation),
+    (outcomes.check_processes_keep_running, lambda d: d.append_event(d.history.faults[0], event="exit", code=1)),
+    (stalls.check_absent_sites_pause_their_runs, report_running_without_site),
+    (stalls.check_absent_sites_pause_their_runs, report_running_after_clock_step),
+    (privacy.check_sites_send_only_aggregates, send_array("<i4", [4000])),
+    (privacy.check_sites_send_only_aggregates, send_array("<i2", [16, 3000])),
+    (privacy.check_sites_send_only_aggregates, send_array("<f4", [400, 16])),
+    (privacy.check_audit_logs_list_every_message, remove_audit_entries),
     (
-        checks.check_only_participants_hear_of_a_run,
+        privacy.check_only_participants_hear_of_a_run,
         lambda d: d.append_event(d.find_event("site", "receive", "Step"), node="other"),
     ),
 ]
 
 
 def test_every_check_has_a_doctored_record():
-    assert {check for check, _ in DOCTORED_RECORDS} == set(checks.CHECKS)
+    assert {check for check, _ in DOCTORED_RECORDS} == set(CHECKS)
 
 
 @pytest.mark.parametrize(("check", "change_record"), DOCTORED_RECORDS, ids=lambda function: function.__name__)

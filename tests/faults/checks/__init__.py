@@ -1,0 +1,13 @@
+"""The promises as checks of a record. Each check yields a description of every violation that it finds.
+
+docs/guarantees.md states the promises. The checks use only the messages and files that the processes produced.
+"""
+
+from tests.faults.checks import commits, exports, outcomes, privacy, requests, rounds, stalls
+
+CHECKS = [
+    function
+    for module in (commits, rounds, outcomes, requests, exports, stalls, privacy)
+    for name, function in vars(module).items()
+    if name.startswith("check_")
+]

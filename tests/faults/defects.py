@@ -1,0 +1,47 @@
+"""Defects that can be planted in the servers, to show that the checks find them."""
+
+import asyncio
+
+import msgspec
+
+from fedmatch.protocol.records import RunCommand
+
+DEFECTS_FILE_NAME = "planted-defects"
+
+
+def ignore_cancellations(api_class):
+    """Reply to a cancellation as if it had been stored, and drop it."""
+    command_run = api_class._command_run
+
+    async def drop_cancellation(self, signed_command):
+        command = msgspec.msgpack.decode(signed_command.body, type=RunCommand)
+        if command.action != "cancel":
+            return await command_run(self, signed_command)
+        status = self._get_status(await self._find_record(command.run_id))
+        return msgspec.structs.replace(status, is_cancel_requested=True)
+
+    api_class._command_run = drop_cancellation
+
+
+def confirm_without_site(api_class):
+    """Confirm a request while its copy is still on the way to the sites."""
+    store_at_site, tasks = api_class._store_at_site, set()
+
+    async def store_in_background(*arguments):
+        tasks.add(task := asyncio.create_task(store_at_site(*arguments)))
+        task.add_done_callback(tasks.discard)
+        return True
+
+    api_class._store_at_site = store_in_background
+
+
+DEFECTS = {"ignore-cancellations": ignore_cancellations, "confirm-without-site": confirm_without_site}
+
+
+def plant_defects(directory):
+    """Plant the defects that the node directory lists."""
+    if (path := directory / DEFECTS_FILE_NAME).exists():
+        from fedmatch.server.api import ResearcherApi
+
+        for name in path.read_text().split():
+            DEFECTS[name](ResearcherApi)

@@ -1,0 +1,89 @@
+"""Backups, losses and corruption of a node's disks."""
+
+import shutil
+import subprocess
+from contextlib import suppress
+
+from fedmatch.storage.ledger import LEDGER_FILE_NAME
+from tests.faults.recorder import MARKER_FILE_NAME
+
+
+def get_mirror_directory(node):
+    return node.directory / "mirror"
+
+
+def _get_backup_directory(node):
+    return node.directory.parents[2] / "backups" / node.name
+
+
+def back_up_disks(node):
+    """Replace the node's backup with a crash-consistent copy."""
+    backup_directory = _get_backup_directory(node)
+    shutil.rmtree(backup_directory, ignore_errors=True)
+    backup_directory.mkdir(parents=True)
+    node.stop_process()
+    disks = [path for path in (node.data_directory, get_mirror_directory(node)) if path.exists()]
+    # A system call that was in progress at SIGSTOP may still rename a file, so a missing file is no error.
+    subprocess.run(["cp", "--archive", *disks, backup_directory], stderr=subprocess.DEVNULL, check=False)
+    node.continue_process()
+
+
+def replace_disks(node, *, includes_mirror, from_backup):
+    for disk in [node.data_directory] + [get_mirror_directory(node)] * includes_mirror:
+        subprocess.run(["rm", "--recursive", "--force", disk], check=False)
+        if from_backup and (backup := _get_backup_directory(node) / disk.name).exists():
+            subprocess.run(["cp", "--archive", "--no-target-directory", backup, disk], check=True)
+    (node.data_directory / MARKER_FILE_NAME).unlink(missing_ok=True)
+
+
+def damage_stopped_node(node, damage_file, generator):
+    damage_run_files(node, damage_file, generator)
+    if node.role != "site" or generator.random() < 0.5:
+        _damage_files(sorted(node.data_directory.glob(f"{LEDGER_FILE_NAME}*")), damage_file, generator, 0.8)
+    if generator.random() < 0.2:
+        _damage_files(sorted(node.data_directory.glob("datasets/*/*")), damage_file, generator, 0.2)
+    (node.data_directory / MARKER_FILE_NAME).unlink(missing_ok=True)
+
+
+def damage_run_files(node, damage_file, generator):
+    """Damage some of the newest checkpoints and results of a site, on both of its disks."""
+    times = {}
+    for pattern in ("*/checkpoints/*/[0-9a-f]*", "*/results/[0-9a-f]*"):
+        for path in node.directory.glob(pattern):
+            with suppress(FileNotFoundError):
+                times[path] = path.stat().st_mtime
+    _damage_files(sorted(times, key=times.get)[-60:], damage_file, generator, 0.6)
+
+
+def damage_datasets(node, generator):
+    """Damage the datasets of a serving site in place; in a third of the cases the mirror's copies too."""
+    damage_file = generator.choice([corrupt_file, truncate_file, zero_four_bytes])
+    for disk in [node.data_directory] + [get_mirror_directory(node)] * (generator.random() < 1 / 3):
+        paths = sorted(disk.glob("datasets/[0-9a-f]*/*"))
+        _damage_files(
+            generator.sample(paths, min(len(paths), generator.choice([1, 4, 100]))), damage_file, generator, 1
+        )
+
+
+def _damage_files(paths, damage_file, generator, probability):
+    for path in paths:
+        if generator.random() < probability:
+            with suppress(FileNotFoundError), path.open("r+b") as file:
+                damage_file(file, file.seek(0, 2), generator)
+
+
+def corrupt_file(file, size, generator):
+    """Overwrite a few ranges with random bytes."""
+    for _ in range(generator.choice([1, 4, 16]) if size else 0):
+        offset = file.seek(generator.randrange(size))
+        file.write(generator.randbytes(min(generator.choice([1, 64, 4096]), size - offset)))
+
+
+def truncate_file(file, size, generator):
+    file.truncate(generator.choice([0, generator.randint(0, size)]))
+
+
+def zero_four_bytes(file, size, generator):
+    if size > 4:
+        file.seek(generator.randrange(size - 4))
+        file.write(bytes(4))

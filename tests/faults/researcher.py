@@ -1,0 +1,142 @@
+"""A researcher whose requests and replies are recorded."""
+
+import math
+import time
+from contextlib import suppress
+
+import msgspec
+
+from fedmatch.client import Client
+from fedmatch.deploy.consortium import DATASET_NAME
+from fedmatch.errors import FedmatchError, NotFoundError, UnavailableError
+from fedmatch.protocol.api import RunStatus
+from fedmatch.transport.https import ServerEndpoint
+from tests.faults.record import shorten_digest
+
+RETRY_SECONDS = 0.3
+_LOSS_SECONDS = 20.0
+"""How long every server must deny a run before the researcher gives up on it."""
+_GENES = ("CD3E", "CD19")
+
+
+def describe_status(status):
+    return {
+        "run": status.run_id,
+        "state": status.state,
+        "rounds": status.rounds,
+        "version": shorten_digest(status.version),
+        "reason": status.reason,
+        "waiting_for": status.waiting_for,
+        "owner": status.server,
+        "is_cancel_requested": status.is_cancel_requested,
+    }
+
+
+class Researcher:
+    """Repeats each request until it is confirmed and never afterwards, so that the loss of a confirmed one shows.
+
+    A `Client` restores the runs that it has submitted, so the one that submits is asked nothing else.
+    """
+
+    def __init__(self, directory, writer, is_expired):
+        self._submit_client, self.client = Client(directory), Client(directory)
+        self._writer, self._is_expired = writer, is_expired
+        self._denial_times = {}
+
+    def call_client(self, operation, run_id, call):
+        """Record and return the status that `call` returns, or record its error and return None."""
+        start_time = time.time()
+        try:
+            status = call()
+        except FedmatchError as error:
+            fields = {"operation": operation, "run": run_id, "type": type(error).__name__, "text": str(error)}
+            self._writer.write_event("error", **fields)
+            if isinstance(error, NotFoundError) and "have not reported" not in str(error):
+                self._denial_times.setdefault(run_id, time.monotonic())
+            time.sleep(RETRY_SECONDS)
+            return None
+        self._denial_times.pop(run_id, None)
+        self._writer.write_event("status", operation=operation, start_time=start_time, **describe_status(status))
+        return status
+
+    def retry_call(self, call, run_id=None):
+        """Return the first result of `call` other than None, or None if the time has expired or the run is lost."""
+        while not self._is_expired() and time.monotonic() < self._denial_times.get(run_id, math.inf) + _LOSS_SECONDS:
+            try:
+                if (result := call()) is not None:
+                    return result
+            except FedmatchError:
+                time.sleep(RETRY_SECONDS)
+        return None
+
+    def submit_job(self, job, *, is_reference=False, is_repeated=False):
+        """Return the id of a confirmed run of `job`, or None. A repeated submit follows the first one at once."""
+        protein_site, rna_site, seed, sample_size = job
+        options = {"seed": seed, "sample_size": sample_size, "accept_inconclusive": True}
+        options |= {"protein_dataset": DATASET_NAME, "rna_dataset": DATASET_NAME}
+        if not (plan := self.retry_call(lambda: self._submit_client.plan_run(protein_site, rna_site, **options))):
+            self._writer.write_event("abandoned", job=job)
+            return None
+        self._writer.write_event("plan", run=plan.run_id, job=job, is_reference=is_reference)
+
+        def submit_plan():
+            return self.call_client("submit", plan.run_id, lambda: self._submit_client.submit_plan(plan))
+
+        status = self.retry_call(submit_plan)
+        if is_repeated:
+            submit_plan()
+        return status and plan.run_id
+
+    def send_command(self, action, run_id):
+        send = {"cancel": self.client.cancel_run, "remove": self.client.remove_run}[action]
+        self._writer.write_event(action, run=run_id)
+        self.retry_call(lambda: self.call_client(action, run_id, lambda: send(run_id)), run_id)
+
+    def wait_for_end(self, run_id):
+        def get_terminal_status():
+            status = self.call_client("wait", run_id, lambda: self.client.wait_for_run(run_id, timeout_seconds=1.0))
+            return status if status and status.is_terminal else None
+
+        return self.retry_call(get_terminal_status, run_id)
+
+    def request_release(self, kind, run_id):
+        """Record the end of a release of `kind`: its delivery, its refusal, or the expiry of the time."""
+        error_text = "it stayed pending"
+
+        def check_expiry(_progress):
+            if self._is_expired():
+                raise UnavailableError("it stayed pending")
+
+        def send_request():
+            nonlocal error_text
+            try:
+                if kind == "labels":
+                    self.client.transfer_labels(run_id, "label", on_progress=check_expiry)
+                else:
+                    self.client.impute_genes(run_id, _GENES, on_progress=check_expiry)
+            except FedmatchError as error:
+                error_text = str(error)
+                if isinstance(error, UnavailableError | NotFoundError):
+                    raise
+                return "refused"
+            return "delivered"
+
+        state = self.retry_call(send_request) or "pending"
+        self._writer.write_event(
+            "release", run=run_id, kind=kind, state=state, text=state != "delivered" and error_text
+        )
+
+
+def record_replies(writer):
+    """Record each server's own status replies, of which a client returns only one."""
+    post_request = ServerEndpoint.post_request
+
+    def record_post(endpoint, *arguments, **options):
+        start_time = time.time()
+        status_code, body = post_request(endpoint, *arguments, **options)
+        with suppress(msgspec.DecodeError):
+            status = describe_status(msgspec.msgpack.decode(body, type=RunStatus))
+            writer.write_event("reply", server=endpoint.server.name, start_time=start_time, **status)
+        return status_code, body
+
+    ServerEndpoint.post_request = record_post

@@ -1,0 +1,96 @@
+"""A site's steward, whose commands are recorded and can be killed before a chosen file operation."""
+
+import shutil
+import subprocess
+import threading
+import time
+import uuid
+from contextlib import suppress
+
+import anndata
+
+from fedmatch.errors import FedmatchError
+from fedmatch.site.storage.catalog import list_registrations
+from fedmatch.site.storage.layout import load_layout
+from fedmatch.synthetic.sites import DONOR_COLUMN, SyntheticSite
+from fedmatch.synthetic.writer import write_site
+from tests.faults.cluster import start_module
+from tests.faults.collector import describe_export, list_data_files
+
+_COMMAND_TIMEOUT_SECONDS = 120.0
+_DELETION_SECONDS = 5.0
+"""How long after `remove-run` a write that the serving site had begun may still be on its disk."""
+
+
+class Steward:
+    def __init__(self, cluster, writer):
+        self._cluster, self._writer = cluster, writer
+        self._directory = cluster.directory.parent / "steward"
+        self._directory.mkdir()
+        self._source_path = self._directory / "spare.h5ad"
+        write_site(SyntheticSite("protein", 2000, 0, 0), self._source_path, thread_count=1)
+        self.reference_run_ids = set()
+        self.disk_locks = {name: threading.Lock() for name in cluster.nodes}
+        """Held during a command, because nobody replaces a disk that is in use."""
+
+    def list_runs(self, site):
+        """Return the statuses of the newest runs of `site`, except for the reference runs."""
+        with suppress(FedmatchError):
+            statuses = (s for s in self._cluster.client.list_runs(400) if s.run_id not in self.reference_run_ids)
+            return [status for status in statuses if site.name in (status.protein_site, status.rna_site)]
+        return []
+
+    def _run_command(self, site, *arguments, kill_operation=0):
+        """Return the exit code of `fedmatch site ARGUMENTS`, which is killed before operation `kill_operation`."""
+        command = ["command", kill_operation, "site", *arguments, "--directory", site.directory]
+        with start_module(*command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True) as process:
+            try:
+                errors = process.communicate(timeout=_COMMAND_TIMEOUT_SECONDS)[1]
+            except subprocess.TimeoutExpired:
+                process.terminate()
+                errors = "Traceback: the command timed out"
+        is_killed = kill_operation > 0 and process.returncode == -9
+        is_crashed = not is_killed and (process.returncode < 0 or "Traceback" in errors)
+        fields = {"code": process.returncode, "is_killed": is_killed, "is_crashed": is_crashed, "text": errors[-600:]}
+        self._writer.write_event("command", site=site.name, name=arguments[0], **fields)
+        return process.returncode
+
+    def export_run(self, site, run_id, kill_operation=0):
+        """Export to a new directory, after a killed attempt if `kill_operation` is set."""
+        (directory := self._directory / uuid.uuid4().hex).mkdir()
+        arguments = "export", run_id, "--output", directory / "result.h5ad"
+        with self.disk_locks[site.name]:
+            if kill_operation:
+                self._run_command(site, *arguments, kill_operation=kill_operation)
+            fields = {"site": site.name, "run": run_id, "start_time": time.time(), "is_final": False}
+            if self._run_command(site, *arguments) == 0:
+                fields["other_files"] = [path for path in list_data_files(directory) if path != "result.h5ad"]
+                self._writer.write_event("export", **fields, **describe_export(anndata.read_h5ad(arguments[-1])))
+        shutil.rmtree(directory)
+
+    def remove_runs(self, site, run_ids, kill_operation=0):
+        with self.disk_locks[site.name]:
+            code = self._run_command(site, "remove-run", *run_ids, kill_operation=kill_operation)
+            self._record_removal(site, run_ids, code)
+
+    def prepare_and_remove_dataset(self, site, kill_operation):
+        name = f"spare-{uuid.uuid4().hex[:8]}"
+        options = "--name", name, "--side", "protein", "--donor-column", DONOR_COLUMN, "--threads", 1
+        with self.disk_locks[site.name]:
+            if self._run_command(site, "prepare", self._source_path, *options) == 0:
+                registrations = list_registrations(load_layout(site.directory))
+                digests = [item.info.digest for item in registrations if item.info.name == name]
+                code = self._run_command(site, "remove-dataset", name, kill_operation=kill_operation)
+                is_shared = sum(item.info.digest in digests for item in registrations) > 1
+                self._record_removal(site, [] if is_shared else digests, code)
+
+    def _record_removal(self, site, names, code):
+        """Record the removal of each run id or dataset digest in `names`, with the files that it left."""
+        deadline = time.monotonic() + _DELETION_SECONDS
+        while paths := [path for path in list_data_files(site.directory) if any(name in path for name in names)]:
+            if code or time.monotonic() > deadline:
+                break
+            time.sleep(0.2)
+        for name in names:
+            files = [path for path in paths if name in path]
+            self._writer.write_event("removal", site=site.name, name=name, is_complete=code == 0, files=files)
