@@ -1,4 +1,4 @@
-"""A day's runs at once on a full-size consortium. The last line of the output is JSON.
+"""A day's runs at once on a full-size consortium, for several draws of site pairs. The last line of the output is JSON.
 
 Example: python -m benchmarks.burst --directory .cache/burst --wide-area
 """
@@ -19,7 +19,14 @@ from pathlib import Path
 
 import psutil
 
-from benchmarks.load import draw_site_pairs, execute_runs, find_record_violations, get_percentile, plan_runs
+from benchmarks.load import (
+    count_busiest_site_runs,
+    draw_site_pairs,
+    execute_runs,
+    find_record_violations,
+    get_percentile,
+    plan_runs,
+)
 from benchmarks.scoring import MIN_ACCURACY, ResultScorer
 from benchmarks.wide_area import limit_link
 from fedmatch.cli.options import parse_sample_size
@@ -28,13 +35,15 @@ from fedmatch.client import Client
 from fedmatch.deploy.consortium import describe_sites, prepare_sites, start_cluster
 from fedmatch.deploy.local import MANIFEST_NAME, LocalCluster
 from fedmatch.deploy.nodes import get_node_directory
-from fedmatch.protocol.spec import DEFAULT_SAMPLE_SIZE
+from fedmatch.protocol.spec import DEFAULT_SAMPLE_SIZE, SIDES
 from fedmatch.site.governance.audit import read_audit_entries
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.synthetic.truth import get_links
 from fedmatch.system import count_cores
 from fedmatch.transport.config import NodeConfig
 
+DEFAULT_SEEDS = (10, 14, 7, 28)
+"""Their busiest sites have 17, 17, 20 and 22 of the 40 runs: the median of all draws twice, then p90 and p98."""
 _SINGLE_RUN_COUNT = 3
 _ROLES = ("site", "server", "shard")
 
@@ -51,7 +60,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--active-shards", type=int, help="stop the other shards before the runs; default: all")
     parser.add_argument("--runs", type=int, default=40)
     parser.add_argument("--sample-size", type=parse_sample_size, default=DEFAULT_SAMPLE_SIZE)
-    parser.add_argument("--seed", type=int, default=0, help="selects the site pairs and the runs' seeds")
+    parser.add_argument("--seed", type=int, nargs="+", default=DEFAULT_SEEDS, help="one burst of site pairs for each")
     parser.add_argument("--wide-area", action="store_true", help="give each site 100 Mbit/s and 40 ms round trips")
     return parser.parse_args()
 
@@ -112,10 +121,10 @@ def read_max_upload_bytes(cluster: LocalCluster, run_ids: set[str]) -> int:
     return max(totals.values())
 
 
-def measure_burst(cluster: LocalCluster, arguments: argparse.Namespace) -> dict[str, object]:
+def measure_burst(cluster: LocalCluster, scorer: ResultScorer, seed: int, arguments: argparse.Namespace) -> dict:
     client, sites = Client(cluster.directory), cluster.list_names("site")
-    pairs = draw_site_pairs(sites[0::2], sites[1::2], _SINGLE_RUN_COUNT + arguments.runs, arguments.seed)
-    plans = plan_runs(client, pairs, 1000 * arguments.seed, arguments.sample_size, links=get_links())
+    pairs = draw_site_pairs(sites[0::2], sites[1::2], _SINGLE_RUN_COUNT + arguments.runs, seed)
+    plans = plan_runs(client, pairs, 1000 * seed, arguments.sample_size, links=get_links())
     load_average = os.getloadavg()[0]
     single_runs = [execute_runs(client, [plan])[0] for plan in plans[:_SINGLE_RUN_COUNT]]
     start_seconds = read_core_seconds(cluster)
@@ -128,8 +137,14 @@ def measure_burst(cluster: LocalCluster, arguments: argparse.Namespace) -> dict[
     violations = [violation for record in records for violation in find_record_violations(record)]
     with ThreadPoolExecutor(min(count_cores(), 8)) as executor:
         succeeded = [record for record in records if record.has_result]
-        accuracies = [scores.accuracy for scores in executor.map(ResultScorer(cluster.directory).score_run, succeeded)]
-    violations += [f"a run has the accuracy {accuracy:.3f}" for accuracy in accuracies if accuracy < MIN_ACCURACY]
+        all_scores = list(executor.map(scorer.score_run, succeeded))
+    violations += [
+        f"run {record.run_id} has the accuracy {scores[side].accuracy:.3f} at the {side} site"
+        for record, scores in zip(succeeded, all_scores, strict=True)
+        for side in SIDES
+        if scores[side].accuracy < MIN_ACCURACY
+    ]
+    accuracies = [scores["protein"].accuracy for scores in all_scores]
     for violation in violations:
         print(violation, file=sys.stderr)
     peak_bytes = {role: max(map(read_peak_rss_bytes, list_running_processes(cluster, role))) for role in _ROLES}
@@ -138,6 +153,8 @@ def measure_burst(cluster: LocalCluster, arguments: argparse.Namespace) -> dict[
         if record.is_settled:
             client.remove_run(plan.run_id)
     return {
+        "seed": seed,
+        "busiest_site_runs": count_busiest_site_runs(pairs[_SINGLE_RUN_COUNT:]),
         "single_run_seconds": get_percentile(single_runs, 50),
         "burst_p50_seconds": get_percentile(burst, 50),
         "burst_p95_seconds": get_percentile(burst, 95),
@@ -155,6 +172,27 @@ def measure_burst(cluster: LocalCluster, arguments: argparse.Namespace) -> dict[
     }
 
 
+def summarize_bursts(bursts: list[dict]) -> dict:
+    """Return medians over the draws, and the worst value where that is the one of interest."""
+    summary = {
+        name: round(function([burst[name] for burst in bursts]), 3)
+        for function, names in (
+            (
+                statistics.median,
+                ("single_run_seconds", "burst_p50_seconds", "burst_p95_seconds", "core_seconds_per_run"),
+            ),
+            (max, ("site_upload_bytes_per_run", "peak_rss_bytes")),
+            (statistics.fmean, ("mean_accuracy",)),
+            (min, ("min_accuracy",)),
+            (sum, ("runs", "violations")),
+        )
+        for name in names
+    }
+    return (
+        {"bursts": bursts} | summary | {"worst_burst_p95_seconds": max(burst["burst_p95_seconds"] for burst in bursts)}
+    )
+
+
 def main() -> int:
     arguments = parse_arguments()
     with ExitStack() as stack:
@@ -167,7 +205,9 @@ def main() -> int:
         restart_seconds = {role: measure_restart_seconds(cluster, cluster.list_names(role)[0]) for role in _ROLES}
         if arguments.active_shards:
             cluster.stop_processes(cluster.list_names("shard")[arguments.active_shards :])
-        figures = measure_burst(cluster, arguments) | {"restart_seconds_by_role": restart_seconds}
+        scorer = ResultScorer(cluster.directory)
+        bursts = [measure_burst(cluster, scorer, seed, arguments) for seed in arguments.seed]
+    figures = summarize_bursts(bursts) | {"restart_seconds_by_role": restart_seconds}
     print(json.dumps(figures))
     return int(figures["violations"] != 0)
 

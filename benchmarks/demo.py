@@ -45,7 +45,7 @@ def main() -> None:
         paths = {site: arguments.output / f"{site}.h5ad" for site in sites}
         for site, path in paths.items():
             export_result(get_node_directory(cluster.directory, site), run_id, path)
-        scores = ResultScorer(cluster.directory).score_run(record)
+        scores = ResultScorer(cluster.directory).score_run(record)["protein"]
     print(f"Matched in {status.run_seconds:.1f} s; version {status.version}.")
     print(
         f"Against the planted types: accuracy {scores.accuracy:.3f}, macro recall {scores.macro_recall:.3f}, "

@@ -46,6 +46,10 @@ def draw_site_pairs(
     return list(zip(protein, rna, strict=True))
 
 
+def count_busiest_site_runs(pairs: Sequence[tuple[str, str]]) -> int:
+    return max(collections.Counter(site for pair in pairs for site in pair).values())
+
+
 def plan_runs(
     client: Client, pairs: Sequence[tuple[str, str]], first_seed: int, sample_size: int | Literal["all"], **options
 ) -> list[RunPlan]:
@@ -128,7 +132,7 @@ def measure_load(client: Client, arguments: argparse.Namespace) -> dict[str, obj
         "p50_seconds": get_percentile(results, 50),
         "p95_seconds": get_percentile(results, 95),
         "max_seconds": get_percentile(results, 100),
-        "busiest_site_runs": max(collections.Counter(site for pair in pairs for site in pair).values()),
+        "busiest_site_runs": count_busiest_site_runs(pairs),
         "runs_with_equal_spec": sum(len(group) for group in records_by_spec.values() if len(group) > 1),
     }
 

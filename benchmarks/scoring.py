@@ -6,14 +6,15 @@ import numpy as np
 
 from fedmatch.deploy.nodes import get_node_directory
 from fedmatch.protocol.records import RunRecord
+from fedmatch.protocol.spec import SIDES, Side
 from fedmatch.site.storage.catalog import list_registrations
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.results import load_stored_result
 from fedmatch.synthetic.scoring import Scores, compute_accuracy
 from fedmatch.synthetic.truth import generate_labels
 
-MIN_ACCURACY = 0.5
-"""A run below this counts as a wrong answer. Guessing by type frequency gives about 0.1."""
+MIN_ACCURACY = 0.8
+"""A run below this in either direction counts as a wrong answer. Correct runs reach about 0.9."""
 
 
 class ResultScorer:
@@ -21,8 +22,8 @@ class ResultScorer:
         self._cluster_directory = cluster_directory
         self._labels: dict[str, np.ndarray] = {}
 
-    def score_run(self, record: RunRecord) -> Scores:
-        """Score the stored results against the planted types; raise ValueError unless both have the final version."""
+    def score_run(self, record: RunRecord) -> dict[Side, Scores]:
+        """Score each side's cells against the planted types; raise ValueError unless both have the final version."""
         results, labels = [], []
         for site in record.request.sites:
             directory = get_node_directory(self._cluster_directory, site)
@@ -34,7 +35,13 @@ class ResultScorer:
                 self._labels[site] = generate_labels(registration.source)[result.dataset.cell_order]
             results.append(result)
             labels.append(self._labels[site])
-        protein, rna = results
-        return compute_accuracy(
-            labels[0], protein.arrays["pair"], labels[1], rna.get_cell_metacells(), rna.get_pair_metacells()
-        )
+        return {
+            side: compute_accuracy(
+                labels[index],
+                own.arrays["pair"],
+                labels[1 - index],
+                other.get_cell_metacells(),
+                other.get_pair_metacells(),
+            )
+            for index, (side, own, other) in enumerate(zip(SIDES, results, results[::-1], strict=True))
+        }
