@@ -62,8 +62,9 @@ def create_experiments(options):
         site_count=2,
         server_count=2,
         shard_count=8,
-        cell_count=160_000,
+        cell_count=220_000,
         concurrency=2,
+        has_releases=False,
         sample_size=DEFAULT_SAMPLE_SIZE,
     )
     return {name: experiment for name, experiment in (("burst", burst), ("scans", scans)) if experiment.faults}

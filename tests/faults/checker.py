@@ -43,6 +43,10 @@ def list_mid_round_faults(history):
     return list(filter(is_mid_round, history.faults))
 
 
+def _is_sampled(summary, sample_size):
+    return any(0.9 * sample_size <= length <= sample_size for _, shape in summary["shapes"] for length in shape)
+
+
 def count_coverage(history):
     """Return how often each situation that the checks need has occurred."""
     run_ids = {run_id for run_id, plan in history.plans.items() if not plan["is_reference"]}
@@ -52,7 +56,7 @@ def count_coverage(history):
         runs=len(run_ids),
         faults=sum(not fault["is_part"] for fault in history.faults),
         mid_round_faults=len(mid_round_faults),
-        sampled_summaries=sum(any(history.plans[e["run"]]["job"][3] in s for _, s in e["shapes"]) for e in summaries),
+        sampled_summaries=sum(_is_sampled(event, history.plans[event["run"]]["job"][3]) for event in summaries),
         scans=len(history.list_events("shard", "send", "Scanned")),
         delivered_releases=sum(e["state"] == "delivered" for e in history.list_events("client", "release")),
         exports_under_load=len(history.list_events("injector", "export")),

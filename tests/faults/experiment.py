@@ -27,6 +27,7 @@ class Experiment(NamedTuple):
     sample_size: int
     """Of every second job."""
     defects: tuple = ()
+    has_releases: bool = True
 
 
 def run_experiment(experiment, directory):
@@ -77,6 +78,7 @@ def run_experiment(experiment, directory):
         job_count = 3 * experiment.concurrency // 2
         load_arguments = ["load", "--cluster", cluster.directory, "--seed", experiment.seed, "--jobs", job_count]
         load_arguments += ["--concurrency", experiment.concurrency, "--sample-size", experiment.sample_size]
+        load_arguments += [] if experiment.has_releases else ["--no-releases"]
         writer = RecordWriter("injector", "injector", open_record("injector").fileno())
         client_writer = RecordWriter("injector", "client", open_record("injector-client").fileno())
         jobs = create_jobs(cluster.client, job_count, experiment.seed, experiment.sample_size)

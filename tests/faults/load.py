@@ -74,7 +74,7 @@ class Load:
         if not (status := researcher.wait_for_end(run_id)):
             return
         self._ended_run_ids.append(run_id)
-        if status.state == "succeeded" and job[2] % _RELEASE_JOB_INTERVAL == 0:
+        if status.state == "succeeded" and job[2] % _RELEASE_JOB_INTERVAL == 0 and not self._options.no_releases:
             for kind, probability in _RELEASE_PROBABILITIES.items():
                 if is_reference or generator.random() < probability:
                     researcher.request_release(kind, run_id)
@@ -130,6 +130,7 @@ def main():
     parser.add_argument("--concurrency", type=int, default=40)
     parser.add_argument("--jobs", type=int, default=60, help="the number of distinct specs")
     parser.add_argument("--sample-size", type=int, default=DEFAULT_SAMPLE_SIZE, help="of every second job")
+    parser.add_argument("--no-releases", action="store_true", help="request no labels or genes")
     parser.add_argument("--seed", type=int, default=0)
     load = Load(parser.parse_args())
     signal.signal(signal.SIGTERM, lambda *_: load.stop_submitting())
