@@ -1,6 +1,10 @@
 """The privacy floors of a dataset. journal/prepare-floors.md has the reason for each value."""
 
 import msgspec
+import numpy as np
+
+from fedmatch.arrays import Array
+from fedmatch.numerics.kernels import compile_kernel
 
 MIN_CONTRIBUTOR_COUNT = 3
 """With two contributors, whoever knows one cell's value can subtract it and get the other's."""
@@ -14,10 +18,21 @@ class Floors(msgspec.Struct, frozen=True):
     min_donor_count: int
     """Donors in a meta-cell, and among the contributors to a feature's mean. With 1, no rule on donors applies."""
 
-    @property
-    def donor_ratio(self) -> int:
-        """A donor has at most this many cells of a shared meta-cell for each cell of the others; 0 means no limit.
 
-        From a floor of 3 on, no donor has the majority. Two donors would have to be exactly equal, so they get 2.
-        """
-        return {1: 0, 2: 2}.get(self.min_donor_count, 1)
+@compile_kernel
+def compute_donor_limit(cell_count: int, min_donor_count: int) -> int:
+    """Return the most cells that one donor may have in a group of `cell_count` cells.
+
+    From a floor of 3 on, no donor has the majority. Two donors would have to be exactly equal, so they get two thirds.
+    """
+    return cell_count if min_donor_count == 1 else cell_count * 2 // min(min_donor_count + 1, 4)
+
+
+@compile_kernel
+def meets_floors(donors: Array, min_cell_count: int, min_donor_count: int) -> bool:
+    """Return whether a group of cells, given as their non-negative `donors`, may be described by a shared value."""
+    if len(donors) < max(min_cell_count, 1):
+        return False
+    counts = np.bincount(donors)
+    limit = compute_donor_limit(len(donors), min_donor_count)
+    return bool(np.count_nonzero(counts) >= min_donor_count and counts.max() <= limit)

@@ -8,12 +8,14 @@ from fedmatch.errors import InputError
 from fedmatch.protocol.spec import Side
 
 MIN_METACELL_COUNT = 20
+MAX_METACELL_COUNT = 1_000_000
+"""The limit of the assignment solver. A summary of that many meta-cells also fits into one message."""
 
 
 class PrepareOptions(msgspec.Struct, frozen=True):
     side: Side
     metacell_count: int = 60_000
-    """Upper limit; the floors on cells and donors can lower the actual count."""
+    """Upper limit of the shared meta-cells; the floors on cells and donors can lower the actual count."""
     min_metacell_size: int = 10
     min_metacell_donors: int = 1
     donor_column: str | None = None
@@ -38,3 +40,8 @@ class PrepareOptions(msgspec.Struct, frozen=True):
             raise InputError(f"min_metacell_donors={self.min_metacell_donors} requires donor_column")
         if self.correct_donors and self.donor_column is None:
             raise InputError("correct_donors requires donor_column")
+
+    def check_limits(self) -> None:
+        """Raise InputError if no run could use the dataset. Stored options of format version 1 may exceed this."""
+        if self.metacell_count > MAX_METACELL_COUNT:
+            raise InputError(f"metacell_count must be at most {MAX_METACELL_COUNT}, got {self.metacell_count}")

@@ -29,6 +29,7 @@ class _Dataset(NamedTuple):
     cell_components: Array
     component_scales: Array
     empty_cell_count: int
+    shared_metacell_count: int
 
 
 def _generate_integers(name: str, *shape: int) -> Array:
@@ -56,6 +57,7 @@ def _create_model() -> SiteModel:
         cell_components=cells,
         component_scales=np.full(30, 1 / 32, np.float32),
         empty_cell_count=0,
+        shared_metacell_count=_ROW_COUNT,
     )
     spec = Spec("", "", tuple(Link(name, (name,)) for name in _FEATURES), Parameters())
     return SiteModel(dataset, "protein", spec)

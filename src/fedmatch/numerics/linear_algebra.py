@@ -75,3 +75,13 @@ def decompose_symmetric(matrix: Array) -> tuple[Array, Array]:
     vectors = vectors[order]
     vectors *= np.sign(np.take_along_axis(vectors, np.abs(vectors).argmax(axis=1)[:, None], axis=1))
     return diagonal.diagonal()[order], np.ascontiguousarray(vectors.T)
+
+
+@compile_kernel
+def sum_rows(matrix: Array) -> Array:
+    """Return the float64 sum of each row of `matrix`, added from left to right."""
+    sums = np.zeros(len(matrix))
+    for row in range(len(matrix)):
+        for value in matrix[row]:
+            sums[row] += value
+    return sums

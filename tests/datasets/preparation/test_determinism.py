@@ -3,6 +3,7 @@ import subprocess
 import sys
 
 import numpy as np
+import pytest
 from scipy.sparse import csc_matrix, csr_matrix
 
 from tests.datasets.preparation.fixtures import (
@@ -31,6 +32,23 @@ def test_digest_is_independent_of_thread_count(tmp_path, monkeypatch):
     monkeypatch.setattr("fedmatch.datasets.preparation.partition._METACELLS_PER_REFINEMENT", 300)
     path = write_matrix(tmp_path, generate_counts(8000, 100)[0])
     assert len({prepare_file(path, thread_count=count).digest for count in (1, 2, 8)}) == 1
+
+
+@pytest.mark.parametrize(("side", "feature_count"), [("protein", 30), ("rna", 300)])
+def test_metacells_are_independent_of_row_order_and_cell_names(tmp_path, monkeypatch, side, feature_count):
+    monkeypatch.setattr("fedmatch.datasets.preparation.blocks._MAX_BLOCK_ROWS", 300)
+    monkeypatch.setattr("fedmatch.datasets.preparation.scan._MAX_SAMPLE_ENTRIES", 30_000)
+    generator = np.random.default_rng(0)
+    counts, donors = generate_counts(2000, feature_count)[0], generator.integers(5, size=2000).astype(str)
+    counts[:100], counts[100:110] = counts[-100:], 0
+    expected, actual = (
+        prepare_file(
+            write_matrix(tmp_path, counts[rows], donor=donors[rows]), side, donor_column="donor", min_metacell_donors=3
+        )
+        for rows in (np.arange(2000), generator.permutation(2000))
+    )
+    assert actual.secret == expected.secret
+    assert {name for name in expected.checksums if actual.checksums[name] != expected.checksums[name]} == {"cell_order"}
 
 
 def test_digest_is_independent_of_storage(tmp_path):

@@ -33,8 +33,9 @@ def test_invalid_value_is_located(tmp_path, convert, value, cause):
         (COUNTS[:, :0], "empty"),
         (COUNTS * 0, "empty"),
         (COUNTS[:199], "too few cells.*199"),
-        (COUNTS * (np.arange(400) < 150)[:, None], "too few cells.*150 cells with a nonzero value"),
-        (np.tile(COUNTS[0], (400, 1)), "0 of 30 features vary"),
+        (COUNTS * (np.arange(400) < 150)[:, None], "too few cells.*150 distinct cells with a nonzero value"),
+        (np.tile(COUNTS[0], (400, 1)), "too few cells.*1 distinct cells"),
+        (np.where(np.arange(30) == 0, np.arange(400)[:, None], COUNTS[0]), "1 of 30 features vary"),
         (np.where(np.arange(400)[:, None] == 5, np.nan, COUNTS), "NaN"),
     ],
 )
@@ -62,6 +63,15 @@ def test_unusable_donor_column_is_refused(tmp_path):
 def test_invalid_option_is_named(options):
     with pytest.raises(InputError, match=next(iter(options))):
         PrepareOptions("rna", **options)
+
+
+def test_more_metacells_than_a_run_supports_are_refused(tmp_path):
+    assert_refused(write_matrix(tmp_path, COUNTS), "metacell_count must be at most 1000000", metacell_count=1_000_001)
+
+
+def test_donors_without_a_common_population_are_refused(tmp_path):
+    path = write_matrix(tmp_path, COUNTS, donor=["a"] * 390 + ["b", "c"] * 5)
+    assert_refused(path, "too few donors share a population", donor_column="donor", min_metacell_donors=3)
 
 
 def test_existing_output_is_not_replaced(tmp_path):

@@ -3,7 +3,7 @@ import pytest
 from scipy.spatial.distance import cdist
 
 from fedmatch.datasets.preparation.denoising import denoise_cells
-from fedmatch.datasets.preparation.graph import find_neighbors
+from fedmatch.datasets.preparation.graph import DonorPenalty, find_neighbors
 from fedmatch.datasets.preparation.normalization import apply_signed_log1p
 from fedmatch.datasets.preparation.partition import compute_centroids, partition_cells, refine_partition
 from fedmatch.datasets.preparation.workers import Workers
@@ -72,7 +72,7 @@ def test_denoising_separates_overlapping_clusters():
     def compute_label_agreement(coordinates):
         return (labels[find_neighbors(coordinates, 32, Workers())] == labels[:, None]).mean()
 
-    denoised = denoise_cells(points, np.arange(3000), Workers())
+    denoised = denoise_cells(points, DonorPenalty(0.0, np.zeros(3000, np.int32)), Workers())
     assert 1 - compute_label_agreement(denoised) < 0.5 * (1 - compute_label_agreement(points))
 
 

@@ -30,6 +30,18 @@ class Block(NamedTuple):
         entries = np.repeat(is_selected, lengths)
         return Block(compute_offsets(lengths[is_selected]), self.features[entries], self.values[entries])
 
+    def take_rows(self, rows: Array) -> "Block":
+        lengths = self.offsets[rows + 1] - self.offsets[rows]
+        offsets = compute_offsets(lengths)
+        entries = np.arange(offsets[-1]) + np.repeat(self.offsets[rows] - offsets[:-1], lengths)
+        return Block(offsets, self.features[entries], self.values[entries])
+
+
+def concatenate_blocks(blocks: list[Block]) -> Block:
+    offsets, features, values = zip(*blocks, strict=True)
+    lengths = np.concatenate([np.diff(member) for member in offsets])
+    return Block(compute_offsets(lengths), np.concatenate(features), np.concatenate(values))
+
 
 def compute_offsets(lengths: Array) -> Array:
     """Return the int64 boundaries of consecutive segments of the given `lengths`."""

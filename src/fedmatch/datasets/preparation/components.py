@@ -12,7 +12,7 @@ from fedmatch.datasets.preparation.workers import Workers
 from fedmatch.datasets.sources.base import CellSource
 from fedmatch.errors import InputError
 from fedmatch.numerics.kernels import compile_kernel
-from fedmatch.numerics.linear_algebra import decompose_symmetric, multiply_matrices
+from fedmatch.numerics.linear_algebra import decompose_symmetric, multiply_matrices, sum_rows
 
 _COMPONENT_COUNT = 50
 _SUBSPACE_SIZE = 64
@@ -40,6 +40,12 @@ class Standardization(NamedTuple):
 
     def get_centers(self) -> Array:
         return self.means / self.deviations
+
+    def compute_limits(self, feature_count: int) -> Array:
+        """Return float64[source feature, 2]: the bounds to which `scale_block` clips the normalised values."""
+        limits = np.zeros((feature_count, 2))
+        limits[self.feature_indices] = self.means[:, None] + np.outer(self.deviations, [-_MAX_Z_SCORE, _MAX_Z_SCORE])
+        return limits
 
 
 class Projection(NamedTuple):
@@ -104,8 +110,8 @@ def _pad_columns(matrix: Array) -> Array:
     return padded
 
 
-def _select_features(moments: FeatureMoments, linkable_indices: Array, is_scaled: bool) -> Array:
-    """Return the linkable features and those with the most variance relative to features of a similar mean."""
+def _select_features(moments: FeatureMoments, is_scaled: bool) -> Array:
+    """Return the features with the most variance relative to features of a similar mean."""
     candidates = np.flatnonzero(~moments.is_constant & (moments.nonzero_counts >= _MIN_NONZERO_COUNT))
     if is_scaled or len(candidates) <= _VARIABLE_FEATURE_COUNT:
         return candidates
@@ -113,8 +119,7 @@ def _select_features(moments: FeatureMoments, linkable_indices: Array, is_scaled
     dispersions = moments.variances[candidates] / np.maximum(np.abs(moments.means[candidates]), 1e-12)
     for members in split_range(len(candidates), 100):
         dispersions[members] /= np.median(dispersions[members])
-    variable = candidates[np.argsort(-dispersions, kind="stable")[:_VARIABLE_FEATURE_COUNT]]
-    return np.union1d(variable, np.intersect1d(candidates, linkable_indices))
+    return np.sort(candidates[np.argsort(-dispersions, kind="stable")[:_VARIABLE_FEATURE_COUNT]])
 
 
 def _orthonormalize_columns(matrix: Array) -> Array:
@@ -127,7 +132,7 @@ def _orthonormalize_columns(matrix: Array) -> Array:
 def _weight_features(feature_variances: Array, variances: Array, axes: Array) -> Array:
     """Return the fourth root of each feature's ratio of signal (in the leading `axes`) to noise."""
     signals = np.square(axes[:, :_SIGNAL_COMPONENT_COUNT]) * (variances[:_SIGNAL_COMPONENT_COUNT] - variances[-1])
-    shares = np.clip(signals.sum(axis=1) / feature_variances, 1e-4, 0.9)
+    shares = np.clip(sum_rows(signals) / feature_variances, 1e-4, 0.9)
     return np.sqrt(np.sqrt(shares / (1 - shares)))
 
 
@@ -142,7 +147,7 @@ def _find_principal_axes(blocks: list[Block], moments: FeatureMoments, workers: 
     def multiply_block(loadings: Array, intercepts: Array, block: Block) -> Array:
         scores, product = _project_block(block, loadings, intercepts), np.zeros_like(loadings)
         _add_transposed_product(block, scores, product)
-        return product - np.outer(means, scores.sum(axis=0, dtype=np.float64))
+        return product - np.outer(means, sum_rows(scores.T))
 
     def multiply_covariance(basis: Array) -> Array:
         basis = weights * basis
@@ -166,14 +171,12 @@ def _find_principal_axes(blocks: list[Block], moments: FeatureMoments, workers: 
     return variances, weights * axes
 
 
-def fit_projection(
-    sample: list[Block], normalization: Normalization, linkable_indices: Array, is_scaled: bool, workers: Workers
-) -> Projection:
+def fit_projection(sample: list[Block], normalization: Normalization, is_scaled: bool, workers: Workers) -> Projection:
     """Select the variable features of `sample` and fit their principal components."""
     all_features = np.arange(len(normalization.feature_factors))
     normalize = partial(normalize_block, normalization=normalization, feature_indices=all_features)
     moments = compute_moments(list(workers.map_items(normalize, sample)), len(all_features))
-    selected = _select_features(moments, linkable_indices, is_scaled)
+    selected = _select_features(moments, is_scaled)
     if len(selected) < 2:
         raise InputError(f"only {len(selected)} of {len(all_features)} features vary between cells; 2 are required")
     standardization = Standardization(selected, moments.means[selected], np.sqrt(moments.variances[selected]))
@@ -185,18 +188,23 @@ def fit_projection(
     return Projection(standardization, loadings, multiply_matrices(moments.means[None], loadings)[0], scale)
 
 
-def project_cells(source: CellSource, normalization: Normalization, projection: Projection, workers: Workers) -> Array:
-    """Return the int16 components of every cell of `source` in units of `projection.scale`; zero for empty cells."""
+def project_cells(
+    source: CellSource, cell_indices: Array, normalization: Normalization, projection: Projection, workers: Workers
+) -> Array:
+    """Return int16 components in units of `projection.scale`, with each input row's in row `cell_indices[row]`.
+
+    Empty cells have the index -1, and that additional last row is zero.
+    """
     component_count = projection.loadings.shape[1]
-    components = np.empty((source.cell_count, component_count), np.int16)
+    components = np.empty((cell_indices.max() + 2, component_count), np.int16)
     loadings = _pad_columns(projection.loadings / projection.scale)
     intercepts = _pad_columns(projection.intercepts / projection.scale)
 
     def project_rows(rows: slice) -> None:
-        block = read_block(source, rows)
-        scores = _project_block(projection.standardization.scale_block(block, normalization), loadings, intercepts)
-        scores[np.diff(block.offsets) == 0] = 0
-        components[rows] = np.rint(np.clip(scores[:, :component_count], -_MAX_INTEGER, _MAX_INTEGER))
+        block = projection.standardization.scale_block(read_block(source, rows), normalization)
+        scores = _project_block(block, loadings, intercepts)[:, :component_count]
+        components[cell_indices[rows]] = np.rint(np.clip(scores, -_MAX_INTEGER, _MAX_INTEGER)).astype(np.int16)
 
     workers.run_items(project_rows, get_block_ranges(source), "Projecting")
+    components[-1] = 0
     return components

@@ -6,9 +6,8 @@ Only the partition and the meta-cell graph use them; the stored components are t
 import numpy as np
 
 from fedmatch.arrays import Array
-from fedmatch.datasets.preparation.graph import NEIGHBOR_COUNT, TILE_SIZE, find_neighbors
+from fedmatch.datasets.preparation.graph import NEIGHBOR_COUNT, TILE_SIZE, DonorPenalty, find_neighbors
 from fedmatch.datasets.preparation.partition import partition_cells
-from fedmatch.datasets.preparation.scan import compute_priorities, select_sample
 from fedmatch.datasets.preparation.workers import Workers
 from fedmatch.numerics.kernels import compile_kernel
 from fedmatch.numerics.linear_algebra import decompose_symmetric, multiply_matrices
@@ -46,13 +45,13 @@ def _add_adjacent_rows(points: Array, neighbors: Array, sums: Array) -> None:
                 sums[neighbor, column] += points[row, column]
 
 
-def _smooth_points(points: Array, searched_tile_count: int, workers: Workers) -> Array:
+def _smooth_points(points: Array, penalty: DonorPenalty, searched_tile_count: int, workers: Workers) -> Array:
     """Return the int16 `points` after smoothing on their symmetrised neighbour graph."""
     order, tile_offsets = np.arange(len(points)), None
     if len(points) > searched_tile_count * TILE_SIZE:
         order, tile_offsets = partition_cells(points, len(points) // TILE_SIZE, TILE_SIZE // 2, workers)
     values = points[order].astype(np.float32)
-    neighbors = find_neighbors(values, searched_tile_count, workers, tile_offsets)
+    neighbors = find_neighbors(values, searched_tile_count, workers, tile_offsets, penalty=penalty.take_rows(order))
     degrees = NEIGHBOR_COUNT + np.bincount(neighbors.ravel(), minlength=len(points))
     weights = (_NEIGHBOR_WEIGHT / degrees[:, None]).astype(np.float32)
     for _ in range(_SMOOTHING_STEP_COUNT):
@@ -64,22 +63,23 @@ def _smooth_points(points: Array, searched_tile_count: int, workers: Workers) ->
     return smoothed
 
 
-def denoise_cells(components: Array, cells: Array, workers: Workers) -> Array:
-    """Return int16 coordinates, `_POINT_WIDTH` wide, for the rows `cells` of `components`.
+def denoise_cells(components: Array, penalty: DonorPenalty, workers: Workers) -> Array:
+    """Return int16 coordinates, `_POINT_WIDTH` wide, for `components`, whose rows are in pseudorandom order.
 
     The cells are split into representative shards that are smoothed independently, so the cost is linear.
     """
     components = components[:, :_POINT_WIDTH]
-    whitening = _fit_whitening(components[select_sample(cells, _MAX_WHITENING_CELLS)], workers)
-    priorities = compute_priorities(slice(0, len(cells)))
-    shards = np.array_split(np.argsort(priorities, kind="stable"), -(-len(cells) // _MAX_SHARD_CELLS))
+    whitening = _fit_whitening(components[:_MAX_WHITENING_CELLS], workers)
+    shards = np.array_split(np.arange(len(components)), -(-len(components) // _MAX_SHARD_CELLS))
     searched_tile_count = max(_MIN_SEARCHED_TILE_COUNT, _SEARCHED_TILE_BUDGET // len(shards))
-    points = np.zeros((len(cells), _POINT_WIDTH), np.int16)
+    points = np.zeros((len(components), _POINT_WIDTH), np.int16)
 
     def denoise_shard(rows: Array) -> None:
-        whitened = np.clip(multiply_matrices(components[cells[rows]], whitening), -32767, 32767)
+        whitened = np.clip(multiply_matrices(components[rows], whitening), -32767, 32767)
         points[rows, : components.shape[1]] = np.rint(whitened)
-        points[rows] = _smooth_points(points[rows], searched_tile_count, workers.divide_threads(len(shards)))
+        points[rows] = _smooth_points(
+            points[rows], penalty.take_rows(rows), searched_tile_count, workers.divide_threads(len(shards))
+        )
 
     workers.run_items(denoise_shard, shards, "Denoising")
     return points

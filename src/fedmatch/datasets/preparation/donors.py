@@ -1,14 +1,13 @@
-"""The floor on distinct donors in a meta-cell, and the correction of donor effects."""
+"""The donors of a source, and the correction of their effects."""
 
 import numpy as np
 
 from fedmatch.arrays import Array
-from fedmatch.datasets.preparation.blocks import split_range
 from fedmatch.datasets.preparation.partition import Partition, compute_centroids, partition_cells
-from fedmatch.datasets.preparation.scan import select_sample
 from fedmatch.datasets.preparation.workers import Workers
 from fedmatch.datasets.sources.base import CellSource
 from fedmatch.errors import InputError
+from fedmatch.numerics.kernels import compile_kernel
 
 _MAX_SAMPLE_CELLS = 2**16
 _CLUSTER_COUNT = 20
@@ -39,42 +38,44 @@ def count_donors(partition: Partition, donors: Array) -> Array:
     return np.bincount(np.unique(metacells * len(donors) + donors[partition.order]) // len(donors))
 
 
-def merge_metacells(partition: Partition, donors: Array, min_donors: int) -> Partition:
-    """Merge adjacent meta-cells until each has `min_donors` distinct donors."""
-    stored_donors, offsets, members = donors[partition.order], [0], set()
-    for start, stop in zip(partition.offsets[:-1], partition.offsets[1:], strict=True):
-        members.update(stored_donors[start:stop].tolist())
-        if len(members) >= min_donors:
-            offsets.append(stop)
-            members.clear()
-    offsets[-1] = len(partition.order)
-    return Partition(partition.order, np.array(offsets, np.int64))
+@compile_kernel
+def _add_residuals(components: Array, groups: Array, centroids: Array, clusters: Array, sums: Array) -> None:
+    for row in range(len(components)):
+        for column in range(components.shape[1]):
+            sums[groups[row], column] += components[row, column] - centroids[clusters[row], column]
 
 
-def _subtract_offsets(components: Array, offsets: Array) -> Array:
-    return np.rint(np.clip(components - offsets, -32767, 32767)).astype(np.int16)
+def _average_residuals(components: Array, groups: Array, group_count: int, centroids: Array, clusters: Array) -> Array:
+    """Return each group's mean difference from the centroids of its cells' clusters, shrunk towards zero."""
+    sums = np.zeros((group_count, components.shape[1]))
+    _add_residuals(components, groups, centroids, clusters, sums)
+    return sums / (np.bincount(groups, minlength=group_count)[:, None] + _PRIOR_CELL_COUNT)
+
+
+@compile_kernel
+def _subtract_offsets(components: Array, offsets: Array, groups: Array, corrected: Array) -> Array:
+    for row in range(len(components)):
+        for column in range(components.shape[1]):
+            value = components[row, column] - offsets[groups[row], column]
+            corrected[row, column] = np.rint(min(max(value, -32767.0), 32767.0))
+    return corrected
 
 
 def _fit_offsets(components: Array, donors: Array, donor_count: int) -> Array:
     """Fit `components = cluster mean + donor offset`, so that a donor's composition is not taken for its offset."""
-    divisors = np.bincount(donors, minlength=donor_count)[:, None] + _PRIOR_CELL_COUNT
-
-    def average_by_donor(values: Array) -> Array:
-        return np.stack([np.bincount(donors, column, donor_count) for column in values.T], axis=1) / divisors
-
-    offsets = average_by_donor(components)
+    corrected, origin = np.empty_like(components), np.zeros((1, components.shape[1]))
+    offsets = _average_residuals(components, donors, donor_count, origin, np.zeros_like(donors))
     for _ in range(_CLUSTERING_COUNT):
-        clusters = partition_cells(_subtract_offsets(components, offsets[donors]), _CLUSTER_COUNT, 1, Workers())
+        _subtract_offsets(components, offsets, donors, corrected)
+        partition = partition_cells(corrected, _CLUSTER_COUNT, 1, Workers())
+        clusters = partition.get_metacells(len(components))
         for _ in range(_UPDATES_PER_CLUSTERING):
-            centroids = compute_centroids(_subtract_offsets(components, offsets[donors]), clusters)
-            offsets = average_by_donor(components - centroids[clusters.get_metacells(len(components))])
+            centroids = compute_centroids(_subtract_offsets(components, offsets, donors, corrected), partition)
+            offsets = _average_residuals(components, donors, donor_count, centroids, clusters)
     return offsets
 
 
-def remove_donor_offsets(components: Array, cells: Array, donors: Array) -> None:
-    """Subtract each donor's offset from the rows `cells` of the int16 `components`, in place."""
-    sample = select_sample(cells, _MAX_SAMPLE_CELLS)
-    offsets = _fit_offsets(components[sample], donors[sample], donors.max() + 1)
-    for chunk in split_range(len(cells), 2**16):
-        rows = cells[chunk]
-        components[rows] = _subtract_offsets(components[rows], offsets[donors[rows]])
+def remove_donor_offsets(components: Array, donors: Array) -> None:
+    """Subtract each donor's offset in place from the int16 `components`, whose rows are in pseudorandom order."""
+    offsets = _fit_offsets(components[:_MAX_SAMPLE_CELLS], donors[:_MAX_SAMPLE_CELLS], donors.max() + 1)
+    _subtract_offsets(components, offsets, donors, components)

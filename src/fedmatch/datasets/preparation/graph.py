@@ -1,11 +1,15 @@
 """Nearest-neighbour search over tiles of similar rows."""
 
+from typing import NamedTuple
+
 import numpy as np
 
 from fedmatch.arrays import Array
 from fedmatch.datasets.preparation.blocks import split_range
 from fedmatch.datasets.preparation.workers import Workers
+from fedmatch.numerics.blas import limit_blas_threads
 from fedmatch.numerics.kernels import compile_kernel
+from fedmatch.numerics.linear_algebra import sum_rows
 
 NEIGHBOR_COUNT = 15
 TILE_SIZE = 256
@@ -17,9 +21,26 @@ _CANDIDATES_PER_PRODUCT = 2048
 _CANDIDATES_PER_TEST = 32
 
 
+class DonorPenalty(NamedTuple):
+    """Multiplies the squared distance between two rows of one donor by `1 + weight`."""
+
+    weight: float
+    donors: Array
+
+    def take_rows(self, rows: Array) -> "DonorPenalty":
+        return DonorPenalty(self.weight, self.donors[rows])
+
+
 @compile_kernel
 def _insert_candidates(
-    dots: Array, half_norms: Array, first_row: int, candidates: Array, distances: Array, neighbors: Array
+    dots: Array,
+    half_norms: Array,
+    first_row: int,
+    candidates: Array,
+    penalty: DonorPenalty,
+    row_half_norms: Array,
+    distances: Array,
+    neighbors: Array,
 ) -> None:
     """Merge `candidates` into each row's sorted `neighbors`. `distances` holds |candidate|**2 / 2 - dot."""
     last = NEIGHBOR_COUNT - 1
@@ -36,6 +57,8 @@ def _insert_candidates(
                 mask = np.uint32(mask ^ lowest_bit)
                 index = start + (np.float32(lowest_bit).view(np.int32) >> 23) - 127
                 distance = half_norms[index] - row_dots[index]
+                if penalty.donors[candidates[index]] == penalty.donors[first_row + row]:
+                    distance += np.float32(penalty.weight) * (distance + row_half_norms[row])
                 if distance < limit and candidates[index] != first_row + row:
                     rank = last
                     while rank > 0 and distances[row, rank - 1] > distance:
@@ -48,7 +71,7 @@ def _insert_candidates(
 def _quantize_points(points: Array) -> tuple[Array, Array]:
     """Return `points` as int16 vectors of norm at most `_MAX_NORM`, and half of their squared norms."""
     chunks = split_range(len(points), 2**14)
-    max_norm = np.sqrt(max(np.square(points[rows], dtype=np.float64).sum(axis=1).max() for rows in chunks))
+    max_norm = np.sqrt(max(sum_rows(np.square(points[rows], dtype=np.float64)).max() for rows in chunks))
     vectors, half_norms = np.empty(points.shape, np.int16), np.empty(len(points), np.float32)
     for rows in chunks:
         vectors[rows] = np.rint(points[rows] * np.float32(_MAX_NORM / (max_norm or 1)))
@@ -56,14 +79,17 @@ def _quantize_points(points: Array) -> tuple[Array, Array]:
     return vectors, half_norms
 
 
+@limit_blas_threads()
 def find_neighbors(
     points: Array,
     searched_tile_count: int,
     workers: Workers,
     tile_offsets: Array | None = None,
     stage: str | None = None,
+    first_row: int = 0,
+    penalty: DonorPenalty | None = None,
 ) -> Array:
-    """Return the int32 indices of the 15 nearest other rows of each row of `points`, nearest first.
+    """Return the int32 indices of the 15 nearest other rows of each row from `first_row` on, nearest first.
 
     A tile is a range of rows between `tile_offsets`, by default `TILE_SIZE` rows. Each tile searches the
     `searched_tile_count` tiles with the nearest centroids. If there are no more tiles than that, the search is exact on
@@ -72,6 +98,7 @@ def find_neighbors(
     offsets = np.append(np.arange(0, len(points), TILE_SIZE), len(points)) if tile_offsets is None else tile_offsets
     sizes, tiles = np.diff(offsets), np.arange(len(offsets) - 1)
     vectors, half_norms = _quantize_points(points)
+    penalty = penalty or DonorPenalty(0.0, np.zeros(len(points), np.int32))
     sums = [vectors[offsets[tile] : offsets[tile + 1]].sum(axis=0) for tile in tiles]
     centroids = np.rint(sums / sizes[:, None]).astype(np.float32)
     centroid_norms = np.square(centroids).sum(axis=1)
@@ -96,7 +123,16 @@ def find_neighbors(
         key_norms = np.where(candidates < 0, np.inf, half_norms[candidates])
         for batch in split_range(len(candidates), _CANDIDATES_PER_PRODUCT):
             dots = queries @ keys[batch].T
-            _insert_candidates(dots, key_norms[batch], rows.start, candidates[batch], distances, neighbors[rows])
+            _insert_candidates(
+                dots,
+                key_norms[batch],
+                rows.start,
+                candidates[batch],
+                penalty,
+                half_norms[rows],
+                distances,
+                neighbors[rows],
+            )
 
-    workers.run_items(search_tile, range(len(tiles)), stage)
-    return neighbors
+    workers.run_items(search_tile, range(np.count_nonzero(offsets[1:] <= first_row), len(tiles)), stage)
+    return neighbors[first_row:]

@@ -1,28 +1,38 @@
 """Dataset preparation: three streaming passes from a source file to meta-cells."""
 
+import hashlib
 import hmac
 import shutil
 import tempfile
 from collections.abc import Callable, Iterator
+from functools import partial
 from pathlib import Path
 
+import msgspec
 import numpy as np
 
 from fedmatch.arrays import Array
 from fedmatch.datasets.floors import Floors
 from fedmatch.datasets.options import MIN_METACELL_COUNT, PrepareOptions
 from fedmatch.datasets.preparation.blocks import Block
-from fedmatch.datasets.preparation.components import fit_projection, project_cells
+from fedmatch.datasets.preparation.cells import find_distinct_cells
+from fedmatch.datasets.preparation.components import Projection, fit_projection, project_cells
 from fedmatch.datasets.preparation.denoising import denoise_cells
-from fedmatch.datasets.preparation.donors import count_donors, merge_metacells, read_named_donors, remove_donor_offsets
-from fedmatch.datasets.preparation.graph import find_neighbors
+from fedmatch.datasets.preparation.donors import (
+    count_donors,
+    read_named_donors,
+    remove_donor_offsets,
+)
+from fedmatch.datasets.preparation.metacells import build_metacells
+from fedmatch.datasets.preparation.mixing import compute_donor_penalty
 from fedmatch.datasets.preparation.normalization import (
     Normalization,
     create_normalization,
     fit_normalization,
     read_normalized_blocks,
 )
-from fedmatch.datasets.preparation.partition import Partition, compute_centroids, partition_cells, refine_partition
+from fedmatch.datasets.preparation.partition import Partition, compute_centroids
+from fedmatch.datasets.preparation.pooling import Membership, average_features, create_membership, fit_backgrounds
 from fedmatch.datasets.preparation.scan import encode_cell_names, scan_source
 from fedmatch.datasets.preparation.workers import Workers
 from fedmatch.datasets.prepared import Description, PreparedDataset, load_dataset, write_array, write_manifest
@@ -31,11 +41,11 @@ from fedmatch.datasets.sources.formats import open_source
 from fedmatch.datasets.sources.scale import infer_value_scale
 from fedmatch.errors import InputError
 from fedmatch.links.resolve import select_linkable_genes
-from fedmatch.numerics.kernels import compile_kernel
+from fedmatch.numerics.linear_algebra import multiply_matrices
 from fedmatch.storage.files import create_directory, sync_path
 
-_SEARCHED_TILE_COUNT = 256
-"""Makes the graph exact up to 65,536 meta-cells."""
+_MAX_PANEL_SIZE = 256
+"""From the components of up to this many features, single features can be solved for, so they are pooled as well."""
 
 
 def prepare_dataset(
@@ -45,15 +55,22 @@ def prepare_dataset(
     *,
     thread_count: int,
     report_progress: Callable[[str, float], None] | None = None,
+    linkable_features: tuple[str, ...] | None = None,
 ) -> PreparedDataset:
-    """Prepare `source_path`. `output_directory` must not exist; it appears atomically and durably, or not at all."""
+    """Prepare `source_path`. `output_directory` must not exist; it appears atomically and durably, or not at all.
+
+    `linkable_features` replaces the lookup in the installed link table, to reproduce an earlier dataset.
+    """
+    options.check_limits()
     if output_directory.exists():
         raise InputError(f"the output directory {output_directory} already exists")
     with open_source(source_path, options.side, options.source) as source:
         create_directory(output_directory.parent)
         directory = Path(tempfile.mkdtemp(".tmp", f".{output_directory.name}.", output_directory.parent))
         try:
-            description, secret = _write_arrays(source, directory, options, Workers(thread_count, report_progress))
+            linkable_indices = _get_linkable_indices(source, options, linkable_features)
+            workers = Workers(thread_count, report_progress)
+            description, secret = _write_arrays(source, directory, options, linkable_indices, workers)
             write_manifest(directory, description, secret, source_path, options)
             directory.rename(output_directory)
         finally:
@@ -72,7 +89,7 @@ def verify_source(
     """Raise InputError unless `source` has the feature names, cell names and values that `dataset` was made from."""
     workers = Workers(thread_count, report_progress)
     if source.cell_count != dataset.cell_count or not hmac.compare_digest(
-        scan_source(source, source.read_cell_names(), dataset.value_scale, workers).content_hash,
+        scan_source(source, source.read_cell_names(), dataset.value_scale, workers).source_hash,
         dataset.source_hash,
     ):
         raise InputError(f"the source differs from the content that dataset {dataset.digest} was prepared from")
@@ -97,54 +114,52 @@ def _check_cell_count(cell_count: int, kind: str, options: PrepareOptions) -> No
         )
 
 
-def _get_linkable_indices(source: CellSource, options: PrepareOptions) -> Array:
+def _get_linkable_indices(source: CellSource, options: PrepareOptions, names: tuple[str, ...] | None) -> Array:
     if options.side == "protein":
         return np.arange(len(source.feature_names))
-    linkable = set(select_linkable_genes(source.feature_names, options.extra_genes))
+    linkable = set(select_linkable_genes(source.feature_names, options.extra_genes) if names is None else names)
     return np.flatnonzero([name in linkable for name in source.feature_names])
 
 
-def _build_metacells(
-    components: Array, cells: Array, donors: Array | None, options: PrepareOptions, workers: Workers
-) -> tuple[Partition, Array]:
-    """Return the partition of the input rows `cells`, and the neighbours of each meta-cell."""
-    points = denoise_cells(components, cells, workers)
-    metacell_count = min(options.metacell_count, len(cells) // options.min_metacell_size)
-    partition = partition_cells(points, metacell_count, options.min_metacell_size, workers)
-    refine_partition(points, partition, workers, "Partitioning")
-    if donors is not None and options.min_metacell_donors > 1:
-        partition = merge_metacells(partition, donors[cells], options.min_metacell_donors)
-        if len(partition.offsets) - 1 < MIN_METACELL_COUNT:
-            raise InputError(
-                f"too few donors: column {options.donor_column!r} has {donors.max() + 1}, and fewer than "
-                f"{MIN_METACELL_COUNT} meta-cells reach min_metacell_donors={options.min_metacell_donors}"
-            )
-    neighbors = find_neighbors(
-        compute_centroids(points, partition), _SEARCHED_TILE_COUNT, workers, stage="Building the graph"
-    )
-    return Partition(cells[partition.order].astype(np.int32), partition.offsets), neighbors
-
-
-@compile_kernel
-def _add_to_metacells(block: Block, metacells: Array, sums: Array) -> None:
-    for row in range(len(metacells)):
-        for entry in range(block.offsets[row], block.offsets[row + 1]):
-            sums[metacells[row], block.features[entry]] += block.values[entry]
+def _read_donors(source: CellSource, options: PrepareOptions) -> tuple[Array, tuple[str, ...]]:
+    if options.donor_column is None:
+        return np.zeros(source.cell_count, np.int32), ()
+    donors, names = read_named_donors(source, options.donor_column)
+    if len(names) < options.min_metacell_donors:
+        raise InputError(
+            f"too few donors: column {options.donor_column!r} has {len(names)}, "
+            f"but min_metacell_donors={options.min_metacell_donors}"
+        )
+    return donors, names
 
 
 def _average_features(
-    source: CellSource, normalization: Normalization, feature_indices: Array, partition: Partition, workers: Workers
-) -> Array:
-    metacells, sizes = partition.get_metacells(source.cell_count), np.diff(partition.offsets)
-    sums = np.zeros((len(sizes), len(feature_indices)), np.float32)
-    for rows, block in read_normalized_blocks(source, normalization, feature_indices, workers):
-        _add_to_metacells(block, metacells[rows], sums)
-    sums /= sizes[:, None].astype(np.float32)
-    return sums.T
+    source: CellSource,
+    normalization: Normalization,
+    projection: Projection,
+    backgrounds: Array,
+    linkable_indices: Array,
+    membership: Membership,
+    workers: Workers,
+) -> tuple[Array, Array | float]:
+    """Return the pooled means of the linkable features, and what pooling adds to the meta-cells' components."""
+    read_blocks = partial(read_normalized_blocks, source, normalization, workers=workers)
+    projected, _, deviations = projection.standardization
+    if len(projected) > _MAX_PANEL_SIZE:
+        return average_features(read_blocks, linkable_indices, backgrounds, membership, workers).values, 0.0
+    features, limits = (
+        np.union1d(linkable_indices, projected),
+        projection.standardization.compute_limits(len(backgrounds)),
+    )
+    values, shifts = average_features(read_blocks, features, backgrounds, membership, workers, limits)
+    return (
+        values[np.searchsorted(features, linkable_indices)],
+        multiply_matrices(shifts[np.searchsorted(features, projected)].T, projection.loadings / deviations[:, None]),
+    )
 
 
 def _write_arrays(
-    source: CellSource, directory: Path, options: PrepareOptions, workers: Workers
+    source: CellSource, directory: Path, options: PrepareOptions, linkable_indices: Array, workers: Workers
 ) -> tuple[Description, bytes]:
     """Write every array of the dataset to `directory`; return its description and its secret."""
     checksums = {}
@@ -156,10 +171,8 @@ def _write_arrays(
     if source.cell_count == 0 or feature_count == 0:
         raise InputError(f"the matrix is empty: it has {source.cell_count} cells and {feature_count} features")
     _check_cell_count(source.cell_count, "cells", options)
-    linkable_indices = _get_linkable_indices(source, options)
-    donors, donor_names = (
-        (None, ()) if options.donor_column is None else read_named_donors(source, options.donor_column)
-    )
+    floors = Floors(options.min_metacell_size, options.min_metacell_donors)
+    row_donors, donor_names = _read_donors(source, options)
     cell_names = source.read_cell_names()
     name_offsets, name_bytes = encode_cell_names(cell_names)
     store_arrays(cell_name_offsets=name_offsets, cell_name_bytes=name_bytes)
@@ -167,48 +180,66 @@ def _write_arrays(
         store_arrays(coordinates=coordinates)
 
     value_scale = options.value_scale or infer_value_scale(source)
-    secret, is_empty, sample = scan_source(source, cell_names, value_scale, workers)
-    cells, empty_cells = np.flatnonzero(~is_empty), np.flatnonzero(is_empty)
-    if len(cells) == 0:
+    scan = scan_source(source, cell_names, value_scale, workers)
+    source_hash, row_hashes = scan.source_hash, scan.cell_hashes
+    cells = find_distinct_cells(row_hashes, row_donors)
+    if cells.empty_count == source.cell_count:
         raise InputError("the matrix is empty: every value is zero")
-    _check_cell_count(len(cells), "cells with a nonzero value", options)
+    hashes, donors = row_hashes[cells.rows], row_donors[cells.rows]
+    _check_cell_count(len(hashes), "distinct cells with a nonzero value", options)
+    is_shareable = np.ones(len(hashes), bool)
+    sample = scan.select_sample(hashes[is_shareable])
+    del scan, cell_names, name_offsets, name_bytes
     normalization = fit_normalization(sample, feature_count, options.side, value_scale)
-    projection = fit_projection(sample, normalization, linkable_indices, value_scale == "scaled", workers)
-    del sample, cell_names, name_offsets, name_bytes
+    backgrounds = fit_backgrounds(sample, normalization)
+    projection = fit_projection(sample, normalization, value_scale == "scaled", workers)
+    del sample
 
-    components = project_cells(source, normalization, projection, workers)
-    if donors is not None and (options.correct_donors or options.min_metacell_donors > 1):
-        remove_donor_offsets(components, cells, donors)
-    partition, neighbors = _build_metacells(components, cells, donors, options, workers)
-    centroids = (compute_centroids(components, partition) * projection.scale).astype(np.float32)
-    # Empty cells are appended to the last meta-cell. They count towards no floor and no mean.
-    cell_order = np.concatenate([partition.order, empty_cells], dtype=np.int32)
+    cell_indices = cells.get_indices()
+    components = project_cells(source, cell_indices, normalization, projection, workers)
+    if options.correct_donors or floors.min_donor_count > 1:
+        remove_donor_offsets(components[:-1], donors)
+    points = denoise_cells(components[:-1], compute_donor_penalty(donors, floors.min_donor_count), workers)
+    partition, neighbors, shared_count = build_metacells(
+        points, donors, is_shareable, options.metacell_count, floors, workers
+    )
+    del points
+    centroids = compute_centroids(components, partition) * projection.scale
+    stored = cells.expand_partition(partition)
     store_arrays(
-        cell_order=cell_order,
-        cell_components=components[cell_order],
+        cell_order=stored.rows,
+        metacell_offsets=stored.metacell_offsets,
+        is_duplicate=stored.is_duplicate,
+        cell_hashes=row_hashes[stored.rows],
+        cell_components=components[cell_indices[stored.rows]],
         component_scales=np.full(components.shape[1], projection.scale, np.float32),
-        metacell_offsets=np.append(partition.offsets[:-1], source.cell_count),
-        metacell_components=centroids,
         neighbors=neighbors,
         size_weights=normalization.size_weights,
         feature_factors=normalization.feature_factors,
+        feature_backgrounds=backgrounds,
     )
-    if donors is not None:
-        store_arrays(cell_donors=donors[cell_order])
+    if donor_names:
+        store_arrays(cell_donors=row_donors[stored.rows])
     del components
-    store_arrays(linkable_values=_average_features(source, normalization, linkable_indices, partition, workers))
+
+    metacells = Partition(cells.rows[partition.order], partition.offsets).get_metacells(source.cell_count)
+    membership = create_membership(metacells, stored.rows, row_donors, floors.min_donor_count, neighbors[:shared_count])
+    linkable_values, shifts = _average_features(
+        source, normalization, projection, backgrounds, linkable_indices, membership, workers
+    )
+    store_arrays(linkable_values=linkable_values, metacell_components=(centroids + shifts).astype(np.float32))
     description = Description(
         side=options.side,
         value_scale=value_scale,
-        empty_cell_count=len(empty_cells),
-        min_metacell_size=int(np.diff(partition.offsets).min()),
-        min_metacell_donors=0 if donors is None else int(count_donors(partition, donors).min()),
+        empty_cell_count=cells.empty_count,
+        min_metacell_size=int(np.diff(partition.offsets)[:shared_count].min()),
+        min_metacell_donors=int(count_donors(partition, donors)[:shared_count].min()) if donor_names else 0,
         linkable_features=tuple(source.feature_names[index] for index in linkable_indices),
         checksums=checksums,
-        floors=Floors(options.min_metacell_size, options.min_metacell_donors),
-        shared_metacell_count=len(centroids),
-        source_hash=secret,
+        floors=floors,
+        shared_metacell_count=shared_count,
+        source_hash=source_hash,
         feature_names=source.feature_names,
         donor_names=donor_names,
     )
-    return description, secret
+    return description, hashlib.sha256(msgspec.json.encode(source.feature_names) + hashes.tobytes()).digest()

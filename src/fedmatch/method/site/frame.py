@@ -57,6 +57,7 @@ def _denoise_links(
 ) -> Array:
     """Mix two estimates of each link's signal: its mean on the graph, and its ridge regression on the components."""
     values = np.array([dataset.linkable_values[indices].sum(axis=0) for indices in features], np.float32)
+    values = values[:, : dataset.shared_metacell_count]
     # A few extreme meta-cells, such as antibody aggregates, would otherwise determine the scale.
     outlier_count = min(_OUTLIER_COUNT + values.shape[1] // _METACELLS_PER_OUTLIER, values.shape[1] // 4)
     limits = np.partition(values, [outlier_count, -1 - outlier_count], axis=1)[:, [outlier_count, -1 - outlier_count]]

@@ -214,12 +214,13 @@ class SiteModel:
         dataset, embedding = self._dataset, self._get_embedding(model)
         # First, because it may wait for the passes of other runs.
         compactness = compute_compactness(embedding, len(self._slot_order))
-        graph = Graph(dataset.metacell_components, dataset.neighbors, np.arange(len(self._slot_order)))
+        graph = Graph(dataset.metacell_components, dataset.neighbors, np.arange(len(dataset.neighbors)))
         sampled_metacells = self._slot_order[state["support_slots"]]
         support = graph.interpolate_values(
             sampled_metacells, state["support"] / SUPPORT_SCALE, 1.0, _INTERPOLATION_STEP_COUNT
         )
         support[support < state["min_support"][0] / SUPPORT_SCALE] = 0
+        support[dataset.shared_metacell_count :] = 1
         vectors = graph.smooth_rows(embedding.embed_components(self._dataset.metacell_components), EMBEDDING_OWN_WEIGHT)
         vectors[support == 0] = 0
         if self._selection is not None:

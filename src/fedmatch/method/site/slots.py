@@ -12,7 +12,7 @@ from fedmatch.protocol.versions import compute_spec_digest
 
 
 def compute_slot_order(dataset: SiteDataset, spec: Spec) -> Array:
-    """Return the meta-cell at each slot: a permutation that depends on `spec` and that only the site can compute."""
+    """Return the shared meta-cell at each slot: an order that depends on `spec` and only the site can compute."""
     key = hmac.digest(dataset.secret, b"slot order " + compute_spec_digest(spec).encode(), "sha256")
-    sort_keys = np.frombuffer(hashlib.shake_256(key).digest(8 * len(dataset.neighbors)), "<u8")
+    sort_keys = np.frombuffer(hashlib.shake_256(key).digest(8 * dataset.shared_metacell_count), "<u8")
     return np.argsort(sort_keys, kind="stable").astype(np.int32)

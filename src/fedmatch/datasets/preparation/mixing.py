@@ -1,0 +1,157 @@
+"""The donor floor: meta-cells that mix donors by construction, and the cells that no such meta-cell can hold.
+
+The cells are first split into regions of a few meta-cells. A region in which too few cells could be mixed belongs to a
+population of one or two donors and stays local, as do the surplus cells of a dominating donor. The other cells are
+dealt to the region's meta-cells donor by donor. See journal/prepare-donors.md.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from fedmatch.arrays import Array
+from fedmatch.datasets.floors import Floors, compute_donor_limit
+from fedmatch.datasets.preparation.blocks import compute_offsets
+from fedmatch.datasets.preparation.graph import DonorPenalty
+from fedmatch.datasets.preparation.partition import (
+    Partition,
+    fit_hyperplane,
+    partition_cells,
+    project_point,
+    select_smallest,
+)
+from fedmatch.datasets.preparation.workers import Workers
+from fedmatch.numerics.kernels import compile_kernel
+
+_METACELLS_PER_REGION = 6
+_MIN_MIXED_SHARE = 0.5
+"""A region stays local if the share of its cells that can be mixed is below this fraction of the whole dataset's."""
+
+
+class _Runs(NamedTuple):
+    """The cells, sorted by region and then by donor. A run holds one donor's cells in one region."""
+
+    cells: Array
+    offsets: Array
+    """The boundaries of the runs in `cells`."""
+    region_offsets: Array
+    """The boundaries of the regions in the runs."""
+
+
+@compile_kernel
+def _count_mixed_cells(run_sizes: Array, max_run_size: int) -> int:
+    total = 0
+    for size in run_sizes:
+        total += min(size, max_run_size)
+    return total
+
+
+@compile_kernel
+def _count_metacells(run_sizes: Array, region_offsets: Array, min_size: int, min_donor_count: int) -> Array:
+    """Return the most meta-cells within the floors that each region can form."""
+    counts = np.zeros(len(region_offsets) - 1, np.int64)
+    donor_limit = compute_donor_limit(min_size, min_donor_count)
+    for region in range(len(counts)):
+        sizes, count = run_sizes[region_offsets[region] : region_offsets[region + 1]], 1
+        while (
+            _count_mixed_cells(sizes, count * donor_limit) >= count * min_size
+            and _count_mixed_cells(sizes, count) >= count * min_donor_count
+        ):
+            count += 1
+        counts[region] = count - 1
+    return counts
+
+
+@compile_kernel
+def _move_distant_cells(points: Array, region_cells: Array, start: int, stop: int, kept_count: int) -> None:
+    """Reorder `region_cells[start:stop]` so that the `kept_count` nearest to the region's other cells come first."""
+    center, cells = np.zeros(points.shape[1], np.int64), region_cells[start:stop]
+    for index in range(len(region_cells)):
+        if not start <= index < stop:
+            for column in range(points.shape[1]):
+                center[column] += points[region_cells[index], column]
+    distances = np.zeros(len(cells), np.int64)
+    for column in range(points.shape[1]):
+        mean = center[column] // (len(region_cells) - len(cells))
+        for index in range(len(cells)):
+            difference = points[cells[index], column] - mean
+            distances[index] += difference * difference
+    select_smallest(distances, cells, kept_count)
+
+
+@compile_kernel
+def _deal_cells(points: Array, runs: _Runs, metacell_offsets: Array, min_donor_count: int, metacells: Array) -> None:
+    """Write the meta-cell of each mixed cell. Dealing in turn spreads every donor evenly over a region's meta-cells."""
+    direction, sums = np.empty(points.shape[1], np.int16), np.empty((2, points.shape[1]), np.int64)
+    for region in range(len(metacell_offsets) - 1):
+        count = metacell_offsets[region + 1] - metacell_offsets[region]
+        if count == 0:
+            continue
+        offsets = runs.offsets[runs.region_offsets[region] : runs.region_offsets[region + 1] + 1]
+        cells, run_sizes = runs.cells[offsets[0] : offsets[-1]], offsets[1:] - offsets[:-1]
+        size = len(cells) // count
+        while _count_mixed_cells(run_sizes, count * compute_donor_limit(size, min_donor_count)) < count * size:
+            size -= 1
+        max_run_size, dealt_count = count * compute_donor_limit(size, min_donor_count), 0
+        fit_hyperplane(points, cells, direction, sums)
+        keys = np.empty(len(cells), np.int64)
+        # Runs that cannot reach every meta-cell are dealt last and consecutively, so that they complement each other.
+        for step in range(2 * len(run_sizes)):
+            run = step % len(run_sizes)
+            if (run_sizes[run] >= count) != (step < len(run_sizes)):
+                continue
+            start, kept_count = offsets[run] - offsets[0], min(run_sizes[run], max_run_size)
+            stop = start + kept_count
+            if kept_count < run_sizes[run]:
+                _move_distant_cells(points, cells, start, start + run_sizes[run], kept_count)
+            for index in range(start, stop):
+                keys[index] = project_point(points, cells[index], direction)
+            for metacell in range(count):
+                share = kept_count // count + ((metacell - dealt_count) % count < kept_count % count)
+                if start + share < stop:
+                    select_smallest(keys[start:stop], cells[start:stop], share)
+                for index in range(start, start + share):
+                    metacells[cells[index]] = metacell_offsets[region] + metacell
+                start += share
+            dealt_count += kept_count
+
+
+def _find_runs(regions: Partition, donors: Array) -> _Runs:
+    keys = regions.get_metacells(len(donors)).astype(np.int64) << 32 | donors
+    cells = np.argsort(keys, kind="stable").astype(np.int32)
+    offsets = np.append(np.flatnonzero(np.diff(keys[cells], prepend=-1)), len(cells))
+    return _Runs(cells, offsets, np.searchsorted(offsets, regions.offsets))
+
+
+def compute_donor_penalty(donors: Array, min_donor_count: int) -> DonorPenalty:
+    """Return the preference for other donors' cells that makes denoising remove donor effects, not sharpen them.
+
+    It also blurs types whose donors differ, so it is strong only if the floor needs nearly every donor.
+    """
+    effective_donor_count = len(donors) ** 2 / int(np.square(np.bincount(donors)).sum())
+    ratio = min(1.0, min_donor_count / effective_donor_count) if min_donor_count > 1 else 0.0
+    return DonorPenalty(ratio * ratio, donors)
+
+
+def mix_donors(points: Array, donors: Array, max_metacell_count: int, floors: Floors, workers: Workers) -> Partition:
+    """Return meta-cells within `floors` of some rows of the int16 `points`; the rows that it omits stay local."""
+    min_size, min_donor_count = max(floors.min_cell_count, floors.min_donor_count), floors.min_donor_count
+    donor_sizes = np.bincount(donors)
+    overall_count = _count_metacells(donor_sizes, np.array([0, len(donor_sizes)]), min_size, min_donor_count)[0]
+    if overall_count == 0:
+        return Partition(np.zeros(0, np.int32), np.zeros(1, np.int64))
+    mixed_share = overall_count * min_size / len(donors)
+    metacell_count = min(max_metacell_count, len(donors) // min_size)
+    regions = partition_cells(points, metacell_count, min_size, workers, int(_METACELLS_PER_REGION / mixed_share))
+    runs = _find_runs(regions, donors)
+    counts = _count_metacells(np.diff(runs.offsets), runs.region_offsets, min_size, min_donor_count)
+    counts[counts * min_size < _MIN_MIXED_SHARE * mixed_share * np.diff(regions.offsets)] = 0
+    # The limit applies to the shared meta-cells alone, or their number would reveal the number of local cells.
+    if counts.sum() > max_metacell_count:
+        is_shared = counts > 0
+        extra_offsets = compute_offsets(counts - is_shared)
+        counts = is_shared + np.diff(extra_offsets * (max_metacell_count - is_shared.sum()) // extra_offsets[-1])
+    metacells = np.full(len(donors), -1, np.int32)
+    _deal_cells(points, runs, compute_offsets(counts), min_donor_count, metacells)
+    order = np.argsort(metacells, kind="stable")[np.count_nonzero(metacells < 0) :].astype(np.int32)
+    return Partition(order, compute_offsets(np.bincount(metacells[order])))

@@ -1,0 +1,92 @@
+import numpy as np
+import pytest
+
+from fedmatch.datasets.preparation.pooling import pool_features
+from fedmatch.datasets.sources.formats import open_source
+from tests.datasets.preparation.fixtures import generate_counts, get_members, prepare_file, write_matrix
+
+CELL_COUNT = 3000
+RARE, SINGLE, PRIVATE, OUTLIER = range(4)
+DONORS = np.random.default_rng(2).integers(12, size=CELL_COUNT)
+
+
+def generate_values(feature_count=30):
+    """Return logarithms whose first features are in 2% of the cells, one cell, one donor, and noise with an outlier."""
+    generator = np.random.default_rng(1)
+    values = np.log1p(generate_counts(CELL_COUNT, feature_count)[0])
+    values[:, :4] = generator.uniform(1, 3, (CELL_COUNT, 4))
+    values[:, RARE] *= generator.random(CELL_COUNT) < 0.02
+    values[1:, SINGLE] = 0
+    values[DONORS != 0, PRIVATE] = 0
+    values[1:, OUTLIER] /= 1000
+    return values
+
+
+def prepare_values(directory, values, side="protein", **options):
+    path = write_matrix(directory, values, donor=DONORS.astype(str))
+    return prepare_file(path, side, donor_column="donor", **{"value_scale": "log"} | options)
+
+
+def list_pools(dataset, feature):
+    """Yield each distinct shared value of `feature` with the input rows of the meta-cells that have it."""
+    members, values = get_members(dataset), dataset.linkable_values[feature, : dataset.shared_metacell_count]
+    for value in np.unique(values):
+        yield value, np.concatenate([members[index] for index in np.flatnonzero(values == value)])
+
+
+@pytest.mark.parametrize("min_donor_count", [1, 3])
+@pytest.mark.parametrize("value_scale", ["log", "scaled"])
+def test_every_value_is_the_background_or_the_mean_of_a_valid_pool(tmp_path, value_scale, min_donor_count):
+    raw = generate_values()
+    values = (raw - raw.mean(axis=0)) / raw.std(axis=0) if value_scale == "scaled" else raw
+    dataset = prepare_values(tmp_path, values, value_scale=value_scale, min_metacell_donors=min_donor_count)
+    contributors = DONORS if min_donor_count > 1 else np.arange(CELL_COUNT)
+    pool_counts = np.zeros(4, int)
+    for feature in range(4):
+        for value, rows in list_pools(dataset, feature):
+            if value != dataset.feature_backgrounds[feature]:
+                pool_counts[feature] += 1
+                signals = np.bincount(contributors[rows], raw[rows, feature])
+                assert value == pytest.approx(values[rows, feature].mean(), abs=1e-5)
+                assert np.count_nonzero(signals) >= 3
+                assert signals.max() < 0.68 * signals.sum()
+    assert pool_counts[RARE] >= 5
+    assert pool_counts[SINGLE] == 0
+    assert (pool_counts[PRIVATE] == 0) == (min_donor_count > 1)
+    assert pool_counts[OUTLIER] > 200
+
+
+def test_pools_do_not_show_where_their_contributors_are(tmp_path):
+    values = generate_values(300)
+    dataset = prepare_values(tmp_path, values, "rna")
+    has_contributor = np.array([values[rows, RARE].any() for rows in get_members(dataset)])
+    assert has_contributor[dataset.linkable_values[RARE] > 0].mean() < 0.3  # It is 1 without pooling.
+
+
+def test_components_of_a_panel_hold_only_pooled_values(tmp_path):
+    values = generate_values()
+    dataset = prepare_values(tmp_path, values)
+    design = np.column_stack([dataset.metacell_components, np.ones(dataset.metacell_count)])
+
+    def compute_residual_share(target):
+        return np.linalg.lstsq(design, target)[1][0] / (len(target) * target.var())
+
+    assert compute_residual_share(dataset.linkable_values[-1]) < 0.05
+    assert compute_residual_share(np.array([values[rows, OUTLIER].mean() for rows in get_members(dataset)])) > 0.6
+
+
+@pytest.mark.parametrize("min_donor_count", [1, 3])
+def test_any_selection_of_features_gets_the_linkable_values(tmp_path, monkeypatch, min_donor_count):
+    values = generate_values(300)
+    dataset = prepare_values(tmp_path, values, "rna", min_metacell_donors=min_donor_count)
+    monkeypatch.setattr("fedmatch.datasets.preparation.pooling._MAX_TOTALS_BYTES", 30_000)
+    with open_source(dataset.source_path, "rna") as source:
+        actual = pool_features(dataset, source, np.array([3, 77, 0]), thread_count=2)
+    np.testing.assert_array_equal(actual[[0, 2]], dataset.linkable_values[[3, 0], : dataset.shared_metacell_count])
+
+
+def test_extra_genes_change_no_other_value(tmp_path):
+    values = generate_values(300)
+    plain, extended = (prepare_values(tmp_path, values, "rna", extra_genes=genes) for genes in ((), ("FEATURE9",)))
+    assert plain.checksums["metacell_components"] == extended.checksums["metacell_components"]
+    np.testing.assert_array_equal(plain.linkable_values, extended.linkable_values[:4])
