@@ -1,15 +1,16 @@
-"""Layout of CSV and TSV files, shared by cell tables and links files. Standard library only."""
+"""Layout of CSV and TSV files, shared by cell tables, links files, panels and sample sheets. Standard library only."""
 
 import csv
 import gzip
+import io
 import re
 import statistics
 import zlib
-from collections.abc import Collection, Generator
+from collections.abc import Collection, Generator, Iterator
 from contextlib import closing
-from itertools import islice
+from itertools import islice, zip_longest
 from pathlib import Path
-from typing import NamedTuple
+from typing import IO, NamedTuple, cast
 
 from fedmatch.errors import InputError
 
@@ -31,11 +32,15 @@ class Layout(NamedTuple):
     """The first data rows."""
 
 
+def open_binary(path: Path) -> IO[bytes]:
+    """Open `path`, which may be gzipped."""
+    return cast(IO[bytes], gzip.open(path)) if path.suffix.lower() == ".gz" else path.open("rb")
+
+
 def read_rows(path: Path, delimiter: str) -> Generator[Row]:
     """Yield the non-empty rows of the UTF-8 file `path`, which may be gzipped, with whitespace stripped from fields."""
-    open_file = gzip.open if path.suffix.lower() == ".gz" else open
     try:
-        with open_file(path, "rt", encoding="utf-8-sig", newline="") as file:
+        with io.TextIOWrapper(open_binary(path), encoding="utf-8-sig", newline="") as file:
             reader = csv.reader(file, delimiter=delimiter, skipinitialspace=True)
             for record in reader:
                 fields = [field.strip() for field in record]
@@ -71,8 +76,24 @@ def detect_layout(path: Path, required_columns: Collection[str] = ()) -> Layout:
     If the lower-case `required_columns` are given, the header is the first row that contains all of them.
     """
     layouts = [layout for delimiter in _DELIMITERS if (layout := _find_header(path, delimiter, required_columns))]
+    # Spaces also separate the words of any text, so they count only if they split every row alike.
+    if not layouts and (layout := _find_header(path, " ", required_columns)):
+        layouts = [layout] if len({len(row.fields) for row in layout.sample}) == 1 else []
     if not layouts:
         columns = f"the columns {' and '.join(required_columns)}" if required_columns else "column names"
-        raise InputError(f"{path} has no header row with {columns}, separated by commas, tabs, semicolons or '|'")
+        raise InputError(f"{path} has no header row with {columns}, separated by commas, tabs, semicolons or spaces")
     # Decimal commas make data rows look comma-separated, but never the header above them.
     return min(layouts, key=lambda layout: (layout.header.line_number, -len(layout.header.fields)))
+
+
+def read_records(path: Path, required_columns: Collection[str]) -> Iterator[tuple[int, dict[str, str]]]:
+    """Yield the line number and the named fields of each row, skipping comments and repetitions of the header."""
+    delimiter, (header_line, names), _ = detect_layout(path, required_columns)
+    if len(set(filter(None, names))) < len(list(filter(None, names))):
+        raise InputError(f"{path}, line {header_line}: the header repeats a column name")
+    for line_number, fields in read_rows(path, delimiter):
+        if line_number <= header_line or fields == names or (fields[0].startswith("#") and not any(fields[1:])):
+            continue
+        if any(fields[len(names) :]):
+            raise InputError(f"{path}, line {line_number}: {len(fields)} fields, but the header has {len(names)}")
+        yield line_number, {name: field for name, field in zip_longest(names, fields, fillvalue="") if name}

@@ -43,7 +43,7 @@ def test_invalid_links_file_names_the_cause(tmp_path, content, message):
 
 def test_built_in_links_use_the_spelling_of_the_datasets():
     markers = ["pd1", "HLA.DR", "CD3-1", "VISTA", "CD19", "znf90", "Opal 520", "CD20"]
-    genes = ["ENSG00000188389.11", "HLA.DRA", "CD3E", "CD3E (2)", "C10orf54", "GRCh38_CD19", "ZNF90", "ACTB"]
+    genes = ["ENSG00000188389.11", "HLA.DRA", "CD3E", "CD3E (2)", "C10orf54", "GRCh38_CD19", "ZNF90", "RPL7"]
     resolved = resolve_links(markers, genes, None)
     assert resolved.links == (
         Link("CD19", ("GRCh38_CD19",)),

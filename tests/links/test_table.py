@@ -4,7 +4,8 @@ from pathlib import Path
 import pytest
 
 from fedmatch.links import table
-from fedmatch.links.table import find_marker, get_linkable_genes, load_genes, load_markers, normalize_marker_name
+from fedmatch.links.channels import find_marker
+from fedmatch.links.table import get_linkable_genes, load_genes, load_markers, normalize_marker_name
 
 
 @pytest.mark.parametrize(

@@ -1,39 +1,16 @@
-"""The `site inspect` command, and the reader options that it shares with the commands that prepare a file."""
+"""The `site inspect` command."""
 
 from collections.abc import Collection
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import Annotated
 
 import msgspec
 import typer
 
+from fedmatch.cli import source_options
 from fedmatch.protocol.spec import Side
 
 _MAX_LISTED_NAMES = 60
-_PANEL = "Reading the file"
-
-LayerOption = Annotated[
-    str | None,
-    typer.Option("--layer", help="h5ad layer to read instead of X; 'raw' for raw.X.", rich_help_panel=_PANEL),
-]
-CompartmentOption = Annotated[
-    Literal["cell", "nucleus", "cytoplasm", "membrane"] | None,
-    typer.Option("--compartment", help="Compartment to read; by default the first available.", rich_help_panel=_PANEL),
-]
-DecimalMarkOption = Annotated[
-    Literal[".", ","] | None,
-    typer.Option("--decimal-mark", help="Decimal mark of a text table, if it is ambiguous.", rich_help_panel=_PANEL),
-]
-IdColumnOption = Annotated[
-    str | None, typer.Option("--id-column", help="Table column with the cell ids.", rich_help_panel=_PANEL)
-]
-DropFeatureOption = Annotated[
-    list[str] | None, typer.Option("--drop-feature", help="Feature to ignore; repeatable.", rich_help_panel=_PANEL)
-]
-KeepFeatureOption = Annotated[
-    list[str] | None,
-    typer.Option("--keep-feature", help="Dropped column to use as a feature; repeatable.", rich_help_panel=_PANEL),
-]
 
 
 def _format_names(names: Collection[str]) -> str:
@@ -43,15 +20,23 @@ def _format_names(names: Collection[str]) -> str:
 
 
 def inspect_file(
-    file: Annotated[Path, typer.Argument(help="h5ad, 10x HDF5, Matrix Market, CSV, TSV, Parquet or FCS.")],
+    paths: source_options.Files = None,
     side: Annotated[Side | None, typer.Option(help="Read antibodies or genes; inferred by default.")] = None,
     as_json: Annotated[bool, typer.Option("--json", help="Print one JSON object with complete lists.")] = False,
-    layer: LayerOption = None,
-    compartment: CompartmentOption = None,
-    decimal_mark: DecimalMarkOption = None,
-    id_column: IdColumnOption = None,
-    drop_features: DropFeatureOption = None,
-    keep_features: KeepFeatureOption = None,
+    draft_path: Annotated[
+        Path | None, typer.Option("--write-panel", metavar="CSV", help="Write the role of each column to a new file.")
+    ] = None,
+    layer: source_options.Layer = None,
+    compartment: source_options.Compartment = None,
+    decimal_mark: source_options.DecimalMark = None,
+    id_column: source_options.IdColumn = None,
+    drop_features: source_options.DropFeatures = None,
+    keep_features: source_options.KeepFeatures = None,
+    panel_path: source_options.PanelPath = None,
+    exclusions: source_options.Exclusions = None,
+    min_counts: source_options.MinCounts = None,
+    sheet_path: source_options.SheetPath = None,
+    name_pattern: source_options.NamePattern = None,
 ) -> None:
     """Show how a file is understood: cells, features, value scale, dropped columns and built-in links.
 
@@ -67,18 +52,26 @@ def inspect_file(
     from rich.table import Table
 
     from fedmatch.datasets.inspection import inspect_source
+    from fedmatch.datasets.sources.panel import write_panel
+    from fedmatch.datasets.sources.samples import collect_samples
 
-    with Console(stderr=True).status("Reading the file"):
-        result = inspect_source(
-            file,
-            side,
-            layer=layer,
-            compartment=compartment,
-            decimal_mark=decimal_mark,
-            id_column=id_column,
-            drop_features=drop_features or (),
-            keep_features=keep_features or (),
-        )
+    path, samples = collect_samples(paths or (), sheet_path, name_pattern)
+    source = source_options.create_source_options(
+        layer=layer,
+        compartment=compartment,
+        decimal_mark=decimal_mark,
+        id_column=id_column,
+        drop_features=drop_features,
+        keep_features=keep_features,
+        panel_path=panel_path,
+        exclusions=exclusions,
+        min_counts=min_counts,
+        samples=samples,
+    )
+    with Console(stderr=True).status("Reading"), source_options.draft_panel_on_error(source, draft_path):
+        result, columns = inspect_source(path, side, source)
+    if draft_path is not None:
+        write_panel(draft_path, columns, source.get_marker_genes())
     if as_json:
         typer.echo(msgspec.json.encode(result))
         return

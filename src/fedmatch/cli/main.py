@@ -1,5 +1,6 @@
 """The `fedmatch` command. Each command imports its heavy modules itself, so that short commands start quickly."""
 
+import io
 import os
 import sys
 from typing import Annotated
@@ -8,6 +9,7 @@ import typer
 
 from fedmatch.cli import backup, certs, cluster, dashboard, match, node, run, serve, simulate, site
 from fedmatch.cli.exit_codes import ExitCode, get_exit_code
+from fedmatch.cli.run_options import SingleValueCommand
 from fedmatch.cli.signals import install_signal_handlers
 from fedmatch.errors import FedmatchError
 from fedmatch.protocol.spec import ALGORITHM_VERSION
@@ -34,6 +36,17 @@ app.add_typer(cluster.app, name="cluster")
 app.add_typer(certs.app, name="certs")
 
 
+def _reject_repeated_options(group: typer.Typer) -> None:
+    for command in group.registered_commands:
+        command.cls = SingleValueCommand
+    for subgroup in group.registered_groups:
+        assert subgroup.typer_instance is not None
+        _reject_repeated_options(subgroup.typer_instance)
+
+
+_reject_repeated_options(app)
+
+
 def _print_version(is_requested: bool) -> None:
     if is_requested:
         from importlib.metadata import version
@@ -56,6 +69,9 @@ def main() -> None:
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     # Huge pages inflate the heap, and a virtual machine is slow to provide new ones; see journal/speed-sites.md.
     os.environ.setdefault("NUMPY_MADVISE_HUGEPAGE", "0")
+    # Column names may hold characters that the terminal's encoding lacks.
+    if isinstance(sys.stdout, io.TextIOWrapper):
+        sys.stdout.reconfigure(errors="backslashreplace")
     install_signal_handlers()
     try:
         app(prog_name="fedmatch")

@@ -6,12 +6,10 @@ from typing import Annotated
 
 import typer
 
-from fedmatch.cli import inspect
+from fedmatch.cli import source_options
 from fedmatch.cli.options import (
     DEFAULT_METACELL_COUNT,
-    GeneList,
     JsonFlag,
-    LabelColumn,
     LinksPath,
     MetacellCount,
     SampleSize,
@@ -22,13 +20,22 @@ from fedmatch.cli.options import (
     print_links,
 )
 from fedmatch.cli.progress import show_progress
+from fedmatch.cli.run_options import AcceptInconclusive, ProteinWhere, RnaWhere
 from fedmatch.cli.site import ValueScaleOption
 from fedmatch.protocol.spec import DEFAULT_SAMPLE_SIZE
 from fedmatch.system import PARENT_PID_VARIABLE
 
 EPILOG = "Example: fedmatch match --protein codex.csv --rna rna.h5ad --output matched --transfer-label cell_type"
 
-_LayerOption = Annotated[str | None, typer.Option(help="h5ad layer to read instead of X; 'raw' for raw.X.")]
+_LayerOption = Annotated[str | None, typer.Option(help=source_options.LAYER_HELP)]
+_Exclusions = Annotated[list[str] | None, typer.Option(metavar="COLUMN=V1,V2", help=source_options.EXCLUDE_HELP)]
+_LabelColumns = Annotated[
+    list[str] | None,
+    typer.Option("--transfer-label", metavar="COLUMN", help="An annotation column to transfer; repeatable."),
+]
+_GeneLists = Annotated[
+    list[str] | None, typer.Option("--impute-genes", metavar="A,B", help="Genes to impute onto the protein cells.")
+]
 
 
 def match_datasets(
@@ -36,59 +43,71 @@ def match_datasets(
     rna_path: Annotated[Path, typer.Option("--rna", help="The RNA dataset.")],
     output_directory: Annotated[Path, typer.Option("--output", help="For protein.h5ad, rna.h5ad and run.json.")],
     links_path: LinksPath = None,
-    label_column: LabelColumn = None,
-    genes: GeneList = None,
+    label_columns: _LabelColumns = None,
+    genes: _GeneLists = None,
     shard_count: Annotated[int, typer.Option("--shards", min=1, max=64, help="Shard processes.")] = 1,
     seed: Seed = 0,
     sample_size: SampleSize = str(DEFAULT_SAMPLE_SIZE),
     metacell_count: MetacellCount = DEFAULT_METACELL_COUNT,
+    protein_where: ProteinWhere = None,
+    rna_where: RnaWhere = None,
+    accept_inconclusive: AcceptInconclusive = False,
+    protein_exclude: _Exclusions = None,
+    rna_exclude: _Exclusions = None,
     protein_scale: ValueScaleOption = None,
     rna_scale: ValueScaleOption = None,
     protein_layer: _LayerOption = None,
     rna_layer: _LayerOption = None,
-    compartment: inspect.CompartmentOption = None,
-    decimal_mark: inspect.DecimalMarkOption = None,
-    id_column: inspect.IdColumnOption = None,
-    drop_features: inspect.DropFeatureOption = None,
-    keep_features: inspect.KeepFeatureOption = None,
+    compartment: source_options.Compartment = None,
+    decimal_mark: source_options.DecimalMark = None,
+    id_column: source_options.IdColumn = None,
+    drop_features: source_options.DropFeatures = None,
+    keep_features: source_options.KeepFeatures = None,
+    panel_path: source_options.PanelPath = None,
+    min_counts: source_options.MinCounts = None,
     as_json: JsonFlag = False,
 ) -> None:
     """Match two files that you hold, on site, server and shard processes that this command starts and stops.
 
     --transfer-label sends the column from each file that has it to the other one.
 
-    --compartment, --id-column, --drop-feature and --keep-feature apply to the protein file.
+    --compartment, --id-column, --drop-feature, --keep-feature and --panel apply to the protein file, and
+    --min-counts to the RNA file.
     """
+    from fedmatch.datasets.options import PrepareOptions
     from fedmatch.deploy.match import match_files
-    from fedmatch.site.storage.catalog import create_options
 
     os.environ[PARENT_PID_VARIABLE] = str(os.getpid())  # The nodes then also stop after a SIGKILL of this process.
-    protein_source = {
-        "layer": protein_layer,
-        "compartment": compartment,
-        "decimal_mark": decimal_mark,
-        "id_column": id_column,
-        "drop_features": drop_features,
-        "keep_features": keep_features,
-    }
-    rna_source = {"layer": rna_layer, "decimal_mark": decimal_mark}
-
-    with show_progress() as report_progress:
+    protein_source = source_options.create_source_options(
+        layer=protein_layer,
+        compartment=compartment,
+        decimal_mark=decimal_mark,
+        id_column=id_column,
+        drop_features=drop_features,
+        keep_features=keep_features,
+        panel_path=panel_path,
+        exclusions=protein_exclude,
+    )
+    rna_source = source_options.create_source_options(
+        layer=rna_layer, decimal_mark=decimal_mark, exclusions=rna_exclude, min_counts=min_counts
+    )
+    with show_progress() as report_progress, source_options.draft_panel_on_error(protein_source):
         plan, status, value_scales = match_files(
             {"protein": protein_path, "rna": rna_path},
             {
-                "protein": create_options(
-                    "protein", protein_source, metacell_count=metacell_count, value_scale=protein_scale
-                ),
-                "rna": create_options("rna", rna_source, metacell_count=metacell_count, value_scale=rna_scale),
+                "protein": PrepareOptions("protein", metacell_count, value_scale=protein_scale, source=protein_source),
+                "rna": PrepareOptions("rna", metacell_count, value_scale=rna_scale, source=rna_source),
             },
             output_directory,
             links_path=links_path,
-            label_column=label_column,
-            imputed_genes=() if genes is None else parse_genes(genes),
+            label_columns=tuple(dict.fromkeys(label_columns or ())),
+            imputed_genes=() if genes is None else parse_genes(",".join(genes)),
             shard_count=shard_count,
             seed=seed,
             sample_size=parse_sample_size(sample_size),
+            accept_inconclusive=accept_inconclusive,
+            protein_where=protein_where,
+            rna_where=rna_where,
             report_progress=report_progress,
         )
     for side, value_scale in value_scales.items():

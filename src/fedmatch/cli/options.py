@@ -1,5 +1,6 @@
 """Options and output that several commands share."""
 
+import re
 import sys
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Literal
@@ -23,7 +24,7 @@ ClusterDirectory = Annotated[
 ]
 RunIdArgument = Annotated[str, typer.Argument(metavar="RUN_ID", help="The id that `run submit` printed.")]
 JsonFlag = Annotated[bool, typer.Option("--json", help="Print JSON.")]
-Seed = Annotated[int, typer.Option(min=0, help="Equal inputs and seeds give an identical result.")]
+Seed = Annotated[int, typer.Option(min=0, max=2**63 - 1, help="Equal inputs and seeds give an identical result.")]
 SampleSize = Annotated[str, typer.Option(metavar="N|all", help="Meta-cells per site in the early rounds.")]
 LinksPath = Annotated[
     Path | None, typer.Option("--links", help="CSV with the columns protein,gene. Default: the built-in table.")
@@ -36,13 +37,14 @@ GeneList = Annotated[
     str | None, typer.Option("--impute-genes", metavar="A,B", help="Genes to impute onto the protein cells.")
 ]
 DEFAULT_METACELL_COUNT = 60_000
+_MIN_SAMPLE_SIZE = 100
 
 
 def parse_sample_size(text: str) -> int | Literal["all"]:
     if text.lower() == "all":
         return "all"
-    if not text.isdecimal():
-        raise InputError(f"--sample-size must be a number or 'all', got {text!r}")
+    if not re.fullmatch(r"[0-9]{1,9}", text) or int(text) < _MIN_SAMPLE_SIZE:
+        raise InputError(f"--sample-size must be 'all' or a number from {_MIN_SAMPLE_SIZE} to 999999999, got {text!r}")
     return int(text)
 
 

@@ -5,7 +5,7 @@ from typing import Annotated, Literal
 
 import typer
 
-from fedmatch.cli import governance, inspect, serve
+from fedmatch.cli import governance, inspect, serve, source_options
 from fedmatch.cli.options import (
     DEFAULT_METACELL_COUNT,
     MetacellCount,
@@ -13,6 +13,7 @@ from fedmatch.cli.options import (
     RunIdArgument,
 )
 from fedmatch.cli.progress import show_progress
+from fedmatch.errors import PolicyError
 from fedmatch.protocol.spec import Side
 from fedmatch.system import count_cores
 
@@ -31,38 +32,64 @@ ValueScaleOption = Annotated[
 
 @app.command("prepare", epilog="Example: fedmatch site prepare rna.h5ad --directory site --side rna --name pbmc")
 def prepare_file(
-    path: Annotated[Path, typer.Argument(metavar="FILE", help="The source. Keep it: recovery reads it again.")],
     directory: NodeDirectory,
     side: Annotated[Side, typer.Option(help="What the file measures.")],
     name: Annotated[str, typer.Option(help="The dataset's name: lower-case letters, digits and hyphens.")],
+    paths: source_options.Files = None,
     metacell_count: MetacellCount = DEFAULT_METACELL_COUNT,
     donor_column: Annotated[str | None, typer.Option(help="The column that identifies each cell's donor.")] = None,
     correct_donors: Annotated[
         bool, typer.Option("--correct-donors", help="Remove each donor's offset; for strong batch effects.")
     ] = False,
     value_scale: ValueScaleOption = None,
-    layer: inspect.LayerOption = None,
-    compartment: inspect.CompartmentOption = None,
-    decimal_mark: inspect.DecimalMarkOption = None,
-    id_column: inspect.IdColumnOption = None,
-    drop_features: inspect.DropFeatureOption = None,
-    keep_features: inspect.KeepFeatureOption = None,
+    layer: source_options.Layer = None,
+    compartment: source_options.Compartment = None,
+    decimal_mark: source_options.DecimalMark = None,
+    id_column: source_options.IdColumn = None,
+    drop_features: source_options.DropFeatures = None,
+    keep_features: source_options.KeepFeatures = None,
+    panel_path: source_options.PanelPath = None,
+    exclusions: source_options.Exclusions = None,
+    min_counts: source_options.MinCounts = None,
+    sheet_path: source_options.SheetPath = None,
+    name_pattern: source_options.NamePattern = None,
     links_path: Annotated[
         Path | None, typer.Option("--links", help="CSV whose genes stay linkable, besides those of the built-in table.")
     ] = None,
     thread_count: Annotated[int | None, typer.Option("--threads", min=1, help="Default: all cores.")] = None,
 ) -> None:
-    """Reduce a file to meta-cells that meet the policy's floors. The policy decides whether it is published."""
+    """Reduce files to meta-cells that meet the policy's floors. The policy decides whether they are published.
+
+    Keep the files: releases and recovery read them again.
+    """
+    from fedmatch.datasets.options import PrepareOptions
+    from fedmatch.datasets.sources.samples import collect_samples
     from fedmatch.links.resolve import read_links
     from fedmatch.site.governance.policy import Policy, load_policy
-    from fedmatch.site.storage.catalog import create_options, register_dataset
+    from fedmatch.site.storage.catalog import register_dataset
     from fedmatch.site.storage.layout import load_layout
 
     layout = load_layout(directory)
-    policy = load_policy(layout.policy_path) if layout.policy_path.exists() else Policy()
+    try:
+        policy = load_policy(layout.policy_path) if layout.policy_path.exists() else Policy()
+    except PolicyError as error:
+        raise PolicyError(f"{layout.policy_path} is invalid: {str(error.__cause__).replace('`$.', '`')}") from error
     rules = policy.get_rules(name)
     rules.check_donor_column(donor_column)
-    options = create_options(
+    path, samples = collect_samples(paths or (), sheet_path, name_pattern)
+    source = source_options.create_source_options(
+        layer=layer,
+        compartment=compartment,
+        decimal_mark=decimal_mark,
+        id_column=id_column,
+        drop_features=drop_features,
+        keep_features=keep_features,
+        panel_path=panel_path,
+        exclusions=exclusions,
+        min_counts=min_counts,
+        samples=samples,
+    )
+    options = PrepareOptions(
         side,
         metacell_count=metacell_count,
         min_metacell_size=rules.min_metacell_size,
@@ -71,20 +98,13 @@ def prepare_file(
         correct_donors=correct_donors,
         value_scale=value_scale,
         extra_genes=tuple(gene for _, gene in read_links(links_path)) if links_path else (),
-        source={
-            "layer": layer,
-            "compartment": compartment,
-            "decimal_mark": decimal_mark,
-            "id_column": id_column,
-            "drop_features": drop_features,
-            "keep_features": keep_features,
-        },
+        source=source,
     )
-    with show_progress() as report_progress:
+    with show_progress() as report_progress, source_options.draft_panel_on_error(source):
         registration = register_dataset(
             layout,
             name,
-            str(path.absolute()),
+            str(path),
             options,
             thread_count=thread_count or count_cores(),
             report_progress=report_progress,

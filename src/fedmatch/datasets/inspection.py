@@ -1,5 +1,6 @@
 """A description of how an input file is interpreted, before it is prepared."""
 
+from collections.abc import Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -8,9 +9,10 @@ import msgspec
 from fedmatch.datasets.options import PrepareOptions
 from fedmatch.datasets.sources.base import SourceOptions, ValueScale
 from fedmatch.datasets.sources.formats import open_source
+from fedmatch.datasets.sources.panel import ColumnReport
 from fedmatch.datasets.sources.scale import infer_value_scale
-from fedmatch.links.resolve import resolve_links, select_linkable_genes
-from fedmatch.links.table import get_linkable_genes
+from fedmatch.links.channels import identify_channels
+from fedmatch.links.resolve import select_linkable_genes
 from fedmatch.protocol.spec import Side
 
 _EXAMPLE_CELL_COUNT = 3
@@ -37,26 +39,36 @@ class Inspection(msgspec.Struct, frozen=True):
 class SourceNames(NamedTuple):
     features: tuple[str, ...]
     columns: tuple[str, ...]
-    has_shared_label: bool
-    """Whether the label column exists and enough cells share one of its values for a release."""
+    shared_labels: tuple[str, ...]
+    """The label columns that exist, and in which enough cells share a value for a release."""
 
 
-def read_source_names(path: Path, options: PrepareOptions, label_column: str | None) -> SourceNames:
+def read_source_names(path: Path, options: PrepareOptions, label_columns: Sequence[str]) -> SourceNames:
     with open_source(path, options.side, options.source) as source:
-        has_shared_label = False
-        if label_column is not None and label_column in source.column_names:
-            has_shared_label = bool(
-                (source.read_column(label_column).value_counts() >= options.min_metacell_size).any()
-            )
-        return SourceNames(source.feature_names, source.column_names, has_shared_label)
+        shared_labels = tuple(
+            column
+            for column in label_columns
+            if column in source.column_names
+            and (source.read_column(column).value_counts() >= options.min_metacell_size).any()
+        )
+        return SourceNames(source.feature_names, source.column_names, shared_labels)
 
 
-def inspect_source(path: Path, side: Side | None, **options: object) -> Inspection:
-    """Describe the file `path`. `options` are fields of `SourceOptions`."""
-    with open_source(path, side, msgspec.convert(options, SourceOptions)) as source:
-        is_protein = source.side == "protein"
-        resolved = resolve_links(source.feature_names if is_protein else (), sorted(get_linkable_genes()), None)
-        return Inspection(
+def _list_links(markers: Sequence[str], marker_genes: dict[str, tuple[str, ...]]) -> dict[str, tuple[str, ...]]:
+    """Return the human genes of each marker, or its mouse genes if it has no others."""
+    links = {
+        name: marker_genes.get(name, marker.genes or marker.mouse_genes if marker else ())
+        for name, (marker, _, _) in zip(markers, identify_channels(markers), strict=True)
+    }
+    return {name: tuple(sorted(links[name])) for name in sorted(links) if links[name]}
+
+
+def inspect_source(path: Path, side: Side | None, options: SourceOptions) -> tuple[Inspection, list[ColumnReport]]:
+    """Describe the source `path` and each of its columns."""
+    with open_source(path, side, options) as source:
+        markers = source.feature_names if source.side == "protein" else ()
+        links = _list_links(markers, options.get_marker_genes())
+        inspection = Inspection(
             format=source.format_name,
             side=source.side,
             cell_count=source.cell_count,
@@ -67,7 +79,8 @@ def inspect_source(path: Path, side: Side | None, **options: object) -> Inspecti
             first_cell_names=source.read_cell_names()[:_EXAMPLE_CELL_COUNT].to_pylist(),
             has_coordinates=source.read_coordinates() is not None,
             details=source.details,
-            links={link.protein: link.genes for link in resolved.links},
-            unlinked_markers=resolved.unlinked_markers,
-            linkable_genes=[] if is_protein else select_linkable_genes(source.feature_names, ()),
+            links=links,
+            unlinked_markers=tuple(marker for marker in markers if marker not in links),
+            linkable_genes=[] if markers else select_linkable_genes(source.feature_names, ()),
         )
+        return inspection, source.describe_columns()

@@ -23,8 +23,6 @@ from fedmatch.system import count_cores
 from fedmatch.transport.config import NodeConfig
 
 _POLL_SECONDS = 0.25
-_MAX_PANEL_SIZE = 1000
-"""More features than any antibody panel has."""
 
 
 def match_files(
@@ -33,7 +31,7 @@ def match_files(
     output_directory: Path,
     *,
     links_path: Path | None,
-    label_column: str | None = None,
+    label_columns: tuple[str, ...] = (),
     imputed_genes: tuple[str, ...] = (),
     shard_count: int,
     seed: int,
@@ -59,7 +57,7 @@ def match_files(
         try:
             # These start while the files are prepared. Further shards start later, from numba's cache.
             cluster.start_processes(["server-1", "shard-1", *SIDES])
-            genes, label_senders = _check_names(paths, options, requested, label_column, imputed_genes, filters)
+            genes, label_senders = _check_names(paths, options, requested, label_columns, imputed_genes, filters)
             options = {**options, "rna": msgspec.structs.replace(options["rna"], extra_genes=genes)}
             value_scales = {side: _prepare_site(cluster, paths[side], options[side], report_progress) for side in SIDES}
             cluster.start_processes()
@@ -81,9 +79,9 @@ def match_files(
                 cluster.check_processes()
             if status.state != "succeeded":
                 raise RunError(f"the run is {status.state}: {status.reason}")
-            for side in label_senders:
+            for side, label_column in label_senders:
                 on_progress = partial(report_progress, f"{side}: Transferring labels")
-                client.transfer_labels(plan.run_id, str(label_column), sender=side, on_progress=on_progress)
+                client.transfer_labels(plan.run_id, label_column, sender=side, on_progress=on_progress)
             if imputed_genes:
                 client.impute_genes(plan.run_id, imputed_genes, on_progress=partial(report_progress, "Imputing genes"))
         finally:
@@ -107,42 +105,34 @@ def _check_output_directory(output_directory: Path, paths: Mapping[Side, Path]) 
             raise InputError(f"the output would overwrite {path}; choose another output directory")
 
 
-def _check_sides(markers: tuple[str, ...], genes: tuple[str, ...]) -> None:
-    """Many markers are named like genes, so swapped files would otherwise find links and be normalised wrongly."""
-    if len(markers) > max(len(genes), _MAX_PANEL_SIZE):
-        raise InputError(
-            f"--protein and --rna seem to be swapped: the protein file has {len(markers)} features and the RNA file "
-            f"{len(genes)}"
-        )
-
-
 def _check_names(
     paths: Mapping[Side, Path],
     options: Mapping[Side, PrepareOptions],
     requested: list[tuple[str, str]] | None,
-    label_column: str | None,
+    label_columns: tuple[str, ...],
     imputed_genes: tuple[str, ...],
     filters: Mapping[Side, CellFilter | None],
-) -> tuple[tuple[str, ...], list[Side]]:
-    """Check all names before the long preparation. Return the linked genes and the sides that have `label_column`."""
+) -> tuple[tuple[str, ...], list[tuple[Side, str]]]:
+    """Check all names before the long preparation. Return the linked genes and each label column with its side."""
     from fedmatch.datasets.inspection import read_source_names
     from fedmatch.releases.aggregation import find_gene_indices
 
-    names = {side: read_source_names(paths[side], options[side], label_column) for side in SIDES}
+    names = {side: read_source_names(paths[side], options[side], label_columns) for side in SIDES}
     markers, genes = names["protein"].features, names["rna"].features
-    _check_sides(markers, genes)
     find_gene_indices(genes, imputed_genes)
     for side, cell_filter in filters.items():
         if cell_filter is not None and cell_filter.column not in names[side].columns:
             columns = ", ".join(names[side].columns) or "none"
             raise InputError(f"the {side} file has no annotation column {cell_filter.column!r}; it has: {columns}")
-    label_senders = [side for side in SIDES if names[side].has_shared_label]
-    if label_column is not None and not label_senders:
+    label_senders = [
+        (side, column) for column in label_columns for side in SIDES if column in names[side].shared_labels
+    ]
+    for label_column in set(label_columns) - {column for _, column in label_senders}:
         if any(label_column in names[side].columns for side in SIDES):
             raise InputError(f"no value of column {label_column!r} is shared by enough cells to be transferred")
         columns = "; ".join(f"the {side} file has {list(names[side].columns)}" for side in SIDES)
         raise InputError(f"neither file has the annotation column {label_column!r}: {columns}")
-    resolved = resolve_links(markers, genes, requested)
+    resolved = resolve_links(markers, genes, requested, options["protein"].source.get_marker_genes())
     if len(resolved.links) < MIN_LINK_COUNT:
         raise InputError(
             f"too few links: {len(resolved.links)} markers are linked to a gene, but at least {MIN_LINK_COUNT} are "

@@ -2,27 +2,29 @@
 
 import difflib
 import re
-from collections.abc import Iterable, Sequence
-from functools import cache
+from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 
 import msgspec
 
-from fedmatch.delimited import detect_layout, read_rows
+from fedmatch.delimited import read_records
 from fedmatch.errors import InputError
+from fedmatch.links.channels import identify_channels
+from fedmatch.links.measurements import parse_measurement
 from fedmatch.links.table import (
-    Gene,
-    find_marker,
     get_linkable_genes,
     get_marker,
-    load_genes,
+    index_genes,
+    infer_species,
     normalize_gene_name,
     normalize_marker_name,
 )
-from fedmatch.protocol.spec import Link
+from fedmatch.protocol.spec import MAX_LINK_COUNT, Link
 
 _COLUMNS = ("protein", "gene")
 _MAX_REPORTED_NAMES = 10
+_MAX_GENES_PER_LINK = 16
+_EMBEDDED_ENSEMBL_ID = re.compile(r"[-|: (]*(ENS[A-Z]*G\d{11})(-\d+)?[-|: )]*")
 
 
 class ResolvedLinks(msgspec.Struct, frozen=True):
@@ -30,19 +32,19 @@ class ResolvedLinks(msgspec.Struct, frozen=True):
     unlinked_markers: tuple[str, ...]
 
 
+def split_genes(field: str) -> tuple[str, ...]:
+    return tuple(gene.strip() for gene in re.split(r"[/|;,]", field) if gene.strip())
+
+
 def read_links(path: Path) -> list[tuple[str, str]]:
     """Return the (protein, gene) rows of a links file. A field that lists several genes yields a row for each."""
-    layout = detect_layout(path, _COLUMNS)
-    header = [name.lower() for name in layout.header.fields]
     links = []
-    for line_number, fields in read_rows(path, layout.delimiter):
-        if line_number <= layout.header.line_number or fields == layout.header.fields or fields[0].startswith("#"):
+    for line_number, fields in read_records(path, _COLUMNS):
+        if next(iter(fields.values())).startswith("#"):
             continue
-        if any(fields[len(header) :]):
-            raise InputError(f"{path}, line {line_number}: {len(fields)} fields, but the header has {len(header)}")
-        record = dict(zip(header, fields, strict=False))
+        record = {name.lower(): field for name, field in fields.items()}
         protein = record.get("protein", "")
-        genes = [gene.strip() for gene in re.split(r"[/|;,]", record.get("gene", "")) if gene.strip()]
+        genes = split_genes(record.get("gene", ""))
         if not (protein and genes):
             raise InputError(f"{path}, line {line_number}: the {'gene' if protein else 'protein'} field is empty")
         links += [(protein, gene) for gene in genes]
@@ -51,27 +53,28 @@ def read_links(path: Path) -> list[tuple[str, str]]:
     return links
 
 
-@cache
-def _index_table_genes() -> dict[str, Gene]:
-    return {
-        normalize_gene_name(name): gene
-        for gene in load_genes()
-        for name in (gene.symbol, gene.ensembl_id, *gene.former_symbols)
-    }
-
-
 class GeneIndex:
     """Looks up a dataset's genes by any spelling and, for genes of the table, by Ensembl id or former symbol."""
 
-    def __init__(self, genes: Iterable[str]) -> None:
+    def __init__(self, genes: Sequence[str]) -> None:
+        self.species = infer_species(genes)
+        self._table = index_genes(self.species)
         self._genes: dict[str, list[str]] = {}
         for gene in genes:
-            self._genes.setdefault(normalize_gene_name(gene), []).append(gene)
+            for key in self._get_keys(normalize_gene_name(gene)):
+                self._genes.setdefault(key, []).append(gene)
+
+    def _get_keys(self, name: str) -> set[str]:
+        """Return `name` and, if it was made unique by an Ensembl id or by a number (CD4-1), the original names."""
+        if match := _EMBEDDED_ENSEMBL_ID.search(name):
+            return {name, match[1], _EMBEDDED_ENSEMBL_ID.sub("", name)} - {""}
+        symbol = re.sub(r"-\d$", "", name)
+        return {name, symbol} if name not in self._table and symbol in self._table else {name}
 
     def find_genes(self, name: str) -> list[str]:
         """Return the features that measure the gene `name`; there are several if its symbol is duplicated."""
         names = [name]
-        if gene := _index_table_genes().get(normalize_gene_name(name)):
+        if gene := self._table.get(normalize_gene_name(name)):
             names += [gene.symbol, gene.ensembl_id, *gene.former_symbols]
         return next(filter(None, (self._genes.get(normalize_gene_name(name)) for name in names)), [])
 
@@ -80,13 +83,15 @@ def _find_markers(markers: Sequence[str], name: str) -> list[str]:
     """Return the features that `name` denotes, by the strictest comparison that finds any."""
     if name in markers:
         return [name]
-    if spellings := [marker for marker in markers if normalize_marker_name(marker) == normalize_marker_name(name)]:
-        return spellings
+    for spelling in map(normalize_marker_name, (name, parse_measurement(name).channel)):
+        if matches := [marker for marker in markers if normalize_marker_name(marker) == spelling]:
+            return matches
     table_marker = get_marker(name)
-    return [marker for marker in markers if find_marker(marker) == table_marker] if table_marker else []
+    channels = zip(markers, identify_channels(markers), strict=True)
+    return [marker for marker, channel in channels if channel.marker == table_marker] if table_marker else []
 
 
-def _describe_unknown_names(kind: str, names: Iterable[str], features: Sequence[str]) -> str:
+def describe_unknown_names(kind: str, names: Iterable[str], features: Sequence[str]) -> str:
     unknown_names = list(dict.fromkeys(names))
     descriptions = [
         repr(name)
@@ -104,8 +109,8 @@ def _link_requested(
     gene_index = GeneIndex(genes)
     found_markers = {name: _find_markers(markers, name) for name in dict(requested)}
     causes = [
-        _describe_unknown_names("markers", (name for name, found in found_markers.items() if not found), markers),
-        _describe_unknown_names("genes", (name for _, name in requested if not gene_index.find_genes(name)), genes),
+        describe_unknown_names("markers", (name for name, found in found_markers.items() if not found), markers),
+        describe_unknown_names("genes", (name for _, name in requested if not gene_index.find_genes(name)), genes),
     ]
     if any(causes):
         raise InputError(f"the links name features that the datasets do not offer; {'; '.join(filter(None, causes))}")
@@ -116,33 +121,54 @@ def _link_requested(
     return linked_genes
 
 
-def _link_built_in(markers: Sequence[str], genes: Sequence[str]) -> dict[str, set[str]]:
+def _link_built_in(
+    markers: Sequence[str], genes: Sequence[str], marker_genes: Mapping[str, Sequence[str]]
+) -> dict[str, set[str]]:
     gene_index, linked_genes = GeneIndex(genes), {}
-    for name in markers:
-        marker = find_marker(name)
-        # A marker outside the table is often named after its gene, but a former symbol may be a coincidence.
-        symbols = marker.genes if marker else [name] if normalize_gene_name(name) not in _index_table_genes() else []
+    for name, (marker, _, _) in zip(markers, identify_channels(markers), strict=True):
+        if name in marker_genes:
+            symbols = marker_genes[name]
+        elif marker:
+            symbols = marker.get_genes(gene_index.species)
+        else:
+            # A marker outside the table is often named after its gene, but a former symbol may be a coincidence.
+            symbols = () if normalize_gene_name(name) in index_genes(gene_index.species) else (name,)
         if found_genes := {gene for symbol in symbols for gene in gene_index.find_genes(symbol)}:
             linked_genes[name] = found_genes
     return linked_genes
 
 
 def resolve_links(
-    markers: Sequence[str], genes: Sequence[str], requested: list[tuple[str, str]] | None
+    markers: Sequence[str],
+    genes: Sequence[str],
+    requested: list[tuple[str, str]] | None,
+    marker_genes: Mapping[str, Sequence[str]] | None = None,
 ) -> ResolvedLinks:
-    """Link `markers` to `genes` as `requested`, or by the built-in table if it is None."""
-    linked_genes = _link_built_in(markers, genes) if requested is None else _link_requested(markers, genes, requested)
-    links = []
-    for marker in sorted(linked_genes):
-        try:
-            links.append(msgspec.convert((marker, sorted(linked_genes[marker])), Link))
-        except msgspec.ValidationError as error:
-            raise InputError(f"marker {marker!r} is linked to too many genes: {error}") from error
-    return ResolvedLinks(tuple(links), tuple(marker for marker in markers if marker not in linked_genes))
+    """Link `markers` to `genes` as `requested`; if it is None, by `marker_genes` and then by the built-in table."""
+    if requested is None:
+        linked_genes = _link_built_in(markers, genes, marker_genes or {})
+    else:
+        linked_genes = _link_requested(markers, genes, requested)
+    if len(linked_genes) > MAX_LINK_COUNT:
+        raise InputError(
+            f"too many links: {len(linked_genes)} markers are linked, but a run takes at most {MAX_LINK_COUNT}; "
+            "list fewer with --links"
+        )
+    for marker, found_genes in linked_genes.items():
+        if len(found_genes) > _MAX_GENES_PER_LINK:
+            raise InputError(
+                f"marker {marker!r} is linked to too many genes: {len(found_genes)}, but the limit is "
+                f"{_MAX_GENES_PER_LINK}"
+            )
+    return ResolvedLinks(
+        tuple(Link(marker, tuple(sorted(linked_genes[marker]))) for marker in sorted(linked_genes)),
+        tuple(marker for marker in markers if marker not in linked_genes),
+    )
 
 
 def select_linkable_genes(genes: Sequence[str], extra_genes: Iterable[str]) -> list[str]:
     """Return those of `genes` that are in the built-in table or in `extra_genes`, in their original order."""
     gene_index = GeneIndex(genes)
-    selected = {gene for name in (*get_linkable_genes(), *extra_genes) for gene in gene_index.find_genes(name)}
+    names = (*get_linkable_genes(gene_index.species), *extra_genes)
+    selected = {gene for name in names for gene in gene_index.find_genes(name)}
     return [gene for gene in genes if gene in selected]

@@ -1,13 +1,16 @@
-"""The built-in table of human markers and their genes, and the spellings under which both are recognised.
+"""The built-in table of markers and their human and mouse genes, and the spellings under which both are recognised.
 
-markers.csv is model-written. The Ensembl ids and former symbols in genes.csv are from Ensembl release 100 and HGNC.
+markers.csv is model-written. The Ensembl ids and the former human symbols are from Ensembl release 100 and HGNC.
 """
 
 import csv
 import re
+from collections.abc import Iterable
 from functools import cache
 from pathlib import Path
-from typing import NamedTuple
+from typing import Literal, NamedTuple
+
+Species = Literal["human", "mouse"]
 
 _GREEK_LETTERS = {
     "ALPHA": "A",
@@ -26,20 +29,19 @@ _GREEK_LETTERS = {
     "\N{GREEK CAPITAL LETTER LAMDA}": "LAMBDA",
 }
 _GREEK_LETTER = re.compile("|".join(_GREEK_LETTERS))
-# Beside a known name, these words mean that the antibody binds something else, or a state that RNA does not show.
-_EXCLUDING_WORDS = frozenset(
-    {"ISOTYPE", "ISO", "CONTROL", "CTRL", "P", "PHOSPHO", "CLEAVED", "RECEPTOR", "R", "LIGAND", "L", "TETRAMER"}
-)
-_ISOTYPE_CONTROL = re.compile(r"(mouse|rat|hamster|rabbit|goat)[\W_]*Ig", re.IGNORECASE)
-# Cadmium and erbium tags would otherwise be read as CD111 or ER.
-_METAL_TAG = re.compile(r"(?<![A-Za-z0-9])(Cd1(06|1[0-46])|Er[\W_]?1[67]\d)(Di|Dd)?(?=[\W_]+\w)|[\W_]Cd1(06|1[0-46])$")
-_GENE_DECORATION = re.compile(r"^(GRCH3[78]|HG19|HG38)[-_]+| \(\d+\)$")
+_GENE_DECORATION = re.compile(r"^(GRCH3[78]|HG19|HG38|MM10|MM39|GRCM3[89])[-_]+| \(\d+\)$")
 _ENSEMBL_ID = re.compile(r"(ENS[A-Z]*G\d{11})(\.\d+)?")
+_MOUSE_GENE = re.compile(r"(mm\d\d|GRCm3\d)[-_]|ENSMUSG|H2[-.]|(?!GRCh|.*orf\d)[A-Z][A-Z\d]*[a-z]")
+_GENE_FILES: dict[Species, str] = {"human": "genes.csv", "mouse": "mouse_genes.csv"}
 
 
 class Marker(NamedTuple):
     name: str
     genes: tuple[str, ...]
+    mouse_genes: tuple[str, ...]
+
+    def get_genes(self, species: Species) -> tuple[str, ...]:
+        return self.genes if species == "human" else self.mouse_genes
 
 
 class Gene(NamedTuple):
@@ -52,18 +54,23 @@ def _read_table(file_name: str) -> list[list[str]]:
     return list(csv.reader(Path(__file__).with_name(file_name).read_text("utf-8").splitlines()[1:]))
 
 
-def _split_words(name: str) -> list[str]:
-    return re.findall(r"[A-Z0-9]+", _GREEK_LETTER.sub(lambda match: _GREEK_LETTERS[match[0]], name.upper()))
+def _split_field(field: str) -> tuple[str, ...]:
+    return tuple(filter(None, field.split("|")))
 
 
-def _join_words(words: list[str]) -> str:
+def normalize_letters(name: str) -> str:
+    """Return `name` in upper case, with one Latin letter for each Greek one."""
+    return _GREEK_LETTER.sub(lambda match: _GREEK_LETTERS[match[0]], name.upper())
+
+
+def join_words(words: Iterable[str]) -> str:
     # Only a separator between digits is significant: CD3-1 is a CD3 clone, not CD31.
     return re.sub(r"(?<!\d)\.|\.(?!\d)", "", ".".join(words))
 
 
 def normalize_marker_name(name: str) -> str:
     """Return `name` without differences in case, punctuation and the spelling of Greek letters."""
-    return _join_words(_split_words(name))
+    return join_words(re.findall(r"[A-Z0-9]+", normalize_letters(name)))
 
 
 def normalize_gene_name(name: str) -> str:
@@ -77,55 +84,51 @@ def is_ensembl_id(name: str) -> bool:
     return _ENSEMBL_ID.fullmatch(normalize_gene_name(name)) is not None
 
 
+def infer_species(genes: Iterable[str]) -> Species:
+    """Mouse symbols are capitalised (Cd4), and human ones are in upper case (CD4)."""
+    return "mouse" if sum(1 if _MOUSE_GENE.match(gene) else -1 for gene in genes) > 0 else "human"
+
+
 @cache
-def load_genes() -> tuple[Gene, ...]:
+def load_genes(species: Species = "human") -> tuple[Gene, ...]:
     return tuple(
-        Gene(symbol, ensembl_id, tuple(filter(None, former_symbols.split("|"))))
-        for symbol, ensembl_id, former_symbols in _read_table("genes.csv")
+        Gene(symbol, ensembl_id, _split_field(former_symbols))
+        for symbol, ensembl_id, former_symbols in _read_table(_GENE_FILES[species])
     )
+
+
+@cache
+def index_genes(species: Species) -> dict[str, Gene]:
+    """Return the gene of each normalised symbol, former symbol and Ensembl id."""
+    return {
+        normalize_gene_name(name): gene
+        for gene in load_genes(species)
+        for name in (gene.symbol, gene.ensembl_id, *gene.former_symbols)
+    }
 
 
 @cache
 def load_markers() -> dict[str, Marker]:
     """Return the marker of each normalised name. A gene symbol is a name of its own product."""
     markers: dict[str, Marker] = {}
-    for names, genes in _read_table("markers.csv"):
-        marker = Marker(names.split("|")[0], tuple(genes.split("|")))
+    for names, genes, mouse_genes in _read_table("markers.csv"):
+        marker = Marker(names.split("|")[0], _split_field(genes), _split_field(mouse_genes))
         markers.update((normalize_marker_name(name), marker) for name in names.split("|"))
-    single_gene_markers = {marker.genes: marker for marker in reversed(markers.values())}
-    for gene in load_genes():
-        marker = single_gene_markers.get((gene.symbol,), Marker(gene.symbol, (gene.symbol,)))
-        markers.setdefault(normalize_marker_name(gene.symbol), marker)
+    rows = list(reversed(markers.values()))
+    mouse_symbols = {gene.symbol.upper(): (gene.symbol,) for gene in load_genes("mouse")}
+    for species in _GENE_FILES:
+        single_gene_markers = {marker.get_genes(species): marker for marker in rows}
+        for symbol, _, _ in load_genes(species):
+            product = Marker(symbol, (symbol,) if species == "human" else (), mouse_symbols.get(symbol.upper(), ()))
+            markers.setdefault(normalize_marker_name(symbol), single_gene_markers.get((symbol,), product))
     return markers
 
 
-def get_linkable_genes() -> frozenset[str]:
-    """Return the upper-case symbol of every gene in the table."""
-    return frozenset(gene.symbol for gene in load_genes())
+def get_linkable_genes(species: Species = "human") -> frozenset[str]:
+    """Return the symbol of every gene of `species` in the table."""
+    return frozenset(gene.symbol for gene in load_genes(species))
 
 
 def get_marker(name: str) -> Marker | None:
     """Return the marker of which the whole of `name` is a spelling."""
     return load_markers().get(normalize_marker_name(name))
-
-
-def find_marker(channel_name: str) -> Marker | None:
-    """Return the marker in `channel_name`, which may also hold a tag, a clone or a second name of the marker.
-
-    Returns None for unknown markers, for controls and for channels that name several different markers.
-    """
-    if marker := get_marker(channel_name):
-        return marker
-    if _ISOTYPE_CONTROL.search(channel_name):
-        return None
-    words, markers = _split_words(_METAL_TAG.sub("", channel_name)), []
-    while words:
-        for word_count in range(len(words), 0, -1):
-            if marker := load_markers().get(_join_words(words[:word_count])):
-                markers.append(marker)
-                break
-        if marker is None and words[0] in _EXCLUDING_WORDS:
-            return None
-        words = words[word_count:]
-    is_consistent = all(set(marker.genes) & set(markers[0].genes) for marker in markers)
-    return markers[0] if markers and is_consistent else None

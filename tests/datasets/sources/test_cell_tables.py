@@ -5,7 +5,7 @@ import numpy as np
 import pandas as pd
 import pytest
 
-from fedmatch.datasets.sources import table_files
+from fedmatch.datasets.sources import cell_tables
 from fedmatch.datasets.sources.formats import open_source
 from fedmatch.errors import InputError
 from tests.datasets.sources.reading import read_contents
@@ -71,7 +71,7 @@ def test_gzip_and_parquet_equal_plain_text(tmp_path):
 
 
 def test_rows_of_many_batches_stay_aligned(tmp_path, monkeypatch):
-    monkeypatch.setattr(table_files, "_TEXT_BLOCK_BYTES", 256)
+    monkeypatch.setattr(cell_tables, "_TEXT_BLOCK_BYTES", 256)
     rows = "".join(f"c{index},{index}.5,1,L{index}\n" + ",,,\n" * (index % 7 == 0) for index in range(500))
     path = write_table(tmp_path, "cell,CD3,CD4,label\n" + rows)
     contents = read_contents(path)
@@ -166,7 +166,9 @@ def test_ids_that_restart_in_each_image_are_prefixed(tmp_path):
 
 
 def test_integer_codes_among_intensities_are_annotations(tmp_path):
-    frame = pd.DataFrame(np.random.default_rng(0).random((60, 6)), columns=[*"ABCD", "CD3", "CD4"])
+    frame = pd.DataFrame(
+        np.random.default_rng(0).random((60, 6)), columns=["ITLN1", "pS6", "LAM", "Nephrin", "CD3", "CD4"]
+    )
     frame.assign(kmeans20=np.arange(60) % 20, CD8=0).to_csv(tmp_path / "cells.csv")
     with open_source(tmp_path / "cells.csv", "protein") as source:
         assert source.feature_names == (*frame.columns, "CD8")

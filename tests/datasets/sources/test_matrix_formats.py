@@ -189,7 +189,8 @@ def test_obs_written_by_anndata_0_7(tmp_path):
     path = write_h5ad(tmp_path)
     with h5py.File(path, "r+") as file:
         obs = file["obs"]
-        obs["_index"].attrs.clear()
+        del obs["_index"]
+        obs["_index"] = CELLS
         obs["label"], obs["__categories/label"] = [0, -1] * 30, ["B"]
         obs["label"].attrs["categories"] = obs["__categories/label"].ref
         obs.attrs.update({"encoding-version": "0.1.0", "column-order": ["label"]})
@@ -201,5 +202,5 @@ def test_obs_written_by_anndata_0_7(tmp_path):
 def test_table_options_are_refused_unless_they_cannot_change_the_result(tmp_path):
     path = write_h5ad(tmp_path)
     assert read_contents(path, "rna", decimal_mark=",") == EXPECTED
-    with pytest.raises(InputError, match="apply to cell tables"):
-        read_contents(path, compartment="nucleus")
+    with pytest.raises(InputError, match="applies to cell tables"):
+        read_contents(path, id_column="CD4")

@@ -108,6 +108,6 @@ def test_inspect_prints_json(shared_data, name, expected):
 
 def test_inspect_lists_links_and_dropped_columns(tmp_path):
     (tmp_path / "cells.csv").write_text("id,PD1,[bold]Novel,DAPI,CD4\n1,0.5,2,3,4\n")
-    output = " ".join(run_inspect(tmp_path / "cells.csv", "--drop-feature", "CD4").split())
+    output = " ".join(run_inspect(tmp_path / "cells.csv", "--drop-feature", "CD4", "--keep-feature", "*Novel").split())
     for expected in ("PD1 -> PDCD1", "unlinked markers [bold]Novel", "nuclear stain DAPI", "on request CD4"):
         assert expected in output

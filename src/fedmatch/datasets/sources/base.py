@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from abc import ABC, abstractmethod
 from contextlib import ExitStack
-from typing import TYPE_CHECKING, Literal, Self
+from typing import TYPE_CHECKING, Literal, NamedTuple, Self
 
 import msgspec
 
@@ -18,18 +18,64 @@ if TYPE_CHECKING:
 
 ValueScale = Literal["counts", "intensities", "log", "scaled"]
 Compartment = Literal["cell", "nucleus", "cytoplasm", "membrane"]
+Role = Literal["feature", "annotation", "id", "x", "y", "ignore", "unknown"]
+
+
+class PanelRow(msgspec.Struct, frozen=True):
+    """The role of one column, as the user states it."""
+
+    column: str
+    role: Role
+    marker: str = ""
+    """The name of the feature."""
+    genes: tuple[str, ...] | None = None
+    """The genes to link the marker to; None leaves that to the built-in table."""
+
+
+class Exclusion(msgspec.Struct, frozen=True):
+    """Cells to leave out: those whose annotation `column` has one of `values`."""
+
+    column: str
+    values: tuple[str, ...]
+
+
+class Sample(msgspec.Struct, frozen=True):
+    """One file of a source."""
+
+    path: str
+    """Relative to the source's directory."""
+    name: str
+    annotations: dict[str, str] = {}
+    """Values that all of its cells have, such as the donor."""
 
 
 class SourceOptions(msgspec.Struct, frozen=True):
     layer: str | None = None
-    """The h5ad layer to read instead of X; "raw" selects raw.X."""
+    """The matrix to read from an AnnData or MuData file."""
     compartment: Compartment | None = None
-    """The compartment to read from a table that has several. By default the first available, in the order above."""
+    """The compartment to read from a file that has several. By default the first available, in the order above."""
     decimal_mark: Literal[".", ","] | None = None
     id_column: str | None = None
     drop_features: tuple[str, ...] = ()
+    """Names or glob patterns."""
     keep_features: tuple[str, ...] = ()
-    """Columns to read as features although their names suggest a control channel or an annotation."""
+    """Names or glob patterns of columns to read as features although they seem to be controls or annotations."""
+    panel: tuple[PanelRow, ...] = ()
+    exclusions: tuple[Exclusion, ...] = ()
+    min_counts: int | None = None
+    """Leave out cells with a lower sum of values. None keeps all, but refuses a matrix of mostly empty droplets."""
+    samples: tuple[Sample, ...] = ()
+    """If not empty, the source's path is the directory of these files."""
+
+    def get_marker_genes(self) -> dict[str, tuple[str, ...]]:
+        return {row.marker: row.genes for row in self.panel if row.genes is not None}
+
+
+class StoredNames(NamedTuple):
+    """The names in a dataset of format version 1, whose source was read by other rules."""
+
+    linkable_features: tuple[str, ...]
+    cell_names: pa.Array
 
 
 class CellSource(ABC):

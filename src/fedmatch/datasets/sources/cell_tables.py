@@ -1,182 +1,296 @@
-"""Tables with one row per cell, as exported by QuPath, MCMICRO, inForm, HALO, CODEX Processor or a data frame."""
+"""Delimited text and Parquet files with one row per cell."""
 
 import re
-from collections.abc import Iterator
+from abc import abstractmethod
+from collections.abc import Iterator, Mapping, Sequence
+from pathlib import Path
 
 import numpy as np
 import pandas as pd
 import pyarrow as pa
 import pyarrow.compute as pc
+import pyarrow.csv
+import pyarrow.parquet
 
 from fedmatch.arrays import Array
-from fedmatch.datasets.sources.base import SourceOptions
-from fedmatch.datasets.sources.columns import Columns, classify_columns
-from fedmatch.datasets.sources.features import FeatureSelection, infer_side, select_features
-from fedmatch.datasets.sources.file_source import FileSource, has_duplicates
-from fedmatch.datasets.sources.matrices import TemporaryDenseMatrix
-from fedmatch.datasets.sources.table_files import ParquetFile, TableFile, TextFile
-from fedmatch.delimited import is_number
+from fedmatch.datasets.sources.cell_file import CellFile, Column, ReadContext
+from fedmatch.datasets.sources.matrices import Matrix, TemporaryDenseMatrix
+from fedmatch.delimited import Layout, detect_layout, is_number
 from fedmatch.errors import InputError
-from fedmatch.links.table import find_marker, get_marker, is_ensembl_id
-from fedmatch.protocol.spec import Side
 
+_MISSING_VALUES = ("", "NA", "N/A", "n/a", "#N/A", "NaN", "nan", "NULL", "null")
+_TEXT_BLOCK_BYTES = 2**22
+_PARQUET_BATCH_ENTRIES = 2**21
+_MAX_SCANNED_ROW_COUNT = 2**15
+_MAX_SCANNED_ENTRIES = 2**23
+_SAMPLE_ROW_COUNT = 2**11
 _HALO_SETTINGS_COLUMN = "analysis inputs"
 _SUMMARY_ROW_NAMES = ("total", "totals", "grand total", "sum", "mean", "average")
-_MIN_FRACTIONAL_SAMPLE_SIZE = 50
 
 
-def _read_dye_names(table: TableFile) -> dict[str, str]:
-    """Return the stain of each of HALO's numbered dyes, from the analysis settings that it repeats in every row."""
-    names = [name.lower() for name in table.column_names]
-    if _HALO_SETTINGS_COLUMN not in names:
-        return {}
-    settings = "".join(table.sample[names.index(_HALO_SETTINGS_COLUMN)][:1])
-    return {dye.lower(): stain or f"{dye} (unused)" for dye, stain in re.findall(r"(?:^|;)(Dye \d+):([^;]*)", settings)}
-
-
-def _is_numeric(values: list[str]) -> bool:
-    """A column with a few invalid numbers is numeric, so that they are reported instead of dropping the column."""
-    return sum(is_number(re.sub(r"(?<=\d)[.,'\s](?=\d{3})", "", value)) for value in values) > len(values) / 2
-
-
-def _is_integral(values: list[str]) -> bool:
-    return all(re.fullmatch(r"-?\d+([.,]0*)?", value) for value in values)
-
-
-def _check_orientation(table: TableFile, features: dict[int, str]) -> None:
-    row_names = table.sample[0]
-    if not any(map(find_marker, features.values())) and not any(map(is_ensembl_id, features.values())):
-        known_names = [name for name in row_names if get_marker(name) or is_ensembl_id(name)]
-        if len(set(known_names)) >= 3 or table.column_names[0].lower() in ("gene", "genes", "marker", "feature"):
-            raise InputError("its rows are markers or genes; transpose it so that each row is a cell")
-
-
-def _find_feature_columns(table: TableFile, columns: Columns, options: SourceOptions) -> dict[int, str]:
-    """Return the marker or gene of each column that both its name and its first values identify as a feature."""
-    dye_names = _read_dye_names(table)
-    return {
-        index: dye_names.get(name.lower(), name)
-        for index, name in columns.features.items()
-        if name in options.keep_features or get_marker(name) or _is_numeric(table.sample[index])
-    }
-
-
-def _find_integer_codes(table: TableFile, features: dict[int, str]) -> dict[int, str]:
-    """Among mostly fractional intensities, an integer column that is no known marker is a cluster or an id."""
-    integral = [index for index in features if _is_integral(table.sample[index])]
-    if len(integral) > len(features) / 3:
-        return {}
-    return {
-        index: "integer codes among fractional intensities"
-        for index in integral
-        if len(table.sample[index]) >= _MIN_FRACTIONAL_SAMPLE_SIZE
-        and features[index] == table.column_names[index]
-        and not find_marker(features[index])
-    }
-
-
-class CellTableSource(FileSource):
+class CellTable(CellFile):
     """Parses the table once, keeping the features in a temporary file and the ids and coordinates in memory."""
 
     format_name = "cell table"
+    is_table = True
 
-    def _open(self, side: Side | None, options: SourceOptions) -> None:
-        is_parquet = self.path.suffix.lower() in (".parquet", ".pq")
-        self._table: TableFile = ParquetFile(self.path) if is_parquet else TextFile(self.path, options.decimal_mark)
-        names = self._table.column_names
-        self._roles = roles = classify_columns(names, options)
-        features = _find_feature_columns(self._table, roles, options)
-        _check_orientation(self._table, features)
-        side = side or infer_side(len(features))
-        codes = _find_integer_codes(self._table, features) if side == "protein" and not roles.measurement else {}
-        exclusions = {position: codes[index] for position, index in enumerate(features) if index in codes}
-        selection = select_features(list(features.values()), side, options, exclusions=exclusions)
-        self._read_table(np.array(list(features))[selection.indices].tolist(), selection)
+    @abstractmethod
+    def _read_batches(self, column_types: Mapping[int, pa.DataType]) -> Iterator[dict[int, pa.Array]]:
+        """Yield consecutive rows of the columns with the given indices, converted to the given types."""
 
-        excluded = roles.unused_measurements | (features.keys() - codes.keys())
-        self.column_names = tuple(name for index, name in enumerate(names) if name and index not in excluded)
-        self.details |= self._table.details
-        self.details["cell ids"] = "row numbers" if self._id_column is None else repr(names[self._id_column])
-        if roles.coordinates:
-            self.details["coordinates"] = ", ".join(repr(names[index]) for axis in roles.coordinates for index in axis)
-        if roles.measurement:
-            self.details["measurement"] = f"{roles.measurement} ({len(roles.unused_measurements)} other columns unused)"
-            self.declared_scale = "intensities"
+    def _read_head(self, column_types: Mapping[int, pa.DataType], row_count: int) -> dict[int, pa.Array]:
+        parts: dict[int, list[pa.Array]] = {index: [] for index in column_types}
+        remaining_count = row_count
+        for batch in self._read_batches(column_types):
+            for index, values in batch.items():
+                parts[index].append(values[:remaining_count])
+            if (remaining_count := remaining_count - len(values)) <= 0:
+                break
+        return {index: pa.chunked_array(parts[index], column_types[index]).combine_chunks() for index in parts}
 
-    @property
-    def _id_column(self) -> int | None:
-        """The column named as an id, or else a first column of distinct text values."""
-        values = self._table.sample[0]
-        is_key = len(values) > 1 and len(set(values)) == len(values) and not _is_numeric(values)
-        return 0 if self._roles.cell_id is None and is_key else self._roles.cell_id
+    def sample_columns(self, indices: list[int]) -> Array:
+        row_count = min(_MAX_SCANNED_ROW_COUNT, _MAX_SCANNED_ENTRIES // len(indices))
+        columns = []
+        for values in self._read_head(dict.fromkeys(indices, pa.string()), row_count).values():
+            text = pc.replace_substring(values[:: 1 + len(values) // _SAMPLE_ROW_COUNT], ",", ".")
+            columns.append(pd.to_numeric(text.to_pandas(), errors="coerce").to_numpy(np.float64))
+        return np.column_stack(columns)
 
-    def _read_table(self, feature_columns: list[int], selection: FeatureSelection) -> None:
-        axes, id_column = self._roles.coordinates, self._id_column
-        types = dict.fromkeys([*feature_columns, *(index for axis in axes for index in axis)], pa.float64())
-        if id_column is not None:
-            types[id_column] = pa.string()
-        masks, ids, coordinates = [], [], []
+    def read_row_labels(self, max_count: int) -> pa.Array | None:
+        indices = [index for index, column in enumerate(self.columns) if column.content == "index"]
+        indices += [index for index, column in enumerate(self.columns[:2]) if column.content in ("keys", "text")]
+        if not indices:
+            return None
+        return pa.concat_arrays(list(self._read_head(dict.fromkeys(indices, pa.string()), max_count).values()))
+
+    def load_matrix(self, feature_indices: list[int], id_index: int | None, coordinate_indices: list[int]) -> Matrix:
+        types = dict.fromkeys([*feature_indices, *coordinate_indices], pa.float64())
+        if id_index is not None:
+            types[id_index] = pa.string()
+        masks = [np.empty(0, bool)]
+        kept: dict[int, list[pa.Array]] = {index: [] for index in (id_index, *coordinate_indices) if index is not None}
 
         def read_blocks() -> Iterator[Array]:
             row_count = 0
-            for batch in self._table.read_batches(types):
-                values = np.stack([batch[index].to_numpy(zero_copy_only=False) for index in feature_columns]).T
+            for batch in self._read_batches(types):
+                values = np.stack([batch[index].to_numpy(zero_copy_only=False) for index in feature_indices]).T
                 is_cell = ~np.isnan(values).all(axis=1)
-                if id_column is not None:
-                    is_cell |= batch[id_column].is_valid().to_numpy(zero_copy_only=False)
-                    ids.append(batch[id_column].filter(is_cell))
-                if axes:
-                    means = [np.mean([batch[index] for index in axis], axis=0) for axis in axes]
-                    coordinates.append(np.column_stack(means)[is_cell].astype(np.float32))
+                if id_index is not None:
+                    is_cell |= batch[id_index].is_valid().to_numpy(zero_copy_only=False)
+                for index, parts in kept.items():
+                    parts.append(batch[index].filter(is_cell))
                 masks.append(is_cell)
                 values = values[is_cell]
                 if not np.isfinite(values).all():
                     row, column = np.argwhere(~np.isfinite(values))[0]
                     raise InputError(
-                        f"feature {selection.names[column]!r} of cell {row_count + row + 1} (counting from 1) is "
-                        "missing, NaN or infinite; fill in the value, remove the row or pass --drop-feature"
+                        f"feature {self.columns[feature_indices[column]].name!r} of cell {row_count + row + 1} "
+                        "(counting from 1) is missing, NaN or infinite; fill in the value, remove the row or pass "
+                        "--drop-feature"
                     )
                 row_count += len(values)
                 yield values
 
-        matrix = TemporaryDenseMatrix(read_blocks(), len(feature_columns), self.resources)
-        self._set_matrix(matrix, selection, is_selected=True)
+        matrix = TemporaryDenseMatrix(read_blocks(), len(feature_indices), self.context.temporary_arrays)
         self._is_cell = np.concatenate(masks)
-        self._coordinates = np.concatenate(coordinates) if axes else None
-        self._ids = pa.concat_arrays(ids) if ids else None
-        self._check_ids()
+        self._loaded = {index: pa.chunked_array(parts, types[index]).combine_chunks() for index, parts in kept.items()}
+        if id_index is not None and matrix.row_count:
+            _check_ids(self._loaded[id_index])
+        return matrix
 
-    def _check_ids(self) -> None:
-        if self._ids is None:
+    def _read_column(self, index: int, data_type: pa.DataType) -> pa.Array:
+        if index in self._loaded and self._loaded[index].type == data_type:
+            return self._loaded[index]
+        parts = [batch[index] for batch in self._read_batches({index: data_type})]
+        return pa.chunked_array(parts, data_type).filter(self._is_cell).combine_chunks()
+
+    def read_numbers(self, index: int) -> Array:
+        return self._read_column(index, pa.float64()).to_numpy(zero_copy_only=False)
+
+    def read_text(self, index: int) -> pa.Array:
+        return self._read_column(index, pa.string())
+
+
+def _check_ids(ids: pa.Array) -> None:
+    if ids.null_count:
+        raise InputError(f"cell {pc.index(ids.is_null(), True).as_py() + 1} (counting from 1) has values but no id")
+    if (last_id := ids[-1].as_py()).lower().rstrip(":") in _SUMMARY_ROW_NAMES:
+        raise InputError(f"its last row, {last_id!r}, is a summary and not a cell; remove it")
+
+
+def _describe_text_column(name: str, values: Sequence[str]) -> Column:
+    """A column with a few invalid numbers is numeric, so that they are reported instead of dropping the column."""
+    if not values:
+        return Column(name, "missing")
+    step = 1 + len(values) // 32
+    numbers = [is_number(value) or is_number(re.sub(r"(?<=\d)[.,'\s](?=\d{3})", "", value)) for value in values[::step]]
+    if sum(numbers) > len(numbers) / 2:
+        return Column(name)
+    return Column(name, "keys" if len(set(values)) == len(values) > 1 else "text")
+
+
+def _name_halo_dyes(columns: list[Column], sample: Sequence[Sequence[str]]) -> list[Column]:
+    """Give HALO's numbered dyes the stains in the analysis settings that it repeats in every row."""
+    names = [column.name.lower() for column in columns]
+    if _HALO_SETTINGS_COLUMN not in names:
+        return columns
+    settings = "".join(sample[names.index(_HALO_SETTINGS_COLUMN)][:1])
+    stains = {
+        number: stain or f"Dye {number} (unused)" for number, stain in re.findall(r"(?:^|;)Dye (\d+):([^;]*)", settings)
+    }
+    return [
+        column._replace(alias=re.sub(r"(?i)^dye (\d+)", lambda match: stains.get(match[1], match[0]), column.name))
+        for column in columns
+    ]
+
+
+class ParquetTable(CellTable):
+    def __init__(self, path: Path, context: ReadContext) -> None:
+        super().__init__(path, context)
+        schema = pyarrow.parquet.read_schema(path)
+        # pandas stores an index as a column, or describes it as a range.
+        index_columns = (schema.pandas_metadata or {}).get("index_columns", [])
+        self._index_range = next((item for item in index_columns if isinstance(item, dict)), None)
+        self._names, self.columns = schema.names, [Column(name, "text") for name in schema.names]
+        scalars = [index for index, field in enumerate(schema) if not _is_nested_or_binary(field.type)]
+        head = self._read_head(dict.fromkeys(scalars, pa.string()), 200) if scalars else {}
+        sample = [
+            [value for value in head[i].to_pylist() if value not in (None, "nan")] if i in head else []
+            for i in range(len(schema))
+        ]
+        for index in scalars:
+            name = schema.names[index]
+            is_named_index = name in index_columns and not name.startswith("__index_level_")
+            self.columns[index] = (
+                Column(name, "index") if is_named_index else _describe_text_column(name, sample[index])
+            )
+        self.columns = _name_halo_dyes(self.columns, sample)
+
+    def _read_batches(self, column_types: Mapping[int, pa.DataType]) -> Iterator[dict[int, pa.Array]]:
+        names = {index: self._names[index] for index in column_types}
+        row_count = max(1, min(2**16, _PARQUET_BATCH_ENTRIES // len(names)))
+        with pyarrow.parquet.ParquetFile(self.path, buffer_size=2**16, pre_buffer=False) as file:
+            for batch in file.iter_batches(row_count, columns=list(names.values()), use_threads=False):
+                yield {index: batch[names[index]].cast(data_type) for index, data_type in column_types.items()}
+
+    def read_cell_names(self) -> pa.Array | None:
+        if self._index_range is None:
+            return None
+        numbers = self._index_range["start"] + self._index_range["step"] * np.flatnonzero(self._is_cell)
+        self.details["cell ids"] = "the data frame's index"
+        return pa.array(numbers).cast(pa.string())
+
+
+def _is_nested_or_binary(data_type: pa.DataType) -> bool:
+    return pa.types.is_nested(data_type) or pa.types.is_binary(data_type) or pa.types.is_large_binary(data_type)
+
+
+def _align_header(layout: Layout) -> list[str]:
+    """Return the header, extended if every row has a leading row name (R's write.table) or a trailing delimiter."""
+    names, rows = layout.header.fields, [row.fields for row in layout.sample]
+    if sum(map(is_number, names)) > len(names) / 2:
+        raise InputError(f"it has no header row: line {layout.header.line_number} holds numbers instead of names")
+    if rows and all(len(row) == len(names) + 1 for row in rows):
+        return ["", *names] if any(row[-1] for row in rows) else [*names, ""]
+    return names
+
+
+def _select_examples(values: Sequence[str]) -> tuple[str, ...]:
+    """Return, for each mark, a number that contains it; preferably one in which it cannot separate thousands."""
+    marked = ([value for value in values if mark in value] for mark in ".,")
+    return tuple(
+        next((value for value in candidates if is_number(value) and not _is_grouped(value)), candidates[0])
+        for candidates in marked
+        if candidates
+    )
+
+
+def _is_grouped(value: str) -> bool:
+    return re.fullmatch(r"-?[1-9]\d{0,2}[.,]\d{3}", value) is not None
+
+
+def _detect_decimal_mark(values: list[str], delimiter: str) -> str:
+    """Return the decimal mark of the numeric `values`, unless it could equally be a thousands separator."""
+    marked = {mark: [value for value in values if mark in value] for mark in ".,"}
+    if marked["."] and marked[","]:
+        raise InputError(
+            f"its numbers contain both points and commas ({marked['.'][0]!r}, {marked[','][0]!r}); "
+            "save it with one decimal mark and without thousands separators"
+        )
+    mark = "," if marked[","] else "."
+    # A point groups thousands only in locales that separate fields by semicolons.
+    if marked[mark] and all(map(_is_grouped, marked[mark])) and (mark == "," or delimiter == ";"):
+        raise InputError(
+            f"{mark!r} in {marked[mark][0]!r} can be a decimal mark or a thousands separator; "
+            f"pass --decimal-mark {mark!r} if it is a decimal mark, or save the file without thousands separators"
+        )
+    return mark
+
+
+class TextTable(CellTable):
+    def __init__(self, path: Path, context: ReadContext) -> None:
+        super().__init__(path, context)
+        layout = detect_layout(path)
+        self._delimiter, self._header_line = layout.delimiter, layout.header.line_number
+        self._decimal_mark: str | None = context.options.decimal_mark
+        names = _align_header(layout)
+        sample: list[list[str]] = [[] for _ in names]
+        for line_number, fields in layout.sample:
+            if len(fields) != len(names):
+                raise InputError(
+                    f"line {line_number} has {len(fields)} fields, but the header on line {self._header_line} "
+                    f"has {len(names)} (delimiter {self._delimiter!r})"
+                )
+            for values, field in zip(sample, fields, strict=True):
+                if field not in _MISSING_VALUES:
+                    values.append(field)
+        self._is_empty = not layout.sample
+        self._examples = list(map(_select_examples, sample))
+        self.columns = _name_halo_dyes(list(map(_describe_text_column, names, sample)), sample)
+        self.details = {"delimiter": repr(self._delimiter), "header line": str(self._header_line)}
+
+    def _get_decimal_mark(self, numeric_indices: list[int]) -> str:
+        if self._decimal_mark is None and numeric_indices:
+            values = [value for index in numeric_indices for value in self._examples[index] if is_number(value)]
+            self._decimal_mark = _detect_decimal_mark(values, self._delimiter)
+            self.details["decimal mark"] = repr(self._decimal_mark)
+        return self._decimal_mark or "."
+
+    def _read_batches(self, column_types: Mapping[int, pa.DataType]) -> Iterator[dict[int, pa.Array]]:
+        if self._is_empty:
             return
-        if self._ids.null_count:
-            row = pc.index(self._ids.is_null(), True).as_py()
-            raise InputError(f"cell {row + 1} (counting from 1) has values but no id")
-        if (last_id := self._ids[-1].as_py()).lower().rstrip(":") in _SUMMARY_ROW_NAMES:
-            raise InputError(f"its last row, {last_id!r}, is a summary and not a cell; remove it")
+        # Columns are addressed by index because their names may be empty or repeated.
+        types = {str(index): data_type for index, data_type in column_types.items()}
+        read_options = pyarrow.csv.ReadOptions(
+            skip_rows=self._header_line,
+            column_names=[str(index) for index in range(len(self.columns))],
+            block_size=_TEXT_BLOCK_BYTES,
+            use_threads=False,
+        )
+        parse_options = pyarrow.csv.ParseOptions(
+            delimiter=self._delimiter,
+            newlines_in_values=True,
+            invalid_row_handler=lambda row: "error" if row.text.strip(f' \t"{self._delimiter}') else "skip",
+        )
+        convert_options = pyarrow.csv.ConvertOptions(
+            column_types=types,
+            include_columns=list(types),
+            null_values=_MISSING_VALUES,
+            decimal_point=self._get_decimal_mark([int(key) for key in types if types[key] != pa.string()]),
+        )
+        try:
+            with pyarrow.csv.open_csv(self.path, read_options, parse_options, convert_options) as reader:
+                for batch in reader:
+                    yield {index: _clean_text(batch[str(index)]) for index in column_types}
+        except pa.ArrowInvalid as error:
+            message = re.sub(
+                r"CSV column #(\d+)", lambda match: f"column {self.columns[int(match[1])].name!r}", str(error)
+            )
+            raise InputError(message) from error
 
-    def _read_text_column(self, index: int) -> pa.Array:
-        batches = self._table.read_batches({index: pa.string()})
-        return pa.chunked_array([batch[index] for batch in batches], pa.string()).filter(self._is_cell)
 
-    def _read_cell_names(self) -> pa.Array:
-        """Return the ids; if they restart in each image, prefix them with the columns that identify the image."""
-        if self._ids is None:
-            return super()._read_cell_names()
-        prefixes, names = [], self._ids
-        for index in self._roles.fields:
-            if not has_duplicates(names):
-                break
-            values = self._read_text_column(index).fill_null("")
-            if pc.count_distinct(values).as_py() > 1:
-                prefixes.append(values)
-                names = pc.binary_join_element_wise(*prefixes, self._ids, "_").combine_chunks()
-                self.details[f"cell id prefix {len(prefixes)}"] = repr(self._table.column_names[index])
-        return names
-
-    def _read_column(self, name: str) -> pd.Categorical:
-        values = self._read_text_column(self._table.column_names.index(name)).dictionary_encode().to_pandas()
-        return values.array.reorder_categories(values.cat.categories.sort_values())
-
-    def _read_coordinates(self) -> Array | None:
-        return self._coordinates
+def _clean_text(values: pa.Array) -> pa.Array:
+    if values.type != pa.string():
+        return values
+    values = pc.utf8_trim(values, ' \t"\N{NO-BREAK SPACE}')
+    return pc.if_else(pc.is_in(values, pa.array(_MISSING_VALUES)), None, values)

@@ -1,176 +1,196 @@
-"""The role of each column of a cell table, from the header conventions of segmentation software."""
+"""The classification of columns, for all formats. Every column gets a role and a reason."""
 
 import re
-from collections.abc import Sequence
-from typing import NamedTuple, get_args
+from collections.abc import Callable, Sequence
+from fnmatch import fnmatchcase
+from typing import NamedTuple
 
-from fedmatch.datasets.sources.base import Compartment, SourceOptions
+import numpy as np
+
+from fedmatch.arrays import Array
+from fedmatch.datasets.sources.base import Role, SourceOptions
+from fedmatch.datasets.sources.cell_file import Column, number_duplicates
+from fedmatch.datasets.sources.markers import Assignment, classify_markers
+from fedmatch.datasets.sources.vocabulary import (
+    find_coordinate_columns,
+    find_id_columns,
+    is_annotation_among_genes,
+    is_annotation_name,
+    is_control_probe,
+)
 from fedmatch.errors import InputError
+from fedmatch.links.resolve import describe_unknown_names
 from fedmatch.links.table import get_marker
+from fedmatch.protocol.spec import Side
 
-_COMPARTMENTS = {
-    "cell": "cell",
-    "cellmask": "cell",
-    "entirecell": "cell",
-    "wholecell": "cell",
-    "nucleus": "nucleus",
-    "nuclei": "nucleus",
-    "nucleimask": "nucleus",
-    "nuclear": "nucleus",
-    "cytoplasm": "cytoplasm",
-    "cytomask": "cytoplasm",
-    "membrane": "membrane",
+AXES: tuple[Role, Role] = ("x", "y")
+MAX_USUAL_PANEL_SIZE = 400
+_MAX_PANEL_SIZE = 1000
+"""More markers than any antibody panel has."""
+_FEATURE_TYPES: dict[Side, tuple[str, ...]] = {
+    "rna": ("Gene Expression", "GEX", "RNA", "mRNA", "gene"),
+    "protein": ("Antibody Capture", "ADT", "Protein Expression", "protein", "prot", "antibody", "AB"),
 }
-_LOCATION_STATISTICS = ("mean", "meanintensity", "intensity", "median", "medianintensity")
-_OTHER_STATISTICS = ("min", "max", "sum", "total", "variance", "range", "stddev", "stdev", "std")
-_QUALIFIER = "|".join(
-    [r"(?:entire|whole)[\W_]cell", r"std[\W_]dev", *_COMPARTMENTS, *_LOCATION_STATISTICS, *_OTHER_STATISTICS]
-)
-_LEADING_QUALIFIER = re.compile(rf"(?P<word>{_QUALIFIER})[\s:._]+(?P<rest>.+)", re.IGNORECASE)
-_TRAILING_QUALIFIER = re.compile(rf"(?P<rest>.+?)[\s:._]+(?P<word>{_QUALIFIER})\.*", re.IGNORECASE)
-_INFORM_UNIT = re.compile(r"(?<=\w)[\W_]+((normalized|raw)[\W_]counts|optical[\W_]density).*", re.IGNORECASE)
-_CODEX_CYCLE = re.compile(r"^cyc\d+_ch\d+[:.]|[:.]cyc_\d+_ch_\d+$", re.IGNORECASE)
-_MIN_MEASURED_MARKERS = 3
+_SIDES = {name.lower(): side for side, names in _FEATURE_TYPES.items() for name in names}
+_ANTIBODY_NAME = re.compile(r"\|pAbO|total[\W_]?seq|^(adt|ab|cite|prot)[_:]|[-_.](adt|ab|prot|protein)$", re.IGNORECASE)
 
-_ANNOTATION_WORD = re.compile(
-    r"area|perimeter|length|width|height|diameter|radius|axis|eccentricity|solidity|extent|orientation|circularity|"
-    r"roundness|compactness|convexity|elongation|caliper|size|volume|ratio|density|distance|centroid|position|bbox|"
-    r"homogeneity|id|index|number|labels?|class|classification|clusters?|leiden|louvain|phenograph|phenotype|type|"
-    r"celltype|annotation|sample|patient|donor|subject|batch|slide|image|imageid|region|roi|fov|tile|core|tissue|"
-    r"group|condition|age|sex|year|date|score|confidence|probability|positive|positivity|completeness|neighbou?rs?|"
-    r"neighbou?rhood|count|counts|pct|percent|(umap|tsne|pca)\d*|pc\d+|unnamed|cellid|cells|[xy](min|max)"
-)
-_ID_COLUMNS = (
-    r"cell ?ids?|cell id cell id",
-    r"object ?id|object ?number|object",
-    r"cell (name|label|barcode|index|number)|barcodes?|cell",
-    r"id|index level 0",
-    r"|unnamed 0|index",
-)
-_FIELD_COLUMN = re.compile(
-    r"(image|sample|slide|region|roi|fov|tile|core|point|file|field|analysis region)( ?(id|name|number|num|location))?"
-    r"|region region"
-)
-# {0} stands for the axis letter and {1} for scikit-image's axis number, in order of preference.
-_COORDINATE_COLUMNS = (
-    (r"(cell )?(centroid|center|centre) ?{0}( global)?( \w\w?| pixels| microns)?",),
-    (r"{0} (centroid|center|centre|coord|coordinate|position|pos|um|px|global px|{0})",),
-    (r"(cell|pos|position|spatial|global|location center|area shape center) {0}( position)?",),
-    (r"{0}",),
-    (r"centroid {1}",),
-    (r"{0} ?min", r"{0} ?max"),
-)
+SampleColumns = Callable[[list[int]], Array]
 
 
-class Columns(NamedTuple):
-    features: dict[int, str]
-    """The marker or gene name of each column that, by its name, holds one."""
-    unused_measurements: set[int]
-    """Other statistics and compartments of the markers."""
-    measurement: str | None
+class Classification(NamedTuple):
+    side: Side
+    assignments: list[Assignment]
+    measurement: str = ""
     """The compartments and statistics used, if the header names any."""
-    cell_id: int | None
-    fields: list[int]
-    """Columns that identify the image or field of view."""
-    coordinates: list[list[int]]
-    """For x and y, the columns whose mean is the coordinate; empty if there are none."""
 
 
-class _Measurement(NamedTuple):
-    marker: str
-    compartment: str | None
-    statistic: str | None
+def get_feature_side(feature_type: str) -> Side | None:
+    return _SIDES.get(feature_type.lower())
 
 
-def _normalize_name(name: str) -> str:
-    """Return the lower-case words of `name`, separated by spaces."""
-    return " ".join(re.findall(r"[^\W_]+", re.sub(r"(?<=[a-z]{2})(?=[A-Z])", " ", name).lower()))
+def _is_numeric(column: Column) -> bool:
+    return column.content in ("numbers", "missing")
 
 
-def _find_column(normalized_names: Sequence[str], pattern: str) -> int | None:
-    return next((index for index, name in enumerate(normalized_names) if re.fullmatch(pattern, name)), None)
-
-
-def find_coordinate_columns(names: Sequence[str]) -> list[list[int]]:
-    normalized_names = [_normalize_name(name) for name in names]
-    for patterns in _COORDINATE_COLUMNS:
-        axes = [
-            [
-                index
-                for pattern in patterns
-                if (index := _find_column(normalized_names, pattern.format(*axis))) is not None
-            ]
-            for axis in (("x", 1), ("y", 0))
-        ]
-        if all(len(axis) == len(patterns) for axis in axes):
-            return axes
-    return []
-
-
-def _is_annotation(name: str) -> bool:
-    words = _normalize_name(name).split()
-    is_axis = not words or (not {"x", "y", "z"}.isdisjoint(words) and not any(map(str.isdigit, name)))
-    return (is_axis or any(map(_ANNOTATION_WORD.fullmatch, words))) and get_marker(name) is None
-
-
-def _parse_measurement(name: str) -> _Measurement:
-    """Split names such as "CD3: Cell: Mean", "Nucleus CD3 Mean (Normalized Counts)" and "CD3_cellMask"."""
-    marker, words = _CODEX_CYCLE.sub("", _INFORM_UNIT.sub("", name)), []
-    while match := _TRAILING_QUALIFIER.fullmatch(marker) or _LEADING_QUALIFIER.fullmatch(marker):
-        marker = match["rest"]
-        words.append(re.sub(r"[\W_]", "", match["word"].lower()))
-    compartment = next((_COMPARTMENTS[word] for word in words if word in _COMPARTMENTS), None)
-    statistics = [word for word in words if word not in _COMPARTMENTS]
-    # "Max Intensity" is a maximum.
-    return _Measurement(marker, compartment, min(statistics, key=lambda word: word == "intensity", default=None))
-
-
-def _select_measurements(candidates: dict[int, _Measurement], compartment: Compartment | None) -> list[int]:
-    """Return the best columns of each marker: the mean before the median, the whole cell before its parts."""
-    compartments: list[str | None] = [compartment] if compartment else [None, *get_args(Compartment)]
-    statistics = [*_LOCATION_STATISTICS, None]
-    ranks = {
-        index: (compartments.index(measurement.compartment), statistics.index(measurement.statistic))
-        for index, measurement in candidates.items()
-        if measurement.compartment in compartments and measurement.statistic in statistics
-    }
-    if compartment and not ranks:
-        raise InputError(f"it has no measurements of the compartment {compartment!r}")
-    best_ranks = {candidates[index].marker: ranks[index] for index in sorted(ranks, key=ranks.__getitem__)[::-1]}
-    return [index for index, rank in ranks.items() if rank == best_ranks[candidates[index].marker]]
-
-
-def _find_id_column(names: Sequence[str], normalized_names: Sequence[str], id_column: str | None) -> int | None:
-    if id_column is None:
-        indices = (_find_column(normalized_names, pattern) for pattern in _ID_COLUMNS)
-        # An unnamed column is an index only in first position; elsewhere it results from a trailing delimiter.
-        return next((index for index in indices if index is not None and (names[index] or index == 0)), None)
-    if id_column not in names:
-        raise InputError(f"it has no id column {id_column!r}")
-    return names.index(id_column)
-
-
-def classify_columns(names: Sequence[str], options: SourceOptions) -> Columns:
-    normalized_names = [_normalize_name(name) for name in names]
-    cell_id, coordinates = _find_id_column(names, normalized_names, options.id_column), find_coordinate_columns(names)
-    reserved = {cell_id, *(index for axis in coordinates for index in axis)}
-    fields = [index for index, name in enumerate(normalized_names) if _FIELD_COLUMN.fullmatch(name)]
-    parsed = {index: _parse_measurement(name) for index, name in enumerate(names) if index not in reserved}
-    candidates = {index: value for index, value in parsed.items() if not _is_annotation(value.marker)}
-    # Where markers are named with a statistic, the columns without one describe shape or classification.
-    measured = {index: value for index, value in candidates.items() if value.statistic}
-    measured_count = len({value.marker for value in measured.values()})
-    if measured_count >= _MIN_MEASURED_MARKERS and len(measured) >= sum(get_marker(name) is not None for name in names):
-        candidates = measured
-    selected = _select_measurements(candidates, options.compartment)
-    qualifiers = dict.fromkeys(" ".join(filter(None, candidates[index][1:])) for index in selected)
-    features = {index: candidates[index].marker for index in selected}
-    features |= {index: name for index, name in enumerate(names) if name in options.keep_features}
-    return Columns(
-        dict(sorted(features.items())),
-        {index for index, value in candidates.items() if value.marker != names[index]} - features.keys(),
-        ", ".join(filter(None, qualifiers)) or None,
-        cell_id,
-        [index for index in fields if index != cell_id],
-        coordinates,
+def _find_column_sides(columns: Sequence[Column]) -> list[Side | None] | None:
+    """Return the side of each column, if feature types or names distinguish antibodies from genes."""
+    sides = [get_feature_side(column.feature_type) for column in columns]
+    if any(sides):
+        return sides
+    is_antibody = [
+        bool(_ANTIBODY_NAME.search(column.name)) and not is_annotation_name(column.name) for column in columns
+    ]
+    has_genes = len(columns) - sum(is_antibody) > MAX_USUAL_PANEL_SIZE or any(
+        column.name.endswith("|pAbO") or column.name.lower().startswith("rna_") for column in columns
     )
+    if has_genes and sum(is_antibody) > 1:
+        return ["protein" if value else "rna" for value in is_antibody]
+    return None
+
+
+def _count_compound_names(columns: Sequence[Column]) -> int:
+    """Segmentation software writes dozens of columns for each marker, under names that no gene has."""
+    return sum(re.search(r"[\s:]|[._][A-Za-z][a-z]{2}", column.name) is not None for column in columns)
+
+
+def _select_side(columns: Sequence[Column], column_sides: list[Side | None] | None, side: Side | None) -> Side:
+    if column_sides is None:
+        if side or sum(map(_is_numeric, columns)) <= MAX_USUAL_PANEL_SIZE:
+            return side or "protein"
+        return "protein" if _count_compound_names(columns) > len(columns) / 2 else "rna"
+    side = side or ("rna" if "rna" in column_sides else "protein")
+    if side not in column_sides:
+        feature_types = sorted({column.feature_type for column in columns})
+        raise InputError(
+            f"the {side} side requires features of type {_FEATURE_TYPES[side][0]!r}, "
+            f"but the file has only {', '.join(map(repr, feature_types))}"
+        )
+    return side
+
+
+def _find_id_column(columns: Sequence[Column], id_column: str | None, sample_columns: SampleColumns) -> int | None:
+    names = [column.name for column in columns]
+    if id_column is not None:
+        if id_column not in names:
+            raise InputError(f"it has no id column {id_column!r}")
+        return names.index(id_column)
+    indices = [index for index, column in enumerate(columns) if column.content == "index"][::-1]
+    for index in [*indices, *find_id_columns(names)]:
+        # "label" is a cell's number in a mask, or else its class.
+        if not names[index].lower().endswith("label") or columns[index].content in ("keys", "index"):
+            return index
+        if columns[index].content == "numbers" and np.median(np.diff(sample_columns([index])[:, 0], prepend=0)) > 0:
+            return index
+    return 0 if columns[0].content == "keys" else None
+
+
+def _classify_genes(columns: Sequence[Column], is_table: bool) -> list[Assignment]:
+    is_cased = sum(not column.name.islower() for column in columns) > 0.9 * len(columns)
+
+    def assign_role(column: Column) -> Assignment:
+        name = column.name
+        if is_control_probe(name):
+            return Assignment("ignore", name, "control probe")
+        is_symbol = not (is_table and ((is_cased and name.islower()) or re.search(r"[a-z]{2} [A-Za-z]", name)))
+        if column.feature_type or (is_symbol and not is_annotation_among_genes(name, is_table)) or get_marker(name):
+            return Assignment("feature", name, "gene")
+        return Assignment("annotation", name, "named like an annotation")
+
+    return list(map(assign_role, columns))
+
+
+def _check_panel_size(marker_count: int) -> None:
+    if marker_count > _MAX_PANEL_SIZE:
+        raise InputError(
+            f"its {marker_count:,} numeric columns are genes rather than the markers of an antibody panel; "
+            "are the protein and RNA files swapped?"
+        )
+
+
+def _find_columns(pattern: str, columns: Sequence[Column], assignments: Sequence[Assignment]) -> list[int]:
+    names = [{column.name, assignment.name} for column, assignment in zip(columns, assignments, strict=True)]
+    indices = [index for index, spellings in enumerate(names) if pattern in spellings]
+    indices = indices or [i for i, spellings in enumerate(names) if any(fnmatchcase(n, pattern) for n in spellings)]
+    if not indices:
+        raise InputError(f"features to drop or keep are not in the file: {pattern!r}")
+    return indices
+
+
+def _apply_options(columns: Sequence[Column], assignments: list[Assignment], options: SourceOptions) -> None:
+    indices = {name: index for index, name in enumerate(number_duplicates([column.name for column in columns]))}
+    unknown_names = [row.column for row in options.panel if row.column not in indices]
+    if unknown_names:
+        raise InputError(f"the panel has {describe_unknown_names('columns', unknown_names, list(indices))}")
+    stated_roles = {row.role for row in options.panel} & {"id", "x", "y"}
+    for index, assignment in enumerate(assignments):
+        if assignment.role in stated_roles:
+            assignments[index] = assignment._replace(role="annotation")
+    for row in options.panel:
+        assignments[indices[row.column]] = Assignment(row.role, row.marker or row.column, "panel file")
+    for exclusion in options.exclusions:
+        if (found := indices.get(exclusion.column)) is not None and assignments[found].role in ("unknown", "ignore"):
+            assignments[found] = Assignment("annotation", exclusion.column, "used to exclude cells")
+    for pattern in options.keep_features:
+        for index in _find_columns(pattern, columns, assignments):
+            assignments[index] = Assignment("feature", assignments[index].name, "kept on request")
+    for pattern in options.drop_features:
+        for index in _find_columns(pattern, columns, assignments):
+            if assignments[index].role in ("feature", "unknown"):
+                assignments[index] = Assignment("ignore", assignments[index].name, "dropped on request")
+
+
+def classify_columns(
+    columns: Sequence[Column], side: Side | None, options: SourceOptions, is_table: bool, sample_columns: SampleColumns
+) -> Classification:
+    """Assign a role to each of `columns`. If `side` is None, it is inferred."""
+    column_sides = _find_column_sides(columns)
+    side = _select_side(columns, column_sides, side)
+    assigned: dict[int, Assignment] = {}
+    for index, column in enumerate(columns):
+        if not _is_numeric(column):
+            assigned[index] = Assignment("annotation", column.name, "text")
+        elif column_sides and column_sides[index] != side:
+            is_annotation = not column.feature_type and is_annotation_among_genes(column.name)
+            feature_type = column.feature_type or _FEATURE_TYPES[column_sides[index] or side][0]
+            assigned[index] = Assignment(
+                "annotation" if is_annotation else "ignore", column.name, f"feature type {feature_type}"
+            )
+    numeric_names = [column.name if _is_numeric(column) and not column.feature_type else "" for column in columns]
+    for role, axis in zip(AXES, find_coordinate_columns(numeric_names), strict=False):
+        assigned |= {index: Assignment(role, columns[index].name, "coordinate") for index in axis}
+    if is_table and (id_index := _find_id_column(columns, options.id_column, sample_columns)) is not None:
+        assigned[id_index] = Assignment("id", columns[id_index].name, "cell id")
+
+    indices = [index for index in range(len(columns)) if index not in assigned]
+    candidates, measurement = [columns[index] for index in indices], ""
+    if side == "rna":
+        assigned |= zip(indices, _classify_genes(candidates, is_table), strict=True)
+    elif indices:
+        _check_panel_size(len(candidates) - _count_compound_names(candidates))
+        is_table = is_table or any(assignment.role in AXES for assignment in assigned.values())
+        assignments, measurement = classify_markers(candidates, sample_columns(indices), is_table, options.compartment)
+        assigned |= zip(indices, assignments, strict=True)
+        _check_panel_size(sum(assignment.role in ("feature", "unknown") for assignment in assignments))
+    assignments = [assigned[index] for index in range(len(columns))]
+    _apply_options(columns, assignments, options)
+    return Classification(side, assignments, measurement)

@@ -1,75 +1,157 @@
-"""Flow and mass cytometry files."""
+"""Flow and mass cytometry files.
+
+FlowIO reads the HEADER and the primary TEXT segment. The DATA segment is decoded here, by row ranges, because FlowIO
+loads all of it and ignores $PnDATATYPE and mixed byte orders.
+"""
 
 import re
-from collections.abc import Iterator
 from decimal import Decimal
-from typing import Any
+from functools import cache
+from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
 from flowio import FlowData
-from flowio.exceptions import FlowIOException
+from flowio.exceptions import FlowIOException, MultipleDataSetsError
 
 from fedmatch.arrays import Array
-from fedmatch.datasets.sources.base import SourceOptions
-from fedmatch.datasets.sources.columns import classify_columns
-from fedmatch.datasets.sources.features import select_features
-from fedmatch.datasets.sources.file_source import FileSource
-from fedmatch.datasets.sources.matrices import TemporaryDenseMatrix
+from fedmatch.datasets.sources.cell_file import Column, MatrixFile, ReadContext
+from fedmatch.datasets.sources.matrices import Matrix
 from fedmatch.errors import InputError
-from fedmatch.protocol.spec import Side
 
-_BLOCK_ROW_COUNT = 2**16
-_METAL_TAG = re.compile(r"(\d{2,3}[A-Z][a-z]?|(?!Cd\d+$)[A-Z][a-z]?\d{2,3})(Di|Dd)?")
+_FLOAT_BITS = {"F": "32", "D": "64"}
 
 
-def _convert_to_linear(values: Array, channel: dict[str, Any]) -> Array:
-    """Undo logarithmic amplification or gain. FlowIO's own conversion uses pow, which differs between CPUs."""
+class _Parameter(NamedTuple):
+    data_type: str
+    byte_count: int
+    """0 for ASCII values that are separated by delimiters."""
+    value_range: float
+    decades: float
+    minimum: float
+    gain: float
+
+
+def _read_bytes(path: Path, start: int, count: int) -> Array:
+    content = np.fromfile(path, np.uint8, count, offset=start)
+    if len(content) < count:
+        raise InputError(f"it is truncated: {count} bytes are declared at offset {start}, but {len(content)} are there")
+    return content
+
+
+def _read_supplemental_keywords(path: Path, keywords: dict[str, str]) -> dict[str, str]:
+    start, end = (int(keywords.get(key, "0").strip() or 0) for key in ("beginstext", "endstext"))
+    if not 0 < start < end:
+        return {}
+    text = _read_bytes(path, start, end - start + 1).tobytes().decode(errors="replace")
+    delimiter = re.escape(text[0])
+    fields = re.findall(f"(?:[^{delimiter}]|{delimiter}{delimiter})+", text[1:])
+    fields = [field.replace(text[0] * 2, text[0]) for field in fields]
+    return {key.lower().removeprefix("$"): value for key, value in zip(fields[::2], fields[1::2], strict=False)}
+
+
+def _describe_parameter(number: int, keywords: dict[str, str], channel: dict) -> _Parameter:
+    data_type = keywords.get(f"p{number}datatype", keywords["datatype"]).strip().upper()
+    size = keywords[f"p{number}b"].strip()
+    if data_type == "A":
+        byte_count = 0 if size == "*" else int(size)
+    elif size == _FLOAT_BITS.get(data_type) or (data_type == "I" and size in map(str, range(8, 65, 8))):
+        byte_count = int(size) // 8
+    else:
+        raise InputError(f"parameter {number} has the unsupported data type {data_type!r} with {size} bits")
     decades, minimum = channel["pne"]
-    if decades <= 0:
-        return values / (channel["png"] or 1)
+    return _Parameter(data_type, byte_count, channel["pnr"], decades, minimum, channel["png"] or 1)
+
+
+@cache
+def _raise_ten(exponent: float) -> float:
+    """The pow of the C library differs between CPUs."""
+    return float(10 ** Decimal(exponent))
+
+
+def _convert_to_linear(values: Array, parameter: _Parameter) -> Array:
+    """Undo logarithmic amplification or gain."""
+    if parameter.decades <= 0:
+        return values / parameter.gain
     levels, inverse = np.unique(values, return_inverse=True)
-    powers = [float(10 ** Decimal(decades * float(level) / channel["pnr"])) for level in levels]
-    return minimum * np.array(powers)[inverse]
+    powers = [_raise_ten(parameter.decades * float(level) / parameter.value_range) for level in levels]
+    return parameter.minimum * np.array(powers)[inverse]
 
 
-class FcsSource(FileSource):
+class _EventMatrix:
+    def __init__(self, path: Path, data: FlowData, keywords: dict[str, str]) -> None:
+        self._path, self.row_count = path, data.event_count
+        self._parameters = [_describe_parameter(n, keywords, data.channels[n]) for n in sorted(data.channels)]
+        self._offsets = np.cumsum([0, *(parameter.byte_count for parameter in self._parameters)]).tolist()
+        # Offsets above 99,999,999 are only in the TEXT segment. The size follows from $TOT: many end offsets are wrong.
+        self._start = data.header["data_start"] or int(keywords["begindata"])
+        self._byte_order = [int(position) for position in keywords["byteord"].split(",")]
+        if sorted(self._byte_order) != list(range(1, len(self._byte_order) + 1)):
+            raise InputError(f"$BYTEORD {keywords['byteord']!r} is no permutation")
+        self._delimited_values = None
+        end = data.header["data_stop"] or int(keywords["enddata"])
+        if self._offsets[-1] == 0:
+            text = _read_bytes(path, self._start, end - self._start + 1).tobytes()
+            self._delimited_values = np.array(text.replace(b",", b" ").split(), float).reshape(self.row_count, -1)
+        elif (size := self.row_count * self._offsets[-1]) > min(end + 2, path.stat().st_size) - self._start:
+            raise InputError(f"it is truncated: its {self.row_count} events need {size} bytes of data")
+
+    def _get_byte_positions(self, byte_count: int) -> list[int]:
+        """Return the positions of a value's bytes, from the least significant one."""
+        order = self._byte_order
+        if len(order) == byte_count:
+            return np.argsort(order).tolist()
+        if byte_count > 2 and order not in (sorted(order), sorted(order, reverse=True)):
+            raise InputError(f"$BYTEORD {order} does not define the order of {byte_count} bytes")
+        return list(range(byte_count))[:: -1 if order[0] > order[min(1, len(order) - 1)] else 1]
+
+    def _decode_values(self, content: Array, parameter: _Parameter) -> Array:
+        if parameter.data_type == "A":
+            return np.ascontiguousarray(content).view(f"S{parameter.byte_count}")[:, 0].astype(float)
+        content = np.ascontiguousarray(content[:, self._get_byte_positions(parameter.byte_count)])
+        if parameter.data_type in _FLOAT_BITS:
+            return content.view(f"<f{parameter.byte_count}")[:, 0]
+        integers = np.pad(content, ((0, 0), (0, 8 - parameter.byte_count))).view("<u8")[:, 0]
+        # Bits above the range are not part of the value.
+        return integers & np.uint64(2 ** min(64, (int(parameter.value_range) - 1).bit_length()) - 1)
+
+    def read_rows(self, start: int, stop: int) -> Array:
+        if self._delimited_values is None:
+            row_size = self._offsets[-1]
+            rows = _read_bytes(self._path, self._start + start * row_size, (stop - start) * row_size)
+            contents = np.split(rows.reshape(-1, row_size), self._offsets[1:-1], axis=1)
+            columns = list(map(self._decode_values, contents, self._parameters))
+        else:
+            columns = list(self._delimited_values[start:stop].T)
+        return np.stack(list(map(_convert_to_linear, columns, self._parameters)), axis=1, dtype=np.float32)
+
+
+class FcsFile(MatrixFile):
     format_name = "FCS"
 
-    def _open(self, side: Side | None, options: SourceOptions) -> None:
-        with self.path.open("rb") as file:
+    def __init__(self, path: Path, context: ReadContext) -> None:
+        super().__init__(path, context)
+        with path.open("rb") as file:
             if file.read(3) != b"FCS":
                 raise InputError("it does not start with an FCS header")
             try:
-                data = FlowData(file)
-            except (FlowIOException, NotImplementedError) as error:
+                data = FlowData(file, only_text=True, ignore_offset_discrepancy=True)
+            except MultipleDataSetsError as error:
+                raise InputError("it holds several data sets; export each to its own file") from error
+            except FlowIOException as error:
                 raise InputError(str(error)) from error
-        events = np.asarray(data.events).reshape(data.event_count, data.channel_count)
-        stains = [label.strip() for label in data.pns_labels]
-        names = [stain or detector for stain, detector in zip(stains, data.pnn_labels, strict=True)]
-        columns = classify_columns(names, options)
-        exclusions = {index: "annotation" for index in range(len(names)) if index not in columns.features}
-        # Without any stain names, the detector names are all that identifies the markers.
-        if any(stains):
-            exclusions |= {
-                index: "channel without a marker"
-                for index, stain in enumerate(stains)
-                if not stain or _METAL_TAG.fullmatch(stain)
-            }
-        selection = select_features(names, side or "protein", options, exclusions=exclusions)
-
-        def convert_blocks() -> Iterator[Array]:
-            for start in range(0, len(events), _BLOCK_ROW_COUNT):
-                block = events[start : start + _BLOCK_ROW_COUNT]
-                yield np.column_stack(
-                    [_convert_to_linear(block[:, index], data.channels[index + 1]) for index in selection.indices]
-                )
-
-        matrix = TemporaryDenseMatrix(convert_blocks(), len(selection.names), self.resources)
-        self._set_matrix(matrix, selection, is_selected=True)
-        axes = [events[:, axis].mean(axis=1) for axis in columns.coordinates]
-        self._coordinates = np.column_stack(axes).astype(np.float32) if axes else None
-        if {"spill", "spillover"} & data.text.keys():
+        keywords = data.text if context.is_version_1 else _read_supplemental_keywords(path, data.text) | data.text
+        if keywords.get("mode", "L").strip().upper() != "L":
+            raise InputError("it holds histograms instead of a list of events")
+        self._events = _EventMatrix(path, data, keywords)
+        self.columns = []
+        for number, detector in enumerate(data.pnn_labels, 1):
+            stain = keywords.get(f"p{number}s", "").strip()
+            # FCS 3.2 has a keyword for the target of the antibody.
+            analyte = keywords.get(f"p{number}analyte", "").strip()
+            self.columns.append(Column(stain or detector, alias=analyte, detector=detector))
+        if {"spill", "spillover"} & keywords.keys():
             self.details["spillover matrix"] = "present but not applied; export compensated values"
 
-    def _read_coordinates(self) -> Array | None:
-        return self._coordinates
+    def _open_matrix(self) -> Matrix:
+        return self._events

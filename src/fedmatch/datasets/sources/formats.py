@@ -2,12 +2,13 @@
 
 from pathlib import Path
 
-from fedmatch.datasets.sources.base import SourceOptions
-from fedmatch.datasets.sources.cell_tables import CellTableSource
-from fedmatch.datasets.sources.fcs import FcsSource
+from fedmatch.datasets.sources.anndata_files import AnnDataFile
+from fedmatch.datasets.sources.base import SourceOptions, StoredNames
+from fedmatch.datasets.sources.cell_file import CellFile, ReadContext
+from fedmatch.datasets.sources.cell_tables import ParquetTable, TextTable
+from fedmatch.datasets.sources.fcs import FcsFile
 from fedmatch.datasets.sources.file_source import FileSource
-from fedmatch.datasets.sources.h5ad import H5adSource
-from fedmatch.datasets.sources.tenx import MatrixMarketSource, TenxHdf5Source
+from fedmatch.datasets.sources.tenx import MatrixMarketFile, TenxHdf5File
 from fedmatch.errors import InputError
 from fedmatch.protocol.spec import Side
 
@@ -16,16 +17,17 @@ _IMAGE_SUFFIXES = (
     *(".tif", ".tiff", ".qptiff", ".btf", ".png", ".jpg", ".jpeg", ".svs", ".ndpi", ".scn"),
     *(".czi", ".nd2", ".lif", ".vsi", ".im3", ".ims", ".mcd", ".mrxs", ".ome.zarr"),
 )
-_READERS: dict[tuple[str, ...], type[FileSource]] = {
-    (".h5ad",): H5adSource,
-    (".h5", ".hdf5"): TenxHdf5Source,
-    (".mtx", ".mtx.gz"): MatrixMarketSource,
-    (".csv", ".tsv", ".txt", ".csv.gz", ".tsv.gz", ".txt.gz", ".parquet", ".pq"): CellTableSource,
-    (".fcs",): FcsSource,
+_READERS: dict[tuple[str, ...], type[CellFile]] = {
+    (".h5ad", ".h5mu", ".zarr"): AnnDataFile,
+    (".h5", ".hdf5"): TenxHdf5File,
+    (".mtx", ".mtx.gz"): MatrixMarketFile,
+    (".csv", ".tsv", ".txt", ".csv.gz", ".tsv.gz", ".txt.gz"): TextTable,
+    (".parquet", ".pq"): ParquetTable,
+    (".fcs",): FcsFile,
 }
 
 
-def _select_reader(path: Path) -> type[FileSource]:
+def _select_reader(path: Path) -> type[CellFile]:
     name = path.name.lower()
     if not path.exists():
         raise InputError(f"{path} does not exist")
@@ -35,7 +37,7 @@ def _select_reader(path: Path) -> type[FileSource]:
             "and pass the exported table of per-cell intensities"
         )
     if path.is_dir():
-        return MatrixMarketSource
+        return AnnDataFile if (path / ".zgroup").exists() or (path / "zarr.json").exists() else MatrixMarketFile
     for suffixes, reader in _READERS.items():
         if name.endswith(suffixes):
             return reader
@@ -43,11 +45,20 @@ def _select_reader(path: Path) -> type[FileSource]:
     raise InputError(f"{path} has an unsupported format; convert it to one of {known_suffixes}")
 
 
-def open_source(path: Path, side: Side | None, options: SourceOptions = _DEFAULT_OPTIONS) -> FileSource:
-    """Open `path` as a context manager. If `side` is None, it is inferred from the features."""
+def _open_file(path: Path, context: ReadContext) -> CellFile:
     reader = _select_reader(path)
-    if options.layer is not None and reader is not H5adSource:
-        raise InputError(f"layer {options.layer!r} was requested, but {path} is not an h5ad file")
-    if reader is not CellTableSource and (options.compartment or options.id_column):
-        raise InputError(f"compartment and id_column apply to cell tables, but {path} is not one")
-    return reader(path, side, options)
+    if context.options.layer is not None and reader is not AnnDataFile:
+        raise InputError(f"layer {context.options.layer!r} was requested, but {path} is not an AnnData file")
+    if context.options.id_column is not None and not reader.is_table:
+        raise InputError(f"id_column applies to cell tables, but {path} is not one")
+    return reader(path, context)
+
+
+def open_source(
+    path: Path, side: Side | None, options: SourceOptions = _DEFAULT_OPTIONS, *, stored: StoredNames | None = None
+) -> FileSource:
+    """Open `path` as a context manager. If `side` is None, it is inferred from the features.
+
+    With `stored`, the source is read as it was for that dataset of format version 1.
+    """
+    return FileSource(path, side, options, _open_file, stored)

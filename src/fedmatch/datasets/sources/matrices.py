@@ -1,15 +1,13 @@
-"""Thread-safe row access to matrices in HDF5 files and in temporary files."""
+"""Thread-safe row access to matrices in HDF5 files, Zarr stores and temporary files, and to views of them."""
 
 import os
-import tempfile
 import zlib
-from collections.abc import Iterable, Iterator
-from contextlib import ExitStack
-from typing import NamedTuple, Protocol
+from collections.abc import Iterable, Iterator, Sequence
+from typing import IO, Any, NamedTuple, Protocol
 
 import h5py
 import numpy as np
-from scipy.sparse import coo_array, csc_array, csr_array
+from scipy.sparse import coo_array, csc_array, csr_array, vstack
 
 from fedmatch.arrays import Array
 
@@ -23,11 +21,13 @@ class Matrix(Protocol):
     def read_rows(self, start: int, stop: int) -> Array | csr_array: ...
 
 
-def _read_slice(dataset: h5py.Dataset, start: int, stop: int) -> Array:
+def _read_slice(dataset: Any, start: int, stop: int) -> Array:
     """Return `dataset[start:stop]` of a vector.
 
     h5py holds a global lock while it decompresses, so gzip chunks are inflated here, in the calling thread.
     """
+    if not isinstance(dataset, h5py.Dataset):
+        return dataset[start:stop]
     properties = dataset.id.get_create_plist()
     filters = [properties.get_filter(index)[0] for index in range(properties.get_nfilters())]
     if start == stop or filters not in ([h5py.h5z.FILTER_DEFLATE], [h5py.h5z.FILTER_SHUFFLE, h5py.h5z.FILTER_DEFLATE]):
@@ -45,23 +45,25 @@ def _read_slice(dataset: h5py.Dataset, start: int, stop: int) -> Array:
     return np.concatenate(parts)
 
 
-class Hdf5DenseMatrix:
-    def __init__(self, dataset: h5py.Dataset) -> None:
+class DenseMatrix:
+    """A two-dimensional HDF5, Zarr or numpy array."""
+
+    def __init__(self, dataset: Any) -> None:
         self._dataset = dataset
-        self.row_count = len(dataset)
+        self.row_count = dataset.shape[0]
 
     def read_rows(self, start: int, stop: int) -> Array:
         return self._dataset[start:stop].astype(np.float32, copy=False)
 
 
-class Hdf5CsrMatrix:
-    """The datasets data, indices and indptr of `group`."""
+class CsrMatrix:
+    """The datasets data, indices and indptr of the HDF5 or Zarr `group`."""
 
-    def __init__(self, group: h5py.Group, column_count: int) -> None:
+    def __init__(self, group: Any, column_count: int) -> None:
         self._values, self._indices = group["data"], group["indices"]
         self.offsets = group["indptr"][:].astype(np.int64)
         self.row_count, self.column_count = len(self.offsets) - 1, column_count
-        entry_count = min(len(self._values), len(self._indices))
+        entry_count = min(self._values.shape[0], self._indices.shape[0])
         if np.any(np.diff(self.offsets, prepend=0, append=entry_count) < 0):
             raise ValueError("indptr of the sparse matrix is corrupt")
 
@@ -81,11 +83,14 @@ class _StoredArray(NamedTuple):
     dtype: np.dtype
 
 
-class _TemporaryArrays:
-    """Vectors in an unnamed temporary file, which disappears even if the process is killed."""
+class TemporaryArrays:
+    """Consecutive vectors in the temporary `file`, which all matrices of a source share."""
 
-    def __init__(self, resources: ExitStack) -> None:
-        self._file = resources.enter_context(tempfile.TemporaryFile())  # noqa: SIM115
+    def __init__(self, file: IO[bytes]) -> None:
+        self._file = file
+
+    def get_end_position(self) -> int:
+        return self._file.tell()
 
     def append(self, array: Array) -> _StoredArray:
         position = self._file.tell()
@@ -104,16 +109,16 @@ class _TemporaryArrays:
 class TemporaryDenseMatrix:
     """Consecutive `blocks` of rows, stored in a temporary file."""
 
-    def __init__(self, blocks: Iterable[Array], column_count: int, resources: ExitStack) -> None:
-        self._arrays, self._column_count = _TemporaryArrays(resources), column_count
+    def __init__(self, blocks: Iterable[Array], column_count: int, arrays: TemporaryArrays) -> None:
+        self._arrays, self._column_count = arrays, column_count
+        self._values = _StoredArray(arrays.get_end_position(), np.dtype(np.float32))
         self.row_count = 0
         for block in blocks:
             self._arrays.append(block.astype(np.float32, copy=False).ravel())
             self.row_count += len(block)
 
     def read_rows(self, start: int, stop: int) -> Array:
-        stored = _StoredArray(0, np.dtype(np.float32))
-        values = self._arrays.read(stored, start * self._column_count, stop * self._column_count)
+        values = self._arrays.read(self._values, start * self._column_count, stop * self._column_count)
         return values.reshape(stop - start, self._column_count)
 
 
@@ -127,8 +132,8 @@ class _Segment(NamedTuple):
 class TemporarySparseMatrix:
     """The sum of sparse `parts`, each stored by rows in a temporary file. Reading merges their slices."""
 
-    def __init__(self, parts: Iterable[coo_array], shape: tuple[int, int], resources: ExitStack) -> None:
-        self._arrays = _TemporaryArrays(resources)
+    def __init__(self, parts: Iterable[coo_array], shape: tuple[int, int], arrays: TemporaryArrays) -> None:
+        self._arrays = arrays
         self.row_count, self._column_count = shape
         self._segments = [self._store_segment(part) for part in parts if part.nnz]
 
@@ -150,7 +155,7 @@ class TemporarySparseMatrix:
         return csr_array((values, (rows, columns)), shape=(stop - start, self._column_count))
 
 
-def transpose_matrix(matrix: Hdf5CsrMatrix, resources: ExitStack) -> TemporarySparseMatrix:
+def transpose_matrix(matrix: CsrMatrix, arrays: TemporaryArrays) -> TemporarySparseMatrix:
     """Return the transpose of `matrix`, computed out of core."""
     shape = matrix.column_count, matrix.row_count
 
@@ -164,4 +169,68 @@ def transpose_matrix(matrix: Hdf5CsrMatrix, resources: ExitStack) -> TemporarySp
             yield csc_array((rows.data, rows.indices, offsets), shape=shape).tocoo(copy=False)
             start = stop
 
-    return TemporarySparseMatrix(read_parts(), shape, resources)
+    return TemporarySparseMatrix(read_parts(), shape, arrays)
+
+
+class ColumnSubset:
+    def __init__(self, matrix: Matrix, columns: Sequence[int]) -> None:
+        self._matrix, self._columns, self.row_count = matrix, np.array(columns), matrix.row_count
+
+    def read_rows(self, start: int, stop: int) -> Array | csr_array:
+        rows = self._matrix.read_rows(start, stop)
+        return rows.take(self._columns, axis=1) if isinstance(rows, np.ndarray) else rows[:, self._columns]
+
+
+def _stack_rows(blocks: list[Array | csr_array]) -> Array | csr_array:
+    if len(blocks) == 1:
+        return blocks[0]
+    if all(isinstance(block, np.ndarray) for block in blocks):
+        return np.concatenate(blocks)
+    return vstack([csr_array(block) for block in blocks], format="csr")
+
+
+class RowSubset:
+    """The ascending `rows` of `matrix`."""
+
+    def __init__(self, matrix: Matrix, rows: Array) -> None:
+        self._matrix, self._rows, self.row_count = matrix, rows, len(rows)
+
+    def read_rows(self, start: int, stop: int) -> Array | csr_array:
+        rows, blocks = self._rows[start:stop], []
+        # No read spans more rows than were requested, however few of them are selected.
+        span = stop - start
+        while len(rows):
+            selected, rows = np.split(rows, [np.searchsorted(rows, rows[0] + span)])
+            blocks.append(self._matrix.read_rows(int(selected[0]), int(selected[-1]) + 1)[selected - selected[0]])
+        return _stack_rows(blocks)
+
+
+class StackedMatrix:
+    def __init__(self, matrices: Sequence[Matrix]) -> None:
+        self._matrices = matrices
+        self._offsets = np.cumsum([0, *(matrix.row_count for matrix in matrices)]).tolist()
+        self.row_count = self._offsets[-1]
+
+    def read_rows(self, start: int, stop: int) -> Array | csr_array:
+        return _stack_rows(
+            [
+                matrix.read_rows(max(start - offset, 0), min(stop - offset, matrix.row_count))
+                for matrix, offset in zip(self._matrices, self._offsets, strict=False)
+                if start < offset + matrix.row_count and offset < stop
+            ]
+        )
+
+
+def read_blocks(matrix: Matrix, column_count: int) -> Iterator[Array | csr_array]:
+    step = max(1, SEGMENT_ENTRY_COUNT // column_count)
+    return (matrix.read_rows(start, min(start + step, matrix.row_count)) for start in range(0, matrix.row_count, step))
+
+
+def sample_blocks(matrix: Matrix, block_size: int) -> Iterator[Array | csr_array]:
+    """Yield 16 evenly spaced blocks; rows are often sorted by sample or cell type."""
+    starts = range(0, matrix.row_count, max(block_size, matrix.row_count // 16))
+    return (matrix.read_rows(start, min(start + block_size, matrix.row_count)) for start in starts)
+
+
+def densify(block: Array | csr_array) -> Array:
+    return block if isinstance(block, np.ndarray) else block.toarray()

@@ -1,112 +1,162 @@
-"""Cell Ranger's outputs: HDF5 files and Matrix Market directories."""
+"""Feature-barcode matrices: Cell Ranger's HDF5 files, and Matrix Market files with lists of features and cells."""
 
+import glob
+import io
+import re
 from collections.abc import Iterator
 from contextlib import closing
 from pathlib import Path
 
 import h5py
 import numpy as np
+import pandas as pd
 import pyarrow as pa
-import pyarrow.csv
-from scipy.io import mminfo
+from scipy.io import mminfo, mmread
 from scipy.sparse import coo_array
 
 from fedmatch.datasets.sources import matrices
-from fedmatch.datasets.sources.base import SourceOptions
-from fedmatch.datasets.sources.features import select_features
-from fedmatch.datasets.sources.file_source import FileSource
-from fedmatch.delimited import read_rows
+from fedmatch.datasets.sources.cell_file import Column, MatrixFile, ReadContext
+from fedmatch.delimited import open_binary, read_rows
 from fedmatch.errors import InputError
-from fedmatch.protocol.spec import Side
+from fedmatch.links.table import is_ensembl_id
+
+_ENTRY_BYTES = 12
+"""The typical length of a line of a Matrix Market file."""
+# Cell Ranger, STARsolo and CITE-seq-Count; kallisto; Parse Biosciences; alevin.
+_FEATURE_FILES = ("features", "genes.names", "genes", "all_genes", "gene_names", "cols")
+_CELL_FILES = ("barcodes", "cell_metadata", "cells", "rows")
+_HEADER_NAME = re.compile(r"^x$|^(cell|barcode|bc_|gene|feature|symbol|name|id)[a-z_]*$", re.IGNORECASE)
+_FEATURE_HEADERS = (
+    "gene_name",
+    "gene_names",
+    "gene_symbol",
+    "gene_symbols",
+    "symbol",
+    "feature_name",
+    "gene",
+    "gene_id",
+)
 
 
-class TenxHdf5Source(FileSource):
+class TenxHdf5File(MatrixFile):
     format_name = "10x HDF5"
 
-    def _open(self, side: Side | None, options: SourceOptions) -> None:
-        file = self.resources.enter_context(h5py.File(self.path, "r"))
+    def __init__(self, path: Path, context: ReadContext) -> None:
+        super().__init__(path, context)
+        file = context.resources.enter_context(h5py.File(path, "r"))
         # Cell Ranger 3 and later write the group "matrix"; version 2 writes one group for each genome.
         groups = [group for group in file.values() if isinstance(group, h5py.Group) and "barcodes" in group]
         if len(groups) != 1:
             raise InputError(f"expected one Cell Ranger feature-barcode matrix, found {len(groups)}")
         self._group = groups[0]
         if "features" in self._group:
-            names, feature_types = (list(self._group["features"][key].asstr()) for key in ("name", "feature_type"))
+            names, types = (self._group["features"][key].asstr("utf-8")[:] for key in ("name", "feature_type"))
         else:
-            names, feature_types = list(self._group["gene_names"].asstr()), ["Gene Expression"]
-        selection = select_features(names, side, options, feature_types=feature_types)
+            names = self._group["gene_names"].asstr("utf-8")[:]
+            types = ["Gene Expression"] * len(names)
+        self.columns = [Column(name, feature_type=value) for name, value in zip(names, types, strict=True)]
+
+    def _open_matrix(self) -> matrices.Matrix:
         # A feature-by-cell CSC matrix is a cell-by-feature CSR matrix.
-        self._set_matrix(matrices.Hdf5CsrMatrix(self._group, len(names)), selection)
+        return matrices.CsrMatrix(self._group, len(self.columns))
 
-    def _read_cell_names(self) -> pa.Array:
-        return pa.array(self._group["barcodes"].asstr()[:], pa.string())
-
-
-def _find_file(directory: Path, patterns: list[str]) -> Path:
-    for pattern in patterns:
-        paths = sorted(directory.glob(pattern)) or sorted(directory.glob(f"{pattern}.gz"))
-        if len(paths) > 1:
-            raise InputError(f"it has several files named {pattern}; give the path of one matrix file")
-        if paths:
-            return paths[0]
-    raise InputError(f"there is no {' or '.join(patterns)} (or .gz) in {directory}")
+    def read_cell_names(self) -> pa.Array:
+        return pa.array(self._group["barcodes"].asstr("utf-8")[:], pa.string())
 
 
-class MatrixMarketSource(FileSource):
+def _find_matrix(directory: Path) -> Path:
+    paths = sorted(directory.glob("*.mtx")) or sorted(directory.glob("*.mtx.gz"))
+    if len(paths) > 1:
+        raise InputError("it has several files named *.mtx; give the path of one matrix file")
+    if not paths:
+        raise InputError(f"there is no *.mtx (or .gz) in {directory}")
+    return paths[0]
+
+
+def _find_list(matrix_path: Path, names: tuple[str, ...]) -> Path:
+    """Return the list beside `matrix_path` that has one of `names`, after the same prefix or none."""
+    stem = re.sub(r"(?i)\.mtx(\.gz)?$", "", matrix_path.name)
+    prefixes = [stem.rpartition("matrix")[0], f"{stem}.", f"{stem}_"]
+    # Without its prefix, a list could be that of another sample's matrix.
+    if len(list(matrix_path.parent.glob("*.mtx*"))) == 1:
+        prefixes.append("")
+    for prefix in prefixes:
+        for name in names:
+            for path in sorted(
+                matrix_path.parent.glob(f"{glob.escape(prefix)}{name}.*"), key=lambda path: ".tsv" not in path.name
+            ):
+                if re.fullmatch(r"(tsv|txt|csv)(\.gz)?", path.name.removeprefix(f"{prefix}{name}.")):
+                    return path
+    raise InputError(f"there is no {prefixes[0]}{names[0]}.tsv (or .gz) in {matrix_path.parent}")
+
+
+def _read_list(path: Path) -> list[list[str]]:
+    return [row.fields for row in read_rows(path, "," if ".csv" in path.suffixes else "\t")]
+
+
+def _is_header(rows: list[list[str]]) -> bool:
+    return bool(rows) and not any(map(re.compile(r"\d").search, rows[0][:1])) and any(map(_HEADER_NAME.search, rows[0]))
+
+
+def _describe_features(rows: list[list[str]], header: list[str] | None) -> list[Column]:
+    if header is not None:
+        names = [name.lower() for name in header]
+        index = next((names.index(name) for name in _FEATURE_HEADERS if name in names), len(names) - 1)
+        return [Column(fields[index] or fields[0]) for fields in rows]
+    has_types = all(len(fields) > 2 for fields in rows)
+    # The symbol follows the id, except in BD Rhapsody's and some GEO files.
+    index = (
+        0 if all(len(fields) > 1 and is_ensembl_id(fields[1]) > is_ensembl_id(fields[0]) for fields in rows[:9]) else -1
+    )
+    return [Column(fields[:2][index], feature_type=fields[2] if has_types else "") for fields in rows]
+
+
+class MatrixMarketFile(MatrixFile):
     format_name = "Matrix Market"
 
-    def _open(self, side: Side | None, options: SourceOptions) -> None:
-        matrix_path = _find_file(self.path, ["*.mtx"]) if self.path.is_dir() else self.path
-        # GEO gives the three files of a sample a common prefix.
-        prefix = matrix_path.name.rpartition("matrix.mtx")[0]
-        features_path = _find_file(matrix_path.parent, [f"{prefix}features.tsv", f"{prefix}genes.tsv"])
-        features = [row.fields for row in read_rows(features_path, "\t")]
-        barcodes_path = _find_file(matrix_path.parent, [f"{prefix}barcodes.tsv"])
-        self._cell_names = pa.array((row.fields[0] for row in read_rows(barcodes_path, "\t")), pa.string())
-        names = [fields[:2][-1] for fields in features]
-        feature_types = [fields[2] for fields in features] if all(len(fields) > 2 for fields in features) else []
-        selection = select_features(names, side, options, feature_types=feature_types)
-        shape = len(self._cell_names), len(names)
-        parts = _read_entries(matrix_path, shape)
-        self._set_matrix(matrices.TemporarySparseMatrix(parts, shape, self.resources), selection)
+    def __init__(self, path: Path, context: ReadContext) -> None:
+        super().__init__(path, context)
+        self._matrix_path = _find_matrix(path) if path.is_dir() else path
+        features = _read_list(_find_list(self._matrix_path, _FEATURE_FILES))
+        cells = _read_list(_find_list(self._matrix_path, _CELL_FILES))
+        row_count, column_count, self._entry_count, layout, field, symmetry = mminfo(self._matrix_path)
+        if (layout, symmetry) != ("coordinate", "general") or field not in ("integer", "real"):
+            raise InputError(f"expected a general coordinate matrix of numbers, found '{layout} {field} {symmetry}'")
+        # The matrix may have either orientation, and either list a header row.
+        header_counts = [int(_is_header(rows)) for rows in (cells, features)]
+        if sorted([len(cells), len(features)]) == sorted([row_count, column_count]):
+            header_counts = [0, 0]
+        self._shape = len(cells) - header_counts[0], len(features) - header_counts[1]
+        self._is_transposed = self._shape == (column_count, row_count)
+        if not self._is_transposed and self._shape != (row_count, column_count):
+            raise InputError(
+                f"the matrix is {row_count} x {column_count}, but there are {self._shape[1]} features and "
+                f"{self._shape[0]} barcodes"
+            )
+        self.columns = _describe_features(features[header_counts[1] :], features[0] if header_counts[1] else None)
+        self._cells = pd.DataFrame(cells[header_counts[0] :], columns=cells[0] if header_counts[0] else None)
+        self.annotation_names = tuple(cells[0][1:]) if header_counts[0] else ()
 
-    def _read_cell_names(self) -> pa.Array:
-        return self._cell_names
+    def _open_matrix(self) -> matrices.Matrix:
+        return matrices.TemporarySparseMatrix(self._read_parts(), self._shape, self.context.temporary_arrays)
 
+    def _read_parts(self) -> Iterator[coo_array]:
+        """Yield the cell-by-feature entries in parts, each of which scipy parses as a file of its own."""
+        shape, read_count = self._shape[:: -1 if self._is_transposed else 1], 0
+        with closing(open_binary(self._matrix_path)) as file:
+            next(line for line in file if line.strip() and not line.startswith(b"%"))
+            while text := file.read(matrices.SEGMENT_ENTRY_COUNT * _ENTRY_BYTES):
+                if text := re.sub(rb"\n\s*\n", b"\n", text + file.readline()).strip():
+                    entry_count = text.count(b"\n") + 1
+                    header = b"%%%%MatrixMarket matrix coordinate real general\n%d %d %d\n" % (*shape, entry_count)
+                    part = coo_array(mmread(io.BytesIO(header + text + b"\n")), dtype=np.float32)
+                    yield part.T if self._is_transposed else part
+                    read_count += entry_count
+        if read_count != self._entry_count:
+            raise InputError(f"the header declares {self._entry_count} entries, but the file has {read_count}")
 
-def _read_entries(path: Path, shape: tuple[int, int]) -> Iterator[coo_array]:
-    """Yield the entries of `path` in parts of the cell-by-feature `shape`; scipy's mmread would load all of them."""
-    row_count, column_count, entry_count, layout, field, symmetry = mminfo(path)
-    if (layout, symmetry) != ("coordinate", "general") or field not in ("integer", "real"):
-        raise InputError(f"expected a general coordinate matrix of numbers, found '{layout} {field} {symmetry}'")
-    if (column_count, row_count) != shape and (row_count, column_count) != shape:
-        raise InputError(
-            f"the matrix is {row_count} x {column_count}, but there are {shape[1]} features and {shape[0]} barcodes"
-        )
-    axes = ["feature", "cell"] if (column_count, row_count) == shape else ["cell", "feature"]
-    with closing(read_rows(path, "\t")) as rows:
-        size_row = next(row for row in rows if not row.fields[0].startswith("%"))
-    reader = pyarrow.csv.open_csv(
-        path,
-        pyarrow.csv.ReadOptions(skip_rows=size_row.line_number, column_names=[*axes, "value"]),
-        pyarrow.csv.ParseOptions(delimiter="\t" if len(size_row.fields) > 1 else " "),
-        pyarrow.csv.ConvertOptions(column_types={"cell": pa.int32(), "feature": pa.int32(), "value": pa.float64()}),
-    )
-    read_count = 0
-    for table in _group_batches(reader):
-        cells, features, values = (table[name].to_numpy() for name in ("cell", "feature", "value"))
-        yield coo_array((values.astype(np.float32), (cells - 1, features - 1)), shape=shape)
-        read_count += len(table)
-    if read_count != entry_count:
-        raise InputError(f"the header declares {entry_count} entries, but the file has {read_count}")
+    def read_cell_names(self) -> pa.Array:
+        return pa.array(self._cells.iloc[:, 0] if len(self._cells) else [], pa.string())
 
-
-def _group_batches(reader: pa.RecordBatchReader) -> Iterator[pa.Table]:
-    batches, row_count = [], 0
-    for batch in reader:
-        batches.append(batch)
-        row_count += len(batch)
-        if row_count >= matrices.SEGMENT_ENTRY_COUNT:
-            yield pa.Table.from_batches(batches)
-            batches, row_count = [], 0
-    yield pa.Table.from_batches(batches, reader.schema)
+    def read_annotation(self, name: str) -> pd.Categorical:
+        return pd.Categorical(self._cells[name].replace("", None))

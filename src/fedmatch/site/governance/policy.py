@@ -71,17 +71,17 @@ class Rules(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         for link in request.spec.links:
             for feature in link.get_features(side):
                 if not self._is_freely_linkable(side, feature):
-                    self._check_built_in_link(side, link, feature)
+                    self._check_built_in_link(side, request.spec.links, link, feature)
 
     def _is_freely_linkable(self, side: Side, feature: str) -> bool:
         """A linked gene leaves as a released one does, so the wildcard covers only the genes that may be released."""
         is_covered = side == "protein" or is_allowed(self.released_genes, feature)
         return feature in self.linkable_features or (WILDCARD in self.linkable_features and is_covered)
 
-    def _check_built_in_link(self, side: Side, link: Link, feature: str) -> None:
+    def _check_built_in_link(self, side: Side, links: tuple[Link, ...], link: Link, feature: str) -> None:
         if side == "protein" or BUILT_IN_LINKS not in self.linkable_features:
             raise PolicyError(f"the policy does not allow linkable feature {feature}")
-        if feature not in _find_built_in_genes(link):
+        if feature not in _find_built_in_genes(links).get(link.protein, ()):
             raise PolicyError(
                 f"the policy does not allow linkable feature {feature}: it is not listed, and the built-in table does "
                 f"not link it to marker {link.protein}"
@@ -163,11 +163,11 @@ class Policy(Rules, frozen=True, forbid_unknown_fields=True):
         return notices
 
 
-@lru_cache(maxsize=4096)
-def _find_built_in_genes(link: Link) -> frozenset[str]:
-    """Return those genes of `link` that the built-in table links to its marker."""
-    links = resolve_links([link.protein], select_linkable_genes(link.genes, ()), None).links
-    return frozenset(gene for link in links for gene in link.genes)
+@lru_cache(maxsize=256)
+def _find_built_in_genes(links: tuple[Link, ...]) -> dict[str, tuple[str, ...]]:
+    """Return, for each marker of `links`, those of their genes that the built-in table links to it."""
+    genes = select_linkable_genes(sorted({gene for link in links for gene in link.genes}), ())
+    return {link.protein: link.genes for link in resolve_links([link.protein for link in links], genes, None).links}
 
 
 @lru_cache(maxsize=64)

@@ -8,7 +8,7 @@ import pandas as pd
 
 from fedmatch.datasets.preparation.prepare import verify_source
 from fedmatch.datasets.prepared import PreparedDataset
-from fedmatch.datasets.sources.base import CellSource
+from fedmatch.datasets.sources.base import CellSource, StoredNames
 from fedmatch.datasets.sources.formats import open_source
 from fedmatch.errors import InputError
 from fedmatch.site.storage.catalog import (
@@ -35,7 +35,10 @@ def open_verified_source(
     thread_count = min(count_cores(), _MAX_THREAD_COUNT)
     with create_scratch_directory(layout) as scratch_directory:
         path = materialize_source(sources[dataset.digest], scratch_directory, thread_count)
-        with open_source(path, dataset.side, dataset.options.source) as source:
+        stored = (
+            StoredNames(dataset.linkable_features, dataset.read_cell_names()) if dataset.format_version == 1 else None
+        )
+        with open_source(path, dataset.side, dataset.options.source, stored=stored) as source:
             verify_source(dataset, source, thread_count=thread_count, report_progress=report_progress)
             yield source
 

@@ -1,0 +1,288 @@
+"""AnnData objects in h5ad files and Zarr stores, alone or inside a MuData or SpatialData container."""
+
+import re
+import warnings
+from pathlib import Path
+from typing import Any
+
+import anndata
+import h5py
+import numpy as np
+import pandas as pd
+import pyarrow as pa
+import zarr
+from anndata.io import read_elem
+
+from fedmatch.arrays import Array
+from fedmatch.datasets.sources.cell_file import Column, MatrixFile, ReadContext
+from fedmatch.datasets.sources.columns import MAX_USUAL_PANEL_SIZE, get_feature_side
+from fedmatch.datasets.sources.matrices import CsrMatrix, DenseMatrix, Matrix, transpose_matrix
+from fedmatch.datasets.sources.vocabulary import find_coordinate_columns
+from fedmatch.errors import InputError
+from fedmatch.links.channels import find_marker
+from fedmatch.links.table import is_ensembl_id
+
+_SYMBOL_COLUMNS = (
+    *("gene_symbols", "gene_symbol", "feature_name", "gene_names", "gene_name", "hgnc_symbol", "symbol"),
+    *("external_gene_name", "gene_short_name", "gene", "marker", "target", "name"),
+)
+_MARKER_COLUMN = re.compile(
+    r"(markers?|target|antigen|antibody|protein|stain|channel|clean_target)(_?name)?|\$?pns|desc|name"
+)
+_TYPE_COLUMNS = ("feature_types", "feature_type", "modality")
+_COORDINATE_KEYS = ("spatial", "X_spatial")
+_SIDE_KEYS = {
+    "protein": re.compile(r"(?!X_(pca|umap|tsne))(?!.*(pca|umap|tsne)).*(prot|adt|cite|antibod|abseq)", re.IGNORECASE),
+    "rna": re.compile(r".*(rna|gex|gene)", re.IGNORECASE),
+}
+_UNPROCESSED_KEY = re.compile(r"(protein|prot|adt)(_expression|_counts)?", re.IGNORECASE)
+
+
+def _is_group(element: Any) -> bool:
+    return not hasattr(element, "shape")
+
+
+def _decode_text(value: object) -> str:
+    return value.decode() if isinstance(value, bytes) else str(value)
+
+
+class _Frame:
+    """A data frame that is stored as a group of columns, which are read on demand."""
+
+    def __init__(self, group: Any) -> None:
+        self._group = group
+        self._index_name = _decode_text(np.ravel(group.attrs.get("_index", "_index"))[0])
+        order = group.attrs.get("column-order", [key for key in group if key not in (self._index_name, "__categories")])
+        self.names = tuple(name for name in map(_decode_text, np.ravel(order)) if name in group)
+
+    def count_rows(self) -> int:
+        index = self._group[self._index_name]
+        return (
+            next(index[key] for key in ("values", "codes") if key in index).shape[0]
+            if _is_group(index)
+            else index.shape[0]
+        )
+
+    def _read_element(self, element: Any) -> Any:
+        if _is_group(element):
+            if "categories" not in element:
+                return read_elem(element)
+            return pd.Categorical.from_codes(element["codes"][:], self._read_element(element["categories"]))
+        if element.dtype.kind in "SO" and isinstance(element, h5py.Dataset):
+            return element.asstr("utf-8")[:]
+        return element[:].astype(object) if element.dtype.kind in "UT" else element[:]
+
+    def read_column(self, name: str | None = None) -> Any:
+        """Return the column `name`, or the index."""
+        element = self._group[name or self._index_name]
+        if name and "categories" in element.attrs:  # The layout of anndata 0.7.
+            return pd.Categorical.from_codes(element[:], self._read_element(self._group[f"__categories/{name}"]))
+        return self._read_element(element)
+
+
+class _LoadedFrame(_Frame):
+    def __init__(self, frame: pd.DataFrame) -> None:
+        self._frame, self.names = frame, tuple(frame.columns)
+
+    def count_rows(self) -> int:
+        return len(self._frame)
+
+    def read_column(self, name: str | None = None) -> Any:
+        return (self._frame.index if name is None else self._frame[name]).values
+
+
+def _read_strings(frame: _Frame, name: str | None = None) -> list[str]:
+    return ["" if pd.isna(value) else _decode_text(value) for value in frame.read_column(name)]
+
+
+def _get_shape(element: Any) -> tuple[int, ...]:
+    attributes = element.attrs
+    return tuple(
+        map(int, attributes.get("shape", attributes.get("h5sparse_shape")) if _is_group(element) else element.shape)
+    )
+
+
+def _list_names(names: Any) -> str:
+    return ", ".join(map(repr, names)) or "none"
+
+
+class AnnDataFile(MatrixFile):
+    format_name = "h5ad"
+
+    def __init__(self, path: Path, context: ReadContext) -> None:
+        super().__init__(path, context)
+        root: Any
+        if path.is_dir():
+            self.format_name, root = "Zarr", zarr.open_group(path, mode="r")
+        else:
+            root = context.resources.enter_context(h5py.File(path, "r"))
+        self._root, self._shared_obs = root, None
+        layer = self._select_object(context.options.layer)
+        if "obs" not in self._group or "var" not in self._group:
+            raise InputError("it is not an AnnData file: it has no obs and var")
+        self._variables = self._read_frames()
+        self._matrix_key = self._select_matrix(layer)
+        self.details["matrix"] = self._matrix_key
+        if self._matrix_key.startswith("obsm/"):
+            self.columns = [Column(name) for name in self._read_obsm_names()]
+        else:
+            self.columns = self._describe_variables(self._variables["raw" if self._matrix_key[:3] == "raw" else "X"])
+        self.annotation_names = tuple(
+            dict.fromkeys(self._obs.names + (self._shared_obs.names if self._shared_obs else ()))
+        )
+
+    def _select_object(self, layer: str | None) -> str | None:
+        """Select a modality or a table of a container, and return the rest of `layer`."""
+        container = next((key for key in ("mod", "tables") if key in self._root), None)
+        if container is None:
+            self._group = self._root
+            return layer
+        names = sorted(self._root[container])
+        name, _, rest = (layer or "").partition("/")
+        if name not in names:
+            matches = [name for name in names if _SIDE_KEYS[self.context.side or "rna"].match(name)]
+            if len(names) > 1 and len(matches) != 1:
+                raise InputError(f"it holds several tables; select one with --layer NAME: {_list_names(names)}")
+            name, rest = (matches or names)[0], layer or ""
+        self._group = self._root[container][name]
+        self.details["table"] = f"{container}/{name}"
+        if container == "mod" and "obs" in self._root:
+            self.format_name, self._shared_obs = "MuData", _Frame(self._root["obs"])
+        return rest or None
+
+    def _read_frames(self) -> dict[str, _Frame]:
+        """Open obs, and return the variables of X and of raw.X."""
+        self._spatial = None
+        if _is_group(self._group["obs"]):
+            self._obs = _Frame(self._group["obs"])
+            keys = {"X": "var", "raw": "raw/var"}
+            return {name: _Frame(self._group[key]) for name, key in keys.items() if key in self._group}
+        # Before version 0.7, data frames were record arrays with their categories in uns.
+        with warnings.catch_warnings(action="ignore"):
+            data = anndata.read_h5ad(self.path, backed="r")
+        data.file.close()
+        self._obs, self._spatial = _LoadedFrame(data.obs), data.obsm.get("spatial")
+        return {"X": _LoadedFrame(data.var)} | ({"raw": _LoadedFrame(data.raw.var)} if data.raw else {})
+
+    def _list_elements(self, key: str) -> list[str]:
+        return sorted(self._group[key]) if key in self._group and _is_group(self._group[key]) else []
+
+    def _select_matrix(self, layer: str | None) -> str:
+        keys = {"X": "X", "raw": "raw.X" if "raw.X" in self._group else "raw/X"}
+        keys = {name: key for name, key in keys.items() if key in self._group and name in self._variables}
+        keys |= {name: f"layers/{name}" for name in self._list_elements("layers")}
+        protein_keys = list(filter(_SIDE_KEYS["protein"].match, self._list_elements("obsm")))
+        if layer is None and not self.context.is_version_1:
+            variables = self._variables["X"]
+            if self.context.side != "protein":
+                # X often keeps only the variable genes, and most linked genes are not among them.
+                if "raw" in keys and ("X" not in keys or self._variables["raw"].count_rows() > variables.count_rows()):
+                    return keys["raw"]
+            elif (
+                protein_keys
+                and variables.count_rows() > MAX_USUAL_PANEL_SIZE
+                and "protein" not in map(get_feature_side, self._read_types(variables))
+            ):
+                matches = list(filter(_UNPROCESSED_KEY.fullmatch, protein_keys)) or protein_keys
+                if len(matches) > 1:
+                    names = _list_names(f"obsm/{key}" for key in matches)
+                    raise InputError(f"X holds genes; select the proteins with --layer NAME: {names}")
+                return f"obsm/{matches[0]}"
+        if (layer or "").removeprefix("obsm/") in set(self._list_elements("obsm")) - keys.keys():
+            return f"obsm/{str(layer).removeprefix('obsm/')}"
+        if (layer or "X") not in keys:
+            layers = [name for name in keys if name != "X"] + [f"obsm/{key}" for key in protein_keys]
+            missing = "matrix X" if layer is None else f"layer {layer!r}"
+            raise InputError(f"it has no {missing}; available layers: {_list_names(layers)}")
+        return keys[layer or "X"]
+
+    def _get_obsm_frame(self, key: str) -> _Frame | None:
+        element = self._group[key]
+        return _Frame(element) if _is_group(element) and "indptr" not in element else None
+
+    def _read_obsm_names(self) -> list[str]:
+        if frame := self._get_obsm_frame(self._matrix_key):
+            return list(frame.names)
+        keys = [key for key in self._list_elements("uns") if _SIDE_KEYS["protein"].match(key) and "name" in key]
+        if len(keys) != 1:
+            raise InputError(f"{self._matrix_key} has no column names; store it as a data frame")
+        return list(map(_decode_text, read_elem(self._group["uns"][keys[0]])))
+
+    def _read_types(self, variables: _Frame) -> list[str]:
+        for name in _TYPE_COLUMNS[: 1 if self.context.is_version_1 else None]:
+            if name in variables.names and any(map(get_feature_side, types := _read_strings(variables, name))):
+                return types
+        return [""] * variables.count_rows()
+
+    def _describe_variables(self, variables: _Frame) -> list[Column]:
+        """Name the columns by the index of `variables`, unless that holds ids, numbers or detectors."""
+        index = _read_strings(variables)
+        columns = {column.lower().replace(" ", "_"): column for column in variables.names}
+        column = next((columns[name] for name in _SYMBOL_COLUMNS if name in columns), None)
+        if sum(name.isdigit() or is_ensembl_id(name) for name in index) < 0.9 * len(index):
+            column = None
+        is_panel = self.context.side != "rna" and len(index) <= MAX_USUAL_PANEL_SIZE and not self.context.is_version_1
+        if is_panel and column is None:
+            counts = {
+                name: sum(bool(find_marker(value)) for value in _read_strings(variables, name))
+                for name in [None, *(name for key, name in columns.items() if _MARKER_COLUMN.fullmatch(key))]
+            }
+            column = max(counts, key=lambda name: counts[name] * (2 if name is None else 1))
+        if column is not None:
+            self.details["feature names"] = f"var[{column!r}]"
+        return [
+            Column(
+                name.strip() or key if column else key,
+                detector=key if column and is_panel else "",
+                feature_type=feature_type,
+            )
+            for key, name, feature_type in zip(
+                index, _read_strings(variables, column), self._read_types(variables), strict=True
+            )
+        ]
+
+    def _open_matrix(self) -> Matrix:
+        element = self._group[self._matrix_key]
+        if self._matrix_key.startswith("obsm/") and (frame := self._get_obsm_frame(self._matrix_key)):
+            return DenseMatrix(np.stack([np.asarray(frame.read_column(name), np.float32) for name in frame.names], 1))
+        shape, expected_shape = _get_shape(element), (self._obs.count_rows(), len(self.columns))
+        if shape != expected_shape:
+            raise InputError(f"the matrix has shape {shape}, but obs and var describe {expected_shape}")
+        if not _is_group(element):
+            return DenseMatrix(element)
+        if "csc" in str(element.attrs.get("encoding-type", element.attrs.get("h5sparse_format"))):
+            return transpose_matrix(CsrMatrix(element, shape[0]), self.context.temporary_arrays)
+        return CsrMatrix(element, shape[1])
+
+    def read_cell_names(self) -> pa.Array:
+        names = pa.array(self._obs.read_column(), from_pandas=True).cast(pa.string())
+        return names.combine_chunks() if isinstance(names, pa.ChunkedArray) else names
+
+    def read_annotation(self, name: str) -> pd.Categorical:
+        if name in self._obs.names or self._shared_obs is None:
+            return pd.Categorical(self._obs.read_column(name))
+        rows = pd.Index(self._shared_obs.read_column()).get_indexer(self._obs.read_column())
+        return pd.Categorical(self._shared_obs.read_column(name)).take(rows, allow_fill=True)
+
+    def _read_frame_coordinates(self, frame: _Frame) -> Array | None:
+        axes = [[frame.names[index] for index in axis] for axis in find_coordinate_columns(frame.names)]
+        columns = [[np.asarray(frame.read_column(name)) for name in axis] for axis in axes]
+        if not axes or any(values.dtype.kind not in "iuf" for axis in columns for values in axis):
+            return None
+        self.details["coordinates"] = _list_names(name for axis in axes for name in axis)
+        return np.column_stack([sum(values.astype(float) for values in axis) / len(axis) for axis in columns])
+
+    def read_coordinates(self) -> Array | None:
+        if self._spatial is not None:
+            return self._spatial[:, :2]
+        for key in (f"obsm/{key}" for key in _COORDINATE_KEYS if key in self._list_elements("obsm")):
+            frame = self._get_obsm_frame(key)
+            if frame and (coordinates := self._read_frame_coordinates(frame)) is not None:
+                return coordinates
+            self.details["coordinates"] = key
+            return (
+                np.column_stack([frame.read_column(name) for name in frame.names[:2]])
+                if frame
+                else self._group[key][:, :2]
+            )
+        return self._read_frame_coordinates(self._obs)

@@ -1,0 +1,135 @@
+"""The interface between the reader of a format and the format-independent classification of columns."""
+
+from abc import ABC, abstractmethod
+from collections import Counter
+from collections.abc import Sequence
+from contextlib import ExitStack
+from functools import cached_property
+from pathlib import Path
+from typing import Literal, NamedTuple
+
+import numpy as np
+import pandas as pd
+import pyarrow as pa
+
+from fedmatch.arrays import Array
+from fedmatch.datasets.sources.base import SourceOptions
+from fedmatch.datasets.sources.matrices import (
+    ColumnSubset,
+    Matrix,
+    TemporaryArrays,
+    densify,
+    read_blocks,
+    sample_blocks,
+)
+from fedmatch.protocol.spec import Side
+
+_SAMPLE_BLOCK_SIZE = 256
+
+
+class Column(NamedTuple):
+    name: str
+    content: Literal["numbers", "text", "keys", "index", "missing"] = "numbers"
+    """"keys" is text without repeated values, and "index" the row index of a data frame."""
+    alias: str = ""
+    """The name to classify instead, if the file's metadata gives a better one."""
+    detector: str = ""
+    feature_type: str = ""
+
+    @property
+    def label(self) -> str:
+        return self.alias or self.name
+
+
+class ReadContext(NamedTuple):
+    side: Side | None
+    options: SourceOptions
+    is_version_1: bool
+    """Select the matrix and its names as for datasets of format version 1."""
+    resources: ExitStack
+    temporary_arrays: TemporaryArrays
+
+
+def number_duplicates(names: Sequence[str]) -> tuple[str, ...]:
+    """Append " (2)", " (3)" and so on to repeated names. Links to such a name cover all its columns."""
+    unique_names: dict[str, None] = {}
+    counts: Counter[str] = Counter()
+    for name in names:
+        candidate = name
+        while candidate in unique_names:
+            counts[name] += 1
+            candidate = f"{name} ({counts[name] + 1})"
+        unique_names[candidate] = None
+    return tuple(unique_names)
+
+
+class CellFile(ABC):
+    """A file with one row for each cell. Methods that return a value for each cell require `load_matrix` first."""
+
+    format_name: str
+    is_table = False
+    """Whether the format keeps features and annotations in the same kind of column."""
+    columns: list[Column]
+    annotation_names: tuple[str, ...] = ()
+    """The annotations that the format keeps apart from `columns`."""
+
+    def __init__(self, path: Path, context: ReadContext) -> None:
+        self.path, self.context = path, context
+        self.details: dict[str, str] = {}
+        """How the file was interpreted, for display."""
+
+    @abstractmethod
+    def sample_columns(self, indices: list[int]) -> Array:
+        """Return some thousand rows of the columns `indices`, in file order, with NaN for anything but a number."""
+
+    @abstractmethod
+    def load_matrix(self, feature_indices: list[int], id_index: int | None, coordinate_indices: list[int]) -> Matrix:
+        """Return the matrix of the columns `feature_indices`. The other columns will be read later."""
+
+    @abstractmethod
+    def read_numbers(self, index: int) -> Array:
+        """Return the values of a numeric column."""
+
+    @abstractmethod
+    def read_text(self, index: int) -> pa.Array:
+        """Return the values of any column as strings."""
+
+    def read_row_labels(self, max_count: int) -> pa.Array | None:
+        """Return the text that names the first `max_count` rows, before anything is classified."""
+        names = self.read_cell_names()
+        return None if names is None else names[:max_count]
+
+    def read_cell_names(self) -> pa.Array | None:
+        return None
+
+    def read_annotation(self, name: str) -> pd.Categorical:
+        raise KeyError(name)
+
+    def read_coordinates(self) -> Array | None:
+        return None
+
+
+class MatrixFile(CellFile):
+    """A file whose columns are those of one numeric matrix."""
+
+    @abstractmethod
+    def _open_matrix(self) -> Matrix: ...
+
+    @cached_property
+    def _matrix(self) -> Matrix:
+        return self._open_matrix()
+
+    def sample_columns(self, indices: list[int]) -> Array:
+        blocks = sample_blocks(ColumnSubset(self._matrix, indices), _SAMPLE_BLOCK_SIZE)
+        return np.concatenate([np.empty((0, len(indices))), *map(densify, blocks)])
+
+    def load_matrix(self, feature_indices: list[int], id_index: int | None, coordinate_indices: list[int]) -> Matrix:
+        is_complete = feature_indices == list(range(len(self.columns)))
+        return self._matrix if is_complete else ColumnSubset(self._matrix, feature_indices)
+
+    def read_numbers(self, index: int) -> Array:
+        blocks = read_blocks(ColumnSubset(self._matrix, [index]), len(self.columns))
+        return np.concatenate([densify(block)[:, 0] for block in blocks])
+
+    def read_text(self, index: int) -> pa.Array:
+        return pa.array(self.read_numbers(index), from_pandas=True).cast(pa.string())

@@ -1,0 +1,105 @@
+"""Checks that the rows of a file are cells, and that their annotations are consistent."""
+
+import re
+from collections.abc import Iterable, Sequence
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+from scipy.sparse import csr_array
+
+from fedmatch.arrays import Array
+from fedmatch.datasets.sources.cell_file import CellFile
+from fedmatch.datasets.sources.matrices import Matrix, sample_blocks
+from fedmatch.errors import InputError
+from fedmatch.links.table import get_marker, is_ensembl_id, load_markers
+from fedmatch.numerics.kernels import compile_kernel
+
+_MAX_ROW_LABEL_COUNT = 70_000
+"""More than any genome annotation has genes."""
+_MIN_KNOWN_ROW_COUNT = 3
+_FEATURE_HEADER = re.compile(
+    r"(gene|marker|feature|protein|antibody)s?([\W_]?(id|name|symbol)s?)?|symbol", re.IGNORECASE
+)
+_MAX_EMPTY_DROPLET_COUNTS = 300
+_EMPTY_DROPLET_RATIO = 20
+_MAX_EMPTY_DROPLET_SHARE = 1 / 3
+
+
+def _count_known_rows(labels: pa.Array) -> int:
+    labels = pc.unique(pc.utf8_upper(labels))
+    ensembl_count = pc.sum(pc.match_substring_regex(labels, r"ENS[A-Z]*G\d{11}")).as_py() or 0
+    names = pc.replace_substring_regex(labels, r"[\W_]*TOTALSEQ.*|[\W_]", "")
+    return ensembl_count + (pc.sum(pc.is_in(names, pa.array(list(load_markers())))).as_py() or 0)
+
+
+def check_orientation(file: CellFile) -> None:
+    """Raise InputError if more of the rows than of the columns are named after markers or genes."""
+    labels = file.read_row_labels(_MAX_ROW_LABEL_COUNT)
+    if labels is None:
+        return
+    known_row_count = _count_known_rows(labels)
+    if file.is_table and _FEATURE_HEADER.fullmatch(file.columns[0].name):
+        known_row_count = max(known_row_count, _MIN_KNOWN_ROW_COUNT)
+    elif known_row_count < max(_MIN_KNOWN_ROW_COUNT, len(labels) / 1000):
+        return
+    if known_row_count > sum(bool(get_marker(column.name)) or is_ensembl_id(column.name) for column in file.columns):
+        raise InputError("its rows are markers or genes; transpose it so that each row is a cell")
+
+
+@compile_kernel
+def _sum_segments(values: Array, offsets: Array, totals: Array) -> None:
+    for row in range(len(totals)):
+        for entry in range(offsets[row], offsets[row + 1]):
+            totals[row] += values[entry]
+
+
+def sum_rows(block: Array | csr_array) -> Array:
+    if isinstance(block, np.ndarray):
+        values, offsets = block.ravel(), np.arange(len(block) + 1) * block.shape[1]
+    else:
+        values, offsets = block.data, block.indptr
+    totals = np.zeros(block.shape[0])
+    _sum_segments(np.require(values, np.float32, ("C", "W")), offsets.astype(np.int64), totals)
+    return totals
+
+
+def check_droplets(matrix: Matrix, feature_count: int) -> None:
+    """Raise InputError if `matrix` holds counts, and many of its non-empty rows have only ambient ones."""
+    is_dense = isinstance(matrix.read_rows(0, 1), np.ndarray)
+    parts = []
+    for block in sample_blocks(matrix, min(1024, max(16, 2**19 // feature_count)) if is_dense else 1024):
+        values = block if isinstance(block, np.ndarray) else block.data
+        if not (np.isfinite(values).all() and np.array_equal(values, np.rint(np.abs(values)))):
+            return
+        parts.append(sum_rows(block))
+    totals = np.sort(np.concatenate(parts)).astype(np.int64)
+    totals = totals[totals > 0]
+    if len(totals) == 0:
+        return
+    # Half of all counts are in rows with at least this total. Empty droplets outnumber cells, but hardly change it.
+    typical_total = totals[np.searchsorted(np.cumsum(totals), totals.sum() / 2)]
+    threshold = min(typical_total // _EMPTY_DROPLET_RATIO, _MAX_EMPTY_DROPLET_COUNTS)
+    share = np.count_nonzero(totals < threshold) / len(totals)
+    if share > _MAX_EMPTY_DROPLET_SHARE:
+        raise InputError(
+            f"it seems to be an unfiltered matrix with empty droplets: {share:.0%} of its barcodes have fewer than "
+            f"{threshold} counts, and a typical cell has {typical_total}. Use the filtered matrix, or pass "
+            f"--min-counts {typical_total // 10} to leave them out (0 keeps all)"
+        )
+
+
+def _normalize_spelling(value: object) -> Sequence[object]:
+    text = re.sub(r"\.0+$", "", str(value).casefold())
+    return tuple(int(word) if word.isdecimal() else word for word in re.findall(r"\d+|[^\W\d_]+|\+|-$", text))
+
+
+def check_spellings(column: str, values: Iterable[object]) -> None:
+    """Raise InputError if distinct `values` differ only in case, punctuation or leading zeros."""
+    spellings: dict[Sequence[object], object] = {}
+    for value in values:
+        if (first := spellings.setdefault(_normalize_spelling(value), value)) != value:
+            raise InputError(
+                f"column {column!r} has the values {first!r} and {value!r}, which seem to be one donor in two "
+                "spellings; give each donor one spelling, and different donors clearly different ones"
+            )

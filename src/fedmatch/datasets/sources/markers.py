@@ -1,0 +1,313 @@
+"""The roles of the numeric columns of a protein file.
+
+A column is a marker only on evidence: a name in the marker table, the naming convention of the known markers, the
+format's own declaration, or a protein-like name or position together with values like a marker's. Without evidence
+for any role, its role is "unknown".
+"""
+
+import re
+from collections import Counter, defaultdict
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import numpy as np
+
+from fedmatch.arrays import Array
+from fedmatch.datasets.sources.base import Compartment, Role
+from fedmatch.datasets.sources.cell_file import Column
+from fedmatch.datasets.sources.vocabulary import find_control_reason, is_annotation_name, split_words
+from fedmatch.errors import InputError
+from fedmatch.links.channels import MIN_FAMILY_SIZE, Channel, find_marker, identify_channels, names_state
+from fedmatch.links.measurements import COMPARTMENTS, Measurement, parse_measurement
+from fedmatch.links.table import get_marker
+from fedmatch.links.tags import has_reporter, is_metal, remove_tags
+
+_MIN_SAMPLE_SIZE = 30
+_MIN_KNOWN_MARKER_COUNT = 2
+"""With fewer known markers, there is nothing to compare an unknown column with."""
+_MAX_GATE_LEVEL_COUNT = 4
+_GATE_NAME = re.compile(r"[^\W_]\s?\+|[^\W_]\s?-$|(?<![a-z])(pos|neg|hi|lo|high|low|gated?)(itive|ative)?\W*$", re.I)
+_PULSE_SHAPE = re.compile(r"[-._ ]([HW]|Height|Width)(?=$|\s*::)")
+_SYMBOL = re.compile(
+    r"[A-Za-z]*[A-Z][A-Za-z]*[-._ ]?\d.*|[a-z]{1,6}\d[a-z\d]*|[a-z]?[-._]?[A-Z]{2}[A-Za-z\d._/-]*( \S{1,3})*|"
+    r"(?i:.*[a-z]{3}(in|ins|ase|gen|kine|can|globulin|receptor|factor)([-._ ]\w{1,4})?)"
+)
+_PLACEHOLDER_NAME = re.compile(
+    r"(marker|protein|prot|antibody|ab|adt|antigen|target|feature|ch(annel)?)[\W_]?\d+", re.I
+)
+_STATISTIC_ORDER = ("mean", "intensity", None, "median", "sum")
+_TRANSFORMATION_ORDER = (None, "raw", "transformed")
+
+
+class Assignment(NamedTuple):
+    role: Role
+    name: str
+    """The name of the feature, or the name that it would have."""
+    reason: str = ""
+
+
+class _Profile(NamedTuple):
+    """A summary of the sampled values of a column."""
+
+    size: int
+    distinct_count: int
+    nonzero_count: int
+    change_count: int
+    is_integral: bool
+    is_increasing: bool
+    minimum: float
+    maximum: float
+
+
+def _summarize_values(values: Array) -> _Profile:
+    values = values[np.isfinite(values)]
+    if len(values) == 0:
+        return _Profile(0, 0, 0, 0, False, False, 0, 0)
+    return _Profile(
+        len(values),
+        len(np.unique(values)),
+        int(np.count_nonzero(values)),
+        int(np.count_nonzero(np.diff(values))),
+        np.array_equal(values, np.rint(values)),
+        bool(np.count_nonzero(np.diff(values) > 0) > 0.95 * len(values)),
+        float(values.min()),
+        float(values.max()),
+    )
+
+
+@dataclass
+class _Candidate:
+    column: Column
+    measurement: Measurement
+    channel: Channel
+    values: _Profile
+    is_known: bool
+    """Whether its name identifies a marker of the table, and nothing else."""
+
+    @property
+    def convention(self) -> tuple[str, str]:
+        return self.measurement.qualifiers, self.channel.affix
+
+
+class _Panel:
+    """What the known markers of a file have in common, as the reference for its other columns."""
+
+    def __init__(self, candidates: Sequence[_Candidate], is_table: bool) -> None:
+        is_reference = [item.is_known and not _GATE_NAME.search(item.column.label) for item in candidates]
+        self._positions = np.flatnonzero(is_reference).tolist()
+        known = [candidates[index] for index in self._positions]
+        self._markers = {item.channel.marker for item in known}
+        self._has_reference = len(self._markers) >= _MIN_KNOWN_MARKER_COUNT
+        reference = known if self._has_reference else candidates
+        self.qualifiers = {item.measurement.qualifiers for item in known} - {""}
+        if not self._has_reference:
+            counts = Counter(item.measurement.qualifiers for item in candidates if item.measurement.statistic)
+            self.qualifiers |= {qualifiers for qualifiers, count in counts.items() if count > 1}
+        self._affixes = {item.channel.affix for item in known} - {""}
+        varying = [item for item in reference if item.values.distinct_count > 2]
+        qualified = {item.measurement.channel for item in reference if item.measurement.qualifiers in self.qualifiers}
+        plain = [item for item in known if not item.measurement.qualifiers and item.values.distinct_count > 2]
+        self._is_qualified = len(qualified) >= MIN_FAMILY_SIZE and not plain
+        self._is_affixed = bool(known) and all(item.channel.affix for item in known)
+        self._has_detectors = sum(has_reporter(item.column.detector) for item in known) > len(known) / 2
+        self._is_fractional = sum(not item.values.is_integral for item in varying) > len(varying) * 2 / 3
+        self._is_continuous = sum(item.values.distinct_count > item.values.nonzero_count / 2 for item in varying) > (
+            len(varying) * 2 / 3
+        )
+        self._minimum = min((item.values.minimum for item in reference), default=0)
+        self._maximum = max((item.values.maximum for item in reference), default=0)
+        # A matrix that holds areas or coordinates was converted from a table without selecting its columns.
+        self._is_table = is_table or any(
+            not item.is_known and is_annotation_name(item.column.label) and not find_control_reason(item.column.label)
+            for item in candidates
+        )
+        stems = (re.fullmatch(r"(.*?)[\W_]?([012])", item.column.label) for item in candidates if not item.is_known)
+        self._series = {stem for stem, count in Counter(match[1] for match in stems if match).items() if count > 1}
+
+    def _is_gate(self, item: _Candidate) -> bool:
+        values = item.values
+        if not values.is_integral or values.distinct_count > _MAX_GATE_LEVEL_COUNT:
+            return False
+        if _GATE_NAME.search(item.column.label) or (self._is_qualified and not item.measurement.qualifiers):
+            return True
+        is_measured = item.measurement.statistic or item.column.detector or item.column.feature_type
+        return self._is_fractional and values.distinct_count > 1 and values.size >= _MIN_SAMPLE_SIZE and not is_measured
+
+    def _describe_codes(self, values: _Profile) -> str | None:
+        """Return why `values` cannot be a measurement like those of the known markers, or None."""
+        if values.size < _MIN_SAMPLE_SIZE or values.nonzero_count == 0:
+            return None
+        if values.is_increasing:
+            return "increasing values"
+        if values.change_count < values.nonzero_count / 20 and values.nonzero_count > values.size / 4:
+            return "constant in consecutive rows"
+        if self._is_fractional and values.is_integral:
+            return "integers among fractional intensities"
+        if self._is_continuous and values.distinct_count < values.nonzero_count / 10:
+            return "few distinct values"
+        return None
+
+    def _describe_convention(self, item: _Candidate) -> str | None:
+        """Return the evidence that the file itself presents `item` as a marker, or None."""
+        if item.measurement.qualifiers in self.qualifiers or item.channel.affix in self._affixes:
+            return "named like the known markers"
+        if _PLACEHOLDER_NAME.fullmatch(item.column.label):
+            return "named as a marker"
+        if item.column.feature_type:
+            return f"feature type {item.column.feature_type}"
+        if has_reporter(item.column.detector) or has_reporter(item.column.label):
+            return "labelled channel"
+        return "modified protein or isotype control" if names_state(item.column.label) else None
+
+    def _is_empty_channel(self, item: _Candidate, name: str) -> bool:
+        """Whether `name` is only a detector's, while other channels are named for a marker."""
+        if not self._markers:
+            return False
+        if is_metal(name) or (name == item.column.detector and self._has_detectors and has_reporter(name)):
+            return True
+        is_dye = has_reporter(name) and not re.search(r"[^\W\d_]{2}", remove_tags(name)) and "opal" not in name.lower()
+        return is_dye and len(self._markers) >= MIN_FAMILY_SIZE and not item.channel.marker
+
+    def _is_derived(self, name: str) -> bool:
+        """Whether `name` joins a marker that has its own column to an ordinary word, as CD4_high does."""
+        has_marker = any(get_marker(word) in self._markers for word in split_words(name))
+        return has_marker and re.search(r"(?<![A-Za-z])[a-z]+$|^[a-z]+(?![A-Za-z])", name) is not None
+
+    def assign_role(self, position: int, item: _Candidate) -> Assignment:
+        label = item.column.label
+        is_qualified = item.is_known or item.measurement.qualifiers in self.qualifiers
+        name = item.measurement.channel if is_qualified or not item.measurement.qualifiers else label
+        # Unlike CD112, the unused cadmium channel Cd112 is named after its detector.
+        is_detector = is_metal(name) and item.column.detector.startswith(name)
+        if item.is_known and not is_detector:
+            if self._is_gate(item):
+                return Assignment("annotation", label, "gate")
+            if find_control_reason(name) == "sample barcode" and not item.column.feature_type:
+                return Assignment("ignore", name, "sample barcode")
+            return Assignment("feature", name, "known marker")
+        if reason := find_control_reason(name):
+            return Assignment("ignore", name, reason)
+        if self._is_empty_channel(item, name):
+            return Assignment("ignore", name, "channel without a marker")
+        # Only the text before a description counts: "Foo - T cell subsets".
+        is_declared = item.column.feature_type or (has_reporter(item.column.detector) and name != item.column.detector)
+        is_numbered = name.isdigit() and (is_qualified or not self._is_table or not self._has_reference)
+        if is_annotation_name(name.partition(" - ")[0]) and not is_declared and not is_numbered:
+            return Assignment("annotation", label, "named like an annotation")
+        is_placeholder = _PLACEHOLDER_NAME.fullmatch(label)
+        if self._is_gate(item) and not is_placeholder and (self._is_table or _GATE_NAME.search(label)):
+            return Assignment("annotation", label, "gate or code")
+        if (is_qualified or not self._is_qualified) and (reason := self._describe_convention(item)):
+            return Assignment("feature", name, reason)
+        return self._compare_with_markers(position, item, name)
+
+    def _compare_with_markers(self, position: int, item: _Candidate, name: str) -> Assignment:
+        values, is_symbol = item.values, _SYMBOL.fullmatch(name) is not None
+        if self._is_qualified or ((self._is_affixed or self._has_detectors) and not is_symbol):
+            return Assignment("annotation", item.column.label, "not named like the known markers")
+        if (self._is_table or (self._has_reference and not is_symbol)) and (reason := self._describe_codes(values)):
+            is_doubtful = is_symbol and values.distinct_count > 50 and not values.is_increasing
+            return Assignment("unknown" if is_doubtful else "annotation", name, reason)
+        if not (self._is_table and self._has_reference):
+            return Assignment("feature", name, "numeric column")
+        if self._is_derived(name):
+            return Assignment("unknown", name, "may be derived from a marker")
+        if re.sub(r"[\W_]?\d+$", "", name) in self._series and values.minimum < 0:
+            return Assignment("unknown", name, "may be an axis of an embedding")
+        if values.minimum < 0 <= self._minimum:
+            return Assignment("unknown", name, "negative values, unlike the known markers")
+        if is_symbol:
+            return Assignment("feature", name, "named like a protein")
+        is_between = self._positions[0] < position < self._positions[-1]
+        is_count_like = values.is_integral and values.distinct_count <= 50
+        if is_between and values.maximum <= 3 * self._maximum and not is_count_like:
+            return Assignment("feature", name, "between known markers, with similar values")
+        return Assignment("unknown", name, "unknown name")
+
+
+def _rank_measurement(item: _Candidate) -> tuple[int, ...]:
+    """Return the order of preference among the columns of one marker; lower is better."""
+    _, compartment, statistic, transformation = item.measurement
+    names = item.column.label, item.column.detector
+    return (
+        item.values.size == 0 or (item.values.size >= _MIN_SAMPLE_SIZE and item.values.distinct_count == 1),
+        statistic == "sum",
+        list(COMPARTMENTS).index(compartment or "cell"),
+        _STATISTIC_ORDER.index(statistic),
+        compartment is not None,
+        _TRANSFORMATION_ORDER.index(transformation),
+        any(_PULSE_SHAPE.search(name) and has_reporter(name) for name in names),
+        not any(re.match(r"(?i)(fj)?comp[\W_]", name) for name in names),
+    )
+
+
+def _select_measurements(
+    candidates: Sequence[_Candidate], assignments: list[Assignment], compartment: Compartment | None
+) -> list[list[int]]:
+    """Mark all but the best columns of each channel as ignored, and return the best ones of each marker."""
+    groups: dict[object, list[int]] = defaultdict(list)
+    for index, (item, assignment) in enumerate(zip(candidates, assignments, strict=True)):
+        if assignment.role in ("feature", "ignore"):
+            core = item.channel.core if re.search("[A-Z]{2}", item.channel.core) else ""
+            groups[assignment.role, item.channel.marker or core or _PULSE_SHAPE.sub("", assignment.name)].append(index)
+    selections = []
+    for indices in groups.values():
+        ranks = {
+            index: _rank_measurement(candidates[index])
+            for index in indices
+            if candidates[index].measurement.statistic in _STATISTIC_ORDER
+            and compartment in (None, candidates[index].measurement.compartment)
+        }
+        selected = [index for index, rank in ranks.items() if rank == min(ranks.values())]
+        if selected and assignments[selected[0]].role == "feature":
+            selections.append(selected)
+        for index in set(indices) - set(selected):
+            assignments[index] = Assignment("ignore", candidates[index].column.label, "other measurement")
+    if compartment and not selections:
+        raise InputError(f"it has no measurements of the compartment {compartment!r}")
+    return selections
+
+
+def _resolve_repetitions(
+    candidates: Sequence[_Candidate], assignments: list[Assignment], selections: list[list[int]]
+) -> None:
+    """A few markers may have two antibodies. If most have several columns, those are versions of one measurement."""
+    repeated = [indices for indices in selections if len(indices) > 1]
+    is_systematic = len(repeated) >= max(2, len(selections) / 2)
+    for indices in repeated:
+        plain = [index for index in indices if not candidates[index].channel.affix]
+        for index in indices:
+            item = candidates[index]
+            is_version = is_systematic or (item.channel.affix and not find_marker(item.measurement.channel))
+            if is_version and len(plain) != 1:
+                assignments[index] = Assignment("unknown", assignments[index].name, "several columns for one marker")
+            elif is_version and index != plain[0]:
+                assignments[index] = Assignment("ignore", item.column.label, "other measurement")
+
+
+def classify_markers(
+    columns: Sequence[Column], sample: Array, is_table: bool, compartment: Compartment | None
+) -> tuple[list[Assignment], str]:
+    """Return the assignment of each of the numeric `columns`, and the qualifiers of the selected measurements."""
+    measurements = [parse_measurement(column.label) for column in columns]
+    channels = identify_channels([measurement.channel for measurement in measurements])
+    candidates = [
+        _Candidate(
+            column,
+            measurement,
+            channel,
+            _summarize_values(values),
+            find_marker(measurement.channel) is not None
+            or (channel.marker is not None and not is_annotation_name(measurement.channel)),
+        )
+        for column, measurement, channel, values in zip(columns, measurements, channels, sample.T, strict=True)
+    ]
+    panel = _Panel(candidates, is_table)
+    assignments = [panel.assign_role(position, item) for position, item in enumerate(candidates)]
+    for item, assignment in zip(candidates, assignments, strict=True):
+        if assignment.name == item.column.label:  # Its qualifiers, if any, are part of its name.
+            item.measurement = Measurement(assignment.name)
+    _resolve_repetitions(candidates, assignments, _select_measurements(candidates, assignments, compartment))
+    selected = (item for item, assignment in zip(candidates, assignments, strict=True) if assignment.role == "feature")
+    return assignments, ", ".join(filter(None, dict.fromkeys(item.measurement.qualifiers for item in selected)))

@@ -1,0 +1,170 @@
+"""Identification of the marker in a channel name.
+
+A name identifies a marker only if all of it is accounted for: by the marker's names, tags, a clone, a description, or
+an affix that the panel shares. Any other text may denote another protein, so the channel stays unidentified.
+"""
+
+import re
+from collections import defaultdict
+from collections.abc import Sequence
+from functools import cache, lru_cache
+from typing import NamedTuple
+
+from fedmatch.links.table import Marker, get_marker, join_words, load_markers, normalize_letters
+from fedmatch.links.tags import is_isotype_control, remove_tags
+
+MIN_FAMILY_SIZE = 3
+"""The number of different markers that must share an affix for it to be a naming convention."""
+
+_FIELD_SEPARATOR = re.compile(r"\s+-+\s+|_-_|\.{3}|::|[|()\[\]<>;]")
+_WORD = re.compile(r"([^A-Z0-9]*)([A-Z0-9]+)")
+_CD_NAME = re.compile(r"CD\d+[A-Z]{0,2}\d?")
+# A state of the protein that RNA does not show, or no binding at all.
+_STATE = re.compile(r"PHOSPHO\w*|PHOS|CLEAVED|ACTIVE|ACETYL|TETRAMER|CONTROL|CTRL|FMO|P[STY]\d+|P?(SER|THR|TYR)\d*")
+_SITE = re.compile(r"[STY]\d{2,4}")
+# Directly beside a name, these words make it the name of another protein.
+_RELATIVE = re.compile(r"RECEPTOR|LIGAND|LIKE|BINDING|BP\d?|[RL][ABG]?\d?|P|PRO|I{2,3}|IV")
+_MAX_NAME_WORD_COUNT = 8
+
+
+class _Word(NamedTuple):
+    separator: str
+    text: str
+
+
+class Channel(NamedTuple):
+    marker: Marker | None
+    core: str
+    """The normalised name without `affix`."""
+    affix: str
+    """The words around the core that this name shares with others of its panel, such as "* Z" for CD3_z."""
+
+
+def _split_words(name: str) -> list[_Word]:
+    return [_Word(*match) for match in _WORD.findall(normalize_letters(name))]
+
+
+def _join(words: Sequence[_Word]) -> str:
+    return join_words(word.text for word in words)
+
+
+def _match_marker(words: Sequence[_Word]) -> tuple[Marker | None, int]:
+    """Return the marker with the longest name at the start of `words`, and the number of words in that name."""
+    for word_count in range(min(len(words), _MAX_NAME_WORD_COUNT), 0, -1):
+        if marker := load_markers().get(_join(words[:word_count])):
+            return marker, word_count
+    return None, 0
+
+
+def _share_genes(first: Marker, second: Marker) -> bool:
+    return not {*first.genes, *first.mouse_genes}.isdisjoint({*second.genes, *second.mouse_genes})
+
+
+@cache
+def _get_family_names() -> frozenset[str]:
+    """Return the names that a number turns into another protein's, such as KERATIN and ARGINASE."""
+    return frozenset(match[1] for name in load_markers() if (match := re.fullmatch(r"(.*[A-Z])\d+", name)))
+
+
+def _is_relative(name: str, following: _Word) -> bool:
+    """Whether the marker `name` and the word `following` it may denote a paralog, a receptor or a second marker."""
+    is_family_member = name in _get_family_names() and re.fullmatch(r"\d\d?([A-Z]\d?)?", following.text) is not None
+    return (
+        "/" in following.separator
+        or (is_family_member and not _CD_NAME.fullmatch(name) and "__" not in following.separator)
+        or _RELATIVE.fullmatch(following.text) is not None
+    )
+
+
+def _is_clone(name: str, words: Sequence[_Word]) -> bool:
+    """Whether `words`, which follow the marker `name`, are a clone, a lot, a wavelength or a replicate number."""
+    text = "".join(word.text for word in words)
+    if _is_relative(name, words[0]) or any(_CD_NAME.fullmatch(word.text) for word in words):
+        return False
+    if text.isdigit():
+        return name[-1].isdigit() or bool(_CD_NAME.fullmatch(name)) or len(text) > 2 or words[0].separator[0] in "_."
+    if _CD_NAME.fullmatch(name):
+        other_marker, _ = _match_marker(words)
+        return re.search(r"\d", text) is not None and (other_marker is None or other_marker.name == "PGP9.5")
+    is_separate = words[0].separator[0] in "_:" and not _SITE.fullmatch(words[0].text)
+    return is_separate and len(text) > 2 and re.search(r"\d", text) is not None and not _match_marker(words)[0]
+
+
+def _parse_field(words: Sequence[_Word]) -> Marker | None:
+    """Return the marker if `words` are one or more of its names, optionally followed by a clone."""
+    marker, word_count = _match_marker(words)
+    if marker is None or word_count == len(words):
+        return marker
+    second_marker = _parse_field(words[word_count:])
+    if second_marker and _share_genes(marker, second_marker):
+        return marker
+    return marker if _is_clone(_join(words[:word_count]), words[word_count:]) else None
+
+
+def names_state(name: str) -> bool:
+    """Whether `name` denotes a modified protein or a control antibody."""
+    return is_isotype_control(name) or any(_STATE.fullmatch(word.text) for word in _split_words(name))
+
+
+@lru_cache(maxsize=2**12)
+def find_marker(name: str) -> Marker | None:
+    """Return the marker of the channel `name`; None for unknown markers, controls and mixtures of markers."""
+    if marker := get_marker(name):
+        return marker
+    if names_state(name):
+        return None
+    fields = [words for field in _FIELD_SEPARATOR.split(remove_tags(name)) if (words := _split_words(field))]
+    if "::" in name:  # FlowJo writes "detector :: stain".
+        return find_marker(name.rpartition("::")[2].strip())
+    fields = [words for words in fields if not _join(words).isdigit()]
+    if not fields:
+        return None
+    if marker := load_markers().get(_join([word for words in fields for word in words])):
+        return marker
+    marker, others = _parse_field(fields[0]), [(_join(words), _parse_field(words)) for words in fields[1:]]
+    if not _CD_NAME.fullmatch(_join(fields[0])):
+        is_modified = any(_SITE.match(text) or _RELATIVE.fullmatch(text) for text, _ in others)
+        return None if is_modified else marker
+    if marker is None:  # A CD number outside the table, with a known name beside it.
+        return next((other for text, other in others if other and not _CD_NAME.fullmatch(text)), None)
+    is_mixture = any(other and _CD_NAME.fullmatch(text) and not _share_genes(marker, other) for text, other in others)
+    return None if is_mixture else marker
+
+
+def _generalize(words: Sequence[_Word]) -> tuple[str, ...]:
+    return tuple(re.sub(r"\d+", "#", word.text) for word in words)
+
+
+_Affix = tuple[tuple[str, ...], tuple[str, ...]]
+
+
+def _find_shared_affixes(panel: Sequence[list[_Word]]) -> list[_Affix]:
+    """Return the prefixes and suffixes that surround several different markers, the longest first."""
+    markers: dict[_Affix, set[Marker]] = defaultdict(set)
+    for words in panel:
+        for start in range(len(words)):
+            marker, word_count = _match_marker(words[start:])
+            if marker:
+                markers[_generalize(words[:start]), _generalize(words[start + word_count :])].add(marker)
+    affixes = [affix for affix, members in markers.items() if len(members) >= MIN_FAMILY_SIZE and any(affix)]
+    return sorted(affixes, key=lambda affix: -len(affix[0]) - len(affix[1]))
+
+
+def _identify_channel(name: str, words: list[_Word], affixes: Sequence[_Affix]) -> Channel:
+    if get_marker(name) is None and not names_state(name):
+        for prefix, suffix in affixes:
+            start, stop = len(prefix), len(words) - len(suffix)
+            if start < stop and (_generalize(words[:start]), _generalize(words[stop:])) == (prefix, suffix):
+                core = _join(words[start:stop])
+                if (start and words[start - 1].text in ("P", "PRO")) or (suffix and _is_relative(core, words[stop])):
+                    continue
+                marker = find_marker(name) or load_markers().get(core)
+                return Channel(marker, core, " ".join([*prefix, "*", *suffix]))
+    return Channel(find_marker(name), _join(words), "")
+
+
+def identify_channels(names: Sequence[str]) -> list[Channel]:
+    """Identify the marker of each of a panel's `names`, also where all carry text that `find_marker` does not know."""
+    panel = [_split_words(remove_tags(name)) for name in names]
+    affixes = _find_shared_affixes(panel)
+    return [_identify_channel(name, words, affixes) for name, words in zip(names, panel, strict=True)]

@@ -1,0 +1,98 @@
+"""The parts of a channel name that say how an antibody is labelled or sold, and not what it binds."""
+
+import re
+
+_ISOTOPE_MASSES = {
+    "Y": "89",
+    "Ru": "9[689]|10[0-4]",
+    "Rh": "103",
+    "Pd": "10[24568]|110",
+    "Ag": "10[79]",
+    "In": "11[35]",
+    "Sn": "11[2-9]|12[024]",
+    "Sb": "12[13]",
+    "Te": r"12\d|130",
+    "I": "127",
+    "Xe": "12[4689]|13[0-6]",
+    "Cs": "133",
+    "Ba": "13[0-8]",
+    "La": "13[89]",
+    "Ce": "13[68]|14[02]",
+    "Pr": "141",
+    "Nd": "14[2-8]|150",
+    "Sm": "14[4789]|15[024]",
+    "Eu": "15[13]",
+    "Gd": "15[2-8]|160",
+    "Tb": "159",
+    "Dy": "15[68]|16[0-4]",
+    "Ho": "165",
+    "Er": "16[2-8]|170",
+    "Tm": "169",
+    "Yb": "168|17[0-6]",
+    "Lu": "17[56]",
+    "Hf": "17[4-9]|180",
+    "Ta": "181",
+    "W": "18[2-6]",
+    "Re": "18[57]",
+    "Os": r"18[6-9]|19[02]",
+    "Ir": "19[13]",
+    "Pt": "19[24568]",
+    "Au": "197",
+    "Pb": "20[4678]",
+    "Bi": "209",
+}
+_CADMIUM_MASSES = "10[68]|11[0-46]"
+_ISOTOPE = "|".join(
+    [
+        *(f"{element}[ _.-]?(?:{mass})|(?:{mass})[ _.-]?{element}" for element, mass in _ISOTOPE_MASSES.items()),
+        # CD111 is a marker, and Cd111 an isotope.
+        f"(?-i:Cd)[ _.-]?(?:{_CADMIUM_MASSES})|(?:{_CADMIUM_MASSES})[ _.-]?Cd",
+    ]
+)
+_METAL = re.compile(rf"(?:{_ISOTOPE})\)?D[id](?![a-z])|(?<![a-z0-9])(?:{_ISOTOPE})(?![a-z0-9])", re.IGNORECASE)
+_NUMBERED_DYES = (
+    r"alexa(?:[\W_]?fluor)?|af|ax|a(?=[4-7]\d\d)|bv|buv|bb|ry|rb(?=[5-7]\d\d)|sb|super[\W_]?bright|e[\W_]?fluor|ef|"
+    r"c[\W_]?fluor[\W_]?[a-z]{0,3}|brilliant[\W_]?(?:violet|ultra[\W_]?violet|blue)|opal(?:[\W_]?polaris)?|atto|"
+    r"dylight|cf|spark[\W_]?[a-z]*|fire|dazzle|vio|nova[\W_]?fluor[\W_]?[a-z]*|qdot|qd|argo(?:[\W_]?fluor)?|"
+    r"v(?=[4-8]\d\d)|r(?=[67]\d\d)|b(?=[5-7]\d\d)|yg|uv"
+)
+_DYE = (
+    rf"(?:{_NUMBERED_DYES})[\W_]?\d{{3}}|fitc|tritc|pe|apc|percp|ecd|pc[57](?:\.5)?|amcyan|h7|"
+    r"cy(?:anine)?[\W_]?[2357](?:[._-]5)?|pac(?:ific)?[\W_]?(?:blue|orange)|texas[\W_]?red|tx[\W_]?red|"
+    r"vio[\W_]?(?:blue|green)|krome[\W_]?orange|biotin|fl[\W_]?\d\d?|[vbyr]l\d"
+)
+_FLUOROPHORE = re.compile(
+    rf"(?<![a-z0-9])(?:(?:fj)?comp[\W_])?(?:(?:{_DYE})[\W_]?)*(?:{_DYE})(?:[-._ ][AHW])?(?![a-z0-9])", re.IGNORECASE
+)
+_PRODUCT = re.compile(
+    r"(?<![a-z0-9])(?:total[\W_]?seq(?:[\W_]?[a-d](?:[\W_]?\d{4})?)?|adt|cite|prot|protein(?=$)|ab|abseq|pabo|antibody|"
+    r"a[hm][sm]\d{4}|[a-d]\d{4}(?=[\W_])|(?-i:[ACGT]{10,})|recombinant|anti|human|hu|mouse|ms|hums(?:rt)?|rat|rabbit|"
+    r"goat|cyc(?:le)?[\W_]?\d+(?:[\W_]?ch[\W_]?\d+)?|ch(?:annel)?[\W_]?\d+|(?:fj)?comp|(?:barcode|bx|rx)\d{3}|"
+    r"\d{3}[\W_]?nm)(?![a-z0-9])",
+    re.IGNORECASE,
+)
+_ISOTYPE_CONTROL = re.compile(
+    r"isotype|(?<![a-z])(?:iso(?![a-z])|(?:mouse|rat|hamster|rabbit|goat|ms|rb|rt|gt|ham?|m|r)[\W_]*ig[gmae])|"
+    r"ig[gm](?:\d[abc]?)?[\W_]*(?:k(?:appa)?[\W_]*)?(?:control|ctrl)|igg\d[abc]?(?![\W_]*\d)",
+    re.IGNORECASE,
+)
+
+
+def is_isotype_control(name: str) -> bool:
+    """Whether `name` is an immunoglobulin of a host species. "anti-mouse IgM" is an antibody against one."""
+    return _ISOTYPE_CONTROL.search(re.sub(r"(?i)anti[\W_]*(mouse|rat)|^Ms\.(?=Ig[DMAE]$)", "", name)) is not None
+
+
+def is_metal(name: str) -> bool:
+    """Whether `name` consists of isotopes alone, as the name of an unused mass channel does."""
+    return _METAL.search(name) is not None and not re.search(r"[^\W_]", _METAL.sub("", name))
+
+
+def has_reporter(name: str) -> bool:
+    """Whether `name` mentions an isotope or a fluorophore."""
+    return bool(_METAL.search(name) or _FLUOROPHORE.search(name))
+
+
+def remove_tags(name: str) -> str:
+    """Return `name` with "_" in place of isotopes, fluorophores, imaging cycles, species and product codes."""
+    return _PRODUCT.sub("_", _FLUOROPHORE.sub("_", _METAL.sub("_", name)))
