@@ -1,24 +1,35 @@
 """The researcher's client. The `fedmatch run` commands are thin wrappers around it."""
 
 import itertools
+import math
 import os
 import re
 import secrets
 import time
 from collections.abc import Callable, Iterable, Iterator
+from contextlib import suppress
+from numbers import Integral
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, TypeVar
 
 import msgspec
 
-from fedmatch.errors import InputError, NotFoundError, PolicyError, UnavailableError
+from fedmatch.errors import FedmatchError, InputError, NotFoundError, PolicyError, UnavailableError
 from fedmatch.pki.tls import create_client_context
 from fedmatch.protocol import api
 from fedmatch.protocol.messages import DatasetInfo
 from fedmatch.protocol.ownership import rank_servers
 from fedmatch.protocol.records import RUN_ID_PATTERN, RunCommand, RunRecord, RunRequest, Signed, compute_run_id
 from fedmatch.protocol.releases import ReleaseKind, ReleaseRequest, create_release_request
-from fedmatch.protocol.spec import DEFAULT_SAMPLE_SIZE, MAX_FILTER_VALUE_COUNT, CellFilter, Parameters, Side, Spec
+from fedmatch.protocol.spec import (
+    DEFAULT_SAMPLE_SIZE,
+    MAX_FILTER_VALUE_COUNT,
+    MIN_SAMPLE_SIZE,
+    CellFilter,
+    Parameters,
+    Side,
+    Spec,
+)
 from fedmatch.transport.config import load_node_config
 from fedmatch.transport.https import ServerEndpoint
 
@@ -27,12 +38,14 @@ if TYPE_CHECKING:
 
 Where = str | tuple[str, Iterable[object]]
 _Reply = TypeVar("_Reply")
+_MAX_INTEGER = 2**63 - 1
 _TIMEOUT_SECONDS = 4.0
 _LONG_POLL_SECONDS = 1.5
 _RELAY_SECONDS = 60.0
 _RETRY_SECONDS = 0.2
 _AVOIDANCE_SECONDS = 30.0
 """How long a server that gave no response is asked last."""
+_ERROR_TYPES: dict[int, type[FedmatchError]] = {404: NotFoundError, api.HIDDEN_STATUS_CODE: PolicyError}
 
 
 class RunPlan(msgspec.Struct, frozen=True):
@@ -47,7 +60,8 @@ class Client:
     """A thread-safe client for the consortium whose addresses and researcher credentials are in `directory`.
 
     Every call tries the servers in turn. It raises `InputError` if the request is invalid, `NotFoundError` for an
-    unknown run or site, and `UnavailableError` if no server can answer.
+    unknown run or site, `PolicyError` for one that a site's policy hides, and `UnavailableError` if no server can
+    answer.
     """
 
     def __init__(self, directory: str | os.PathLike[str]) -> None:
@@ -62,28 +76,37 @@ class Client:
         self._confirmed_requests: dict[str, list[api.SubmitRun | api.CommandRun]] = {}
         """For each unfinished run that this client submitted: a copy in case both confirming nodes lose their disks."""
 
+    def _is_avoided(self, server: str) -> bool:
+        return time.monotonic() < self._failure_times.get(server, -math.inf) + _AVOIDANCE_SECONDS
+
+    def _post_request(
+        self, server: str, request: api.Request, reply_type: type[_Reply], wait_seconds: float = 0.0
+    ) -> _Reply:
+        try:
+            status, data = self._servers[server].post_request(
+                api.API_PATH, msgspec.msgpack.encode(request), timeout_seconds=_TIMEOUT_SECONDS + wait_seconds
+            )
+        except UnavailableError:
+            self._failure_times[server] = time.monotonic()
+            raise
+        if status != 200:
+            error_type = _ERROR_TYPES.get(status, UnavailableError if status >= 500 else InputError)
+            raise error_type(data.decode(errors="replace"))
+        self._failure_times.pop(server, None)
+        return msgspec.msgpack.decode(data, type=reply_type)
+
     def _query_servers(
         self, request: api.Request, reply_type: type[_Reply], key: str, wait_seconds: float = 0.0
     ) -> Iterator[tuple[str, _Reply]]:
         """Yield the name and reply of each server that answers, in the rendezvous order of `key`; at least one."""
-        body, errors = msgspec.msgpack.encode(request), list[UnavailableError | NotFoundError]()
-        avoided = {name for name, at in list(self._failure_times.items()) if time.monotonic() < at + _AVOIDANCE_SECONDS}
-        for name in sorted(rank_servers(key, self._servers), key=avoided.__contains__):
+        errors = list[UnavailableError | NotFoundError]()
+        for name in sorted(rank_servers(key, self._servers), key=self._is_avoided):
             try:
-                status, data = self._servers[name].post_request(
-                    api.API_PATH, body, timeout_seconds=_TIMEOUT_SECONDS + wait_seconds
-                )
-            except UnavailableError as error:
-                self._failure_times[name] = time.monotonic()
+                reply = self._post_request(name, request, reply_type, wait_seconds)
+            except (UnavailableError, NotFoundError) as error:
                 errors.append(error)
-                continue
-            if status == 200:
-                self._failure_times.pop(name, None)
-                yield name, msgspec.msgpack.decode(data, type=reply_type)
-            elif status == 404 or status >= 500:
-                errors.append((NotFoundError if status == 404 else UnavailableError)(data.decode(errors="replace")))
             else:
-                raise InputError(data.decode(errors="replace"))
+                yield name, reply
         if len(errors) == len(self._servers):
             missing = [error for error in errors if isinstance(error, NotFoundError)]
             error_type = NotFoundError if len(missing) == len(errors) else UnavailableError
@@ -218,15 +241,48 @@ class Client:
                 time.sleep(max(start_time + _RETRY_SECONDS - time.monotonic(), 0.0))
 
     def cancel_run(self, run_id: str) -> api.RunStatus:
-        """Stop the run's work. Its state becomes `cancelled` once both sites agree, unless it has ended before."""
-        return self._send_command("cancel", run_id)
+        """Stop the run's work. Unless the run has ended before, its state becomes `cancelled`.
+
+        That takes the agreement of both sites or, if one is unreachable, of all servers.
+        """
+        command = api.CommandRun(self._sign_statement(RunCommand("cancel", _validate_run_id(run_id))))
+        try:
+            status = self._send_command(command, run_id)
+        except UnavailableError:
+            if stored_status := self._cancel_without_sites(command, run_id):
+                return stored_status
+            raise
+        return (status.waiting_for and self._cancel_without_sites(command, run_id)) or status
+
+    def _cancel_without_sites(self, command: api.CommandRun, run_id: str) -> api.RunStatus | None:
+        """Return the status if all servers, or at least two, have stored the cancellation."""
+        replies = self._broadcast_cancellation(api.CancelWithoutSites(command.signed_command))
+        if len(replies) < min(len(self._servers), 2):
+            return None
+        self._confirmed_requests.get(run_id, []).append(command)
+        if len(replies) == len(self._servers) and all(reply.is_success_excluded for reply in replies):
+            request = api.CancelWithoutSites(command.signed_command, (*self._servers,), replies[0].status.run_seconds)
+            replies += self._broadcast_cancellation(request)
+        return max((reply.status for reply in replies), key=lambda status: status.is_terminal)
+
+    def _broadcast_cancellation(self, request: api.CancelWithoutSites) -> list[api.CancellationStored]:
+        replies = []
+        for server in self._servers:
+            with suppress(FedmatchError):
+                replies.append(self._post_request(server, request, api.CancellationStored))
+        return replies
 
     def remove_run(self, run_id: str) -> api.RunStatus:
         """Remove an ended run from the run list, and its results from both sites."""
-        return self._send_command("remove", run_id)
+        command = api.CommandRun(self._sign_statement(RunCommand("remove", _validate_run_id(run_id))))
+        try:
+            return self._send_command(command, run_id)
+        except UnavailableError as error:
+            if str(error) == api.describe_unfinished_removal(run_id):  # Every server has replied so.
+                raise InputError(str(error)) from None
+            raise
 
-    def _send_command(self, action: Literal["cancel", "remove"], run_id: str) -> api.RunStatus:
-        request = api.CommandRun(self._sign_statement(RunCommand(action, _validate_run_id(run_id))))
+    def _send_command(self, request: api.CommandRun, run_id: str) -> api.RunStatus:
         try:
             status = self._query_server(request, api.RunStatus, run_id)
         except (NotFoundError, UnavailableError) as error:
@@ -288,9 +344,21 @@ class Client:
             records.append(record)
         return max(records, key=lambda record: len(record.commits))
 
-    def list_runs(self, count: int = 100) -> list[api.RunStatus]:
-        """Return the `count` newest runs of the consortium, newest first."""
-        return self._query_server(api.ListRuns(count), list[api.RunStatus])
+    def list_runs(self, count: int = 100, *, include_unfinished: bool = False) -> list[api.RunStatus]:
+        """Return the `count` newest runs that the sites' policies let this researcher see, newest first.
+
+        `include_unfinished` adds the older runs that have not ended.
+        """
+        request = api.ListRuns(count, include_unfinished)
+        server, listed = next(self._query_servers(request, list[api.RunStatus], secrets.token_hex(4)))
+        statuses = {status.run_id: status for status in listed}
+        # Only the server that drives a run knows what it waits for.
+        for owner in self._servers.keys() & {status.server for status in listed} - {server}:
+            with suppress(FedmatchError):
+                if not self._is_avoided(owner):
+                    owned = self._post_request(owner, api.ListRuns(1, True), list[api.RunStatus])
+                    statuses |= {s.run_id: s for s in owned if s.server == owner and s.run_id in statuses}
+        return list(statuses.values())
 
     def get_overviews(self) -> list[api.Overview]:
         """Return the sites and shards of each server that answers."""
@@ -299,7 +367,15 @@ class Client:
 
 
 def create_parameters(seed: int, sample_size: int | Literal["all"], accept_inconclusive: bool = False) -> Parameters:
-    return _validate_fields(Parameters(seed, None if sample_size == "all" else sample_size, accept_inconclusive))
+    if not (isinstance(seed, Integral) and 0 <= seed <= _MAX_INTEGER):
+        raise InputError(f"the seed must be an integer from 0 to {_MAX_INTEGER}, got {seed!r}")
+    if sample_size == "all":
+        return Parameters(int(seed), None, bool(accept_inconclusive))
+    if not (isinstance(sample_size, Integral) and MIN_SAMPLE_SIZE <= sample_size <= _MAX_INTEGER):
+        raise InputError(
+            f"the sample size must be 'all' or an integer from {MIN_SAMPLE_SIZE} to {_MAX_INTEGER}, got {sample_size!r}"
+        )
+    return Parameters(int(seed), int(sample_size), bool(accept_inconclusive))
 
 
 def create_filter(where: Where | None, side: Side) -> CellFilter | None:
@@ -342,8 +418,10 @@ def _validate_run_id(run_id: str) -> str:
 def _select_dataset(site: api.SiteInfo, side: Side, name: str | None) -> DatasetInfo:
     datasets = [dataset for dataset in site.datasets if dataset.side == side]
     names = ", ".join(dataset.name for dataset in datasets)
+    if not site.is_researcher_listed:
+        raise PolicyError(f"the policy of site {site.name} does not list this researcher; ask the site's steward")
     if not datasets:
-        raise InputError(f"site {site.name} publishes no {side} dataset")
+        raise InputError(f"site {site.name} publishes no {side} dataset to this researcher")
     if name is None and len(datasets) > 1:
         raise InputError(f"site {site.name} publishes several {side} datasets; choose one of: {names}")
     for dataset in datasets:

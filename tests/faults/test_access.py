@@ -10,10 +10,10 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from fedmatch.client import Client
-from fedmatch.errors import InputError, NotFoundError, UnavailableError
+from fedmatch.errors import InputError, NotFoundError, PolicyError, UnavailableError
 from fedmatch.pki.authority import create_authority, issue_node
 from fedmatch.pki.identity import Identity
-from fedmatch.pki.signatures import sign_message
+from fedmatch.pki.signatures import read_identity, sign_message
 from fedmatch.pki.tls import create_client_context
 from fedmatch.protocol import api, messages
 from fedmatch.protocol.records import Outcome, OutcomeStage, RunCommand, RunRecord, Signed
@@ -119,12 +119,18 @@ def test_researcher_cannot_submit_cancel_or_remove_for_another(cluster, director
     client, other_client = cluster.client, Client(directories["researcher"])
     with pytest.raises(InputError, match="names researcher"):
         other_client.submit_plan(client.plan_run(*SITES))
-    with pytest.raises(InputError, match="only researcher"):
+    with pytest.raises(PolicyError, match="is hidden"):
         other_client.cancel_run(held_run_id)
     foreign_command = api.CommandRun(sign_statement(directories["foreign"], RunCommand("cancel", held_run_id)))
     assert post_body(cluster, cluster.directory, msgspec.msgpack.encode(foreign_command))[0] == 400
 
-    status = cluster.wait_for_end(other_client.submit_run(*SITES).run_id)
+    with pytest.raises(PolicyError, match="does not list this researcher"):
+        other_client.submit_run(*SITES)
+    plan, other_name = client.plan_run(*SITES), read_identity(directories["researcher"]).name
+    request = replace(RunRecord(plan.signed_request, 0.0).request, researcher=other_name)
+    signed = sign_statement(directories["researcher"], request)
+    status = other_client.submit_plan(replace(plan, run_id=RunRecord(signed, 0.0).run_id, signed_request=signed))
+    status = other_client.wait_for_run(status.run_id)
     assert (status.state, status.rounds) == ("refused", 0)
     with pytest.raises(InputError, match="only researcher"):
         client.remove_run(status.run_id)
@@ -175,7 +181,7 @@ def test_site_cannot_speak_for_another_or_read_its_runs(cluster, directories, he
 
     asyncio.run(asyncio.wait_for(send_forged_messages(), 60))
     assert cluster.client.get_record(held_run_id) == record
-    assert set(sites) <= set(cluster.client.get_overviews()[0].sites)
+    assert all(site in cluster.client.get_overviews()[0].sites for site in sites)
 
 
 @asynccontextmanager

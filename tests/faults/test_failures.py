@@ -212,7 +212,8 @@ def test_worst_case_solve_is_bounded_and_runs_in_a_process_that_can_be_killed(cl
         run_id = submit_run(cluster)
         wait_until(lambda: run_id in list_held_runs())
         cluster.nodes["shard-1"].kill_process()
-        assert cluster.client.get_status(run_id).state == "running"
+        wait_until(lambda: "no shard is attached" in (cluster.client.get_status(run_id).reason or ""))
+        assert cluster.client.get_status(run_id).state in ("queued", "paused")
     cluster.start_processes()
     assert_equals_reference(cluster, run_id, reference)
 
@@ -245,7 +246,7 @@ def test_corrupt_dataset_is_never_exported(cluster, reference):
     site.kill_process()
     for path in site.data_directory.glob("datasets/*/cell_components.npy"):
         path.write_bytes(path.read_bytes()[:-8] + bytes(8))
-    assert describe_result(cluster, "rna-1", reference.run_id) is None
+    assert describe_result(cluster, "rna-1", reference.run_id) == expected_export  # From the mirror.
     site.start_process()
     assert wait_until(lambda: describe_result(cluster, "rna-1", reference.run_id)) == expected_export
 

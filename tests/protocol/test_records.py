@@ -1,18 +1,30 @@
 """Algebraic properties of `merge_records` on seeded random copies of one record."""
 
-from functools import reduce
+from functools import partial, reduce
 from random import Random
 
 import msgspec
 import pytest
 from msgspec.structs import replace
 
-from fedmatch.protocol.records import Commit, Outcome, OutcomeStage, RunRecord, advance_outcome, merge_records
+from fedmatch.protocol import records
+from fedmatch.protocol.records import (
+    Commit,
+    Delivery,
+    Outcome,
+    OutcomeStage,
+    RunRecord,
+    Signed,
+    SiteNotice,
+    merge_records,
+    propose_outcome,
+)
 from tests.simulator.method import compute_twin
 from tests.simulator.simulation import create_record
 
 RECORD, COMMITS = create_record(2), compute_twin(2)
 SUCCEEDED, CANCELLED = Outcome("succeeded", None, 1.0), Outcome("cancelled", "by request", 2.0)
+SETTLED = replace(RECORD, commits=COMMITS, outcome=SUCCEEDED, outcome_stage=OutcomeStage.SETTLED)
 
 
 def generate_copy(random, is_consistent):
@@ -71,8 +83,10 @@ def test_merge_loses_nothing():
             assert merged.has_conflict or merged.commits[: len(copy.commits)] == copy.commits
 
 
-def test_only_a_higher_stage_replaces_an_outcome():
+def test_only_a_higher_stage_replaces_an_unsettled_outcome():
     for stored, received in generate_cases(2, is_consistent=False):
+        if stored.is_settled and received.is_settled:
+            continue
         winner = received if received.outcome_stage > stored.outcome_stage else stored
         assert merge_records(stored, received).outcome == winner.outcome
 
@@ -92,9 +106,8 @@ def test_different_versions_of_a_round_are_a_permanent_conflict():
 
 
 def test_conflict_does_not_change_the_version_of_a_settled_run():
-    settled = replace(RECORD, commits=COMMITS, outcome=SUCCEEDED, outcome_stage=OutcomeStage.SETTLED)
     other = replace(RECORD, commits=(Commit("a" * 64, COMMITS[0].report),) * 4)
-    for merged in (merge_records(settled, other), merge_records(other, settled)):
+    for merged in (merge_records(SETTLED, other), merge_records(other, SETTLED)):
         assert merged.commits == COMMITS
         assert merged.has_result
 
@@ -110,7 +123,20 @@ def test_records_of_different_runs_are_not_merged():
         merge_records(RECORD, create_record(3))
 
 
+def test_site_does_not_settle_a_second_outcome():
+    settled = replace(SETTLED, outcome=CANCELLED)
+    copied = replace(SETTLED, outcome_stage=OutcomeStage.COPIED)
+    assert records.advance_outcome(copied, "protein", lambda _: settled) == settled
+
+
+def test_deliveries_merge_as_a_set():
+    first, second = (replace(SETTLED, deliveries=(Delivery("rna", "labels", digit * 64),)) for digit in "ba")
+    assert merge_records(first, second) == merge_records(second, merge_records(first, first))
+    assert merge_records(first, second).deliveries == (*second.deliveries, *first.deliveries)
+
+
 def test_outcome_settles_only_through_both_sites():
+    advance_outcome = partial(records.advance_outcome, read_stored=lambda _: None)
     decided = replace(RECORD, outcome=CANCELLED, outcome_stage=OutcomeStage.DECIDED)
     assert advance_outcome(RECORD, "protein") == advance_outcome(RECORD, "rna") == RECORD
     assert advance_outcome(decided, "protein") == decided
@@ -118,3 +144,54 @@ def test_outcome_settles_only_through_both_sites():
     assert copied.outcome_stage == OutcomeStage.COPIED
     assert advance_outcome(copied, "rna") == copied
     assert advance_outcome(copied, "protein").is_settled
+
+
+def create_notice(site, kind, token="", run_id=RECORD.run_id):
+    return Signed(msgspec.msgpack.encode(SiteNotice(run_id, site, kind, token)), b"", b"")
+
+
+def test_notices_merge_as_a_set_and_fail_an_unfinished_run():
+    notices = [create_notice("rna-1", "withdrawn", token) for token in "ab"] + [create_notice("protein-1", "removed")]
+    copies = [RECORD.add_notice(notice) for notice in notices]
+    merged = reduce(merge_records, copies)
+    assert merged == reduce(merge_records, [*reversed(copies), RECORD, *copies])
+    assert set(merged.signed_notices) == set(notices)
+    assert merged.is_stopped
+    state, reason = propose_outcome(merged)
+    assert state == "failed"
+    assert reason.count("site rna-1 has withdrawn a donor") == reason.count("site protein-1 has removed the run") == 1
+
+
+def test_notice_keeps_the_result_of_a_succeeded_run():
+    record = SETTLED.add_notice(create_notice("rna-1", "withdrawn"))
+    assert record.has_result
+    assert record.notice_text == "site rna-1 has withdrawn a donor from the run's dataset"
+
+
+def test_notice_of_another_run_is_rejected():
+    record = RECORD.add_notice(create_notice("rna-1", "removed"))
+    fields = msgspec.structs.asdict(record) | {"signed_request": create_record(3).signed_request}
+    with pytest.raises(msgspec.ValidationError, match="notice of another run"):
+        msgspec.msgpack.decode(msgspec.msgpack.encode(fields), type=RunRecord)
+
+
+@pytest.mark.parametrize(("earlier", "later"), [("cancelled", "succeeded"), ("succeeded", "cancelled")])
+def test_earlier_of_two_settled_outcomes_wins(earlier, later):
+    first, second = (replace(SETTLED, outcome=Outcome(state, None, at)) for state, at in ((earlier, 1.0), (later, 9.0)))
+    assert merge_records(first, second) == merge_records(second, first) == first
+
+
+def test_warning_survives_a_node_that_drops_it_from_the_report():
+    commits = (*COMMITS[:-1], replace(COMMITS[-1], report=replace(COMMITS[-1].report, warning="inconclusive")))
+    complete, stripped = replace(RECORD, commits=commits), replace(RECORD, commits=COMMITS)
+    assert merge_records(stripped, complete) == merge_records(complete, stripped) == complete
+    assert replace(SETTLED, outcome=Outcome(*propose_outcome(complete), 1.0)).warning == "inconclusive"
+
+
+@pytest.mark.parametrize(("algorithm_version", "has_warning"), [(1, True), (2, False)])
+def test_only_algorithm_version_1_derives_a_warning_from_the_p_value(algorithm_version, has_warning):
+    request = replace(RECORD.request, spec=replace(RECORD.request.spec, algorithm_version=algorithm_version))
+    commit = replace(COMMITS[0], report=replace(COMMITS[0].report, metrics={"verdict_p_value": (0.2, 0.4)}))
+    signed_request = Signed(msgspec.msgpack.encode(request), b"", b"")
+    record = replace(SETTLED, signed_request=signed_request, commits=(commit, *COMMITS[1:]))
+    assert ("p = 0.200" in (record.warning or "")) == has_warning

@@ -167,7 +167,7 @@ def test_dashboard_names_the_absent_site_resumes_cancels_and_outlasts_the_server
     assert not client.get_status(run_id).is_cancel_requested
     page.once("dialog", lambda dialog: dialog.accept())
     row.get_by_role("button", name="Cancel").click()
-    expect(row).to_contain_text("cancellation requested")
+    expect(row.locator(".badge")).to_have_text("cancelled")
 
     cluster.stop_processes(["server-1"])
     expect(page.locator("#connection")).to_contain_text("server-1")

@@ -15,7 +15,7 @@ from fedmatch.errors import UnavailableError
 from fedmatch.protocol.api import Overview, ShardInfo, SiteInfo
 from fedmatch.protocol.messages import DatasetInfo
 from fedmatch.report import dashboard
-from fedmatch.report.monitor import Server, fetch_runs, merge_overviews
+from fedmatch.report.monitor import Server, merge_overviews
 from fedmatch.transport.config import NodeConfig
 from tests.report.samples import MARKUP, create_status, read_rows
 
@@ -34,14 +34,11 @@ class FakeClient:
             raise UnavailableError(self.error)
         return value
 
-    def list_runs(self, count):
+    def list_runs(self, count, include_unfinished):
         return self._create_reply(self.runs[:count])
 
     def get_overviews(self):
         return self._create_reply(self.overviews)
-
-    def get_status(self, run_id):
-        return self._create_reply(next(run for run in self.runs if run.run_id == run_id))
 
     def cancel_run(self, run_id):
         self.cancelled_ids.append(run_id)
@@ -147,12 +144,6 @@ def test_overviews_of_several_servers_are_merged():
     assert nodes.servers == [Server("a", "online", 2, 0), Server("b", "online", 1, 1), Server("c", "offline")]
     assert [(site.state, len(site.datasets)) for site in nodes.sites] == [("online", 1), ("partial", 1), ("offline", 1)]
     assert [(shard.state, shard.server) for shard in nodes.shards] == [("busy", "b")]
-
-
-def test_pause_that_only_the_runs_server_knows_is_reported(client):
-    client.runs = [create_status("running")]
-    client.get_status = lambda run_id: create_status("paused", waiting_for=("rna-1",))
-    assert fetch_runs(client)[0].waiting_for == ("rna-1",)
 
 
 def test_500_sites_can_be_filtered_and_updates_keep_the_selection(page, url, client):

@@ -5,7 +5,7 @@ from types import SimpleNamespace
 
 from fedmatch.protocol import messages
 from fedmatch.protocol.spec import ALGORITHM_VERSION, Parameters, RoundReport
-from fedmatch.server.shards import Shard, ShardPool
+from fedmatch.server.shards import Shard, ShardPool, SolveContext
 
 POSITION = messages.Position("0" * 24, 0, "0" * 64, 1)
 SOLVE = messages.Solve(POSITION, ALGORITHM_VERSION, Parameters(), (), {"protein": b"", "rna": b""})
@@ -19,16 +19,16 @@ def attach_shard(pool, name):
         calls.put_nowait(reply := asyncio.get_running_loop().create_future())
         return await reply
 
-    connection = SimpleNamespace(is_closed=False, silence_seconds=0.0, call=call, calls=calls)
+    connection = SimpleNamespace(is_closed=False, silence_seconds=0.0, call=call, calls=calls, close=None)
     pool.shards[name] = Shard(connection, messages.ShardAddress(name, ""))
     return connection
 
 
 def test_silent_lead_keeps_its_solve_while_another_shard_starts_it():
     async def run_scenario():
-        pool = ShardPool(lambda: None)
+        pool = ShardPool("server-1", 120.0, lambda: None)
         first, second = attach_shard(pool, "first"), attach_shard(pool, "second")
-        solve = asyncio.create_task(pool.solve_round(SOLVE, 1))
+        solve = asyncio.create_task(pool.solve_round(SOLVE, SolveContext("researcher"), 1))
         first_reply = await first.calls.get()
         first.silence_seconds = 2.0
         second_reply = await second.calls.get()

@@ -184,8 +184,6 @@ class RunChecker:
 
     def find_pending_work(self):
         """Return what the system still has to do for this run once the faults have stopped, or None."""
-        if self.has_second_outcome:
-            return None
         run_id = self.record.run_id
         records = [node.ledger.read_record(run_id) for node in self._nodes if isinstance(node, Server)]
         records += [site.ledger.read_record(run_id) for site in self.sites]

@@ -21,9 +21,9 @@ class Link:
             if self in attempt.links.values():
                 self._simulation.schedule_event(attempt.end_attempt, f"the link to {self.site} closed")
 
-    def close_run(self, run_id):
+    def close_run(self, message):
         if not self.is_closed:
-            self._simulation.schedule_event(self.site.queue.release_leases, self, run_id)
+            self._simulation.schedule_event(self.site.queue.close_run, self, message)
 
     def call_site(self, run_id, request, on_reply, *, is_reply_exchangeable=True):
         simulation = self._simulation

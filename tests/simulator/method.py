@@ -37,8 +37,7 @@ class Dataset(NamedTuple):
     draw_error: Callable[[], int] = int
     """Returns a value that is added to the next output: 0, unless the site is faulty."""
     on_result: Callable[["State"], None] | None = None
-    cell_count: int = 1000
-    metacell_count: int = 100
+    shared_metacell_count: int = 100
 
 
 class State(NamedTuple):

@@ -5,7 +5,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from fedmatch.protocol import instructions, messages
-from fedmatch.protocol.driver import drive_run
+from fedmatch.protocol.driver import create_close_message, drive_run
 from fedmatch.protocol.ownership import select_owner
 from fedmatch.protocol.spec import SIDES
 from fedmatch.storage.ledger import LedgerError
@@ -19,7 +19,7 @@ class Attempt:
     def __init__(self, server, record):
         self.server, self.record, self.is_ended = server, record, False
         self.links = {side: server.links[record.request.get_site(side)] for side in SIDES}
-        self.error = None
+        self.error, self._close = None, messages.Close(record.run_id)
         self._simulation, self._procedure = server.simulation, drive_run(record)
         self._has_computed = False
 
@@ -32,6 +32,7 @@ class Attempt:
             self.end_attempt("done")
         except instructions.RejectionError as error:
             self.error = error
+            self._close = create_close_message(self.record, error)
             if error.kind not in ("busy", "out_of_sync"):
                 self.server.paused_run_ids.add(self.record.run_id)
             self.end_attempt(f"{error.kind}: {error}")
@@ -92,7 +93,7 @@ class Attempt:
             self.is_ended = True
             del self.server.attempts[self.record.run_id]
             for link in self.links.values():
-                link.close_run(self.record.run_id)
+                link.close_run(self._close)
 
 
 class Server(Node):
@@ -132,7 +133,7 @@ class Server(Node):
         links = [self.links.get(site) for site in record.request.sites]
         if None in links or not record.is_settled:
             return None not in links
-        return record.has_result and any(record.run_id in link.site.host.list_missing_results() for link in links)
+        return record.has_result and any(record.run_id in link.site.list_missing_results() for link in links)
 
     def _select_owner(self, record):
         views = (self.links[site].site.links for site in record.request.sites)

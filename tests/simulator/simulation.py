@@ -4,12 +4,14 @@ import logging
 from collections import Counter, defaultdict
 from contextlib import contextmanager
 from functools import cache
+from types import SimpleNamespace
 from unittest.mock import patch
 
 import msgspec
 
 from fedmatch.protocol.records import RunRecord, RunRequest, Signed
-from fedmatch.site.daemon import host
+from fedmatch.site.daemon import host, replays
+from fedmatch.site.governance import egress
 from fedmatch.site.storage import runs as storage
 from fedmatch.storage import files
 from fedmatch.storage.ledger import LedgerError
@@ -23,6 +25,8 @@ from tests.simulator.site import Site
 from tests.simulator.trace import describe_value
 
 _MAX_RECOVERY_PASSES = 12
+_CLOCK = SimpleNamespace(seconds=0.0)
+"""The time of the backoffs. A step takes a tenth of a second, and a recovery pass an hour."""
 
 
 @contextmanager
@@ -32,6 +36,8 @@ def patch_environment():
         patch.object(files, "os", MEMORY_OS),
         patch.object(storage, "shutil", MEMORY_SHUTIL),
         patch.object(host, "create_model", HashModel),
+        patch.object(egress, "check_message", lambda *_, **__: None),
+        patch.object(replays, "time", SimpleNamespace(monotonic=lambda: _CLOCK.seconds)),
     ):
         logging.disable()
         try:
@@ -57,7 +63,7 @@ class Simulation:
         self.fault_counts = Counter()
         self.write_back_probability = 0.0
         """The probability that an unsynced change survives a power loss."""
-        self.step_count = 0
+        self.step_count, _CLOCK.seconds = 0, 0.0
         self._sent_replies = defaultdict(list)
         names = sorted({name for record in records for name in record.request.sites})
         self.sites = {name: Site(self, name, max_open_runs) for name in names}
@@ -78,6 +84,7 @@ class Simulation:
 
     def execute_step(self, function, *arguments):
         self.step_count += 1
+        _CLOCK.seconds += 0.1
         try:
             function(*arguments)
         except CrashError:
@@ -139,6 +146,7 @@ class Simulation:
     def recover_runs(self):
         """Check liveness: without further faults, every run settles and every lost result is restored."""
         for _ in range(_MAX_RECOVERY_PASSES):
+            _CLOCK.seconds += 3600
             self.restart_nodes()
             self.execute_events()
             for checker in self.checkers.values():

@@ -73,6 +73,10 @@ class Site(Node):
                 self.simulation.log_event("FAULT %s pulls from %s %s %s", self, server, operation, target)
                 self.store_records(server.ledger.list_records(self.name))
 
+    def list_missing_results(self):
+        self.host.poll_replay_requests()
+        return self.host.replays.list_due_runs()
+
     def store_records(self, records):
         self.host.store_records(records)
 

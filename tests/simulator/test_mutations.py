@@ -6,7 +6,7 @@ import textwrap
 import pytest
 
 from fedmatch.protocol import driver, participant, records
-from fedmatch.site.daemon.host import SiteHost
+from fedmatch.site.daemon.replays import ReplayQueue
 from fedmatch.site.storage.runs import RunStorage
 from fedmatch.storage import files
 from tests.simulator.runner import simulate_seeds
@@ -32,8 +32,13 @@ MUTATIONS = {
         "False",
         "did not acknowledge",
     ),
-    "fsync of the checkpoint": (files.replace_file, "sync_path(temporary_path)", "pass", "acknowledged checkpoint"),
-    "fsync after the rename": (files.replace_file, "sync_path(path.parent)", "pass", "acknowledged checkpoint"),
+    "fsync of the checkpoint": (
+        files._rename_on_success,
+        "sync_path(temporary_path)",
+        "pass",
+        "acknowledged checkpoint",
+    ),
+    "fsync after the rename": (files._rename_on_success, "sync_path(path.parent)", "pass", "acknowledged checkpoint"),
     "fsync of a new directory": (
         files.create_directory,
         "sync_path(directory.parent)",
@@ -48,7 +53,7 @@ MUTATIONS = {
     ),
     "resumption from the last commit": (driver._compute_rounds, "in held_versions", "is None", "was repeated"),
     "finish before success": (driver._compute_rounds, "report.failure is None", "report is None", "promise 4"),
-    "first outcome wins": (records.merge_records, "max(stored, received, key", "max(received, stored, key", "outcome"),
+    "first outcome wins": (records.merge_records, "min(stored, received, key", "min(received, stored, key", "outcome"),
     "copy of the outcome at the RNA site": (
         records.advance_outcome,
         'side == "rna"',
@@ -56,7 +61,7 @@ MUTATIONS = {
         "never held",
     ),
     "merge of cancellations": (records.merge_records, "stored.cancellation or ", "", "confirmed cancellation"),
-    "replay of lost results": (SiteHost.list_missing_results, "self._missing_results.items()", "[]", "not restored"),
+    "replay of lost results": (ReplayQueue.list_due_runs, "self._replays.items()", "[]", "not restored"),
 }
 
 

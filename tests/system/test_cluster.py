@@ -166,7 +166,7 @@ def test_invalid_requests_name_their_cause(client):
         client.submit_run("protein-1", "rna-9")
     with pytest.raises(InputError, match="rna-1 publishes no protein dataset"):
         client.submit_run("rna-1", "protein-1")
-    with pytest.raises(InputError, match="sample_size"):
+    with pytest.raises(InputError, match="sample size must be"):
         client.submit_run(*SITES, sample_size=3)
     with pytest.raises(InputError, match="not a run id"):
         client.get_status("../ledger")

@@ -41,7 +41,7 @@ def _print_status(status: RunStatus, as_json: bool) -> None:
         print_json(status)
         return
     fields = msgspec.structs.asdict(status) | {"waiting_for": ", ".join(status.waiting_for)}
-    for name in ("run_id", "state", "rounds", "version", "run_seconds", "reason", "warning", "waiting_for"):
+    for name in ("run_id", "state", "rounds", "version", "run_seconds", "reason", "warning", "notice", "waiting_for"):
         if fields[name] not in (None, ""):
             print(f"{name}: {fields[name]}")
     if status.is_cancel_requested and not status.is_terminal:
@@ -166,7 +166,7 @@ def list_runs(
     count: Annotated[int, typer.Option(min=1, max=MAX_LIST_COUNT, help="Number of runs.")] = 100,
     as_json: JsonFlag = False,
 ) -> None:
-    """List the consortium's runs, newest first."""
+    """List the runs that the sites' policies let you see, newest first."""
     statuses = Client(cluster).list_runs(count)
     if as_json:
         print_json(statuses)

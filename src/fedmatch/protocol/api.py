@@ -10,8 +10,14 @@ from fedmatch.protocol.records import Name, RunId, RunRecord, Signed, TerminalSt
 API_PATH = "/v1/api"
 MAX_REQUEST_BYTES = 1 << 18
 MAX_LIST_COUNT = 10_000
+HIDDEN_STATUS_CODE = 451
+"""The HTTP status of a request for something that a site's policy hides from the researcher."""
 
 RunState = Literal["queued", "running", "paused"] | TerminalState
+
+
+def describe_unfinished_removal(run_id: str) -> str:
+    return f"run {run_id} has not ended; cancel it before you remove it"
 
 
 class SubmitRun(Message, frozen=True):
@@ -22,6 +28,15 @@ class CommandRun(Message, frozen=True):
     """Cancel or remove a run."""
 
     signed_command: Signed
+
+
+class CancelWithoutSites(Message, frozen=True):
+    """Store a cancellation at this server alone. The client sends it to every server, and then again to settle it."""
+
+    signed_command: Signed
+    confirming_servers: tuple[Name, ...] = ()
+    """The servers that have replied with `is_success_excluded`. If these are all, the run ends as cancelled."""
+    run_seconds: Annotated[float, msgspec.Meta(ge=0)] = 0.0
 
 
 class ResumeRun(Message, frozen=True):
@@ -48,6 +63,8 @@ class GetRecord(Message, frozen=True):
 
 class ListRuns(Message, frozen=True):
     count: Annotated[int, msgspec.Meta(ge=1, le=MAX_LIST_COUNT)]
+    include_unfinished: bool = False
+    """Whether to add the older runs that have not ended."""
 
 
 class GetSites(Message, frozen=True):
@@ -79,10 +96,17 @@ class RunStatus(msgspec.Struct, frozen=True):
     """The server that drives the run, as far as the replying server knows."""
     warning: str | None = None
     """Set if the run succeeded with an inconclusive quality verdict."""
+    notice: str | None = None
+    """Set if a site has removed the run or withdrawn a donor from its dataset."""
 
     @property
     def is_terminal(self) -> bool:
         return self.state not in ("queued", "running", "paused")
+
+
+class CancellationStored(msgspec.Struct, frozen=True):
+    status: RunStatus
+    is_success_excluded: bool
 
 
 class ReleaseStatus(msgspec.Struct, frozen=True):
@@ -97,6 +121,8 @@ class SiteInfo(msgspec.Struct, frozen=True):
     name: str
     is_connected: bool
     datasets: tuple[DatasetInfo, ...]
+    """Those for which the site's policy lists the researcher who asks."""
+    is_researcher_listed: bool = True
 
 
 class ShardInfo(msgspec.Struct, frozen=True):
@@ -113,6 +139,15 @@ class Overview(msgspec.Struct, frozen=True):
 
 
 Request = (
-    SubmitRun | CommandRun | ResumeRun | RequestRelease | GetStatus | GetRecord | ListRuns | GetSites | GetOverview
+    SubmitRun
+    | CommandRun
+    | CancelWithoutSites
+    | ResumeRun
+    | RequestRelease
+    | GetStatus
+    | GetRecord
+    | ListRuns
+    | GetSites
+    | GetOverview
 )
-Reply = RunStatus | ReleaseStatus | RunRecord | Overview | list[RunStatus] | list[SiteInfo]
+Reply = RunStatus | CancellationStored | ReleaseStatus | RunRecord | Overview | list[RunStatus] | list[SiteInfo]

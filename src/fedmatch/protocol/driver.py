@@ -16,8 +16,8 @@ from msgspec.structs import replace
 from fedmatch.protocol import messages
 from fedmatch.protocol.instructions import CallShard, CallSites, Procedure, ReadClock, RejectionError, StoreRecord
 from fedmatch.protocol.messages import Position, StepOutput
-from fedmatch.protocol.records import Commit, Outcome, OutcomeStage, RunRecord, TerminalState
-from fedmatch.protocol.spec import PARTNER_SIDES, SIDES, Side
+from fedmatch.protocol.records import Commit, Outcome, OutcomeStage, RunRecord, TerminalState, propose_outcome
+from fedmatch.protocol.spec import ALGORITHM_VERSION, PARTNER_SIDES, SIDES, Side
 from fedmatch.protocol.versions import compute_digest, compute_version
 
 _Reply = TypeVar("_Reply")
@@ -41,7 +41,13 @@ def drive_run(record: RunRecord) -> Procedure[RunRecord]:
             return (yield from _settle_outcome(record, "refused" if error.kind == "refused" else "failed", str(error)))
     if record.is_settled:
         return record
-    return (yield from _settle_outcome(record, *_propose_outcome(record)))
+    return (yield from _settle_outcome(record, *propose_outcome(record)))
+
+
+def create_close_message(record: RunRecord, error: RejectionError) -> messages.Close:
+    """Return the end of a failed attempt. A site that has asked for a replay learns the cause, and tries others."""
+    is_failed_replay = record.has_result and error.kind != "busy"
+    return messages.Close(record.run_id, messages.Rejected(error.kind, str(error)) if is_failed_replay else None)
 
 
 def _call_sites(
@@ -99,6 +105,9 @@ def _compute_round(
     record: RunRecord, round_index: int, outputs: dict[Side, StepOutput]
 ) -> Procedure[tuple[RunRecord, dict[Side, StepOutput]]]:
     """Compute and commit one round. `outputs` holds step 0 of this round if the last acknowledgements carried it."""
+    spec = record.request.spec
+    if spec.algorithm_version < ALGORITHM_VERSION:
+        raise RejectionError("failed", messages.describe_outdated_run(spec.algorithm_version))
     position = Position(record.run_id, round_index, record.get_parent_version(round_index), 0)
     if len(outputs) < len(SIDES):
         outputs = yield from _call_sites(record, dict.fromkeys(SIDES, messages.Step(position, b"")), StepOutput)
@@ -117,7 +126,6 @@ def _compute_round(
             record, {side: messages.Step(position, outputs[PARTNER_SIDES[side]].arrays) for side in SIDES}, StepOutput
         )
 
-    spec = record.request.spec
     reports = tuple(commit.report for commit in record.commits[:round_index])
     summaries = {side: outputs[side].arrays for side in SIDES}
     solved: messages.Solved = yield CallShard(
@@ -155,17 +163,6 @@ def _check_acknowledgements(version: str, acknowledgements: Mapping[Side, messag
             raise RejectionError(
                 "out_of_sync", f"the {side} site acknowledged version {acknowledgement.version}, expected {version}"
             )
-
-
-def _propose_outcome(record: RunRecord) -> tuple[TerminalState, str | None]:
-    if record.outcome is not None:
-        return record.outcome.state, record.outcome.reason
-    if record.has_conflict:
-        return "failed", "two different versions of one round were committed"
-    if record.cancellation is not None:
-        return "cancelled", f"cancelled by {record.request.researcher}"
-    failure = record.commits[-1].report.failure
-    return "failed" if failure else "succeeded", failure
 
 
 def _settle_outcome(record: RunRecord, state: TerminalState, reason: str | None) -> Procedure[RunRecord]:

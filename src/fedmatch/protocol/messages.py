@@ -1,20 +1,46 @@
 """The closed set of messages between servers, sites and shards.
 
 Arrays travel as the bytes of `fedmatch.arrays.encode_arrays`. Servers hash and relay them without decoding.
+
+Nodes of different versions exchange records, statuses and outcomes, so a field of those messages keeps its encoded
+name and a new one has a default. A node sends a new message type only to a peer whose protocol version has it.
 """
 
+import math
 from typing import Annotated, Literal
 
 import msgspec
 
 from fedmatch.protocol.records import MAX_ROUND_COUNT, Digest, Name, Outcome, RunId, RunRecord, Signed
 from fedmatch.protocol.releases import ReleaseContent
-from fedmatch.protocol.spec import Parameters, RoundReport, Side
+from fedmatch.protocol.spec import ALGORITHM_VERSION, Parameters, RoundReport, Side
 
 MAX_MESSAGE_BYTES = 128 << 20
 MAX_STEP_COUNT = 16
 PAGE_RECORD_COUNT = 200
 SITE_PATH, SHARD_PATH, SCAN_PATH = "/v1/site", "/v1/shard", "/v1/scan"
+
+
+class NodeVersion(msgspec.Struct, frozen=True, order=True):
+    """Nodes compute rounds together only if their versions are equal. The default is that of a peer that sends none."""
+
+    protocol: int = 1
+    algorithm: int = 1
+
+
+NODE_VERSION = NodeVersion(2, ALGORITHM_VERSION)
+ALL_RESEARCHERS = "*"
+
+
+def describe_upgrade(outdated_node: str) -> str:
+    return f"{outdated_node} has an older release of fedmatch and must be upgraded"
+
+
+def describe_outdated_run(algorithm_version: int) -> str:
+    return (
+        f"the run has algorithm version {algorithm_version}, which version {ALGORITHM_VERSION} has replaced; "
+        "submit it again with the current release of fedmatch"
+    )
 
 
 class Message(msgspec.Struct, frozen=True, tag=True):
@@ -63,6 +89,8 @@ class Opened(Message, frozen=True):
 
 class Close(Message, frozen=True):
     run_id: RunId
+    rejection: Rejected | None = None
+    """Why a replay has failed."""
 
 
 class Step(Message, frozen=True):
@@ -173,27 +201,54 @@ class DatasetInfo(msgspec.Struct, frozen=True):
     cell_count: int
     metacell_count: int
     linkable_features: tuple[str, ...]
+    marker_genes: dict[str, tuple[str, ...]] = {}
+    """The genes that the site's panel file gives its markers."""
 
 
 class Catalog(Message, frozen=True):
     """The datasets that a site publishes, oldest first."""
 
     datasets: tuple[DatasetInfo, ...]
+    researchers: tuple[str, ...] = (ALL_RESEARCHERS,)
+    """The researchers whom the site's policy lists for any dataset."""
+    dataset_researchers: dict[Name, tuple[str, ...]] | None = None
+    """Who may see each dataset and its runs. None, from a site of protocol version 1, stands for `researchers`."""
+
+    def is_listed(self, researcher: str, dataset: str | None = None) -> bool:
+        """Return whether the policy lists `researcher` for `dataset`, or for any dataset if that is None."""
+        is_site_wide = dataset is None or self.dataset_researchers is None
+        names = self.researchers if is_site_wide else (self.dataset_researchers or {}).get(str(dataset), ())
+        return researcher in names or ALL_RESEARCHERS in names
 
 
 class SiteStatus(Message, frozen=True):
     """Sent on connect and on every change."""
 
     servers: dict[Name, bool]
-    """The servers that the site reaches, and whether each is ready to drive rounds."""
+    """The servers with a working ledger that the site reaches, and whether each is ready to drive its rounds."""
     max_open_runs: int
     is_stalled: bool
+    """Whether a disk operation, or the steps of all worker threads, have exceeded the round deadline."""
     missing_results: tuple[RunId, ...]
     """Succeeded runs whose result the site has lost and must restore."""
+    version: NodeVersion = NodeVersion()
+    is_disk_blocked: bool = False
+    slow_runs: tuple[RunId, ...] = ()
+    """The runs whose current step has exceeded the round deadline."""
+    declined_runs: dict[Name, tuple[RunId, ...]] = {}
+    """The `declined_runs` of each server that has any."""
+    configured_servers: tuple[Name, ...] = ()
 
 
 class ServerStatus(Message, frozen=True):
+    """Sent to a site or a shard on connect and on every change."""
+
     is_ready: bool
+    """To a site: whether the server has the site's version and a working shard. To a shard: whether it can be used."""
+    version: NodeVersion = NodeVersion()
+    is_ledger_available: bool = True
+    declined_runs: tuple[RunId, ...] = ()
+    """Runs of the site that this server's shards have failed to solve, so that another server should try."""
 
 
 # Assignment: a server calls a lead shard, which calls other shards.
@@ -202,6 +257,7 @@ class ServerStatus(Message, frozen=True):
 class ShardStatus(Message, frozen=True):
     url: str
     algorithm_version: int
+    protocol_version: int = 1
 
 
 class ShardAddress(msgspec.Struct, frozen=True):
@@ -216,6 +272,8 @@ class Solve(Message, frozen=True):
     previous_reports: tuple[RoundReport, ...]
     summaries: dict[Side, bytes]
     scan_shards: tuple[ShardAddress, ...] = ()
+    timeout_seconds: float = math.inf
+    """A shard whose solver runs for longer restarts."""
 
 
 class Solved(Message, frozen=True):
@@ -227,6 +285,8 @@ class Solved(Message, frozen=True):
 
 class LoadProblem(Message, frozen=True):
     problem: bytes
+    timeout_seconds: float = math.inf
+    """That of the lead's solve. It also applies to each scan of this problem."""
 
 
 class Scan(Message, frozen=True):
@@ -242,9 +302,9 @@ class Scanned(Message, frozen=True):
 
 RunMessage = Open | Step | Accept | Finish | Merge
 RunReply = Opened | StepOutput | Accepted | Finished | Merged | Rejected
-ServerToSite = RunMessage | ComputeRelease | Release | Close | Pull | Page | ServerStatus
+ServerToSite = RunMessage | ComputeRelease | Release | Close | Pull | Page | RecordsChanged | ServerStatus
 SiteToServer = RunReply | ReleasePending | Release | ReleaseStored | Pull | Page | RecordsChanged | Catalog | SiteStatus
-ServerToShard = Solve
+ServerToShard = Solve | ServerStatus
 ShardToServer = Solved | ShardStatus
 LeadToShard = LoadProblem | Scan
 ShardToLead = Scanned | Rejected

@@ -1,9 +1,12 @@
 """Which server drives a run. Safety does not depend on it: it only prevents duplicate work."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from functools import lru_cache
 
 from fedmatch.protocol.versions import compute_digest
+
+RESERVED_RUN_COUNT = 2
+"""How far a node may exceed its limits of open runs for researchers who have none open there."""
 
 
 def rank_servers(run_id: str, servers: Iterable[str]) -> list[str]:
@@ -20,11 +23,15 @@ def get_fair_share(capacity: int) -> int:
     return max(2 * capacity // 3, 1)
 
 
-def select_owner(run_id: str, protein_servers: Mapping[str, bool], rna_servers: Mapping[str, bool]) -> str | None:
+def select_owner(
+    run_id: str, protein_servers: Mapping[str, bool], rna_servers: Mapping[str, bool], declined: Collection[str] = ()
+) -> str | None:
     """Return the first server in rendezvous order that both sites reach, preferring those that are ready.
 
     Each mapping holds the servers that one site reaches, and whether they are ready. A server without shards is not
-    ready, but it can still settle a cancellation or a refusal.
+    ready, but it can still settle a cancellation or a refusal. The ready servers that have `declined` the run, because
+    their shards have failed it, come after the other ready ones.
     """
     ranked = _rank_server_set(run_id, frozenset(protein_servers.keys() & rna_servers.keys()))
-    return max(ranked, key=lambda server: protein_servers[server] and rna_servers[server], default=None)
+    ready = [server for server in ranked if protein_servers[server] and rna_servers[server]]
+    return min(ready or ranked, key=declined.__contains__, default=None)

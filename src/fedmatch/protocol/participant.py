@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from fedmatch.protocol import instructions, messages
 from fedmatch.protocol.instructions import Checkpoint, Procedure, RejectionError, RoundComputation
 from fedmatch.protocol.messages import Position, StepOutput
-from fedmatch.protocol.records import OutcomeStage, RunRecord, advance_outcome
+from fedmatch.protocol.records import OutcomeStage, RunRecord
 from fedmatch.protocol.spec import PARTNER_SIDES, Side
 from fedmatch.protocol.versions import compute_digest, compute_version
 
@@ -55,7 +55,7 @@ class Participant:
             return messages.Rejected(error.kind, str(error))
 
     def _store_record(self, received: RunRecord) -> Procedure[None]:
-        self.record = yield instructions.StoreRecord(advance_outcome(received, self._side))
+        self.record = yield instructions.StoreRecord(received)
 
     def _check_not_stopped(self) -> None:
         if self.record.is_stopped:

@@ -5,6 +5,7 @@ that changes it, so copies can be exchanged in any order and any number of times
 """
 
 import enum
+from collections.abc import Callable
 from functools import lru_cache
 from typing import Annotated, Literal
 
@@ -14,6 +15,8 @@ from fedmatch.protocol.spec import SIDES, RoundReport, Side, Spec
 from fedmatch.protocol.versions import compute_digest, compute_spec_digest
 
 MAX_ROUND_COUNT = 64
+MAX_NOTICE_COUNT = 1024
+MAX_DELIVERY_COUNT = 4096
 _MAX_CONCLUSIVE_P_VALUE = 0.05
 RUN_ID_LENGTH = 24
 RUN_ID_PATTERN = rf"\A[0-9a-f]{{{RUN_ID_LENGTH}}}\Z"
@@ -25,7 +28,7 @@ TerminalState = Literal["succeeded", "failed", "refused", "cancelled"]
 
 
 class Signed(msgspec.Struct, frozen=True):
-    """An encoded statement with the signature and the certificate of a researcher."""
+    """An encoded statement with the signature and the certificate of its author."""
 
     body: Annotated[bytes, msgspec.Meta(max_length=1 << 17)]
     certificate: Annotated[bytes, msgspec.Meta(max_length=1 << 13)]
@@ -64,6 +67,29 @@ class RunCommand(msgspec.Struct, frozen=True, tag="command"):
     run_id: RunId
 
 
+class SiteNotice(msgspec.Struct, frozen=True, tag="notice"):
+    """A site's statement that its steward has removed the run, or withdrawn a donor from the run's dataset."""
+
+    run_id: RunId
+    site: Name
+    kind: Literal["removed", "withdrawn"]
+    token: str = ""
+    """Identifies a withdrawn donor to the site itself, and to nobody else."""
+
+    def __str__(self) -> str:
+        if self.kind == "removed":
+            return f"the steward of site {self.site} has removed the run"
+        return f"site {self.site} has withdrawn a donor from the run's dataset"
+
+
+class Delivery(msgspec.Struct, frozen=True, order=True, gc=False):
+    """A release that a site has stored, so that the site notices its loss. It names no column or gene."""
+
+    receiver: Side
+    kind: Annotated[str, msgspec.Meta(max_length=64)]
+    digest: Digest
+
+
 class Commit(msgspec.Struct, frozen=True, gc=False):
     version: Digest
     report: RoundReport
@@ -72,6 +98,7 @@ class Commit(msgspec.Struct, frozen=True, gc=False):
 class Outcome(msgspec.Struct, frozen=True):
     state: TerminalState
     reason: str | None
+    """For a success, the final report's warning."""
     run_seconds: float
 
 
@@ -84,7 +111,10 @@ class OutcomeStage(enum.IntEnum):
     COPIED = 2
     """The RNA site has stored it too. From here on it survives the loss of either site's disk."""
     SETTLED = 3
-    """The protein site knows of the copy, so both sites can export. Only this stage is reported to researchers."""
+    """The protein site knows of the copy, so both sites can export. Only this stage is reported to researchers.
+
+    A cancellation also reaches it without the sites, once every server has confirmed that the run cannot succeed.
+    """
 
 
 class RunRecord(msgspec.Struct, frozen=True):
@@ -97,9 +127,14 @@ class RunRecord(msgspec.Struct, frozen=True):
     outcome: Outcome | None = None
     outcome_stage: OutcomeStage = OutcomeStage.NONE
     tombstone: Signed | None = None
+    signed_notices: Annotated[tuple[Signed, ...], msgspec.Meta(max_length=MAX_NOTICE_COUNT)] = ()
+    """Each body is a `SiteNotice`. A run with a notice computes no further round and is never replayed."""
+    deliveries: Annotated[tuple[Delivery, ...], msgspec.Meta(max_length=MAX_DELIVERY_COUNT)] = ()
 
     def __post_init__(self) -> None:
         _decode_request(self.signed_request.body)
+        if any(notice.run_id != self.run_id for notice in self.notices):
+            raise ValueError(f"the record of run {self.run_id} has a notice of another run")
         if (self.outcome is None) != (self.outcome_stage == OutcomeStage.NONE):
             raise ValueError(f"outcome {self.outcome} does not fit outcome_stage {self.outcome_stage.name}")
 
@@ -110,6 +145,15 @@ class RunRecord(msgspec.Struct, frozen=True):
     @property
     def request(self) -> RunRequest:
         return _decode_request(self.signed_request.body)[1]
+
+    @property
+    def notices(self) -> tuple[SiteNotice, ...]:
+        return tuple(msgspec.msgpack.decode(signed.body, type=SiteNotice) for signed in self.signed_notices)
+
+    @property
+    def notice_text(self) -> str | None:
+        """The notices as one message for the researcher and the partner; None if there is none."""
+        return "; ".join(dict.fromkeys(map(str, self.notices))) or None
 
     @property
     def is_settled(self) -> bool:
@@ -129,14 +173,20 @@ class RunRecord(msgspec.Struct, frozen=True):
     @property
     def is_stopped(self) -> bool:
         """Whether no round may be computed. A run with a result is not stopped, because a site may replay it."""
-        return not self.has_result and (self.has_conflict or (self.outcome or self.cancellation) is not None)
+        return not self.has_result and any((self.has_conflict, self.outcome, self.cancellation, self.signed_notices))
+
+    @property
+    def is_success_excluded(self) -> bool:
+        """Whether a server with this record can neither finish the run nor has passed on any outcome."""
+        return self.cancellation is not None and self.outcome is None and not self.is_complete
 
     @property
     def warning(self) -> str | None:
         """Why the matching of a succeeded run needs confirmation; None if its quality verdict is conclusive."""
-        if not (self.has_result and self.commits):
+        if not (self.outcome and self.has_result and self.commits):
             return None
-        if warning := self.commits[-1].report.warning:
+        # The outcome repeats the warning, because nodes of protocol version 1 drop that field of a report.
+        if warning := self.outcome.reason or self.commits[-1].report.warning:
             return warning
         if self.request.spec.algorithm_version > 1:
             return None
@@ -148,6 +198,14 @@ class RunRecord(msgspec.Struct, frozen=True):
             f"With {len(self.request.spec.links)} links, the quality check cannot rule out wrong links or unrelated "
             f"samples (p = {p_value:.3f}). Confirm the result with known biology, or add links."
         )
+
+    @property
+    def additions(self) -> tuple[object, ...]:
+        """What any node can add at any time, and every other holder of the record has to learn at once."""
+        return self.cancellation, self.tombstone, self.has_conflict, self.signed_notices, self.deliveries
+
+    def add_notice(self, signed_notice: Signed) -> "RunRecord":
+        return msgspec.structs.replace(self, signed_notices=_merge_notices(self.signed_notices, (signed_notice,)))
 
     def get_parent_version(self, round_index: int) -> str:
         return self.commits[round_index - 1].version if round_index else compute_spec_digest(self.request.spec)
@@ -168,25 +226,71 @@ def merge_records(stored: RunRecord | None, received: RunRecord) -> RunRecord:
         return received
     if stored.run_id != received.run_id:
         raise ValueError(f"cannot merge the records of runs {stored.run_id} and {received.run_id}")
-    decided = max(stored, received, key=lambda record: record.outcome_stage)
+    decided = min(stored, received, key=_rank_outcome)
     is_divergent = any(
         own.version != other.version for own, other in zip(stored.commits, received.commits, strict=False)
     )
     return RunRecord(
         signed_request=stored.signed_request,
         submitted_at=min(stored.submitted_at, received.submitted_at),
-        commits=decided.commits if is_divergent else max(stored.commits, received.commits, key=len),
+        commits=decided.commits if is_divergent else max(stored.commits, received.commits, key=_rank_commits),
         has_conflict=stored.has_conflict or received.has_conflict or is_divergent,
         cancellation=stored.cancellation or received.cancellation,
         outcome=decided.outcome,
         outcome_stage=decided.outcome_stage,
         tombstone=stored.tombstone or received.tombstone,
+        signed_notices=_merge_notices(stored.signed_notices, received.signed_notices),
+        deliveries=tuple(sorted({*stored.deliveries, *received.deliveries})[:MAX_DELIVERY_COUNT]),
     )
 
 
-def advance_outcome(record: RunRecord, side: Side) -> RunRecord:
-    """Return `record` as the site of `side` stores it: storing an outcome moves it to its next stage."""
+def _rank_outcome(record: RunRecord) -> tuple[object, ...]:
+    """The higher stage comes first. Of two settled outcomes, which lost disks can cause, the earlier one does."""
+    if record.outcome is not None and record.is_settled:
+        return -record.outcome_stage, record.outcome.run_seconds, record.outcome.state, record.outcome.reason or ""
+    return (-record.outcome_stage,)
+
+
+def _rank_commits(commits: tuple[Commit, ...]) -> tuple[int, bool]:
+    """More rounds come last, and then the copy whose warning no node of protocol version 1 has dropped."""
+    return len(commits), bool(commits and commits[-1].report.warning)
+
+
+def _merge_notices(stored: tuple[Signed, ...], received: tuple[Signed, ...]) -> tuple[Signed, ...]:
+    notices = {signed.body: signed for signed in (*received, *stored)}
+    return tuple(notices[body] for body in sorted(notices)[:MAX_NOTICE_COUNT])
+
+
+def propose_outcome(record: RunRecord) -> tuple[TerminalState, str | None]:
+    """Return the state and the reason of a run that is stopped or complete."""
+    if record.outcome is not None:
+        return record.outcome.state, record.outcome.reason
+    if record.has_conflict:
+        return "failed", "two different versions of one round were committed"
+    if record.cancellation is not None:
+        return "cancelled", f"cancelled by {record.request.researcher}"
+    if record.signed_notices:
+        return "failed", f"{record.notice_text}; submit a new run"
+    report = record.commits[-1].report
+    return ("failed", report.failure) if report.failure else ("succeeded", report.warning)
+
+
+def settle_cancellation(record: RunRecord, run_seconds: float) -> RunRecord:
+    """Return `record` as cancelled, if its success is still excluded. Every server must have confirmed that before."""
+    if not record.is_success_excluded:
+        return record
+    outcome = Outcome(*propose_outcome(record), run_seconds)
+    return msgspec.structs.replace(record, outcome=outcome, outcome_stage=OutcomeStage.SETTLED)
+
+
+def advance_outcome(record: RunRecord, side: Side, read_stored: Callable[[str], RunRecord | None]) -> RunRecord:
+    """Return `record` as the site of `side` stores it: storing an outcome moves it to its next stage.
+
+    The site's own record is merged first, so that a site never settles a second outcome beside one that it holds.
+    """
     awaited_stage = OutcomeStage.DECIDED if side == "rna" else OutcomeStage.COPIED
+    if record.outcome_stage == awaited_stage:
+        record = merge_records(read_stored(record.run_id), record)
     if record.outcome_stage != awaited_stage:
         return record
     return msgspec.structs.replace(record, outcome_stage=OutcomeStage(awaited_stage + 1))

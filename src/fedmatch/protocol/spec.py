@@ -13,6 +13,7 @@ ALGORITHM_VERSION = 1
 MIN_LINK_COUNT = 5
 MAX_LINK_COUNT = 512
 MAX_FILTER_VALUE_COUNT = 256
+MIN_SAMPLE_SIZE = 100
 DEFAULT_SAMPLE_SIZE = 4000
 
 Side = Literal["protein", "rna"]
@@ -33,7 +34,7 @@ class Link(msgspec.Struct, frozen=True, array_like=True, order=True, gc=False):
 
 class Parameters(msgspec.Struct, frozen=True):
     seed: Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)] = 0
-    sample_size: Annotated[int, msgspec.Meta(ge=100)] | None = DEFAULT_SAMPLE_SIZE
+    sample_size: Annotated[int, msgspec.Meta(ge=MIN_SAMPLE_SIZE)] | None = DEFAULT_SAMPLE_SIZE
     """Meta-cells per site in the early rounds; None uses all of them in every round."""
     accept_inconclusive: bool = False
     """Whether a run with an inconclusive quality verdict succeeds with a warning instead of failing."""

@@ -4,7 +4,6 @@ import asyncio
 import time
 from collections import Counter
 from collections.abc import Callable, Sequence
-from contextlib import suppress
 from typing import Generic, Literal, TypeVar
 
 import msgspec
@@ -15,8 +14,6 @@ from fedmatch.protocol.api import Overview, RunStatus
 from fedmatch.protocol.spec import Side
 
 RUN_COUNT = 200
-_OWNER_QUERY_COUNT = 10
-_OWNER_QUERY_SECONDS = 0.5
 _Value = TypeVar("_Value")
 
 
@@ -88,16 +85,8 @@ class Monitor(Generic[_Value]):
 
 
 def fetch_runs(client: Client) -> list[RunStatus]:
-    """Return the newest runs. Only a run's own server knows every cause of a pause, so it is asked for the oldest."""
-    statuses = {status.run_id: status for status in client.list_runs(RUN_COUNT)}
-    unexplained = [status for status in statuses.values() if not status.is_terminal and not status.waiting_for]
-    deadline = time.monotonic() + _OWNER_QUERY_SECONDS
-    for status in reversed(unexplained[-_OWNER_QUERY_COUNT:]):
-        with suppress(FedmatchError):
-            statuses[status.run_id] = client.get_status(status.run_id)
-        if time.monotonic() > deadline:  # Each query may wait for a server that hangs.
-            break
-    return list(statuses.values())
+    """Return the newest runs, and every older one that has not ended."""
+    return client.list_runs(RUN_COUNT, include_unfinished=True)
 
 
 def merge_overviews(server_names: Sequence[str], overviews: Sequence[Overview]) -> Nodes:

@@ -9,77 +9,106 @@ import msgspec
 from aiohttp import web
 from msgspec.structs import replace
 
-from fedmatch.errors import FedmatchError, InputError, NotFoundError, UnavailableError
-from fedmatch.pki.identity import Identity
+from fedmatch.errors import FedmatchError, InputError, NotFoundError, PolicyError, UnavailableError
 from fedmatch.protocol import api, messages
-from fedmatch.protocol.records import RunCommand, RunRecord, Signed
+from fedmatch.protocol.records import RunCommand, RunRecord, Signed, settle_cancellation
 from fedmatch.protocol.releases import decode_release_request
 from fedmatch.server.releases import relay_release
 from fedmatch.server.scheduler import Scheduler
 from fedmatch.server.status import get_run_status
+from fedmatch.server.visibility import find_hiding_site, is_status_visible, list_visible_datasets
 from fedmatch.storage.replication import RecordVerifier
 from fedmatch.transport.endpoints import get_request_identity
 
 _CATCH_UP_SECONDS = 2.5
 """How long a request waits for sites to report their records. Running sites redial within about 2 s."""
+_SITE_WRITE_SECONDS = 3.0
+"""Below a client's timeout, so that the client learns which sites have not stored its request."""
 _POLL_SECONDS = 0.02
 _DECODER = msgspec.msgpack.Decoder(api.Request)
 
 
 class ResearcherApi:
-    def __init__(
-        self, scheduler: Scheduler, verifier: RecordVerifier, deadline_seconds: float, expected_sites: tuple[str, ...]
-    ) -> None:
+    def __init__(self, scheduler: Scheduler, verifier: RecordVerifier, expected_sites: tuple[str, ...]) -> None:
         self._scheduler, self._runs, self._sites = scheduler, scheduler.runs, scheduler.sites
-        self._verifier, self._deadline_seconds, self._expected_sites = verifier, deadline_seconds, expected_sites
+        self._verifier, self._expected_sites = verifier, expected_sites
         self._site_calls: set[asyncio.Task[bool]] = set()
 
     async def handle_request(self, request: web.Request) -> web.Response:
         researcher = get_request_identity(request, "researcher")
         try:
-            reply = await self._dispatch_request(researcher, _DECODER.decode(await request.read()))
+            reply = await self._dispatch_request(researcher.name, _DECODER.decode(await request.read()))
         except NotFoundError as error:
             return web.Response(status=404, text=str(error))
+        except PolicyError as error:
+            return web.Response(status=api.HIDDEN_STATUS_CODE, text=str(error))
         except UnavailableError as error:
             return web.Response(status=503, text=str(error))
         except (FedmatchError, msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
             return web.Response(status=400, text=str(error))
         return web.Response(body=msgspec.msgpack.encode(reply))
 
-    async def _dispatch_request(self, researcher: Identity, request: api.Request) -> api.Reply:
+    async def _dispatch_request(self, researcher: str, request: api.Request) -> api.Reply:
         match request:
             case api.SubmitRun():
                 return await self._submit_run(researcher, request.signed_request)
             case api.CommandRun():
-                return await self._command_run(request.signed_command)
+                return await self._command_run(researcher, request.signed_command)
+            case api.CancelWithoutSites():
+                return await self._cancel_without_sites(researcher, request)
             case api.ResumeRun():
-                record = await self._find_record(request.run_id)
+                record = await self._find_record(researcher, request.run_id)
                 if run := self._runs.active.get(request.run_id):
                     run.retry_time, run.failure_count = 0.0, 0
                 return self._get_status(record)
             case api.RequestRelease():
-                record = await self._find_record(decode_release_request(request.signed_release).run_id)
+                record = await self._find_record(researcher, decode_release_request(request.signed_release).run_id)
                 return await relay_release(self._sites, record, request.signed_release)
             case api.GetStatus():
-                return await self._wait_for_status(request)
+                return await self._wait_for_status(researcher, request)
             case api.GetRecord():
-                return await self._find_record(request.run_id)
+                record = await self._find_record(researcher, request.run_id)
+                if record.commits:
+                    self._check_listed(researcher, record)
+                return record
             case api.ListRuns():
-                await _wait_until(self._is_caught_up)
-                records = await asyncio.to_thread(self._runs.ledger.list_newest_records, request.count)
-                return [self._get_status(record) for record in records]
+                return [self._get_status(record) for record in await self._list_records(researcher, request)]
             case api.GetSites():
-                return await self._find_sites(request.names)
+                return await self._find_sites(researcher, request.names)
             case api.GetOverview():
                 shards = self._scheduler.shards.shards.values()
                 return api.Overview(
                     self._scheduler.name,
-                    tuple(self._get_site(name) for name in sorted(self._list_known_sites())),
+                    tuple(self._get_site(researcher, name) for name in sorted(self._list_known_sites())),
                     tuple(api.ShardInfo(shard.address.name, shard.is_busy) for shard in shards),
                 )
 
     def _get_status(self, record: RunRecord) -> api.RunStatus:
-        return get_run_status(record, self._scheduler, self._deadline_seconds)
+        return get_run_status(record, self._scheduler)
+
+    def _check_listed(self, researcher: str, record: RunRecord) -> None:
+        if site := find_hiding_site(self._sites.catalogs, researcher, record.request):
+            name = f"site {site}" if researcher == record.request.researcher else "one of its sites"
+            raise PolicyError(f"run {record.run_id} is hidden: the policy of {name} does not list {researcher} for it")
+
+    async def _list_records(self, researcher: str, request: api.ListRuns) -> list[RunRecord]:
+        def is_visible(record: RunRecord) -> bool:
+            return is_status_visible(self._sites.catalogs, researcher, record.request)
+
+        await _wait_until(self._is_caught_up)
+        if len(self._sites.known_servers) > 1 and (fault := self._runs.describe_ledger_fault()):
+            raise UnavailableError(fault)  # The other servers know of newer runs.
+        scanned_count = request.count
+        while True:
+            scanned = await self._runs.worker.call(self._runs.ledger.list_newest_records, scanned_count)
+            records = {record.run_id: record for record in list(filter(is_visible, scanned))[: request.count]}
+            if len(records) == request.count or len(scanned) < scanned_count:
+                break
+            scanned_count *= 4
+        for run in self._runs.active.values() if request.include_unfinished else ():
+            if not run.record.is_settled and is_visible(run.record):
+                records[run.record.run_id] = run.record
+        return sorted(records.values(), key=lambda record: -record.submitted_at)
 
     def _list_known_sites(self) -> set[str]:
         return {*self._expected_sites, *self._sites.catalogs, *self._sites.links}
@@ -90,36 +119,43 @@ class ResearcherApi:
             return self._sites.links.keys() <= self._sites.reported_sites
         return bool(self._expected_sites) and self._list_known_sites() <= self._sites.reported_sites
 
-    def _get_site(self, name: str) -> api.SiteInfo:
-        catalog = self._sites.catalogs.get(name)
-        return api.SiteInfo(name, self._sites.get_status(name) is not None, catalog.datasets if catalog else ())
+    def _get_site(self, researcher: str, name: str) -> api.SiteInfo:
+        catalog = self._sites.catalogs.get(name, messages.Catalog(()))
+        datasets = list_visible_datasets(catalog, researcher)
+        return api.SiteInfo(name, self._sites.get_status(name) is not None, datasets, catalog.is_listed(researcher))
 
-    async def _find_sites(self, names: tuple[str, ...]) -> list[api.SiteInfo]:
+    async def _find_sites(self, researcher: str, names: tuple[str, ...]) -> list[api.SiteInfo]:
         await _wait_until(lambda: all(map(self._sites.get_status, names)) or self._is_caught_up())
         for name in names:
             if name not in self._sites.catalogs:
                 known_sites = sorted(self._sites.catalogs)
                 examples = ", ".join(known_sites[:20]) + (", ..." if len(known_sites) > 20 else "")
                 raise NotFoundError(f"site {name} has not connected to this server; it knows: {examples or 'none'}")
-        return [self._get_site(name) for name in names]
+        return [self._get_site(researcher, name) for name in names]
 
-    async def _find_record(self, run_id: str) -> RunRecord:
-        """Return the run's record, once it cannot be a stale one from an old disk."""
+    async def _find_record(self, researcher: str, run_id: str) -> RunRecord:
+        """Return the run's record, once it cannot be a stale one from an old disk, if `researcher` may see it."""
         record = await self._runs.read_record(run_id)
         if record is None or not (record.is_settled or self._sites.reported_sites.issuperset(record.request.sites)):
             await _wait_until(self._is_caught_up)
             record = await self._runs.read_record(run_id)
         if record is None:
+            if fault := self._runs.describe_ledger_fault():
+                raise UnavailableError(fault)
             absent_sites = ", ".join(sorted(self._list_known_sites() - self._sites.reported_sites))
             suffix = f"; these sites have not reported their runs: {absent_sites}" if absent_sites else ""
             raise NotFoundError(f"run {run_id} is unknown{suffix}")
+        if researcher != record.request.researcher:
+            if not self._sites.catalogs.keys() >= set(record.request.sites):
+                raise UnavailableError(f"a site of run {run_id} has not sent its catalog to this server")
+            self._check_listed(researcher, record)
         if not record.is_settled and self._sites.reported_sites.isdisjoint(record.request.sites):
             sites = " nor ".join(record.request.sites)
             raise UnavailableError(f"neither {sites} has reported on run {run_id} since this server started")
         return record
 
-    async def _wait_for_status(self, request: api.GetStatus) -> api.RunStatus:
-        record = await self._find_record(request.run_id)
+    async def _wait_for_status(self, researcher: str, request: api.GetStatus) -> api.RunStatus:
+        record = await self._find_record(researcher, request.run_id)
         run = self._runs.active.get(request.run_id)
         if run is None or self._sites.select_owner(record) != self._scheduler.name:
             return self._get_status(record)
@@ -131,22 +167,48 @@ class ResearcherApi:
                     await run.progress.wait()
         return self._get_status(run.record)
 
-    async def _submit_run(self, researcher: Identity, signed_request: Signed) -> api.RunStatus:
+    async def _submit_run(self, researcher: str, signed_request: Signed) -> api.RunStatus:
         record = RunRecord(signed_request, submitted_at=time.time())
-        if record.request.researcher != researcher.name:
-            raise InputError(f"the request names researcher {record.request.researcher}, but {researcher} sent it")
+        if record.request.researcher != researcher:
+            raise InputError(
+                f"the request names researcher {record.request.researcher}, but researcher {researcher} sent it"
+            )
         return await self._store_durably(record)
 
-    async def _command_run(self, signed_command: Signed) -> api.RunStatus:
+    async def _command_run(self, researcher: str, signed_command: Signed) -> api.RunStatus:
         command = msgspec.msgpack.decode(signed_command.body, type=RunCommand)
-        record = await self._find_record(command.run_id)
+        record = await self._find_record(researcher, command.run_id)
         if command.action == "remove":
             if not record.is_settled:
-                raise InputError(f"run {command.run_id} has not ended; cancel it before you remove it")
+                is_current = self._sites.select_owner(record) == self._scheduler.name
+                error_type = InputError if is_current else UnavailableError
+                raise error_type(api.describe_unfinished_removal(command.run_id))
             return await self._store_durably(replace(record, tombstone=signed_command))
         if record.is_settled:
             return self._get_status(record)
         return await self._store_durably(replace(record, cancellation=signed_command))
+
+    async def _cancel_without_sites(self, researcher: str, request: api.CancelWithoutSites) -> api.CancellationStored:
+        """See "Cancellation" in docs/architecture.md for why the confirmation of every server suffices."""
+        command = msgspec.msgpack.decode(request.signed_command.body, type=RunCommand)
+        record = await self._find_record(researcher, command.run_id)
+        if researcher != record.request.researcher:
+            raise InputError(f"only researcher {record.request.researcher} can cancel run {record.run_id}")
+        if not record.is_settled:
+            record = replace(record, cancellation=request.signed_command)
+            self._verifier.verify_record(record)
+            if self._sites.known_servers.issubset(request.confirming_servers):
+                record = settle_cancellation(record, request.run_seconds)
+            record = await self._runs.store_record(record)
+            self._start_site_writes(record)
+        return api.CancellationStored(self._get_status(record), record.is_success_excluded)
+
+    def _start_site_writes(self, record: RunRecord) -> list[asyncio.Task[bool]]:
+        calls = [asyncio.create_task(self._store_at_site(site, record)) for site in record.request.sites]
+        for call in calls:
+            self._site_calls.add(call)
+            call.add_done_callback(self._site_calls.discard)
+        return calls
 
     async def _store_durably(self, record: RunRecord) -> api.RunStatus:
         """Reply once this server and one of the run's sites have stored `record`, so that it survives a lost disk."""
@@ -156,14 +218,13 @@ class ResearcherApi:
         if not any(map(self._sites.get_status, sites)):
             raise UnavailableError(f"neither site {sites[0]} nor site {sites[1]} is connected to this server")
         record = await self._runs.store_record(record)
-        calls = [asyncio.create_task(self._store_at_site(site, record)) for site in sites]
-        for call in calls:
-            self._site_calls.add(call)
-            call.add_done_callback(self._site_calls.discard)
-        for is_stored in asyncio.as_completed(calls):
-            if await is_stored:
-                return self._get_status(await self._runs.read_record(record.run_id) or record)
-        raise UnavailableError(f"neither site {sites[0]} nor site {sites[1]} could store run {record.run_id}")
+        with suppress(TimeoutError):
+            for is_stored in asyncio.as_completed(self._start_site_writes(record), timeout=_SITE_WRITE_SECONDS):
+                if await is_stored:
+                    return self._get_status(await self._runs.read_record(record.run_id) or record)
+        raise UnavailableError(
+            f"neither site {sites[0]} nor site {sites[1]} could write run {record.run_id} to its disk"
+        )
 
     async def _store_at_site(self, site: str, record: RunRecord) -> bool:
         with suppress(FedmatchError):

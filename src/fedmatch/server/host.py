@@ -9,7 +9,7 @@ from prometheus_client import Counter
 
 from fedmatch.pki.signatures import SignatureError
 from fedmatch.protocol import instructions, messages
-from fedmatch.protocol.driver import drive_run
+from fedmatch.protocol.driver import create_close_message, drive_run
 from fedmatch.protocol.instructions import RejectionError
 from fedmatch.protocol.spec import Side
 from fedmatch.server.runs import ActiveRun, RunTable
@@ -36,6 +36,7 @@ class DriverHost:
     async def drive_run(self) -> None:
         procedure, result = drive_run(self._run.record), None
         resume: Callable[[Any], instructions.Instruction] = procedure.send
+        close = messages.Close(self._run.record.run_id)
         try:
             while True:
                 instruction = resume(result)
@@ -45,9 +46,12 @@ class DriverHost:
                     resume, result = procedure.throw, error
         except StopIteration:
             return
+        except RejectionError as error:
+            close = create_close_message(self._run.record, error)
+            raise
         finally:
             for connection in self._connections.values():
-                connection.notify(messages.Close(self._run.record.run_id))
+                connection.notify(close)
 
     async def _execute_instruction(self, instruction: instructions.Instruction) -> Any:
         match instruction:

@@ -2,20 +2,23 @@
 
 import asyncio
 import logging
-import time
 from collections.abc import Callable, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import partial
 
 from prometheus_client import Counter, Histogram
 
 from fedmatch.protocol.instructions import RejectionError
 from fedmatch.protocol.messages import Cursor
 from fedmatch.protocol.records import RunRecord, merge_records
+from fedmatch.server.ledger import LedgerWorker
+from fedmatch.server.shards import SolveContext
 from fedmatch.storage.ledger import Ledger, LedgerError
 
 _LOGGER = logging.getLogger(__name__)
-_LEDGER_RETRY_SECONDS = 5.0
+_LEDGER_RETRY_SECONDS = 1.0
+_Changes = list[tuple[RunRecord | None, RunRecord]]
 _SETTLED_RUNS = Counter("fedmatch_runs_settled", "Runs whose outcome this server has learned.", ["state"])
 _RUN_SECONDS = Histogram(
     "fedmatch_run_seconds", "Submit-to-result time of succeeded runs.", buckets=(1, 2, 4, 8, 16, 32, 64, 128, 512)
@@ -33,8 +36,20 @@ class ActiveRun:
     """Why the last attempt failed; cleared by progress."""
     failure_count: int = 0
     retry_time: float = 0.0
+    queue_reason: str | None = None
+    """What the run waited for when it was last refused admission."""
+    stall_time: float | None = None
+    """Since when a site has been stalled during the current attempt."""
+    stall_count: int = 0
+    decline_end: float = 0.0
+    """Until when this server asks the others to drive the run, because its own shards have failed."""
+    decline_count: int = 0
+    solve_context: SolveContext = field(init=False)
     progress: asyncio.Event = field(default_factory=asyncio.Event)
     """Set, and replaced, when the record changes."""
+
+    def __post_init__(self) -> None:
+        self.solve_context = SolveContext(self.record.request.researcher)
 
     def update_record(self, record: RunRecord) -> None:
         merged = merge_records(self.record, record)
@@ -45,21 +60,22 @@ class ActiveRun:
 
 
 class RunTable:
-    def __init__(self, ledger: Ledger, on_change: Callable[[], None]) -> None:
-        self.ledger = ledger
+    def __init__(self, server: str, ledger: Ledger, on_change: Callable[[], None]) -> None:
+        self.ledger, self.worker = ledger, LedgerWorker(server)
         self.active = {record.run_id: ActiveRun(record) for record in ledger.list_unsettled_records()}
-        self._on_change = on_change
-        self._writer = ThreadPoolExecutor(1)  # One thread, so that results arrive in the order of the writes.
-        self._retry_time = 0.0
+        self.on_addition: Callable[[RunRecord], None] = lambda record: None
+        """Called with each record that has gained something which its sites may not learn from a driver."""
+        self._server, self._on_change = server, on_change
+        self._write_error: str | None = None
+        self._write_retry: asyncio.Task[None] | None = None
 
-    @property
-    def is_writable(self) -> bool:
-        """False for a few seconds after a failed write, so that other servers take over."""
-        return time.monotonic() >= self._retry_time
+    def describe_ledger_fault(self) -> str | None:
+        """Return why the ledger cannot be written, or None. Other servers take over until a write succeeds again."""
+        return self.worker.describe_blockage() or self._write_error
 
     async def read_record(self, run_id: str) -> RunRecord | None:
         run = self.active.get(run_id)
-        return run.record if run else await asyncio.to_thread(self.ledger.read_record, run_id)
+        return run.record if run else await self.worker.call(self.ledger.read_record, run_id)
 
     async def store_record(self, record: RunRecord) -> RunRecord:
         return (await self.store_records([record]))[0]
@@ -68,28 +84,40 @@ class RunTable:
         self, records: Sequence[RunRecord], peer_cursor: tuple[str, Cursor] | None = None
     ) -> list[RunRecord]:
         """Merge `records` durably. A write that has started also reaches `active` if the caller is cancelled."""
-        return await asyncio.shield(self._write_records(records, peer_cursor))
+        write = self.worker.start_operation(self.ledger.store_records, records, peer_cursor)
+        write.add_done_callback(partial(self._finish_write, records))
+        return [record for _, record in await self.worker.wait_for_result(write)]
 
-    async def _write_records(
-        self, records: Sequence[RunRecord], peer_cursor: tuple[str, Cursor] | None
-    ) -> list[RunRecord]:
-        loop = asyncio.get_running_loop()
-        try:
-            changes = await loop.run_in_executor(self._writer, self.ledger.store_records, records, peer_cursor)
-        except LedgerError:
-            self._retry_time = time.monotonic() + _LEDGER_RETRY_SECONDS
+    async def _retry_write(self, records: Sequence[RunRecord]) -> None:
+        while self._write_error is not None:
+            await asyncio.sleep(_LEDGER_RETRY_SECONDS)
+            with suppress(LedgerError):
+                await self.store_records(records)
+                self._write_error = None
+
+    def _finish_write(self, records: Sequence[RunRecord], write: asyncio.Future[_Changes]) -> None:
+        if write.cancelled():
+            return
+        if (error := write.exception()) is None:
+            for previous, record in write.result():
+                self._apply_change(previous, record)
+        elif isinstance(error, LedgerError):
+            if self._write_error is None:
+                self._write_retry = asyncio.create_task(self._retry_write(records))
+            self._write_error = f"server {self._server}: {error}"
             self._on_change()
-            raise
-        for previous, record in changes:
-            if run := self.active.get(record.run_id):
-                run.update_record(record)
-                if record.is_settled and not (previous and previous.is_settled):
-                    _report_outcome(record)
-            elif not record.is_settled:
-                self.active[record.run_id] = ActiveRun(record)
-            if previous is None or record.is_stopped or record.is_settled:
-                self._on_change()
-        return [record for _, record in changes]
+
+    def _apply_change(self, previous: RunRecord | None, record: RunRecord) -> None:
+        if run := self.active.get(record.run_id):
+            run.update_record(record)
+            if record.is_settled and not (previous and previous.is_settled):
+                _report_outcome(record)
+        elif not record.is_settled:
+            self.active[record.run_id] = ActiveRun(record)
+        if previous is None or record.is_stopped or record.is_settled:
+            self._on_change()
+        if previous and (previous.additions != record.additions or (previous.is_settled and previous != record)):
+            self.on_addition(record)
 
 
 def _report_outcome(record: RunRecord) -> None:

@@ -1,10 +1,10 @@
 """Decides which runs this server drives, and when it retries them."""
 
 import asyncio
-import collections
 import logging
 import random
 import time
+from collections import Counter
 from contextlib import suppress
 from functools import partial
 
@@ -12,11 +12,12 @@ from prometheus_client import Gauge
 
 from fedmatch.protocol import messages
 from fedmatch.protocol.instructions import RejectionError
-from fedmatch.protocol.ownership import get_fair_share
 from fedmatch.protocol.spec import SIDES
+from fedmatch.server.admission import Admission
 from fedmatch.server.host import DriverHost
+from fedmatch.server.ledger import BlockedLedgerError
 from fedmatch.server.runs import ActiveRun, RunTable
-from fedmatch.server.shards import ShardPool
+from fedmatch.server.shards import ShardPool, SolveError
 from fedmatch.server.sites import SiteRegistry
 from fedmatch.storage.ledger import Ledger, LedgerError
 from fedmatch.storage.replication import RecordVerifier
@@ -24,9 +25,6 @@ from fedmatch.transport.connection import ConnectionClosedError
 
 _LOGGER = logging.getLogger(__name__)
 _TICK_SECONDS = 0.1
-_RUNS_PER_SHARD = 8
-_MAX_DRIVER_COUNT = 48
-"""Bounds memory and traffic. With more, a one-core server gains no throughput, and its links time out."""
 _MIN_RETRY_SECONDS = 0.1
 _MAX_SITE_RETRY_SECONDS = 2.0
 _MAX_SHARD_RETRY_SECONDS = 60.0
@@ -36,111 +34,134 @@ _GAUGE = Gauge("fedmatch_server_objects", "Current number of each kind of object
 class Scheduler:
     """Level-triggered: every pass derives what to start and stop from the current records and connections."""
 
-    def __init__(self, name: str, ledger: Ledger, verifier: RecordVerifier) -> None:
-        self.name = name
+    def __init__(self, name: str, ledger: Ledger, verifier: RecordVerifier, deadline_seconds: float) -> None:
+        self.name, self.deadline_seconds = name, deadline_seconds
         self._is_changed = asyncio.Event()
         self._verifier = verifier
-        self.runs = RunTable(ledger, self._is_changed.set)
-        self.sites = SiteRegistry(self.runs, verifier, self._is_changed.set)
-        self.shards = ShardPool(self._is_changed.set)
-        self._run_counts: collections.Counter[str | tuple[str, str]] = collections.Counter()
-        """The driven runs of each site and of each pair of sites."""
+        self.runs = RunTable(name, ledger, self._is_changed.set)
+        self.sites = SiteRegistry(name, self.runs, verifier, self._is_changed.set)
+        self.shards = ShardPool(name, deadline_seconds, self._is_changed.set)
+        self._admission = Admission(name)
         self._stopped_run_ids: set[str] = set()
-        self._driver_count = 0
         _GAUGE.labels("sites").set_function(lambda: len(self.sites.links))
         _GAUGE.labels("shards").set_function(lambda: len(self.shards.shards))
         _GAUGE.labels("unsettled_runs").set_function(lambda: len(self.runs.active))
-        _GAUGE.labels("driven_runs").set_function(lambda: self._driver_count)
+        _GAUGE.labels("driven_runs").set_function(lambda: self._admission.driver_count)
         _GAUGE.labels("paused_runs").set_function(lambda: sum(bool(r.pause) for r in list(self.runs.active.values())))
 
     async def schedule_continuously(self) -> None:
+        await asyncio.gather(self._repeat_passes(), self._activate_replays())
+
+    async def _repeat_passes(self) -> None:
         while True:
             self._is_changed.clear()
-            await self._activate_replays()
             start_time = time.monotonic()
-            self.sites.announce_readiness(bool(self.shards.shards) and self.runs.is_writable)
+            self._announce_status()
             self.shards.dispatch_waiters()
-            for run in list(self.runs.active.values()):
-                self._schedule_run(run)
+            self._admit_runs([run for run in list(self.runs.active.values()) if self._schedule_run(run)])
             await asyncio.sleep(10 * (time.monotonic() - start_time))  # At most a tenth of the time goes to passes.
             with suppress(TimeoutError):
                 await asyncio.wait_for(self._is_changed.wait(), _TICK_SECONDS)
 
+    def _announce_status(self) -> None:
+        is_ledger_available, now = self.runs.describe_ledger_fault() is None, time.monotonic()
+        declined_records = [run.record for run in self.runs.active.values() if now < run.decline_end]
+        self.sites.announce_status(self.shards.is_ready and is_ledger_available, is_ledger_available, declined_records)
+        self.shards.announce_readiness(is_ledger_available)
+
     async def _activate_replays(self) -> None:
-        missing = {
-            run_id for link in self.sites.links.values() if link.status for run_id in link.status.missing_results
-        }
-        for run_id in missing - self.runs.active.keys():
-            with suppress(LedgerError):
-                if (record := await self.runs.read_record(run_id)) and record.has_result:
-                    self.runs.active.setdefault(run_id, ActiveRun(record))
+        while True:
+            statuses = [link.status for link in self.sites.links.values() if link.status]
+            for run_id in {run_id for s in statuses for run_id in s.missing_results} - self.runs.active.keys():
+                with suppress(LedgerError):
+                    if (record := await self.runs.read_record(run_id)) and record.has_result:
+                        self.runs.active.setdefault(run_id, ActiveRun(record))
+                        self._is_changed.set()
+            await asyncio.sleep(_TICK_SECONDS)
 
     def _needs_replay(self, run: ActiveRun) -> bool:
         statuses = (self.sites.get_status(site) for site in run.record.request.sites)
         return run.record.has_result and any(s and run.record.run_id in s.missing_results for s in statuses)
 
-    def _schedule_run(self, run: ActiveRun) -> None:
+    def _schedule_run(self, run: ActiveRun) -> bool:
+        """Stop or forget the run if that is due, and return whether it is ready to be admitted."""
         record = run.record
         is_needed = not record.is_settled or self._needs_replay(run)
         is_owner = is_needed and self.sites.select_owner(record) == self.name
+        is_stalled = is_owner and self.sites.is_stalled(record)
         if run.driver is not None:
             is_interrupted = record.is_stopped and record.outcome is None and record.run_id not in self._stopped_run_ids
-            if not is_owner or is_interrupted:
+            if not is_owner or is_interrupted or self._has_stalled_too_long(run, is_stalled):
                 run.driver.cancel()
         elif not is_needed:
             del self.runs.active[record.run_id]
-        elif is_owner and time.monotonic() >= run.retry_time and (record.is_stopped or self._has_capacity(run)):
-            self._start_driver(run)
+        elif is_owner and not is_stalled and time.monotonic() >= run.retry_time:
+            return record.is_stopped or not self.sites.list_upgrades(record)
+        return False
 
-    def _has_capacity(self, run: ActiveRun) -> bool:
-        max_driver_count = min(_MAX_DRIVER_COUNT, _RUNS_PER_SHARD * max(len(self.shards.shards), 1))
-        sites = run.record.request.sites
-        return self._driver_count < max_driver_count and all(
-            (status := self.sites.get_status(site))
-            and self._run_counts[site] < min(status.max_open_runs, get_fair_share(max_driver_count))
-            and self._run_counts[sites] < get_fair_share(status.max_open_runs)
-            for site in sites
-        )
+    def _has_stalled_too_long(self, run: ActiveRun, is_stalled: bool) -> bool:
+        """The first stall frees the run's capacity at once. Later ones get longer, so a slow site still finishes."""
+        now = time.monotonic()
+        run.stall_time = (run.stall_time or now) if is_stalled else None
+        if run.stall_time is None or now - run.stall_time < (2**run.stall_count - 1) * self.deadline_seconds:
+            return False
+        run.stall_time, run.stall_count = None, run.stall_count + 1
+        return True
+
+    def _admit_runs(self, runs: list[ActiveRun]) -> None:
+        queue_lengths = Counter[str]()
+        for run in self._admission.sort_runs(runs):
+            request = run.record.request
+            max_open_runs = {site: s.max_open_runs for site in request.sites if (s := self.sites.get_status(site))}
+            limit = self._admission.find_limit(request, len(self.shards.shards), max_open_runs)
+            if limit is None or run.record.is_stopped:
+                self._start_driver(run)
+            else:
+                queue_lengths[limit] += 1
+                run.queue_reason = f"waiting for capacity at {limit}, at position {queue_lengths[limit]} of its queue"
 
     def _start_driver(self, run: ActiveRun) -> None:
         request = run.record.request
         connections = {side: self.sites.links[request.get_site(side)].connection for side in SIDES}
-        host = DriverHost(run, connections, self.runs, self._verifier, self._solve_round)
+        host = DriverHost(run, connections, self.runs, self._verifier, partial(self._solve_round, run))
         if run.record.is_stopped:
             self._stopped_run_ids.add(run.record.run_id)
-        self._driver_count += 1
-        self._run_counts.update([*request.sites, request.sites])
+        self._admission.count_run(request, 1)
         run.driver = asyncio.create_task(host.drive_run())
         run.driver.add_done_callback(partial(self._end_driver, run))
 
-    async def _solve_round(self, message: messages.Solve) -> messages.Solved:
-        return await self.shards.solve_round(message, self._driver_count)
+    async def _solve_round(self, run: ActiveRun, message: messages.Solve) -> messages.Solved:
+        return await self.shards.solve_round(message, run.solve_context, self._admission.driver_count)
 
     def _end_driver(self, run: ActiveRun, driver: asyncio.Task[None]) -> None:
-        run.driver, run.is_computing = None, False
+        run.driver, run.is_computing, run.stall_time, run.queue_reason = None, False, None, None
         self._stopped_run_ids.discard(run.record.run_id)
-        self._driver_count -= 1
-        self._run_counts.subtract([*run.record.request.sites, run.record.request.sites])
+        self._admission.count_run(run.record.request, -1)
         self._is_changed.set()
         if not driver.cancelled():
-            _plan_retry(run, driver.exception())
+            _plan_retry(run, driver.exception(), self.name)
 
 
-def _plan_retry(run: ActiveRun, error: BaseException | None) -> None:
+def _plan_retry(run: ActiveRun, error: BaseException | None, server: str) -> None:
     """Set the time of the next attempt, and pause the run unless the cause is transient."""
     max_seconds = _MAX_SITE_RETRY_SECONDS
     match error:
-        case None | ConnectionClosedError() | RejectionError(kind="busy"):
+        case None | ConnectionClosedError() | BlockedLedgerError():
             run.failure_count, run.pause = 0, None
+        case RejectionError(kind="busy"):
+            run.failure_count, run.pause, run.queue_reason = 0, None, f"waiting for {error}"
         case RejectionError(kind="out_of_sync") if run.failure_count < 5:
             run.failure_count += 1
         case _:
-            pause = error if isinstance(error, RejectionError) else RejectionError("unavailable", f"server: {error}")
-            if str(pause) != str(run.pause):
-                exception = None if isinstance(error, RejectionError | LedgerError) else error
-                _LOGGER.warning("run paused: %s", pause, exc_info=exception, extra={"run_id": run.record.run_id})
-            if pause is error and pause.site is None and pause.kind != "out_of_sync":
-                max_seconds = _MAX_SHARD_RETRY_SECONDS
-            run.failure_count, run.pause = run.failure_count + 1, pause
+            is_rejection = isinstance(error, RejectionError)
+            reason = str(error) if is_rejection else f"server {server}: {error}"
+            if reason != str(run.pause):
+                exception = None if is_rejection or isinstance(error, LedgerError) else error
+                _LOGGER.warning("run paused: %s", reason, exc_info=exception, extra={"run_id": run.record.run_id})
+            run.pause = RejectionError("unavailable", reason, error.site if isinstance(error, RejectionError) else None)
+            run.failure_count += 1
+    if isinstance(error, SolveError):
+        max_seconds, run.decline_count = _MAX_SHARD_RETRY_SECONDS, run.decline_count + 1
+        run.decline_end = time.monotonic() + _MAX_SHARD_RETRY_SECONDS * run.decline_count
     delay_seconds = min(_MIN_RETRY_SECONDS * 2 ** min(run.failure_count, 16), max_seconds)
     run.retry_time = time.monotonic() + delay_seconds * random.uniform(0.7, 1.0)

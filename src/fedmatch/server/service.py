@@ -25,7 +25,9 @@ async def serve_server(directory: Path) -> None:
     verifier = RecordVerifier(directory)
     ledger = Ledger(directory / config.data_directory)
     name = read_identity(directory).name
-    scheduler = await ledger.retry_until_available(lambda: Scheduler(name, ledger, verifier))
+    scheduler = await ledger.retry_until_available(
+        lambda: Scheduler(name, ledger, verifier, config.round_deadline_seconds)
+    )
 
     async def accept_site(request: web.Request) -> web.StreamResponse:
         connection = await accept(request, _SITE_LINK, "site")
@@ -37,7 +39,7 @@ async def serve_server(directory: Path) -> None:
         await scheduler.shards.serve_shard(connection)
         return connection.response
 
-    researcher_api = ResearcherApi(scheduler, verifier, config.round_deadline_seconds, config.sites)
+    researcher_api = ResearcherApi(scheduler, verifier, config.sites)
     application = web.Application(client_max_size=api.MAX_REQUEST_BYTES)
     application.router.add_get(messages.SITE_PATH, accept_site)
     application.router.add_get(messages.SHARD_PATH, accept_shard)

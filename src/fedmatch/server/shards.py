@@ -2,16 +2,16 @@
 
 import asyncio
 import logging
-from collections import deque
+import time
+from collections import Counter
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
 from fedmatch.errors import UnavailableError
 from fedmatch.protocol import messages
 from fedmatch.protocol.instructions import RejectionError
-from fedmatch.protocol.spec import ALGORITHM_VERSION
 from fedmatch.transport.connection import Connection
 
 _LOGGER = logging.getLogger(__name__)
@@ -23,119 +23,268 @@ _MAX_SCAN_SHARDS = 3
 """Seven make a run no faster, and cost more CPU time and memory; see journal/speed-fan-out.md."""
 _MIN_SHARED_SUMMARY_BYTES = 400_000
 """Smaller solves do not use scan shards, so none is reserved for them."""
+_REFERENCE_SUMMARY_BYTES = 2_000_000
+"""Summaries of this size take a few seconds to solve. The timeouts of larger ones grow with the number of pairs."""
+_MIN_TIMEOUT_SECONDS = 60.0
+_RESTART_SECONDS = 5.0
+"""How long after the timeout of a solve the server waits for the shard to restart by itself."""
+_MIN_SUSPENSION_SECONDS = 5.0
+_MAX_SUSPENSION_SECONDS = 600.0
+
+
+class SolveError(RejectionError):
+    """This server's shards have failed to solve a round."""
 
 
 @dataclass
+class SolveContext:
+    """What the pool knows of one run, over all its rounds and attempts."""
+
+    researcher: str
+    overdue_count: int = 0
+    """Each overdue solve doubles the run's timeouts, so that a solve that is merely slow ends eventually."""
+
+
+@dataclass
+class _Health:
+    """Kept by name, so that it outlasts a shard's restart."""
+
+    failure_count: int = 0
+    suspension_end: float = 0.0
+    has_hung: bool = False
+
+    @property
+    def is_suspended(self) -> bool:
+        return time.monotonic() < self.suspension_end
+
+
+@dataclass(eq=False)
 class Shard:
     connection: Connection
     address: messages.ShardAddress
+    health: _Health = field(default_factory=_Health)
     is_busy: bool = False
+    researcher: str | None = None
+    """Whose solve the shard leads."""
+    overdue_solve: tuple[messages.Position, float] | None = None
+    """The position and the start time of a solve that is taking longer than its size explains."""
 
     @property
     def is_responsive(self) -> bool:
-        return not self.connection.is_closed and self.connection.silence_seconds < _MAX_SILENCE_SECONDS
+        is_silent = self.connection.is_closed or self.connection.silence_seconds >= _MAX_SILENCE_SECONDS
+        return not is_silent and self.overdue_solve is None
+
+
+@dataclass(eq=False)
+class _Attempt:
+    context: SolveContext
+    failed_shards: set[str]
+    assignment: asyncio.Future[Shard]
+    lead: Shard | None = None
 
 
 class ShardPool:
-    """Gives each solve, first come first served, to one lead shard; at low load also to some scan shards."""
+    """Gives each solve to one lead shard; at low load also to some scan shards.
 
-    def __init__(self, on_change: Callable[[], None]) -> None:
+    A shard that has failed a solve is suspended: it gets work only while no other shard could take it.
+    """
+
+    def __init__(self, server: str, deadline_seconds: float, on_change: Callable[[], None]) -> None:
         self.shards: dict[Connection, Shard] = {}
-        self._on_change = on_change
-        self._waiters: deque[asyncio.Future[Shard]] = deque()
+        self._server, self._deadline_seconds, self._on_change = server, deadline_seconds, on_change
+        self._waiters: list[_Attempt] = []
+        self._health: dict[str, _Health] = {}
+        self._version_errors: dict[Connection, str] = {}
+        self._server_status = messages.ServerStatus(True, messages.NODE_VERSION)
+        self._empty_time = time.monotonic()
+        self._calls: set[asyncio.Task[messages.Solved | UnavailableError]] = set()
+
+    @property
+    def is_ready(self) -> bool:
+        """Whether a shard is attached that neither hangs nor is suspended after a hang."""
+        return any(
+            shard.overdue_solve is None and not (shard.health.has_hung and shard.health.is_suspended)
+            for shard in self.shards.values()
+        )
+
+    def describe_delay(self, run_id: str) -> tuple[str, float] | None:
+        """Return why no shard is solving for the run as it should, and for how many seconds that has been so."""
+        if not self.shards:
+            reason = "; ".join(sorted(set(self._version_errors.values()))[:_MAX_FAILURES])
+            seconds = time.monotonic() - self._empty_time
+            return reason or "no shard is attached to a server that both sites reach", seconds
+        overdue = [(*shard.overdue_solve, shard.address.name) for shard in self.shards.values() if shard.overdue_solve]
+        for position, start_time, name in overdue:
+            if position.run_id == run_id or len(overdue) == len(self.shards):
+                seconds = time.monotonic() - start_time
+                return f"shard {name} has not finished a solve for {seconds:.0f} s", seconds
+        return None
+
+    @property
+    def has_only_other_versions(self) -> bool:
+        return bool(self._version_errors) and not self.shards
+
+    def announce_readiness(self, is_ready: bool) -> None:
+        """Tell the shards whether this server can use them. If not, they also work for another one."""
+        if is_ready != self._server_status.is_ready:
+            self._server_status = replace(self._server_status, is_ready=is_ready)
+            for connection in self.shards:
+                connection.notify(self._server_status)
 
     async def serve_shard(self, connection: Connection) -> None:
         try:
             await connection.serve(self._handle_message)
         finally:
-            self.shards.pop(connection, None)
+            if self.shards.pop(connection, None):
+                self._empty_time = time.monotonic()
+            self._version_errors.pop(connection, None)
             self._on_change()
 
     async def _handle_message(self, connection: Connection, message: messages.ShardToServer) -> None:
         if not isinstance(message, messages.ShardStatus):
             connection.close(f"{type(message).__name__} is not a request", logging.WARNING)
-        elif message.algorithm_version != ALGORITHM_VERSION:
-            versions = (message.algorithm_version, ALGORITHM_VERSION)
-            _LOGGER.error("not using %s: it has algorithm version %d, expected %d", connection.peer, *versions)
-        elif not connection.is_closed:
-            self.shards[connection] = Shard(connection, messages.ShardAddress(connection.peer.name, message.url))
+        if not isinstance(message, messages.ShardStatus) or connection.is_closed:
+            return
+        name, version = connection.peer.name, messages.NodeVersion(message.protocol_version, message.algorithm_version)
+        if version == messages.NODE_VERSION:
+            health = self._health.setdefault(name, _Health())
+            self.shards[connection] = Shard(connection, messages.ShardAddress(name, message.url), health)
+            connection.notify(self._server_status)
             self.dispatch_waiters()
-            self._on_change()
+        else:
+            outdated_node = f"shard {name}" if version < messages.NODE_VERSION else f"server {self._server}"
+            self._version_errors[connection] = messages.describe_upgrade(outdated_node)
+            _LOGGER.error("not using shard %s: %s", name, self._version_errors[connection])
+        self._on_change()
 
-    def _list_idle_shards(self) -> list[Shard]:
-        return [shard for shard in self.shards.values() if not shard.is_busy and shard.is_responsive]
+    def _list_idle_shards(self, failed_shards: set[str]) -> list[Shard]:
+        """Return the idle ones among the best shards: not failed in this solve, and not suspended."""
+        ranks = {
+            shard: (shard.address.name in failed_shards, shard.health.is_suspended)
+            for shard in self.shards.values()
+            if shard.is_responsive
+        }
+        best_rank = min(ranks.values(), default=None)
+        return [shard for shard, rank in ranks.items() if rank == best_rank and not shard.is_busy]
 
     def dispatch_waiters(self) -> None:
-        idle_shards = self._list_idle_shards() if self._waiters else []
-        while idle_shards and self._waiters:
-            waiter = self._waiters.popleft()
-            if not waiter.done():
-                shard = idle_shards.pop(0)
-                shard.is_busy = True
-                waiter.set_result(shard)
+        """Give each idle shard to the first waiting solve of the researcher who occupies the fewest shards."""
+        while self._waiters and not all(shard.is_busy for shard in self.shards.values()):
+            lead_counts = Counter(shard.researcher for shard in self.shards.values())
+            for attempt in sorted(self._waiters, key=lambda waiter: lead_counts[waiter.context.researcher]):
+                if not attempt.assignment.done() and (shards := self._list_idle_shards(attempt.failed_shards)):
+                    self._waiters.remove(attempt)
+                    attempt.lead = shards[0]
+                    attempt.lead.is_busy, attempt.lead.researcher = True, attempt.context.researcher
+                    attempt.assignment.set_result(attempt.lead)
+                    break
+            else:
+                return
 
     def _release_shards(self, shards: list[Shard]) -> None:
-        for shard in shards:
-            shard.is_busy = False
+        while shards:
+            shard = shards.pop()
+            shard.is_busy, shard.researcher, shard.overdue_solve = False, None, None
         self.dispatch_waiters()
 
-    async def _acquire_shard(self) -> Shard:
-        waiter: asyncio.Future[Shard] = asyncio.get_running_loop().create_future()
-        self._waiters.append(waiter)
+    async def _acquire_shard(self, attempt: _Attempt) -> Shard:
+        self._waiters.append(attempt)
         self.dispatch_waiters()
         try:
-            return await waiter
+            return await attempt.assignment
         except asyncio.CancelledError:
-            if waiter.done() and not waiter.cancelled():
-                self._release_shards([waiter.result()])
+            if attempt.lead is None:
+                self._waiters.remove(attempt)
+            else:
+                self._release_shards([attempt.lead])
             raise
 
     def _reserve_scan_shards(self, message: messages.Solve, run_count: int) -> list[Shard]:
         if min(map(len, message.summaries.values())) < _MIN_SHARED_SUMMARY_BYTES:
             return []
         count = min(_MAX_SCAN_SHARDS, len(self.shards) // run_count - 1)
-        shards = self._list_idle_shards()[: max(count, 0)]
+        shards = self._list_idle_shards(set())[: max(count, 0)]
         for shard in shards:
             shard.is_busy = True
         return shards
 
-    async def solve_round(self, message: messages.Solve, run_count: int) -> messages.Solved:
+    async def solve_round(self, message: messages.Solve, context: SolveContext, run_count: int) -> messages.Solved:
         """Return the solution from any shard. `run_count` runs, this one included, share the shards.
 
-        A silent lead may only be overloaded, so it keeps its solve while a second attempt starts; the first reply wins.
+        A silent or overdue lead may only be overloaded, so it keeps its solve while another attempt starts; the first
+        reply wins.
         """
-        attempts: dict[asyncio.Task[messages.Solved], list[Shard]] = {}
-        causes: list[str] = []
+        attempts: dict[asyncio.Task[messages.Solved | UnavailableError], _Attempt] = {}
+        failed_shards, causes = set[str](), list[str]()
         try:
             while len(causes) < _MAX_FAILURES:
-                if all(shards and not shards[0].is_responsive for shards in attempts.values()):
-                    reserved: list[Shard] = []
-                    attempts[asyncio.create_task(self._attempt_solve(message, run_count, reserved))] = reserved
+                if all(attempt.lead and not attempt.lead.is_responsive for attempt in attempts.values()):
+                    attempt = _Attempt(context, failed_shards, asyncio.get_running_loop().create_future())
+                    attempts[asyncio.create_task(self._attempt_solve(message, attempt, run_count))] = attempt
                 done, _ = await asyncio.wait(attempts, timeout=_SILENCE_CHECK_SECONDS, return_when="FIRST_COMPLETED")
-                for attempt in done:
-                    lead = attempts.pop(attempt)[0]
-                    try:
-                        return attempt.result()
-                    except UnavailableError as error:
-                        causes.append(f"shard {lead.address.name}: {error}")
-                        _LOGGER.warning("a solve failed on %s", causes[-1], extra={"run_id": message.position.run_id})
+                for task in done:
+                    name = attempts.pop(task).assignment.result().address.name
+                    if isinstance(result := task.result(), messages.Solved):
+                        return result
+                    failed_shards.add(name)
+                    causes.append(f"shard {name}: {result}")
+                    _LOGGER.warning("a solve failed on %s", causes[-1], extra={"run_id": message.position.run_id})
         finally:
-            for attempt in attempts:
-                attempt.cancel()
+            for task in attempts:
+                task.cancel()
         round_index = message.position.round_index
-        raise RejectionError("unavailable", f"{len(causes)} solves of round {round_index} failed, last on {causes[-1]}")
+        raise SolveError("unavailable", f"{len(causes)} solves of round {round_index} failed, last on {causes[-1]}")
 
-    async def _attempt_solve(self, message: messages.Solve, run_count: int, reserved: list[Shard]) -> messages.Solved:
-        """Fill `reserved` with a lead and its scan shards. They stay busy until the lead replies, even if cancelled."""
-        reserved.append(await self._acquire_shard())
-        reserved += self._reserve_scan_shards(message, run_count)
-        request = replace(message, scan_shards=tuple(shard.address for shard in reserved[1:]))
-        # gather returns a failure as a value, so that asyncio does not log it when this attempt has been cancelled.
-        call = asyncio.gather(reserved[0].connection.call(request), return_exceptions=True)
-        call.add_done_callback(lambda _: self._release_shards(reserved))
-        (reply,) = await asyncio.shield(call)
-        if isinstance(reply, BaseException):
-            raise reply
-        if not isinstance(reply, messages.Solved):
-            raise UnavailableError(f"expected Solved, got {type(reply).__name__}")
-        return reply
+    async def _attempt_solve(
+        self, message: messages.Solve, attempt: _Attempt, run_count: int
+    ) -> messages.Solved | UnavailableError:
+        """The lead stays busy until it replies or times out, even if this is cancelled."""
+        lead = await self._acquire_shard(attempt)
+        scan_shards = self._reserve_scan_shards(message, run_count)
+        call = asyncio.create_task(self._call_lead(lead, scan_shards, message, attempt.context))
+        self._calls.add(call)
+        call.add_done_callback(self._calls.discard)
+        return await asyncio.shield(call)
+
+    async def _call_lead(
+        self, lead: Shard, scan_shards: list[Shard], message: messages.Solve, context: SolveContext
+    ) -> messages.Solved | UnavailableError:
+        protein_bytes, rna_bytes = map(len, message.summaries.values())
+        factor = max(protein_bytes * rna_bytes / _REFERENCE_SUMMARY_BYTES**2, 1) * 2 ** min(context.overdue_count, 10)
+        timeout_seconds = factor * max(self._deadline_seconds, _MIN_TIMEOUT_SECONDS)
+        addresses, start_time = tuple(shard.address for shard in scan_shards), time.monotonic()
+
+        def mark_overdue() -> None:
+            _LOGGER.warning("the solve of shard %s is overdue", lead.address.name)
+            lead.overdue_solve = message.position, start_time
+            context.overdue_count += 1
+            self._release_shards(scan_shards)
+            self._on_change()
+
+        loop = asyncio.get_running_loop()
+        timers = (
+            loop.call_later(factor * self._deadline_seconds / 4, mark_overdue),
+            loop.call_later(timeout_seconds + _RESTART_SECONDS, lead.connection.close, "the solve has timed out"),
+        )
+        try:
+            reply = await lead.connection.call(replace(message, scan_shards=addresses, timeout_seconds=timeout_seconds))
+            if not isinstance(reply, messages.Solved):
+                raise UnavailableError(f"expected Solved, got {type(reply).__name__}")
+            lead.health.failure_count, lead.health.suspension_end = 0, 0.0
+            return reply
+        except UnavailableError as error:
+            seconds = time.monotonic() - start_time
+            _suspend_shard(lead, seconds)
+            return UnavailableError(f"no reply in {seconds:.0f} s") if lead.overdue_solve else error
+        finally:
+            for timer in timers:
+                timer.cancel()
+            self._release_shards([lead, *scan_shards])
+
+
+def _suspend_shard(shard: Shard, lost_seconds: float) -> None:
+    """The suspension doubles with each failure in a row, and is at least as long as the failure has cost."""
+    health = shard.health
+    seconds = max(lost_seconds, _MIN_SUSPENSION_SECONDS) * 2 ** min(health.failure_count, 10)
+    health.suspension_end = time.monotonic() + min(seconds, _MAX_SUSPENSION_SECONDS)
+    health.failure_count, health.has_hung = health.failure_count + 1, shard.overdue_solve is not None

@@ -3,13 +3,17 @@
 import asyncio
 import logging
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import partial
 
+from msgspec.structs import replace
+
+from fedmatch.errors import UnavailableError
 from fedmatch.protocol import messages
 from fedmatch.protocol.ownership import select_owner
 from fedmatch.protocol.records import RunRecord
+from fedmatch.protocol.spec import ALGORITHM_VERSION
 from fedmatch.server.runs import RunTable
 from fedmatch.storage.ledger import LedgerError
 from fedmatch.storage.replication import RecordPuller, RecordVerifier
@@ -24,10 +28,14 @@ class SiteLink:
     puller: RecordPuller
     pull_task: asyncio.Task[None]
     status: messages.SiteStatus | None = None
+    sent_status: messages.ServerStatus | None = None
 
 
 class SiteRegistry:
-    def __init__(self, runs: RunTable, verifier: RecordVerifier, on_change: Callable[[], None]) -> None:
+    def __init__(self, server: str, runs: RunTable, verifier: RecordVerifier, on_change: Callable[[], None]) -> None:
+        self._server = server
+        self.known_servers = {server}
+        """Every server that a site has mentioned to this process."""
         self.links: dict[str, SiteLink] = {}
         self.catalogs = runs.ledger.read_catalogs()
         self.reported_sites: set[str] = set()
@@ -35,7 +43,9 @@ class SiteRegistry:
         self._start_time = self.catch_up_time = time.monotonic()
         self._runs, self._verifier, self._on_change = runs, verifier, on_change
         self._disconnect_times: dict[str, float] = {}
-        self._server_status = messages.ServerStatus(is_ready=False)
+        self._server_status = messages.ServerStatus(False, messages.NODE_VERSION)
+        self._declined_runs: dict[str, tuple[str, ...]] = {}
+        runs.on_addition = self._announce_record
         runs.ledger.on_quarantine = partial(asyncio.get_running_loop().call_soon_threadsafe, self._restart_catch_up)
 
     def _restart_catch_up(self) -> None:
@@ -56,17 +66,67 @@ class SiteRegistry:
         return time.monotonic() - self._disconnect_times.get(site, self._start_time)
 
     def select_owner(self, record: RunRecord) -> str | None:
-        """Return the server that should drive the run, or None if one of its sites cannot work for this server."""
+        """Return the server that should drive the run, or None if one of its sites is not connected to this one."""
         protein, rna = (self.get_status(site) for site in record.request.sites)
-        if protein is None or rna is None or protein.is_stalled or rna.is_stalled:
+        if protein is None or rna is None:
             return None
-        return select_owner(record.run_id, protein.servers, rna.servers)
+        declined = [name for name, run_ids in protein.declined_runs.items() if record.run_id in run_ids]
+        return select_owner(record.run_id, protein.servers, rna.servers, declined)
 
-    def announce_readiness(self, is_ready: bool) -> None:
-        if is_ready != self._server_status.is_ready:
-            self._server_status = messages.ServerStatus(is_ready)
+    def is_stalled(self, record: RunRecord) -> bool:
+        """Return whether a site of the run is connected, but makes no progress with it."""
+        statuses = filter(None, map(self.get_status, record.request.sites))
+        return any(s.is_stalled or s.is_disk_blocked or record.run_id in s.slow_runs for s in statuses)
+
+    def _describe_upgrade(self, site: str) -> tuple[str | None, str] | None:
+        status = self.get_status(site)
+        if status is None or status.version == messages.NODE_VERSION:
+            return None
+        if status.version < messages.NODE_VERSION:
+            return site, messages.describe_upgrade(f"site {site}")
+        return None, messages.describe_upgrade(f"server {self._server}")
+
+    def check_version(self, site: str) -> None:
+        """Raise `UnavailableError`, which names the older one, if `site` and this server have different versions."""
+        if upgrade := self._describe_upgrade(site):
+            raise UnavailableError(upgrade[1])
+
+    def list_upgrades(self, record: RunRecord) -> list[tuple[str | None, str]]:
+        """Return the site (None for this server) and the message of each upgrade that the run has to wait for."""
+        algorithm_version = record.request.spec.algorithm_version
+        if algorithm_version < ALGORITHM_VERSION:
+            return []  # Its driver fails it.
+        if algorithm_version > ALGORITHM_VERSION:
+            return [(None, messages.describe_upgrade(f"server {self._server}"))]
+        return list(dict.fromkeys(filter(None, map(self._describe_upgrade, record.request.sites))))
+
+    def announce_status(self, is_ready: bool, is_ledger_available: bool, declined_records: Sequence[RunRecord]) -> None:
+        status = messages.ServerStatus(is_ready, messages.NODE_VERSION, is_ledger_available)
+        declined_runs: dict[str, tuple[str, ...]] = {}
+        for record in declined_records:
+            site = record.request.protein_site
+            declined_runs[site] = (*declined_runs.get(site, ()), record.run_id)
+        if (status, declined_runs) != (self._server_status, self._declined_runs):
+            self._server_status, self._declined_runs = status, declined_runs
             for link in self.links.values():
-                link.connection.notify(self._server_status)
+                self._send_status(link)
+
+    def _send_status(self, link: SiteLink) -> None:
+        """A site of another version is told that this server is not ready, so that it prefers one of its own."""
+        is_same_version = link.status is not None and link.status.version == messages.NODE_VERSION
+        status = replace(
+            self._server_status,
+            is_ready=self._server_status.is_ready and is_same_version,
+            declined_runs=self._declined_runs.get(link.connection.peer.name, ()),
+        )
+        if status != link.sent_status:
+            link.sent_status = status
+            link.connection.notify(status)
+
+    def _announce_record(self, record: RunRecord) -> None:
+        for site in record.request.sites:
+            if (status := self.get_status(site)) and status.version.protocol > 1:
+                self.links[site].connection.notify(messages.RecordsChanged())
 
     async def serve_site(self, connection: Connection) -> None:
         site = connection.peer.name
@@ -75,7 +135,7 @@ class SiteRegistry:
         puller = RecordPuller(connection, site, self._runs.ledger, self._verifier, self._runs.store_records)
         pull_task = asyncio.create_task(puller.pull_continuously(lambda: self.reported_sites.add(site)))
         link = self.links[site] = SiteLink(connection, puller, pull_task)
-        connection.notify(self._server_status)
+        self._send_status(link)
         try:
             await connection.serve(lambda _, message: self._handle_message(link, message))
         finally:
@@ -90,13 +150,15 @@ class SiteRegistry:
         match message:
             case messages.SiteStatus():
                 link.status = message
+                self.known_servers.update(message.servers, message.configured_servers)
+                self._send_status(link)
                 self._on_change()
             case messages.Catalog():
                 await self._store_catalog(site, message)
             case messages.RecordsChanged():
                 link.puller.request_pull()
             case messages.Pull():
-                return await asyncio.to_thread(self._runs.ledger.read_page, message.cursor, site)
+                return await self._runs.worker.call(self._runs.ledger.read_page, message.cursor, site)
             case _:
                 link.connection.close(f"{type(message).__name__} is not a request", logging.WARNING)
         return None
@@ -106,6 +168,6 @@ class SiteRegistry:
         if self.catalogs.get(site) != catalog:
             self.catalogs[site] = catalog
             try:
-                await asyncio.to_thread(self._runs.ledger.store_catalog, site, catalog)
+                await self._runs.worker.call(self._runs.ledger.store_catalog, site, catalog)
             except LedgerError as error:
                 _LOGGER.warning("cannot store the catalog of site %s: %s", site, error)

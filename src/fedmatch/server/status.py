@@ -1,21 +1,29 @@
 """The status that a server reports for a run."""
 
 import time
+from typing import NamedTuple
 
 from fedmatch.protocol.api import RunState, RunStatus
 from fedmatch.protocol.records import RunRecord
 from fedmatch.server.scheduler import Scheduler
 
 
-def get_run_status(record: RunRecord, scheduler: Scheduler, deadline_seconds: float) -> RunStatus:
+class _Delay(NamedTuple):
+    reason: str
+    is_paused: bool
+    site: str | None = None
+
+
+def get_run_status(record: RunRecord, scheduler: Scheduler) -> RunStatus:
     request = record.request
     state: RunState
     if record.outcome is not None and record.is_settled:
-        state, reason, run_seconds = record.outcome.state, record.outcome.reason, record.outcome.run_seconds
+        state, run_seconds = record.outcome.state, record.outcome.run_seconds
+        reason = None if state == "succeeded" else record.outcome.reason
         owner, waiting_for = None, tuple[str, ...]()
     else:
-        state, reason, waiting_for = _get_unsettled_state(record, scheduler, deadline_seconds)
         owner, run_seconds = scheduler.sites.select_owner(record), max(time.time() - record.submitted_at, 0.0)
+        state, reason, waiting_for = _get_unsettled_state(record, scheduler, owner)
     return RunStatus(
         run_id=record.run_id,
         state=state,
@@ -32,28 +40,49 @@ def get_run_status(record: RunRecord, scheduler: Scheduler, deadline_seconds: fl
         submitted_at=record.submitted_at,
         server=owner,
         warning=record.warning,
+        notice=record.notice_text,
     )
 
 
-def _get_unsettled_state(
-    record: RunRecord, scheduler: Scheduler, deadline_seconds: float
-) -> tuple[RunState, str | None, tuple[str, ...]]:
-    """Return the state, its reason and the sites that the run waits for."""
-    run, sites = scheduler.runs.active.get(record.run_id), scheduler.sites
-    state: RunState = "running" if record.commits or (run and run.is_computing) else "queued"
-    causes = {}
+def _list_site_delays(record: RunRecord, scheduler: Scheduler) -> list[_Delay]:
+    sites, delays = scheduler.sites, []
     for site in record.request.sites:
         status = sites.get_status(site)
         if status is None:
-            causes[site] = f"site {site} has been unreachable for {sites.get_absence_seconds(site):.0f} s"
-        elif status.is_stalled:
-            causes[site] = f"a computation at site {site} has exceeded the round deadline"
-        if site in causes and (status is not None or sites.get_absence_seconds(site) >= deadline_seconds):
-            state = "paused"
-    if causes:
-        return state, "; ".join(causes.values()), tuple(causes)
-    if run and run.pause:
-        return "paused", str(run.pause), (run.pause.site,) if run.pause.site else ()
-    if not scheduler.shards.shards and sites.select_owner(record) == scheduler.name:
-        return state, "no shard is attached to a server that both sites reach", ()
-    return state, None, ()
+            seconds = sites.get_absence_seconds(site)
+            reason = f"site {site} has been unreachable for {seconds:.0f} s"
+            delays.append(_Delay(reason, seconds >= scheduler.deadline_seconds, site))
+        elif status.is_disk_blocked:
+            delays.append(_Delay(f"a disk of site {site} does not respond", status.is_stalled, site))
+        elif status.is_stalled or record.run_id in status.slow_runs:
+            delays.append(_Delay(f"a computation at site {site} has exceeded the round deadline", True, site))
+    if not record.is_stopped:
+        delays += [_Delay(reason, True, site) for site, reason in sites.list_upgrades(record)]
+    return delays
+
+
+def _get_unsettled_state(
+    record: RunRecord, scheduler: Scheduler, owner: str | None
+) -> tuple[RunState, str | None, tuple[str, ...]]:
+    """Return the state, its reason and the sites that the run waits for."""
+    run = scheduler.runs.active.get(record.run_id)
+    state: RunState = "running" if record.commits or (run and run.is_computing) else "queued"
+    delays = _list_site_delays(record, scheduler)
+    if owner not in (None, scheduler.name):
+        delays = [delay for delay in delays if delay.site]  # Only the owner knows the other causes.
+    elif fault := scheduler.runs.describe_ledger_fault():
+        seconds = scheduler.runs.worker.get_blocked_seconds()
+        delays.append(_Delay(fault, not 0 < seconds < scheduler.deadline_seconds))
+    elif not delays and run and run.pause:
+        delays = [_Delay(str(run.pause), True, run.pause.site)]
+    elif not delays and not record.is_stopped and (shard_delay := scheduler.shards.describe_delay(record.run_id)):
+        reason, seconds = shard_delay
+        delays = [_Delay(reason, seconds >= scheduler.deadline_seconds or scheduler.shards.has_only_other_versions)]
+        state = state if scheduler.shards.shards else "queued"
+    elif not delays and run and run.queue_reason and not run.is_computing:
+        return "queued", run.queue_reason, ()
+    if not delays:
+        return state, "waiting for both sites to start it" if state == "queued" else None, ()
+    waiting_for = tuple(dict.fromkeys(delay.site for delay in delays if delay.site))
+    is_paused = any(delay.is_paused for delay in delays)
+    return "paused" if is_paused else state, "; ".join(delay.reason for delay in delays), waiting_for

@@ -2,9 +2,11 @@
 
 import asyncio
 import logging
+import math
 import time
 from collections.abc import Callable, Sequence
-from concurrent.futures import Executor, Future
+from concurrent.futures import Future
+from functools import partial
 from pathlib import Path
 
 from fedmatch.arrays import Arrays, decode_arrays, encode_arrays
@@ -13,6 +15,7 @@ from fedmatch.errors import UnavailableError
 from fedmatch.pki.identity import Identity
 from fedmatch.protocol import messages
 from fedmatch.protocol.versions import compute_digest
+from fedmatch.shard.worker import Worker
 from fedmatch.transport.connection import Connection, LinkOptions
 from fedmatch.transport.endpoints import dial
 
@@ -66,7 +69,8 @@ async def _reject_request(connection: Connection, message: messages.Message) -> 
 class RemoteScanPool:
     """A `ScanPool` of other shards. It is created and closed on the event loop, and used by the solver's thread."""
 
-    def __init__(self, directory: Path, addresses: Sequence[messages.ShardAddress]) -> None:
+    def __init__(self, directory: Path, addresses: Sequence[messages.ShardAddress], timeout_seconds: float) -> None:
+        self._timeout_seconds = timeout_seconds
         self._loop = asyncio.get_running_loop()
         self._shards = [_ScanShard(directory, address) for address in addresses]
         self._usable_shards = list(self._shards)
@@ -82,7 +86,7 @@ class RemoteScanPool:
         return asyncio.run_coroutine_threadsafe(shard.call(message), self._loop)
 
     def load_problem(self, problem: Arrays) -> None:
-        message = messages.LoadProblem(encode_arrays(problem))
+        message = messages.LoadProblem(encode_arrays(problem), self._timeout_seconds)
         for shard in self._usable_shards:
             self._call_shard(shard, message)
         self._problem_digest = compute_digest(message.problem)
@@ -122,13 +126,15 @@ def _get_scan_result(request: messages.Scan, call: Future[object], deadline: flo
 class ScanSession:
     """A scan shard's state for one lead: the current problem, which is freed with the connection."""
 
-    def __init__(self, executor: Executor) -> None:
-        self._executor = executor
+    def __init__(self, thread: Worker) -> None:
+        self._thread, self._timeout_seconds = thread, math.inf
         self._problem_digest = ""
         self._worker: ScanWorker | None = None
 
     async def handle_message(self, _: Connection, message: messages.LeadToShard) -> messages.ShardToLead | None:
-        return await asyncio.get_running_loop().run_in_executor(self._executor, self._execute_request, message)
+        if isinstance(message, messages.LoadProblem):
+            self._timeout_seconds = message.timeout_seconds
+        return await self._thread.execute_call(partial(self._execute_request, message), self._timeout_seconds)
 
     def _execute_request(self, message: messages.LeadToShard) -> messages.ShardToLead | None:
         if isinstance(message, messages.LoadProblem):

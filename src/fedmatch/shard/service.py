@@ -2,7 +2,10 @@
 
 import asyncio
 import logging
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Awaitable, Callable, Sequence
+from contextlib import suppress
+from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
 
 from aiohttp import web
@@ -16,6 +19,7 @@ from fedmatch.protocol import messages
 from fedmatch.protocol.spec import ALGORITHM_VERSION, SIDES
 from fedmatch.protocol.versions import compute_digest
 from fedmatch.shard.scans import RemoteScanPool, ScanSession
+from fedmatch.shard.worker import Worker
 from fedmatch.transport.config import NodeConfig, ServerAddress, load_node_config
 from fedmatch.transport.connection import Connection, LinkOptions
 from fedmatch.transport.endpoints import accept, maintain_connection, start_listener
@@ -24,16 +28,28 @@ _LOGGER = logging.getLogger(__name__)
 _SERVER_LINK = LinkOptions(messages.ServerToShard, messages.MAX_MESSAGE_BYTES, heartbeat_seconds=0.4)
 _LEAD_LINK = LinkOptions(messages.LeadToShard, messages.MAX_MESSAGE_BYTES)
 _FALLBACK_DELAY_SECONDS = 0.5
+_STATUS_TIMEOUT_SECONDS = 2.0
+"""A server that sends no status has another version, and does not use this shard."""
 _SOLVE_SECONDS = Summary("fedmatch_solve_seconds", "Duration of the solves that this shard has led.")
+
+
+@dataclass
+class _ServerLink:
+    is_ready: asyncio.Event = field(default_factory=asyncio.Event)
+    is_unready: asyncio.Event = field(default_factory=asyncio.Event)
+
+    def set_readiness(self, is_ready: bool) -> None:
+        (self.is_ready if is_ready else self.is_unready).set()
+        (self.is_unready if is_ready else self.is_ready).clear()
 
 
 class _Shard:
     def __init__(self, directory: Path, config: NodeConfig) -> None:
         self._directory, self._config = directory, config
-        # One thread each bounds memory to one solve and one scan.
-        self._solve_executor, self._scan_executor = ThreadPoolExecutor(1), ThreadPoolExecutor(1)
+        self._solve_worker, self._scan_worker = Worker(), Worker()
         self._url = ""
-        self._fallback: asyncio.Task[None] | None = None
+        self._home = _ServerLink()
+        self._home.set_readiness(False)
 
     async def serve(self) -> None:
         application = web.Application()
@@ -41,46 +57,69 @@ class _Shard:
         config = self._config
         listener = await start_listener(self._directory, application, config.listen_host, config.listen_port)
         self._url = f"https://{config.advertise_host or config.listen_host}:{listener.port}"
-        self._fallback = asyncio.create_task(self._attach_to_fallback())
         try:
-            await self._attach_to_servers(config.servers[:1], is_home=True)
+            await asyncio.gather(
+                self._attach_to_servers(config.servers[:1], partial(self._serve_server, self._home)),
+                self._follow_home_server(),
+            )
         finally:
-            self._fallback.cancel()
             await listener.close()
 
-    async def _attach_to_servers(self, servers: tuple[ServerAddress, ...], *, is_home: bool) -> None:
-        on_connection = self._serve_home_server if is_home else self._serve_server
+    async def _attach_to_servers(
+        self, servers: Sequence[ServerAddress], on_connection: Callable[[Connection], Awaitable[None]]
+    ) -> None:
         await maintain_connection(
             self._directory, servers, messages.SHARD_PATH, _SERVER_LINK, on_connection, self._config.proxy
         )
 
+    async def _follow_home_server(self) -> None:
+        """Work for another server for as long as the first one of the configuration is down or cannot use a shard."""
+        while len(self._config.servers) > 1:
+            await self._home.is_unready.wait()
+            fallback = asyncio.create_task(self._attach_to_fallback())
+            try:
+                await self._home.is_ready.wait()
+            finally:
+                fallback.cancel()
+
     async def _attach_to_fallback(self) -> None:
-        """Work for the next server that answers, for as long as the first one of the configuration does not."""
+        servers = list(self._config.servers[1:])
+
+        async def serve_while_ready(connection: Connection) -> None:
+            link = _ServerLink()
+            service = asyncio.create_task(self._serve_server(link, connection))
+            try:
+                with suppress(TimeoutError):
+                    await asyncio.wait_for(link.is_ready.wait(), _STATUS_TIMEOUT_SECONDS)
+                    await link.is_unready.wait()
+            finally:
+                service.cancel()
+            servers.sort(key=lambda server: server.name == connection.peer.name)  # The next dial tries it last.
+
         await asyncio.sleep(_FALLBACK_DELAY_SECONDS)
-        if servers := self._config.servers[1:]:
-            await self._attach_to_servers(servers, is_home=False)
+        await self._attach_to_servers(servers, serve_while_ready)
 
-    async def _serve_home_server(self, connection: Connection) -> None:
-        if self._fallback is not None:
-            self._fallback.cancel()
+    async def _serve_server(self, link: _ServerLink, connection: Connection) -> None:
+        connection.notify(messages.ShardStatus(self._url, ALGORITHM_VERSION, messages.NODE_VERSION.protocol))
         try:
-            await self._serve_server(connection)
+            await connection.serve(partial(self._handle_message, link))
         finally:
-            self._fallback = asyncio.create_task(self._attach_to_fallback())
-
-    async def _serve_server(self, connection: Connection) -> None:
-        connection.notify(messages.ShardStatus(self._url, ALGORITHM_VERSION))
-        await connection.serve(self._lead_solve)
+            link.set_readiness(False)
 
     async def _accept_lead(self, request: web.Request) -> web.StreamResponse:
         connection = await accept(request, _LEAD_LINK, "shard")
-        await connection.serve(ScanSession(self._scan_executor).handle_message)
+        await connection.serve(ScanSession(self._scan_worker).handle_message)
         return connection.response
 
-    async def _lead_solve(self, _: Connection, message: messages.Solve) -> messages.Solved:
-        pool = RemoteScanPool(self._directory, message.scan_shards)
+    async def _handle_message(
+        self, link: _ServerLink, connection: Connection, message: messages.ServerToShard
+    ) -> messages.Solved | None:
+        if isinstance(message, messages.ServerStatus):
+            link.set_readiness(message.is_ready and not connection.is_closed)
+            return None
+        pool = RemoteScanPool(self._directory, message.scan_shards, message.timeout_seconds)
         try:
-            return await asyncio.get_running_loop().run_in_executor(self._solve_executor, _solve, message, pool)
+            return await self._solve_worker.execute_call(partial(_solve, message, pool), message.timeout_seconds)
         finally:
             pool.close()
 

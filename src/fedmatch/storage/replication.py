@@ -25,7 +25,7 @@ StoreRecords = Callable[[Sequence[RunRecord], tuple[str, Cursor]], Awaitable[obj
 
 
 class RecordVerifier:
-    """Checks that a run's request, cancellation and tombstone were signed by the run's researcher."""
+    """Checks that a run's request, cancellation and tombstone are its researcher's, and its notices its sites'."""
 
     def __init__(self, directory: Path) -> None:
         self._verifier = SignatureVerifier(directory)
@@ -47,6 +47,9 @@ class RecordVerifier:
         for signed, expected_body in statements:
             if signed is not None and (signed.body != expected_body or self._get_signer(signed) != researcher):
                 raise SignatureError(f"only {researcher} can submit, cancel or remove run {record.run_id}")
+        for signed, notice in zip(record.signed_notices, record.notices, strict=True):
+            if notice.site not in record.request.sites or self._get_signer(signed) != Identity(notice.site, "site"):
+                raise SignatureError(f"only the sites of run {record.run_id} can add a notice, each in its own name")
 
 
 class RecordPuller:

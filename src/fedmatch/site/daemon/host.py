@@ -1,11 +1,10 @@
 """Carries out the instructions of a site's state machines on its disk and datasets. It runs on worker threads."""
 
 import logging
-import threading
 from collections.abc import Callable, Sequence
 from concurrent.futures import Executor
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 from fedmatch.arrays import decode_arrays
@@ -15,15 +14,18 @@ from fedmatch.protocol import instructions, messages
 from fedmatch.protocol.instructions import RejectionError
 from fedmatch.protocol.participant import Participant
 from fedmatch.protocol.records import RunRecord, advance_outcome
+from fedmatch.protocol.spec import ALGORITHM_VERSION
 from fedmatch.site.daemon.computation import EncodedRound, create_model
 from fedmatch.site.daemon.registry import DatasetRegistry
+from fedmatch.site.daemon.replays import ReplayQueue
 from fedmatch.site.governance.egress import Egress
+from fedmatch.site.storage.replays import find_replay_obstacle
 from fedmatch.site.storage.runs import RunStorage
 from fedmatch.storage.ledger import Ledger, LedgerError
 from fedmatch.storage.replication import RecordVerifier
+from fedmatch.storage.timer import OperationTimer
 
 _LOGGER = logging.getLogger(__name__)
-_MAX_REPLAYS_PER_PARTNER = 4
 
 
 @dataclass
@@ -43,37 +45,40 @@ class SiteHost:
     egress: Egress
     verifier: RecordVerifier
     on_announcement: Callable[[], None]
-    """Called when a record gains what every server has to learn: a request, a command or an outcome."""
+    """Called when a record gains what every server has to learn: a request, an addition or an outcome."""
     cell_executor: Executor | None = None
     """Shared by the passes over cells of all runs, so that the first one to start ends first."""
+    replays: ReplayQueue = field(default_factory=ReplayQueue)
+    disk_timer: OperationTimer = field(default_factory=OperationTimer)
 
     def __post_init__(self) -> None:
         result_run_ids = self.ledger.list_result_run_ids()
         for run_id in sorted(self.storage.recover_files() - result_run_ids):
             self._discard_files_of_ended_run(run_id)
-        self._missing_results = self._read_partners(result_run_ids - self.storage.list_results())
-        self._lock = threading.Lock()
+        self._queue_replays(result_run_ids - self.storage.list_results())
 
     def _discard_files_of_ended_run(self, run_id: str) -> None:
         """Repeat a deletion that a crash interrupted, or that a pull on another thread made before a write ended."""
         if (record := self.ledger.read_record(run_id)) and not record.has_result:
             self.storage.discard_obsolete_files(record)
 
-    def _read_partners(self, run_ids: set[str]) -> dict[str, str]:
-        records = filter(None, map(self.ledger.read_record, sorted(run_ids)))
-        return {record.run_id: record.request.get_partner(self.site) for record in records}
+    def _queue_replays(self, run_ids: set[str]) -> None:
+        for record in filter(None, map(self.ledger.read_record, sorted(run_ids))):
+            self._update_replay(record)
 
-    def list_missing_results(self) -> tuple[str, ...]:
-        """Return a few runs of each partner, so that an absent partner does not block the replays with the others."""
-        run_ids: dict[str, list[str]] = {}
-        with self._lock:
-            with suppress(LedgerError):  # The next export or start repeats the request.
-                self._missing_results |= self._read_partners(self.storage.pop_replay_requests())
-            for run_id, partner in self._missing_results.items():
-                group = run_ids.setdefault(partner, [])
-                if len(group) < _MAX_REPLAYS_PER_PARTNER and not self.storage.is_removed(run_id):
-                    group.append(run_id)
-        return tuple(run_id for group in run_ids.values() for run_id in group)
+    def _update_replay(self, record: RunRecord) -> None:
+        if record.has_result and not self.storage.has_result(record.run_id) and not find_replay_obstacle(record):
+            self.replays.add_run(record.run_id, record.request.get_partner(self.site))
+        else:
+            self.replays.remove_run(record.run_id)
+
+    def poll_replay_requests(self) -> None:
+        """Follow what the site's commands have done: found a result lost, or removed a run."""
+        with suppress(LedgerError):  # The next export or start repeats the request.
+            self._queue_replays(self.storage.pop_replay_requests())
+        while removed_run_ids := list(filter(self.storage.is_removed, self.replays.list_due_runs())):
+            for run_id in removed_run_ids:
+                self.replays.remove_run(run_id)
 
     def handle_message(self, context: RunContext, message: messages.RunMessage, server: str) -> messages.SiteToServer:
         """Run the state machine on `message` and return the reply, released for `server`."""
@@ -84,8 +89,10 @@ class SiteHost:
                 reply = self._run_procedure(context, context.participant.handle_message(message))
             finally:
                 if isinstance(message, messages.Accept | messages.Finish):
-                    self._discard_files_of_ended_run(context.participant.record.run_id)
-            return self.egress.release_message(reply, server, context.participant.record)
+                    with self.disk_timer.track_operation():
+                        self._discard_files_of_ended_run(context.participant.record.run_id)
+            with self.disk_timer.track_operation():
+                return self.egress.release_message(reply, server, context.participant.record)
         except RejectionError as error:
             rejection = messages.Rejected(error.kind, str(error))
         except (SignatureError, LedgerError) as error:
@@ -116,17 +123,26 @@ class SiteHost:
                 return self._check_request(record)
             case instructions.StartRound(record, round_index, state):
                 return EncodedRound(self._get_model(context, record), round_index, state)
-            case instructions.ListCheckpoints(run_id):
-                return self.storage.list_checkpoints(run_id)
-            case instructions.ReadCheckpoint(run_id, version):
-                return self.storage.read_checkpoint(run_id, version)
-            case instructions.WriteCheckpoint(run_id, checkpoint):
-                return self.storage.write_checkpoint(run_id, checkpoint)
             case instructions.WriteResult(record, checkpoint):
                 return self._write_result(context, record, checkpoint)
+        with self.disk_timer.track_operation():
+            match instruction:
+                case instructions.ListCheckpoints(run_id):
+                    return self.storage.list_checkpoints(run_id)
+                case instructions.ReadCheckpoint(run_id, version):
+                    return self.storage.read_checkpoint(run_id, version)
+                case instructions.WriteCheckpoint(run_id, checkpoint):
+                    return self.storage.write_checkpoint(run_id, checkpoint)
         raise TypeError(f"a site cannot execute {type(instruction).__name__}")
 
     def _check_request(self, record: RunRecord) -> None:
+        algorithm_version = record.request.spec.algorithm_version
+        if algorithm_version < ALGORITHM_VERSION:
+            raise RejectionError("failed", messages.describe_outdated_run(algorithm_version))
+        if algorithm_version > ALGORITHM_VERSION:
+            raise RejectionError("unavailable", messages.describe_upgrade(f"site {self.site}"))
+        if record.notice_text:
+            raise RejectionError("failed", record.notice_text)
         if self.storage.is_removed(record.run_id):
             raise RejectionError("failed", "the site's steward has removed the run")
         if not record.commits:
@@ -144,39 +160,45 @@ class SiteHost:
         return context.model
 
     def _write_result(self, context: RunContext, record: RunRecord, checkpoint: instructions.Checkpoint) -> None:
+        arrays = None
         if self.storage.read_result(record.run_id, checkpoint.version) is None:
             arrays = self._get_model(context, record).compute_result(decode_arrays(checkpoint.state))
-            self.storage.write_result(record.run_id, checkpoint.version, arrays)
-        if record.has_result:  # A replay also restores whichever copy of the final checkpoint was lost.
-            self.storage.write_checkpoint(record.run_id, checkpoint)
-            self.storage.discard_obsolete_files(record)
-        with self._lock:
-            self._missing_results.pop(record.run_id, None)
+        with self.disk_timer.track_operation():
+            if arrays is not None:
+                self.storage.write_result(record.run_id, checkpoint.version, arrays)
+            if record.has_result:  # A replay also restores whichever copy of the final checkpoint was lost.
+                self.storage.write_checkpoint(record.run_id, checkpoint)
+                self.storage.discard_obsolete_files(record)
+        self.replays.remove_run(record.run_id)
 
     def store_records(
         self, records: Sequence[RunRecord], peer_cursor: tuple[str, messages.Cursor] | None = None
     ) -> list[RunRecord]:
-        records = [advance_outcome(record, record.request.get_side(self.site)) for record in records]
-        changes = self.ledger.store_records(records, peer_cursor)
+        with self.disk_timer.track_operation():
+            records = [
+                advance_outcome(record, record.request.get_side(self.site), self.ledger.read_record)
+                for record in records
+            ]
+            changes = self.ledger.store_records(records, peer_cursor)
         for previous, record in changes:
             if previous is None or _get_lifecycle_fields(previous) != _get_lifecycle_fields(record):
-                self.storage.discard_obsolete_files(record)
-                with self._lock:
-                    if record.has_result and not self.storage.has_result(record.run_id):
-                        self._missing_results[record.run_id] = record.request.get_partner(self.site)
-                    else:
-                        self._missing_results.pop(record.run_id, None)
-                if _needs_announcement(previous, record, self.site):
-                    self.on_announcement()
+                self._apply_change(previous, record)
         return [record for _, record in changes]
+
+    def _apply_change(self, previous: RunRecord | None, record: RunRecord) -> None:
+        if _needs_announcement(previous, record, self.site):
+            self.on_announcement()
+        with self.disk_timer.track_operation():
+            self.storage.discard_obsolete_files(record)
+            self._update_replay(record)
 
 
 def _get_lifecycle_fields(record: RunRecord) -> tuple[object, ...]:
-    return record.outcome_stage, record.cancellation, record.tombstone, record.has_conflict
+    return record.outcome_stage, record.outcome, record.additions
 
 
 def _needs_announcement(previous: RunRecord | None, record: RunRecord, site: str) -> bool:
     """Every announcement makes every server pull, so of the outcome's stages only the last is announced, once."""
-    if previous is None or _get_lifecycle_fields(previous)[1:] != _get_lifecycle_fields(record)[1:]:
+    if previous is None or previous.additions != record.additions:
         return True
-    return record.is_settled and site == record.request.protein_site
+    return record.is_settled and (site == record.request.protein_site or previous.is_settled)

@@ -12,7 +12,7 @@ from fedmatch.errors import FedmatchError, InputError, PolicyError
 from fedmatch.protocol.instructions import RejectionError
 from fedmatch.protocol.messages import Catalog, DatasetInfo
 from fedmatch.protocol.records import RunRequest
-from fedmatch.protocol.spec import ALGORITHM_VERSION, MIN_LINK_COUNT, Side
+from fedmatch.protocol.spec import MIN_LINK_COUNT, Side
 from fedmatch.site.governance.policy import Policy, Rules, load_policy
 from fedmatch.site.storage.catalog import Registration, list_registrations, restore_dataset
 from fedmatch.site.storage.layout import SiteLayout
@@ -93,7 +93,7 @@ class DatasetRegistry:
         return load_policy(self._layout.policy_path)
 
     def get_catalog(self) -> Catalog:
-        """Return the datasets and features that the policy publishes."""
+        """Return the datasets and features that the policy publishes, and to whom."""
         try:
             policy = load_policy(self._layout.policy_path)
         except PolicyError:
@@ -102,7 +102,8 @@ class DatasetRegistry:
         for info in (item.info for item in self._registrations if policy.is_published(item.info.name)):
             features = policy.get_rules(info.name).select_linkable_features(info.side, info.linkable_features)
             infos.append(replace(info, linkable_features=features))
-        return Catalog(tuple(infos))
+        listed = {info.name: policy.get_rules(info.name).researchers for info in infos}
+        return Catalog(tuple(infos), tuple(sorted(set(policy.researchers).union(*listed.values()))), listed)
 
     def _find_info(self, policy: Policy, request: RunRequest) -> DatasetInfo:
         """Return the run's dataset. Of several names of one digest, the oldest published one has its rules applied."""
@@ -120,11 +121,6 @@ class DatasetRegistry:
     def authorize_run(self, request: RunRequest) -> PreparedDataset:
         """Return the run's dataset, or raise `RejectionError` if this site may not or cannot compute for the run."""
         spec, side = request.spec, request.get_side(self._site)
-        if spec.algorithm_version != ALGORITHM_VERSION:
-            raise RejectionError(
-                "failed" if spec.algorithm_version < ALGORITHM_VERSION else "unavailable",
-                f"the run needs algorithm version {spec.algorithm_version}, but this site has {ALGORITHM_VERSION}",
-            )
         try:
             policy = load_policy(self._layout.policy_path)
             digest = spec.get_dataset(side)

@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 from prometheus_client import Gauge, Summary
 
 from fedmatch.protocol import messages
-from fedmatch.protocol.ownership import get_fair_share
+from fedmatch.protocol.ownership import RESERVED_RUN_COUNT, get_fair_share
 from fedmatch.protocol.participant import Participant
 from fedmatch.site.daemon.host import RunContext, SiteHost
 from fedmatch.transport.connection import Connection
@@ -35,13 +35,20 @@ class RunQueue:
         self._runs: dict[str, _OpenRun] = {}
         # Passes over cells have their own threads, and further steps at once would add more memory than speed.
         # The second thread on a single core computes while the first one waits for the disk.
-        self._executor = ThreadPoolExecutor(max(thread_count // 2, 2))
+        self.worker_count = max(thread_count // 2, 2)
+        self._executor = ThreadPoolExecutor(self.worker_count)
         self._start_times: dict[str, float] = {}
         _OPEN_RUNS.set_function(lambda: len(self._runs))
 
-    def get_longest_step_seconds(self) -> float:
-        now = time.monotonic()
-        return now - min(list(self._start_times.values()), default=now)
+    def list_slow_runs(self, min_seconds: float) -> tuple[str, ...]:
+        """Return the runs whose current request has been executing for longer than `min_seconds`."""
+        latest_start = time.monotonic() - min_seconds
+        return tuple(run_id for run_id, start_time in list(self._start_times.items()) if start_time < latest_start)
+
+    def close_run(self, connection: Connection, message: messages.Close) -> None:
+        self.release_leases(connection, message.run_id)
+        if message.rejection is not None:
+            self._host.replays.defer_run(message.run_id, message.rejection)
 
     def release_leases(self, connection: Connection, run_id: str | None = None) -> None:
         """Release the lease of `connection` on one run, or on all runs."""
@@ -83,12 +90,12 @@ class RunQueue:
             return messages.Rejected("unavailable", f"this site does not take part in run {run_id}")
         needs_lease = isinstance(message, messages.Open) and not record.is_stopped and not connection.is_closed
         if needs_lease and not (run and run.leases):
-            pairs = [
-                set(other.context.participant.record.request.sites) for other in self._runs.values() if other.leases
-            ]
-            is_full = len(pairs) >= self.max_open_runs
-            if is_full or pairs.count(set(record.request.sites)) >= get_fair_share(self.max_open_runs):
-                return messages.Rejected("busy", f"{len(pairs)} runs are open")
+            requests = [other.context.participant.record.request for other in self._runs.values() if other.leases]
+            reserve = RESERVED_RUN_COUNT * all(other.researcher != record.request.researcher for other in requests)
+            pair_count = sum(set(other.sites) == set(record.request.sites) for other in requests)
+            is_full = len(requests) >= self.max_open_runs + reserve
+            if is_full or pair_count >= get_fair_share(self.max_open_runs) + reserve:
+                return messages.Rejected("busy", f"{len(requests)} other runs are open")
         if run is None:
             participant = Participant(record, record.request.get_side(self._host.site))
             run = self._runs[run_id] = _OpenRun(RunContext(participant))

@@ -5,8 +5,11 @@ import logging
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
+from typing import Any, TypeVar
+
+from msgspec.structs import replace
 
 from fedmatch.errors import InputError
 from fedmatch.method.self_test import check_site_kernels
@@ -21,6 +24,7 @@ from fedmatch.site.governance.audit import AuditLog
 from fedmatch.site.governance.egress import Egress
 from fedmatch.site.storage.catalog import remove_scratch_directories
 from fedmatch.site.storage.layout import SiteLayout, load_layout
+from fedmatch.site.storage.replays import write_replay_failures
 from fedmatch.site.storage.runs import RunStorage
 from fedmatch.storage.ledger import Ledger
 from fedmatch.storage.replication import RecordPuller, RecordVerifier
@@ -32,22 +36,32 @@ _LOGGER = logging.getLogger(__name__)
 _SERVER_LINK = LinkOptions(messages.ServerToSite, messages.MAX_MESSAGE_BYTES, heartbeat_seconds=1.0)
 _STATUS_INTERVAL_SECONDS = 1.0
 _MIN_STATUS_INTERVAL_SECONDS = 0.05
+_BLOCKED_DISK_SECONDS = 10.0
+"""A disk operation that takes this long, or half the round deadline, frees the capacity that the site's runs hold."""
+_Result = TypeVar("_Result")
 
 
 @dataclass
 class _ServerLink:
     connection: Connection
-    is_ready: bool = False
+    puller: RecordPuller
+    server_status: messages.ServerStatus = field(default_factory=lambda: messages.ServerStatus(is_ready=False))
+    is_catalog_pending: bool = True
     sent_catalog: messages.Catalog | None = None
     sent_status: messages.SiteStatus | None = None
     has_unannounced_records: bool = False
+
+    @property
+    def is_ready(self) -> bool:
+        return self.server_status.is_ready and self.server_status.version == messages.NODE_VERSION
 
 
 class _Site:
     def __init__(self, layout: SiteLayout, ledger: Ledger) -> None:
         self._layout = layout
         self._links: dict[str, _ServerLink] = {}
-        self._is_changed = asyncio.Event()
+        self._is_changed, self._are_files_changed = asyncio.Event(), asyncio.Event()
+        self._written_replay_failures: dict[str, str] | None = None
         self._loop = asyncio.get_running_loop()
         thread_count = layout.config.thread_count or get_default_thread_count()
         site = read_identity(layout.directory).name
@@ -82,7 +96,7 @@ class _Site:
 
     async def serve(self) -> None:
         remove_scratch_directories(self._layout)
-        self._host.registry.start_threads(lambda: self._call_on_loop(self._is_changed.set))
+        self._host.registry.start_threads(lambda: self._call_on_loop(self._are_files_changed.set))
         check_site_kernels()
         try:
             self._audit_log.restore_segments()
@@ -91,6 +105,7 @@ class _Site:
         directory, config = self._layout.directory, self._layout.config
         await asyncio.gather(
             self._report_continuously(),
+            self._follow_files(),
             *(
                 maintain_connection(
                     directory, [server], messages.SITE_PATH, _SERVER_LINK, self._serve_server, config.proxy
@@ -102,35 +117,66 @@ class _Site:
     def _notify_server(self, link: _ServerLink, message: messages.SiteToServer) -> None:
         link.connection.notify(self._host.egress.release_message(message, link.connection.peer.name))
 
+    async def _call_disk(self, function: Callable[..., _Result], *arguments: Any) -> _Result:
+        with self._host.disk_timer.track_operation():
+            return await asyncio.to_thread(function, *arguments)
+
+    def _get_status(self) -> messages.SiteStatus:
+        config, disk_seconds = self._layout.config, self._host.disk_timer.get_longest_seconds()
+        slow_runs = self._queue.list_slow_runs(config.round_deadline_seconds)
+        links = {name: link for name, link in self._links.items() if link.server_status.is_ledger_available}
+        return messages.SiteStatus(
+            servers={name: link.is_ready for name, link in links.items()},
+            max_open_runs=self._queue.max_open_runs,
+            is_stalled=disk_seconds > config.round_deadline_seconds or len(slow_runs) >= self._queue.worker_count,
+            missing_results=self._host.replays.list_due_runs(),
+            version=messages.NODE_VERSION,
+            is_disk_blocked=disk_seconds > min(_BLOCKED_DISK_SECONDS, config.round_deadline_seconds / 2),
+            slow_runs=slow_runs,
+            declined_runs={name: runs for name, link in links.items() if (runs := link.server_status.declined_runs)},
+            configured_servers=tuple(server.name for server in config.servers),
+        )
+
     async def _report_continuously(self) -> None:
-        """Send each server whatever has changed since it was last told."""
+        """Send each server whatever has changed since it was last told. This never waits for the disk."""
         while True:
             self._is_changed.clear()
-            catalog = self._host.registry.get_catalog()
-            for link in list(self._links.values()):
-                await self._publish_catalog(link, catalog)
-            status = messages.SiteStatus(
-                servers={name: link.is_ready for name, link in self._links.items()},
-                max_open_runs=self._queue.max_open_runs,
-                is_stalled=self._queue.get_longest_step_seconds() > self._layout.config.round_deadline_seconds,
-                missing_results=self._host.list_missing_results(),
-            )
+            status = self._get_status()
             for link in self._links.values():
-                if link.sent_status != status:
+                if link.sent_status != status and (status.is_disk_blocked or not link.is_catalog_pending):
                     link.sent_status = status
                     self._notify_server(link, status)
                 if link.has_unannounced_records:
                     link.has_unannounced_records = False
                     self._notify_server(link, messages.RecordsChanged())
-            await asyncio.sleep(_MIN_STATUS_INTERVAL_SECONDS)
-            with suppress(TimeoutError):
-                await asyncio.wait_for(self._is_changed.wait(), _STATUS_INTERVAL_SECONDS)
+            await _wait_for_change(self._is_changed)
+
+    async def _follow_files(self) -> None:
+        """Publish the catalog, and exchange replay requests and their failures with the site's commands."""
+        while True:
+            self._are_files_changed.clear()
+            catalog = await self._call_disk(self._host.registry.get_catalog)
+            for link in list(self._links.values()):
+                await self._publish_catalog(link, catalog)
+                link.is_catalog_pending = False
+            self._is_changed.set()
+            try:
+                await self._call_disk(self._exchange_replay_files)
+            except OSError as error:
+                _LOGGER.error("cannot update the replays: %s", error)
+            await _wait_for_change(self._are_files_changed)
+
+    def _exchange_replay_files(self) -> None:
+        self._host.poll_replay_requests()
+        if (reasons := self._host.replays.get_failure_reasons()) != self._written_replay_failures:
+            write_replay_failures(self._layout.data_directory, reasons)
+            self._written_replay_failures = reasons
 
     async def _publish_catalog(self, link: _ServerLink, catalog: messages.Catalog) -> None:
         if link.sent_catalog == catalog:
             return
         try:
-            message = await asyncio.to_thread(self._host.egress.release_message, catalog, link.connection.peer.name)
+            message = await self._call_disk(self._host.egress.release_message, catalog, link.connection.peer.name)
         except OSError as error:
             _LOGGER.error("cannot publish the catalog, because the audit log is not writable: %s", error)
         else:
@@ -142,9 +188,10 @@ class _Site:
 
     async def _serve_server(self, connection: Connection) -> None:
         host = self._host
-        link = self._links[connection.peer.name] = _ServerLink(connection)
         puller = RecordPuller(connection, host.site, host.ledger, host.verifier, self._store_records)
+        link = self._links[connection.peer.name] = _ServerLink(connection, puller)
         pull_task = asyncio.create_task(puller.pull_continuously())
+        self._are_files_changed.set()
         try:
             await connection.serve(lambda _, message: self._handle_message(link, message))
         finally:
@@ -156,20 +203,39 @@ class _Site:
     async def _handle_message(self, link: _ServerLink, message: messages.ServerToSite) -> messages.SiteToServer | None:
         match message:
             case messages.ServerStatus():
-                link.is_ready = message.is_ready
+                link.server_status = message
                 self._is_changed.set()
             case messages.Close():
-                self._queue.release_leases(link.connection, message.run_id)
+                self._queue.close_run(link.connection, message)
+                if message.rejection is not None:
+                    self._is_changed.set()
+            case messages.RecordsChanged():
+                link.puller.request_pull()
             case messages.Pull():
-                page = await asyncio.to_thread(self._host.ledger.read_page, message.cursor, self._host.site)
+                page = await self._call_disk(self._host.ledger.read_page, message.cursor, self._host.site)
                 return self._host.egress.release_message(page, link.connection.peer.name)
             case messages.ComputeRelease() | messages.Release():
                 return await self._releases.handle_message(message, link.connection.peer.name)
             case messages.Page():
                 link.connection.close("Page is not a request", logging.WARNING)
             case _:
-                return await self._queue.handle_message(link.connection, message)
+                return _reject_outdated_server(link, await self._queue.handle_message(link.connection, message))
         return None
+
+
+def _reject_outdated_server(link: _ServerLink, reply: messages.SiteToServer) -> messages.SiteToServer:
+    """An older server can settle an outcome with this site, but cannot drive its rounds."""
+    is_outdated = link.server_status.version < messages.NODE_VERSION
+    if is_outdated and isinstance(reply, messages.Opened) and reply.rejection is None:
+        reason = messages.describe_upgrade(f"server {link.connection.peer.name}")
+        return replace(reply, rejection=messages.Rejected("unavailable", reason))
+    return reply
+
+
+async def _wait_for_change(is_changed: asyncio.Event) -> None:
+    await asyncio.sleep(_MIN_STATUS_INTERVAL_SECONDS)
+    with suppress(TimeoutError):
+        await asyncio.wait_for(is_changed.wait(), _STATUS_INTERVAL_SECONDS)
 
 
 async def serve_site(directory: Path) -> None:

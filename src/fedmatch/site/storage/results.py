@@ -7,11 +7,11 @@ from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.errors import InputError, NotFoundError, UnavailableError
 from fedmatch.pki.signatures import read_identity
 from fedmatch.protocol.records import RunRecord
-from fedmatch.protocol.spec import ALGORITHM_VERSION
 from fedmatch.results.stored import StoredResult
 from fedmatch.results.version_1 import resolve_pair_slots
 from fedmatch.site.storage.datasets import open_dataset, read_withdrawn_rows
 from fedmatch.site.storage.layout import SiteLayout, load_layout
+from fedmatch.site.storage.replays import create_loss_error, find_replay_obstacle
 from fedmatch.site.storage.runs import RunStorage
 from fedmatch.storage.ledger import Ledger
 
@@ -44,15 +44,10 @@ def read_stored_result(layout: SiteLayout, record: RunRecord, dataset: PreparedD
     if arrays is not None:
         resolve_pair_slots(arrays, dataset, spec)
         return StoredResult(record, dataset, arrays, read_withdrawn_rows(layout, dataset.digest))
-    loss = f"both copies of the result of run {record.run_id} are lost or corrupt"
-    if spec.algorithm_version < ALGORITHM_VERSION:
-        raise InputError(
-            f"{loss}, and a run of algorithm version {spec.algorithm_version} cannot be replayed by version "
-            f"{ALGORITHM_VERSION}; restore the mirror directory from a backup, or submit the run again"
-        )
-    with suppress(OSError):  # The directory may be read-only.
-        storage.request_replay(record.run_id)
-    raise UnavailableError(f"{loss}; `fedmatch site serve` replays the run if the partner is online and has kept it")
+    if not find_replay_obstacle(record):
+        with suppress(OSError):  # The directory may be read-only.
+            storage.request_replay(record.run_id)
+    raise create_loss_error(layout.data_directory, record)
 
 
 def load_stored_result(directory: Path, run_id: str) -> StoredResult:

@@ -1,0 +1,59 @@
+"""Which of the waiting runs a server starts next."""
+
+from collections import Counter
+from collections.abc import Callable, Hashable, Iterable
+
+from fedmatch.protocol.ownership import RESERVED_RUN_COUNT, get_fair_share
+from fedmatch.protocol.records import RunRequest
+from fedmatch.server.runs import ActiveRun
+
+_RUNS_PER_SHARD = 8
+_MAX_DRIVER_COUNT = 48
+"""Bounds memory and traffic. With more, a one-core server gains no throughput, and its links time out."""
+
+
+class Admission:
+    """Counts the driven runs of each site, pair of sites and researcher."""
+
+    def __init__(self, server: str) -> None:
+        self.driver_count = 0
+        self._server = server
+        self._counts = Counter[Hashable]()
+
+    def count_run(self, request: RunRequest, change: int) -> None:
+        self.driver_count += change
+        for key in (*request.sites, request.sites, _get_researcher_key(request), _get_queue_key(request)):
+            self._counts[key] += change
+
+    def sort_runs(self, runs: Iterable[ActiveRun]) -> list[ActiveRun]:
+        """Researchers take turns, and so do the pairs of sites of one researcher. Otherwise the oldest run is first."""
+        by_age = sorted(runs, key=lambda run: run.record.submitted_at)
+        return self._interleave_runs(self._interleave_runs(by_age, _get_queue_key), _get_researcher_key)
+
+    def _interleave_runs(self, runs: list[ActiveRun], get_key: Callable[[RunRequest], Hashable]) -> list[ActiveRun]:
+        counts = self._counts.copy()
+
+        def take_turn(run: ActiveRun) -> int:
+            key = get_key(run.record.request)
+            counts[key] += 1
+            return counts[key]
+
+        return sorted(runs, key=take_turn)
+
+    def find_limit(self, request: RunRequest, shard_count: int, max_open_runs: dict[str, int]) -> str | None:
+        """Return the node whose capacity the run waits for, or None if it may start."""
+        reserve = 0 if self._counts[_get_researcher_key(request)] else RESERVED_RUN_COUNT
+        max_driver_count = min(_MAX_DRIVER_COUNT, _RUNS_PER_SHARD * max(shard_count, 1))
+        for site, max_count in max_open_runs.items():
+            is_site_full = self._counts[site] >= min(max_count, get_fair_share(max_driver_count)) + reserve
+            if is_site_full or self._counts[request.sites] >= get_fair_share(max_count) + reserve:
+                return f"site {site}"
+        return f"server {self._server}" if self.driver_count >= max_driver_count + reserve else None
+
+
+def _get_researcher_key(request: RunRequest) -> Hashable:
+    return (request.researcher,)
+
+
+def _get_queue_key(request: RunRequest) -> Hashable:
+    return request.researcher, request.sites

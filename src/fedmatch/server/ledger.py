@@ -1,0 +1,60 @@
+"""The server's access to its ledger, which never waits for a disk that has stopped responding."""
+
+import asyncio
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any, TypeVar
+
+from fedmatch.storage.ledger import LedgerError
+from fedmatch.storage.timer import OperationTimer
+
+_BLOCKED_SECONDS = 2.5
+"""Below a client's timeout, so that the client gets the cause and tries the next server."""
+_POLL_SECONDS = 0.25
+_Result = TypeVar("_Result")
+
+
+class BlockedLedgerError(LedgerError):
+    """An operation has not returned yet. It may still succeed."""
+
+
+class LedgerWorker:
+    """Runs the operations on one thread, so that their results arrive in the order of the calls."""
+
+    def __init__(self, server: str) -> None:
+        self._server = server
+        self._executor, self._timer = ThreadPoolExecutor(1), OperationTimer()
+
+    def get_blocked_seconds(self) -> float:
+        """Return how long the current operation has taken, or 0 while that is normal."""
+        seconds = self._timer.get_longest_seconds()
+        return seconds if seconds > _BLOCKED_SECONDS else 0.0
+
+    def describe_blockage(self) -> str | None:
+        seconds = self.get_blocked_seconds()
+        return f"the disk of server {self._server} has not responded for {seconds:.0f} s" if seconds else None
+
+    def _check_not_blocked(self) -> None:
+        if reason := self.describe_blockage():
+            raise BlockedLedgerError(reason)
+
+    def _execute_operation(self, operation: Callable[..., _Result], *arguments: Any) -> _Result:
+        with self._timer.track_operation():
+            return operation(*arguments)
+
+    def start_operation(self, operation: Callable[..., _Result], *arguments: Any) -> asyncio.Future[_Result]:
+        self._check_not_blocked()
+        future = asyncio.get_running_loop().run_in_executor(
+            self._executor, self._execute_operation, operation, *arguments
+        )
+        future.add_done_callback(lambda done: done.cancelled() or done.exception())  # The caller may have left.
+        return future
+
+    async def wait_for_result(self, future: asyncio.Future[_Result]) -> _Result:
+        """Raise `BlockedLedgerError` if the disk blocks. Neither that nor a cancellation stops the operation."""
+        while not (await asyncio.wait([future], timeout=_POLL_SECONDS))[0]:
+            self._check_not_blocked()
+        return future.result()
+
+    async def call(self, operation: Callable[..., _Result], *arguments: Any) -> _Result:
+        return await self.wait_for_result(self.start_operation(operation, *arguments))

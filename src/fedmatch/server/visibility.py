@@ -1,0 +1,35 @@
+"""What a researcher may see, according to the policies that the sites publish in their catalogs."""
+
+from collections.abc import Mapping
+
+from fedmatch.protocol.messages import Catalog, DatasetInfo
+from fedmatch.protocol.records import RunRequest
+from fedmatch.protocol.spec import SIDES, Side
+
+
+def list_visible_datasets(catalog: Catalog, researcher: str) -> tuple[DatasetInfo, ...]:
+    return tuple(dataset for dataset in catalog.datasets if catalog.is_listed(researcher, dataset.name))
+
+
+def _is_listed(catalog: Catalog | None, researcher: str, request: RunRequest, side: Side) -> bool:
+    """A run whose dataset is no longer published stays visible only to its own researcher."""
+    is_own_run = researcher == request.researcher
+    if catalog is None:
+        return is_own_run
+    names = [dataset.name for dataset in catalog.datasets if dataset.digest == request.spec.get_dataset(side)]
+    if not names:
+        return is_own_run and catalog.is_listed(researcher)
+    return any(catalog.is_listed(researcher, name) for name in names)
+
+
+def find_hiding_site(catalogs: Mapping[str, Catalog], researcher: str, request: RunRequest) -> str | None:
+    """Return a site of the run whose policy does not list `researcher` for the run's dataset, or None."""
+    for side, site in zip(SIDES, request.sites, strict=True):
+        if not _is_listed(catalogs.get(site), researcher, request, side):
+            return site
+    return None
+
+
+def is_status_visible(catalogs: Mapping[str, Catalog], researcher: str, request: RunRequest) -> bool:
+    """A researcher always sees the state of their own run, to learn of a refusal and to cancel or remove the run."""
+    return researcher == request.researcher or find_hiding_site(catalogs, researcher, request) is None
