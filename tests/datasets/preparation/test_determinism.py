@@ -18,8 +18,8 @@ PRINT_DIGESTS = """
 import sys
 from pathlib import Path
 from tests.datasets.preparation.fixtures import prepare_file
-for side in ("protein", "rna"):
-    print(prepare_file(Path(sys.argv[1]), side, donor_column="donor", min_metacell_donors=2).digest)
+for side, path in zip(("protein", "rna"), sys.argv[1:]):
+    print(prepare_file(Path(path), side, donor_column="donor", min_metacell_donors=2).digest)
 """
 
 
@@ -67,16 +67,19 @@ def test_digest_is_independent_of_storage(tmp_path):
 
 
 def test_digest_is_independent_of_cpu_features(tmp_path, pytestconfig):
-    path = write_matrix(tmp_path, generate_counts(600, 5200)[0], donor=["a", "b", "c"] * 200)
+    paths = {
+        side: write_matrix(tmp_path, generate_counts(600, feature_count)[0], donor=["a", "b", "c"] * 200)
+        for side, feature_count in (("protein", 900), ("rna", 5200))
+    }
     environment = os.environ | {
         "NUMBA_CPU_NAME": "generic",
         "NPY_DISABLE_CPU_FEATURES": " ".join(np.show_config(mode="dicts")["SIMD Extensions"].get("found", [])),
         "OPENBLAS_CORETYPE": "Nehalem",
     }
-    command = [sys.executable, "-c", PRINT_DIGESTS, path]
+    command = [sys.executable, "-c", PRINT_DIGESTS, *paths.values()]
     output = subprocess.check_output(command, env=environment, cwd=pytestconfig.rootpath, text=True)
     options = {"donor_column": "donor", "min_metacell_donors": 2}
-    assert output.split() == [prepare_file(path, side, **options).digest for side in ("protein", "rna")]
+    assert output.split() == [prepare_file(path, side, **options).digest for side, path in paths.items()]
 
 
 def test_digest_depends_on_content_and_options(tmp_path):

@@ -6,6 +6,7 @@ from fedmatch.arrays import Array
 from fedmatch.datasets.preparation.partition import Partition, compute_centroids, partition_cells
 from fedmatch.datasets.preparation.workers import Workers
 from fedmatch.datasets.sources.base import CellSource
+from fedmatch.datasets.sources.checks import check_spellings
 from fedmatch.errors import InputError
 from fedmatch.numerics.kernels import compile_kernel
 
@@ -29,6 +30,7 @@ def read_named_donors(source: CellSource, donor_column: str) -> tuple[Array, tup
     if (donors < 0).any():
         raise InputError(f"donor column {donor_column!r} has no value for {np.count_nonzero(donors < 0)} cells")
     names, indices = np.unique([str(value) for value in values], return_inverse=True)
+    check_spellings(donor_column, names.tolist())
     return indices.astype(np.int32)[donors], tuple(names.tolist())
 
 

@@ -54,7 +54,7 @@ def _sum_segments(values: Array, offsets: Array, totals: Array) -> None:
             totals[row] += values[entry]
 
 
-def sum_rows(block: Array | csr_array) -> Array:
+def compute_row_totals(block: Array | csr_array) -> Array:
     if isinstance(block, np.ndarray):
         values, offsets = block.ravel(), np.arange(len(block) + 1) * block.shape[1]
     else:
@@ -72,7 +72,7 @@ def check_droplets(matrix: Matrix, feature_count: int) -> None:
         values = block if isinstance(block, np.ndarray) else block.data
         if not (np.isfinite(values).all() and np.array_equal(values, np.rint(np.abs(values)))):
             return
-        parts.append(sum_rows(block))
+        parts.append(compute_row_totals(block))
     totals = np.sort(np.concatenate(parts)).astype(np.int64)
     totals = totals[totals > 0]
     if len(totals) == 0:

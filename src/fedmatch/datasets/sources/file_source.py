@@ -19,7 +19,7 @@ from scipy.sparse import csr_array
 from fedmatch.arrays import Array
 from fedmatch.datasets.sources.base import CellSource, Exclusion, Role, Sample, SourceOptions, StoredNames
 from fedmatch.datasets.sources.cell_file import CellFile, Column, ReadContext, number_duplicates
-from fedmatch.datasets.sources.checks import check_droplets, check_orientation, sum_rows
+from fedmatch.datasets.sources.checks import check_droplets, check_orientation, compute_row_totals
 from fedmatch.datasets.sources.columns import AXES, Classification, classify_columns
 from fedmatch.datasets.sources.markers import Assignment
 from fedmatch.datasets.sources.matrices import Matrix, RowSubset, StackedMatrix, TemporaryArrays, read_blocks
@@ -225,7 +225,7 @@ class FileSource(CellSource):
             is_excluded |= self._match_exclusion(exclusion)
         if options.min_counts:
             with _report_errors(self.path):
-                totals = [sum_rows(block) for block in read_blocks(self._matrix, len(self.feature_names))]
+                totals = [compute_row_totals(block) for block in read_blocks(self._matrix, len(self.feature_names))]
             is_excluded |= np.concatenate(totals) < options.min_counts
         if is_excluded.all():
             cause = "--exclude and --min-counts leave none" if self.cell_count else "it has no cells"
