@@ -110,6 +110,11 @@ def prepare_file(
             report_progress=report_progress,
         )
     info = registration.info
+    for exclusion in registration.options.source.exclusions:
+        if exclusion.is_withdrawal:
+            print(f"Left out the withdrawn donor {exclusion.values[0]!r} of column {exclusion.column!r}.")
+    if withdrawn_names := [sample.name for sample in samples if sample not in registration.options.source.samples]:
+        print(f"Left out these files of withdrawn donors: {', '.join(withdrawn_names)}.")
     print(f"The values were read as {registration.value_scale}; --value-scale overrides that.")
     print(f"Prepared {name}: {info.cell_count:,} cells in {info.metacell_count:,} meta-cells; digest {info.digest}.")
     if not policy.is_published(name):

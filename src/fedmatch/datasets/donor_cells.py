@@ -24,17 +24,25 @@ def get_exclusive_hashes(dataset: PreparedDataset, rows: Array) -> Array:
     return np.setdiff1d(hashes[rows], np.delete(hashes, rows))
 
 
+def list_covered_donors(dataset: PreparedDataset, rows: Array) -> list[str]:
+    """Return the donors with most of their cells among the input `rows`."""
+    if dataset.cell_donors is None:
+        return []
+    donors = dataset.restore_input_order(dataset.cell_donors) + 1  # Redacted cells have the donor -1.
+    counts = np.bincount(donors)
+    is_covered = np.bincount(donors[rows], minlength=len(counts)) > _MIN_DONOR_FRACTION * counts
+    return [dataset.donor_names[index] for index in np.flatnonzero(is_covered[1:])]
+
+
 def find_rows_by_content(dataset: PreparedDataset, cell_hashes: Array) -> Array:
     """Return the ascending input rows with one of a donor's `cell_hashes`; none if there are too few.
 
     Cells of two people can be equal by chance when they have few counts. The matches therefore count only if they
-    include a tenth of the donor's cells, or make up half of the cells of some donor of `dataset`.
+    include a tenth of the donor's cells, or most of the cells of some donor of `dataset`.
     """
     if dataset.cell_hashes is None or len(cell_hashes) == 0:
         return np.zeros(0, np.int32)
     is_found = np.isin(dataset.cell_hashes, cell_hashes)
-    donors = np.zeros(dataset.cell_count, np.int32) if dataset.cell_donors is None else dataset.cell_donors + 1
-    found_counts = np.bincount(donors[is_found], minlength=donors.max() + 1)
+    rows = np.sort(dataset.cell_order[is_found])
     is_frequent = len(np.unique(dataset.cell_hashes[is_found])) >= _MIN_FOUND_FRACTION * len(cell_hashes)
-    is_concentrated = (found_counts > _MIN_DONOR_FRACTION * np.bincount(donors)).any()
-    return np.sort(dataset.cell_order[is_found & (is_frequent or is_concentrated)])
+    return rows if is_frequent or list_covered_donors(dataset, rows) else rows[:0]

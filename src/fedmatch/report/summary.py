@@ -41,6 +41,8 @@ class RunSummary(msgspec.Struct, frozen=True):
     run_seconds: float | None
     reason: str | None
     warning: str | None
+    notice: str | None
+    """That a site has removed the run, or withdrawn a donor from its dataset."""
     waiting_for: tuple[str, ...]
     is_cancel_requested: bool
     is_removed: bool
@@ -77,6 +79,7 @@ def summarize_run(record: RunRecord, status: RunStatus | None = None) -> RunSumm
         run_seconds=round(state_source.run_seconds, 3) if state_source else None,
         reason=state_source.reason if state_source else None,
         warning=record.warning,
+        notice=record.notice_text,
         waiting_for=status.waiting_for if status and not outcome else (),
         is_cancel_requested=record.cancellation is not None,
         is_removed=record.tombstone is not None,

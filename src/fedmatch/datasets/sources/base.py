@@ -37,6 +37,8 @@ class Exclusion(msgspec.Struct, frozen=True):
 
     column: str
     values: tuple[str, ...]
+    is_withdrawal: bool = False
+    """Whether the values are withdrawn donors, whose rows the steward may since have deleted."""
 
 
 class Sample(msgspec.Struct, frozen=True):

@@ -212,7 +212,8 @@ class FileSource(CellSource):
     def _match_exclusion(self, exclusion: Exclusion) -> Array:
         column = self.read_column(exclusion.column)
         categories = [_normalize_value(value) for value in column.categories]
-        if unknown_values := [value for value in exclusion.values if _normalize_value(value) not in categories]:
+        unknown_values = [value for value in exclusion.values if _normalize_value(value) not in categories]
+        if unknown_values and not exclusion.is_withdrawal:
             raise InputError(
                 f"--exclude: column {exclusion.column!r} has no value {_list_names(unknown_values)}; "
                 f"its values are {_list_names(column.categories.tolist())}"

@@ -101,7 +101,7 @@ def _redact_dataset(layout: SiteLayout, digest: str) -> None:
         if not any(directory.exists() for directory in directories):
             name = min(directory.name for directory in outdated_directories)
             dataset = open_copies([root / name for root in layout.dataset_roots]).create_view()
-            donors = {withdrawal.donor for withdrawal in list_withdrawals(layout, digest)}
+            donors = {donor for withdrawal in list_withdrawals(layout, digest) for donor in withdrawal.ids}
             with create_scratch_directory(layout) as scratch_directory:
                 write_redacted_dataset(dataset, read_withdrawn_rows(layout, digest), donors, scratch_directory / name)
                 with stage_dataset(layout, scratch_directory / name) as install_copies:

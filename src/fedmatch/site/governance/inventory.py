@@ -1,6 +1,7 @@
 """What a site stores of each dataset, and what keeps new runs from using it."""
 
 import shlex
+from contextlib import suppress
 from typing import Literal
 
 import msgspec
@@ -119,3 +120,15 @@ def list_dataset_statuses(layout: SiteLayout, policy: Policy, *, verifies_conten
             DatasetStatus(digest, None, digest, None, None, "unregistered", run_count, None, problem, False)
         )
     return statuses
+
+
+def list_required_actions(layout: SiteLayout, policy: Policy) -> list[str]:
+    """Return a line for each published dataset that has to be prepared again, and for each notice of the policy."""
+    registrations, lines = list_registrations(layout), []
+    for registration in registrations:
+        with suppress(DamagedDatasetError):
+            if policy.is_published(name := registration.info.name) and (
+                obstacle := _find_obstacle(layout, registration, policy)
+            ):
+                lines.append(f"dataset {name}: {obstacle}")
+    return lines + policy.list_notices({item.info.name: item.info.side for item in registrations})

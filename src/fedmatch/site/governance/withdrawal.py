@@ -5,14 +5,21 @@ dataset, a withdrawal therefore covers only those with the same name or source, 
 """
 
 import hmac
+from contextlib import suppress
 from dataclasses import dataclass, field
 
 import numpy as np
 
-from fedmatch.arrays import Array, Arrays, encode_arrays
-from fedmatch.datasets.donor_cells import find_rows_by_content, find_rows_by_id, get_exclusive_hashes
+from fedmatch.arrays import Array
+from fedmatch.datasets.donor_cells import (
+    find_rows_by_content,
+    find_rows_by_id,
+    get_exclusive_hashes,
+    list_covered_donors,
+)
 from fedmatch.datasets.prepared import PreparedDataset
-from fedmatch.errors import FedmatchError, InputError, NotFoundError
+from fedmatch.errors import FedmatchError, InputError, NotFoundError, UnavailableError
+from fedmatch.site.governance.erasure import complete_erasures
 from fedmatch.site.storage.catalog import Registration, list_all_registrations
 from fedmatch.site.storage.datasets import list_stored_directories, lock_datasets, open_dataset
 from fedmatch.site.storage.layout import SiteLayout
@@ -44,29 +51,41 @@ class WithdrawalScope:
     """By dataset digest."""
     notes: list[str] = field(default_factory=list)
     """What the steward has to decide about datasets that were left unchanged."""
+    unsearched_digests: list[str] = field(default_factory=list)
     _rows_by_source_hash: dict[bytes, Array] = field(default_factory=dict)
 
-    def _find_rows(self, dataset: PreparedDataset, is_related: bool) -> Array:
+    def _find_known_rows(self, dataset: PreparedDataset) -> Array:
+        """Return the input rows that equal the donor's cells in the datasets searched so far."""
         hashes = [np.zeros(0, np.uint64), *(withdrawal.cell_hashes for withdrawal in self.withdrawals.values())]
         rows = find_rows_by_content(dataset, np.unique(np.concatenate(hashes)))
-        if dataset.source_hash in self._rows_by_source_hash:
-            rows = np.union1d(rows, self._rows_by_source_hash[dataset.source_hash])
-        if dataset.cell_donors is not None:
-            return np.union1d(rows, find_rows_by_id(dataset, self.donor)) if is_related or len(rows) else rows
-        if is_related and not len(rows):
-            codes, donors = read_source_donors(self.layout, dataset, self.donor_column)
-            return np.flatnonzero(codes == donors.index(self.donor)) if self.donor in donors else rows
-        return rows
+        return np.union1d(rows, self._rows_by_source_hash.get(dataset.source_hash, rows))
+
+    def _create_withdrawal(self, dataset: PreparedDataset, name: str, is_related: bool) -> Withdrawal | None:
+        rows, row_donors = self._find_known_rows(dataset), np.zeros(0, np.int32)
+        aliases = tuple(donor for donor in list_covered_donors(dataset, rows) if donor != self.donor)
+        token, donor_tokens = compute_token(dataset, aliases[0] if aliases else self.donor), tuple[str, ...]()
+        if dataset.cell_donors is not None and (is_related or len(rows)):
+            # An alias shows that this dataset numbers its donors differently.
+            for donor in aliases or (self.donor,):
+                rows = np.union1d(rows, find_rows_by_id(dataset, donor))
+        elif is_related and not len(rows):
+            if earlier := next((w for w in list_withdrawals(self.layout, dataset.digest) if w.donor_tokens), None):
+                row_donors, donor_tokens = earlier.row_donors, earlier.donor_tokens
+            else:
+                row_donors, donors = read_source_donors(self.layout, dataset, self.donor_column)
+                donor_tokens = tuple(compute_token(dataset, donor) for donor in donors)
+            rows = np.flatnonzero(np.isin(row_donors, np.flatnonzero(np.array(donor_tokens) == token)))
+        if not len(rows):
+            return None
+        arrays = Withdrawal.compress_arrays(rows, get_exclusive_hashes(dataset, rows), row_donors)
+        column = dataset.options.donor_column or self.donor_column
+        return Withdrawal(self.donor, aliases, column, name, dataset.digest, token, arrays, donor_tokens)
 
     def search_dataset(self, digest: str, name: str, *, is_related: bool) -> None:
         """Write a tombstone if the dataset holds cells of the donor. From then on, nothing uses them."""
         dataset = open_dataset(self.layout, digest)
-        withdrawal = next((item for item in list_withdrawals(self.layout, digest) if item.donor == self.donor), None)
-        if withdrawal is None and len(rows := self._find_rows(dataset, is_related)):
-            hashes = get_exclusive_hashes(dataset, rows)
-            cells: Arrays = {"rows": rows.astype(np.int32), "cell_hashes": hashes.view(np.int64)}
-            token = compute_token(dataset, self.donor)
-            withdrawal = Withdrawal(self.donor, self.donor_column, name, digest, token, encode_arrays(cells))
+        withdrawal = next((item for item in list_withdrawals(self.layout, digest) if self.donor in item.ids), None)
+        if withdrawal is None and (withdrawal := self._create_withdrawal(dataset, name, is_related)):
             write_tombstone(self.layout, withdrawal)
         if withdrawal is not None:
             self.withdrawals[digest], self._rows_by_source_hash[dataset.source_hash] = withdrawal, withdrawal.rows
@@ -79,19 +98,22 @@ class WithdrawalScope:
 def withdraw_donor(
     layout: SiteLayout, registration: Registration, donor: str, donor_column: str | None = None
 ) -> WithdrawalScope:
-    """Write the tombstones of `donor`. A repetition writes those that are missing; complete the erasures before it."""
+    """Write the tombstones of `donor`. A repetition writes those that are missing."""
+    with suppress(UnavailableError):  # A dataset is readable only after its earlier withdrawals have been completed.
+        complete_erasures(layout)
     name, versions = registration.info.name, registration.list_versions()[::-1]
     if (donor_column := registration.options.donor_column or donor_column) is None:
         raise InputError(f"dataset {name} was prepared without donors; name the source's column with --donor-column")
     scope = WithdrawalScope(layout, donor, donor_column)
 
     def search_dataset(digest: str, other: Registration | None) -> None:
-        is_related = other is not None and (other.info.name == name or other.source == registration.source)
+        is_related = other is not None and (other.info.name == name or other.has_common_file(registration))
         try:
             scope.search_dataset(digest, other.info.name if other else digest, is_related=is_related)
         except FedmatchError as error:
             if digest == registration.info.digest:
                 raise
+            scope.unsearched_digests.append(digest)
             scope.notes.append(
                 f"Dataset {digest} could not be searched: {error}. If it may hold the donor, correct that and repeat "
                 "this command, or remove it with `fedmatch site remove-dataset`."

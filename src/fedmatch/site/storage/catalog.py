@@ -18,6 +18,7 @@ from fedmatch.protocol.spec import Side
 from fedmatch.site.storage.datasets import lock_datasets, stage_dataset
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.scratch import create_scratch_directory, remove_scratch_directories  # noqa: F401
+from fedmatch.site.storage.suppression import check_no_withdrawn_cells, exclude_withdrawn_donors
 from fedmatch.site.storage.tombstones import DatasetRemoval, RegistrationKey, list_withdrawals, read_tombstones
 from fedmatch.storage.files import create_directory, write_file
 from fedmatch.synthetic.sites import SyntheticSite
@@ -46,6 +47,11 @@ class Registration(msgspec.Struct, frozen=True):
     def is_reproducible(self) -> bool:
         """Whether this release can prepare the same dataset from the source."""
         return self.format_version == FORMAT_VERSION
+
+    def has_common_file(self, other: "Registration") -> bool:
+        """Return whether both datasets were prepared from one file. With several files, `source` is their directory."""
+        own, others = ({sample.path for sample in item.options.source.samples} or {""} for item in (self, other))
+        return self.source == other.source and not own.isdisjoint(others)
 
     def list_versions(self) -> list["Registration"]:
         """Return the predecessors and then this registration, none of them with predecessors of its own."""
@@ -128,21 +134,6 @@ def materialize_source(source: Source, scratch_directory: Path, thread_count: in
     return scratch_directory / "source.h5ad"
 
 
-def _prepare_source(
-    source: Source,
-    options: PrepareOptions,
-    scratch_directory: Path,
-    thread_count: int,
-    report_progress: ReportProgress | None = None,
-) -> PreparedDataset:
-    from fedmatch.datasets.preparation.prepare import prepare_dataset
-
-    source_path = materialize_source(source, scratch_directory, thread_count)
-    return prepare_dataset(
-        source_path, scratch_directory / "dataset", options, thread_count=thread_count, report_progress=report_progress
-    )
-
-
 def _list_predecessors(layout: SiteLayout, info: DatasetInfo, options: PrepareOptions) -> tuple[Registration, ...]:
     """Return the predecessors of a new registration. Only a dataset that new runs cannot use gives up its name."""
     current = next((item for item in list_registrations(layout) if item.info.name == info.name), None)
@@ -172,11 +163,18 @@ def register_dataset(
     report_progress: ReportProgress | None = None,
 ) -> Registration:
     """Prepare `source` and register it as `name`. A serving site publishes it once the policy lists that name."""
+    from fedmatch.datasets.preparation.prepare import prepare_dataset
+
     validate_name(name)
     with create_scratch_directory(layout) as scratch_directory:
-        dataset = _prepare_source(source, options, scratch_directory, thread_count, report_progress)
+        path = materialize_source(source, scratch_directory, thread_count)
+        options = exclude_withdrawn_donors(path, options, list_withdrawals(layout))
+        dataset = prepare_dataset(
+            path, scratch_directory / "dataset", options, thread_count=thread_count, report_progress=report_progress
+        )
         info = describe_dataset(name, dataset)
         with stage_dataset(layout, dataset.directory) as install_copies, lock_datasets(layout):
+            check_no_withdrawn_cells(dataset, list_withdrawals(layout))
             predecessors = _list_predecessors(layout, info, options)
             registration = Registration(
                 info, source, options, dataset.value_scale, time.time(), predecessors=predecessors
@@ -188,11 +186,19 @@ def register_dataset(
 
 def restore_dataset(layout: SiteLayout, registration: Registration, *, thread_count: int) -> None:
     """Prepare a dataset again after the loss of both copies; raise `InputError` unless that gives the same digest."""
+    from fedmatch.datasets.preparation.prepare import prepare_dataset
+
     info = registration.info
     if not registration.is_reproducible or list_withdrawals(layout, info.digest):
         raise InputError(f"dataset {info.name} cannot be prepared again from its source; restore it from a backup")
     with create_scratch_directory(layout) as scratch_directory:
-        dataset = _prepare_source(registration.source, registration.options, scratch_directory, thread_count)
+        dataset = prepare_dataset(
+            materialize_source(registration.source, scratch_directory, thread_count),
+            scratch_directory / "dataset",
+            registration.options,
+            thread_count=thread_count,
+            linkable_features=info.linkable_features,
+        )
         if dataset.digest != info.digest:
             raise InputError(
                 f"the source of dataset {info.name} has changed; restore it, or the dataset, from a backup"

@@ -6,6 +6,7 @@ file named after the run, so that it can be written to a full disk. The others a
 """
 
 import shutil
+import zlib
 from datetime import UTC, datetime
 from functools import lru_cache
 from pathlib import Path
@@ -14,7 +15,7 @@ from typing import Literal, TypeVar
 import msgspec
 import numpy as np
 
-from fedmatch.arrays import Array, decode_arrays
+from fedmatch.arrays import Array, Arrays, decode_arrays, encode_arrays
 from fedmatch.errors import InputError
 from fedmatch.protocol.versions import compute_digest
 from fedmatch.site.storage.layout import REMOVED_RUNS, SiteLayout
@@ -42,23 +43,44 @@ class Withdrawal(Tombstone, frozen=True):
     """One donor's cells in one dataset. It also keeps the donor out of later preparations, so it holds the id."""
 
     donor: str
+    """The id that the steward named."""
+    aliases: tuple[str, ...]
+    """Other ids that the donor's cells have in this dataset."""
     donor_column: str
     dataset_name: str
     digest: str
     token: str
     """What the notices in run records call this withdrawal."""
-    encoded_cells: bytes
-    """The output of `encode_arrays` for `rows` and `cell_hashes`."""
+    compressed_arrays: bytes
+    donor_tokens: tuple[str, ...] = ()
+    """If the donors were read from the source: the token of each, so that a later withdrawal needs no source."""
+
+    @property
+    def ids(self) -> tuple[str, ...]:
+        return (self.donor, *self.aliases)
+
+    @staticmethod
+    def compress_arrays(rows: Array, cell_hashes: Array, row_donors: Array) -> bytes:
+        arrays: Arrays = {"rows": rows.astype(np.int32), "row_donors": row_donors.astype(np.int32)}
+        return zlib.compress(encode_arrays(arrays | {"cell_hashes": cell_hashes.view(np.int64)}))
+
+    def _decode_array(self, name: str) -> Array:
+        return decode_arrays(zlib.decompress(self.compressed_arrays))[name]
 
     @property
     def rows(self) -> Array:
         """The input rows of the donor's cells."""
-        return decode_arrays(self.encoded_cells)["rows"]
+        return self._decode_array("rows")
 
     @property
     def cell_hashes(self) -> Array:
         """The uint64 hashes that only the donor's cells have; none for a dataset of format version 1."""
-        return decode_arrays(self.encoded_cells)["cell_hashes"].view(np.uint64)
+        return self._decode_array("cell_hashes").view(np.uint64)
+
+    @property
+    def row_donors(self) -> Array:
+        """Each input row's index into `donor_tokens`."""
+        return self._decode_array("row_donors")
 
 
 _Tombstone = TypeVar("_Tombstone", bound=Tombstone)
