@@ -20,7 +20,7 @@ from fedmatch.storage.files import sync_path, write_file
 
 FORMAT_VERSION = 2
 INPUT_ORDER_ARRAYS = ("coordinates",)
-STORED_ORDER_ARRAYS = ("cell_components", "cell_donors", "cell_hashes", "is_duplicate")
+STORED_ORDER_ARRAYS = ("cell_components", "cell_donors", "cell_hashes", "is_duplicate", "is_withheld")
 """With `INPUT_ORDER_ARRAYS` and the cell names, the arrays that hold data of single cells, one in each row."""
 MANIFEST_NAME = "manifest.json"
 
@@ -99,6 +99,8 @@ class PreparedDataset:
     """int32[cell] in stored order: an index into `donor_names`."""
     cell_hashes: Array | None = None
     is_duplicate: Array | None = None
+    is_withheld: Array | None = None
+    """bool[cell] in stored order: local because of an earlier dataset. None if there is no such cell."""
     feature_backgrounds: Array | None = None
 
     def __repr__(self) -> str:

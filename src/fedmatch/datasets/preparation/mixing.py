@@ -133,11 +133,16 @@ def compute_donor_penalty(donors: Array, min_donor_count: int) -> DonorPenalty:
     return DonorPenalty(ratio * ratio, donors)
 
 
+def count_possible_metacells(donors: Array, floors: Floors) -> int:
+    """Return the most meta-cells within `floors` that cells with these `donors` can form, whatever their types."""
+    sizes, min_size = np.bincount(donors), max(floors.min_cell_count, floors.min_donor_count)
+    return int(_count_metacells(sizes, np.array([0, len(sizes)]), min_size, floors.min_donor_count)[0])
+
+
 def mix_donors(points: Array, donors: Array, max_metacell_count: int, floors: Floors, workers: Workers) -> Partition:
     """Return meta-cells within `floors` of some rows of the int16 `points`; the rows that it omits stay local."""
     min_size, min_donor_count = max(floors.min_cell_count, floors.min_donor_count), floors.min_donor_count
-    donor_sizes = np.bincount(donors)
-    overall_count = _count_metacells(donor_sizes, np.array([0, len(donor_sizes)]), min_size, min_donor_count)[0]
+    overall_count = count_possible_metacells(donors, floors)
     if overall_count == 0:
         return Partition(np.zeros(0, np.int32), np.zeros(1, np.int64))
     mixed_share = overall_count * min_size / len(donors)

@@ -4,7 +4,7 @@ import hashlib
 import hmac
 import shutil
 import tempfile
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from functools import partial
 from pathlib import Path
 
@@ -18,13 +18,14 @@ from fedmatch.datasets.preparation.blocks import Block
 from fedmatch.datasets.preparation.cells import find_distinct_cells
 from fedmatch.datasets.preparation.components import Projection, fit_projection, project_cells
 from fedmatch.datasets.preparation.denoising import denoise_cells
+from fedmatch.datasets.preparation.differencing import CellKeys, find_withheld_cells
 from fedmatch.datasets.preparation.donors import (
     count_donors,
     read_named_donors,
     remove_donor_offsets,
 )
 from fedmatch.datasets.preparation.metacells import build_metacells
-from fedmatch.datasets.preparation.mixing import compute_donor_penalty
+from fedmatch.datasets.preparation.mixing import compute_donor_penalty, count_possible_metacells
 from fedmatch.datasets.preparation.normalization import (
     Normalization,
     create_normalization,
@@ -36,6 +37,7 @@ from fedmatch.datasets.preparation.pooling import Membership, average_features, 
 from fedmatch.datasets.preparation.scan import encode_cell_names, scan_source
 from fedmatch.datasets.preparation.workers import Workers
 from fedmatch.datasets.prepared import Description, PreparedDataset, load_dataset, write_array, write_manifest
+from fedmatch.datasets.sharing import SharingRecord, hash_cell_names, hash_donor_names
 from fedmatch.datasets.sources.base import CellSource
 from fedmatch.datasets.sources.formats import open_source
 from fedmatch.datasets.sources.scale import infer_value_scale
@@ -56,10 +58,12 @@ def prepare_dataset(
     thread_count: int,
     report_progress: Callable[[str, float], None] | None = None,
     linkable_features: tuple[str, ...] | None = None,
+    history: Sequence[SharingRecord] = (),
 ) -> PreparedDataset:
     """Prepare `source_path`. `output_directory` must not exist; it appears atomically and durably, or not at all.
 
     `linkable_features` replaces the lookup in the installed link table, to reproduce an earlier dataset.
+    `history` describes the site's other datasets; cells stay local where the difference to one would miss the floors.
     """
     options.check_limits()
     if output_directory.exists():
@@ -70,7 +74,7 @@ def prepare_dataset(
         try:
             linkable_indices = _get_linkable_indices(source, options, linkable_features)
             workers = Workers(thread_count, report_progress)
-            description, secret = _write_arrays(source, directory, options, linkable_indices, workers)
+            description, secret = _write_arrays(source, directory, options, linkable_indices, history, workers)
             write_manifest(directory, description, secret, source_path, options)
             directory.rename(output_directory)
         finally:
@@ -111,6 +115,17 @@ def _check_cell_count(cell_count: int, kind: str, options: PrepareOptions) -> No
         raise InputError(
             f"too few cells: the source has {cell_count} {kind}, but {MIN_METACELL_COUNT} meta-cells of "
             f"min_metacell_size={options.min_metacell_size} require {required_count}"
+        )
+
+
+def _check_shareable_cells(donors: Array, is_shareable: Array, floors: Floors) -> None:
+    if not is_shareable.all() and count_possible_metacells(donors[is_shareable], floors) < MIN_METACELL_COUNT:
+        raise InputError(
+            "these cells differ from an earlier dataset of this site by too few donors or cells; subtracting the two "
+            f"would expose them. Hiding the difference among {floors.min_donor_count} donors keeps "
+            f"{np.count_nonzero(~is_shareable)} of {len(donors)} cells local, and the rest are too few for "
+            f"{MIN_METACELL_COUNT} meta-cells. Add cells of {floors.min_donor_count} new donors, or remove the earlier "
+            "dataset if no run has used it"
         )
 
 
@@ -159,7 +174,12 @@ def _average_features(
 
 
 def _write_arrays(
-    source: CellSource, directory: Path, options: PrepareOptions, linkable_indices: Array, workers: Workers
+    source: CellSource,
+    directory: Path,
+    options: PrepareOptions,
+    linkable_indices: Array,
+    history: Sequence[SharingRecord],
+    workers: Workers,
 ) -> tuple[Description, bytes]:
     """Write every array of the dataset to `directory`; return its description and its secret."""
     checksums = {}
@@ -187,15 +207,18 @@ def _write_arrays(
         raise InputError("the matrix is empty: every value is zero")
     hashes, donors = row_hashes[cells.rows], row_donors[cells.rows]
     _check_cell_count(len(hashes), "distinct cells with a nonzero value", options)
-    is_shareable = np.ones(len(hashes), bool)
+    cell_indices = cells.get_indices()
+    donor_hashes = hash_donor_names(donor_names)[donors] if donor_names else np.zeros(0, np.uint32)
+    keys = CellKeys(hashes, donor_hashes, hash_cell_names(name_offsets, name_bytes), cell_indices)
+    is_shareable = ~find_withheld_cells(keys, donors, history, floors)
+    _check_shareable_cells(donors, is_shareable, floors)
     sample = scan.select_sample(hashes[is_shareable])
-    del scan, cell_names, name_offsets, name_bytes
+    del scan, keys, cell_names, name_offsets, name_bytes
     normalization = fit_normalization(sample, feature_count, options.side, value_scale)
     backgrounds = fit_backgrounds(sample, normalization)
     projection = fit_projection(sample, normalization, value_scale == "scaled", workers)
     del sample
 
-    cell_indices = cells.get_indices()
     components = project_cells(source, cell_indices, normalization, projection, workers)
     if options.correct_donors or floors.min_donor_count > 1:
         remove_donor_offsets(components[:-1], donors)
@@ -220,6 +243,8 @@ def _write_arrays(
     )
     if donor_names:
         store_arrays(cell_donors=row_donors[stored.rows])
+    if not is_shareable.all():
+        store_arrays(is_withheld=np.append(~is_shareable, False)[cell_indices[stored.rows]])
     del components
 
     metacells = Partition(cells.rows[partition.order], partition.offsets).get_metacells(source.cell_count)
