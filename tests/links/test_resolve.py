@@ -88,3 +88,45 @@ def test_built_in_table_contains_the_links_of_public_data(shared_data, dataset):
     )
     built_in = {(link.protein, gene) for link in resolve_links(markers, genes, None).links for gene in link.genes}
     assert built_in >= set(read_links(shared_data / dataset / "links.csv"))
+
+
+def test_genes_that_were_made_unique_still_link():
+    genes = ["CD4-1", "CD14_ENSG00000170458", "ENSG00000177455_ENSG00000177455", "NKX2-1", "NKX2-2", "CD2.1"]
+    assert resolve_links(["CD4", "CD14", "CD19", "TTF-1", "CD2"], genes, None).links == (
+        *(Link(marker, (genes[index],)) for marker, index in {"CD14": 1, "CD19": 2, "CD2": 5, "CD4": 0}.items()),
+        Link("TTF-1", ("NKX2-1",)),
+    )
+
+
+def test_mouse_genes_are_linked_by_the_mouse_table():
+    expected = {"CD16/32": "Fcgr3", "CD24": "Cd24a", "F480": "Adgre1", "MHCII": "H2-Ab1", "NK1.1": "Klrb1c"}
+    expected["CD4"] = "ENSMUSG00000023274"
+    links = resolve_links([*expected, "CD1a"], [*expected.values(), "Cd1d1"], None).links
+    assert {link.protein: link.genes for link in links} == {marker: (gene,) for marker, gene in expected.items()}
+
+
+def test_genes_of_a_panel_replace_those_of_the_table():
+    resolved = resolve_links(["CD3", "CD4", "CD19"], ["CD3E", "CD4", "CD19", "CD2"], None, {"CD3": ["CD2"], "CD4": []})
+    assert resolved.links == (Link("CD19", ("CD19",)), Link("CD3", ("CD2",)))
+
+
+def test_affix_that_a_panel_shares_is_not_part_of_the_marker():
+    markers, genes = ["CD4 zeb", "CD19 zeb", "CD14 zeb", "CD2 foo", "CD2 receptor zeb"], ["CD4", "CD19", "CD14", "CD2"]
+    assert resolve_links(markers, genes, None).unlinked_markers == ("CD2 foo", "CD2 receptor zeb")
+    assert resolve_links([f"p-{gene}" for gene in genes], genes, None).links == ()
+
+
+def test_too_many_links_are_refused():
+    names = [f"G{index}" for index in range(513)]
+    with pytest.raises(InputError, match=r"513 markers are linked, but a run takes at most 512"):
+        resolve_links(names, names, None)
+
+
+@pytest.mark.parametrize("dataset", ["codex_spleen_stvea", "cytof_blood", "cytof_marrow", "mibi_breast"])
+def test_built_in_table_links_the_markers_that_public_links_files_do(shared_data, dataset):
+    markers, genes = (
+        list(anndata.read_h5ad(shared_data / dataset / f"{side}.h5ad", backed="r").var_names)
+        for side in ("protein", "rna")
+    )
+    built_in = {(link.protein, gene) for link in resolve_links(markers, genes, None).links for gene in link.genes}
+    assert set(read_links(shared_data / dataset / "links.csv")) - built_in <= {("TCR", "Trbc1")}

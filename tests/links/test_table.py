@@ -39,6 +39,18 @@ from fedmatch.links.table import get_linkable_genes, load_genes, load_markers, n
         ("IgM", "IGHM"),
         ("CD252", "TNFSF4"),
         ("NKG2D", "KLRK1"),
+        ("Pr_141_CD38", "CD38"),
+        ("CD45RO (UCHL1)", "PTPRC"),
+        ("HLA-DR|CD74|AHS0035|pAbO", "HLA-DRA HLA-DRB1"),
+        ("CD71 - transferrin R", "TFRC"),
+        ("Hu.CD4_RPA.T4", "CD4"),
+        ("Comp-BV421-A :: CD4", "CD4"),
+        ("CD25 PerCP-Cy5.5", "IL2RA"),
+        ("anti-mouse IgM", "IGHM"),
+        ("Keratin 6", "KRT6A KRT6B"),
+        ("Arginase-2", "ARG2"),
+        ("Neuropilin-2", "NRP2"),
+        ("TNF-beta", "LTA"),
     ],
 )
 def test_spellings_identify_the_marker(name, expected_genes):
@@ -47,17 +59,24 @@ def test_spellings_identify_the_marker(name, expected_genes):
 
 @pytest.mark.parametrize(
     "name",
-    ["IgG1.K.Isotype.Control", "Mouse IgM", "IL-2 receptor", "phospho-ZAP70", "CD3_CD19", "CD999", "Opal 520", ""],
+    [
+        *("IgG1.K.Isotype.Control", "Mouse IgM", "Rb IgG", "IL-2 receptor", "GM-CSF Ra", "Keratin 9", "Perforin-2"),
+        *("phospho-ZAP70", "ZAP70 (pY319)", "EGFR_pY1068", "EGFR_Y1068", "p-EGFR", "167_Er_pERK", "ER-TR7", "S100-P"),
+        *("CD3_CD19", "CD16/56", "CD3|CD19", "CD999", "Opal 520", ""),
+    ],
 )
 def test_controls_and_ambiguous_channels_have_no_marker(name):
     assert find_marker(name) is None
 
 
-def test_table_is_consistent():
+@pytest.mark.parametrize("species", ["human", "mouse"])
+def test_table_is_consistent(species):
     rows = list(csv.DictReader(Path(table.__file__).with_name("markers.csv").read_text().splitlines()))
     names = [normalize_marker_name(name) for row in rows for name in row["names"].split("|")]
     assert len(rows) >= 200
     assert len(names) == len(set(names))
-    assert {gene for marker in load_markers().values() for gene in marker.genes} == get_linkable_genes()
-    gene_names = [name for gene in load_genes() for name in (gene.symbol, gene.ensembl_id, *gene.former_symbols)]
+    assert {gene for marker in load_markers().values() for gene in marker.get_genes(species)} == get_linkable_genes(
+        species
+    )
+    gene_names = [name for gene in load_genes(species) for name in (gene.symbol, gene.ensembl_id, *gene.former_symbols)]
     assert len(gene_names) == len(set(gene_names))

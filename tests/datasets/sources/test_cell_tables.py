@@ -34,6 +34,7 @@ VARIANTS = {
     "title": "Tonsil, donor 2\n\n" + TABLE,
     "padded title": "Export,,,,,,,\n,,,,,,,\n" + TABLE,
     "spaces": TABLE.replace(",", ", "),
+    "R write.table": TABLE.removeprefix("CellID,").replace(",\n", ",NA\n").replace("Centroid ", "").replace(",", " "),
     "trailing delimiter": TABLE.replace("\n", ",\n"),
     "R row names": TABLE.removeprefix("CellID,"),
 }
@@ -185,3 +186,11 @@ def test_halo_dyes_are_named_by_the_analysis_settings(tmp_path, convert_case):
     header = convert_case("Analysis Inputs,Dye 1 Cell Intensity,Dye 2 Cell Intensity,Dye 3 Cell Intensity")
     contents = read_contents(write_table(tmp_path, f"{header}\nDye 1:DAPI;Dye 2:CD8;Dye 3:,1.5,2.5,0\n"))
     assert (contents["features"], contents["values"]) == (["CD8"], [[2.5]])
+
+
+def test_index_of_a_parquet_data_frame_names_the_cells(tmp_path):
+    frame = pd.read_csv(io.StringIO(TABLE))
+    frame.rename(columns={"CellID": "key"}).set_index("key").to_parquet(tmp_path / "named.parquet")
+    frame.drop(columns="CellID").set_axis(pd.RangeIndex(7, 10)).to_parquet(tmp_path / "range.parquet")
+    for path in tmp_path.iterdir():
+        assert read_contents(path) == EXPECTED

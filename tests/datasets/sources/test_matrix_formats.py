@@ -204,3 +204,32 @@ def test_table_options_are_refused_unless_they_cannot_change_the_result(tmp_path
     assert read_contents(path, "rna", decimal_mark=",") == EXPECTED
     with pytest.raises(InputError, match="applies to cell tables"):
         read_contents(path, id_column="CD4")
+
+
+@pytest.mark.parametrize(
+    ("matrix_name", "lists"),
+    [
+        ("cells_x_genes.mtx", {"cells_x_genes.genes.txt": GENES, "cells_x_genes.barcodes.txt": CELLS}),
+        (
+            "count_matrix.mtx",
+            {
+                "all_genes.csv": ["gene_id,gene_name,genome", *(f"id,{gene},hg38" for gene in GENES)],
+                "cell_metadata.csv": ["bc_wells,sample", *(f"{name},a" for name in CELLS)],
+            },
+        ),
+    ],
+)
+def test_matrix_market_of_other_pipelines(tmp_path, matrix_name, lists):
+    scipy.io.mmwrite(tmp_path / matrix_name, csc_matrix(COUNTS))
+    (tmp_path / matrix_name).write_text((tmp_path / matrix_name).read_text().replace(" ", "   ") + "\n\n")
+    for name, lines in lists.items():
+        (tmp_path / name).write_text("\n".join(lines))
+    assert read_contents(tmp_path, "rna") == EXPECTED
+
+
+def test_unmapped_reads_are_no_marker(tmp_path):
+    names = [*(f"{name}-ACGTTGCAACGTTGC" for name in ("CD3", "CD4", "CD8", "Novel")), "unmapped"]
+    scipy.io.mmwrite(tmp_path / "matrix.mtx", csc_matrix(COUNTS.T))
+    (tmp_path / "features.tsv").write_text("\n".join(names))
+    (tmp_path / "barcodes.tsv").write_text("\n".join(CELLS))
+    assert read_contents(tmp_path, "protein")["features"] == names[:-1]

@@ -1,0 +1,56 @@
+import anndata
+import numpy as np
+import pandas as pd
+import pytest
+from scipy.sparse import csr_matrix
+
+from fedmatch.datasets.sources.checks import check_spellings
+from fedmatch.errors import InputError
+from fedmatch.links.table import get_linkable_genes
+from tests.datasets.sources.reading import read_contents
+
+SYMBOLS = [*(f"GENE{index}" for index in range(1200)), *sorted(get_linkable_genes())[:20]]
+GENERATOR = np.random.default_rng(0)
+
+
+def write_counts(directory, totals):
+    counts = GENERATOR.poisson(np.outer(totals, np.full(len(SYMBOLS), 1 / len(SYMBOLS))))
+    anndata.AnnData(csr_matrix(counts), var=pd.DataFrame(index=SYMBOLS)).write_h5ad(directory / "cells.h5ad")
+    return directory / "cells.h5ad"
+
+
+@pytest.mark.parametrize("suffix", ["csv", "parquet", "h5ad"])
+@pytest.mark.parametrize("genes", [SYMBOLS, [f"ENSG{index:011d}" for index in range(50)]])
+def test_transposed_matrix_is_refused(tmp_path, suffix, genes):
+    frame = pd.DataFrame(1.0, genes, [f"{marker}_Tcell_{index}" for marker in ("CD4", "CD8") for index in range(9)])
+    path = tmp_path / f"genes.{suffix}"
+    {"csv": frame.to_csv, "parquet": frame.to_parquet, "h5ad": anndata.AnnData(frame).write_h5ad}[suffix](path)
+    with pytest.raises(InputError, match="transpose"):
+        read_contents(path, "rna")
+
+
+def test_genes_are_refused_on_the_protein_side(tmp_path):
+    with pytest.raises(InputError, match="genes rather than the markers"):
+        read_contents(write_counts(tmp_path, [1000] * 5), "protein")
+
+
+def test_empty_droplets_are_refused_unless_a_threshold_is_given(tmp_path):
+    path = write_counts(tmp_path, [3000] * 100 + [30] * 900)
+    with pytest.raises(InputError, match=r"empty droplets: 90%.*--min-counts"):
+        read_contents(path, "rna")
+    assert read_contents(path, "rna", min_counts=300)["names"] == [str(index) for index in range(100)]
+    assert len(read_contents(path, "rna", min_counts=0)["names"]) == 1000
+
+
+def test_small_cells_beside_large_ones_are_accepted(tmp_path):
+    assert len(read_contents(write_counts(tmp_path, [30_000] * 100 + [500] * 200), "rna")["names"]) == 300
+
+
+@pytest.mark.parametrize("values", [("P01", "p01"), ("P01", "P1"), ("HD-3", "HD_3 "), ("7", "7.0")])
+def test_two_spellings_of_a_donor_are_refused(values):
+    with pytest.raises(InputError, match=f"{values[0]!r} and {values[1]!r}"):
+        check_spellings("donor", ["other", *values])
+
+
+def test_similar_donors_are_accepted():
+    assert check_spellings("donor", ["P1", "P10", "P1a", "1-11", "11-1", "1.1", "1.10", "HIV+", "HIV-"]) is None

@@ -1,0 +1,192 @@
+"""Headers in the conventions of segmentation, cytometry and analysis software. Each must give exactly its markers."""
+
+import anndata
+import numpy as np
+import pandas as pd
+import pytest
+
+from fedmatch.datasets.inspection import inspect_source
+from fedmatch.datasets.sources.base import SourceOptions
+from fedmatch.datasets.sources.formats import open_source
+from fedmatch.datasets.sources.panel import PanelRequiredError
+from tests.datasets.sources.reading import read_dense
+from tests.datasets.sources.writing import CELL_COUNT, MARKERS, draw_columns, draw_intensities, write_fcs, write_table
+
+NOVEL_MARKER = "ITLN1"
+PANEL = [*MARKERS, NOVEL_MARKER]
+
+# The template of the expected columns; those of other columns for each marker; names of continuous columns.
+CONVENTIONS = {
+    "QuPath 0.2": (
+        "Cell: {} mean",
+        ["Nucleus: {} mean", "Cell: {} std dev", "Cytoplasm: {} max", "Smoothed: 25 µm: Cell: {} mean"],
+        ["Nucleus: Max caliper", "Nucleus/Cell area ratio", "Delaunay: Mean distance", "Nucleus: Hematoxylin OD mean"],
+    ),
+    "QuPath 0.5": (
+        "{}: Cell: Mean",
+        ["{}: Cell: Median", "{}: Membrane: Mean", "{}: Cell: Percentile: 70.0", "{}: Cell: Haralick Entropy (F8)"],
+        ["Detection probability", "Cell: Length µm", "DAPI: Nucleus: Mean", "Distance to annotation with Tumor µm"],
+    ),
+    "QuPath intensity features": ("ROI: 0.50 µm per pixel: {}: Mean", ["ROI: 0.50 µm per pixel: {}: Std.dev."], []),
+    "MCMICRO masks": ("{}_cellRingMask", ["{}_nucleiRingMask", "{}_cytoRingMask"], ["DNA_1_cellRingMask", "Extent"]),
+    "MCMICRO sums": ("{}", ["{}_intensity_sum"], ["Hoechst1", "A488", "MajorAxisLength"]),
+    "MCMICRO medians": ("{}", ["{}_intensity_median", "{}_gini_index"], []),
+    "HALO": (
+        "{} Cell Intensity",
+        ["{} Nucleus Intensity", "{} % Nucleus Completeness"],
+        ["Cell Area (µm²)", "Nucleus Roundness", "DAPI Cell Intensity"],
+    ),
+    "inForm": (
+        "Entire Cell {} (Opal 520) Mean (Normalized Counts, Total Weighting)",
+        ["Entire Cell {} (Opal 520) Total (Normalized Counts, Total Weighting)"],
+        ["Entire Cell Autofluorescence Mean (Normalized Counts, Total Weighting)", "Nucleus Axis Ratio"],
+    ),
+    "CODEX with descriptions": ("{} - T helper cells:Cyc_2_ch_2", [], ["HOECHST1:Cyc_1_ch_1", "size:size"]),
+    "HORIZON": ("Cells/Mean Intensity ({} - Cy5 (1))", ["Nuclei/Mean Intensity ({} - Cy5 (1))"], ["Cells/Area in μm²"]),
+    "CellProfiler": (
+        "Intensity_MeanIntensity_{}",
+        [
+            *(f"Intensity_{name}_{{}}" for name in ("IntegratedIntensity", "MADIntensity", "MeanIntensityEdge")),
+            *("Intensity_UpperQuartileIntensity_{}", "Location_MaxIntensity_X_{}", "Texture_Variance_{}_3_00_256"),
+        ],
+        ["AreaShape_FormFactor", "Neighbors_PercentTouching_4", "Correlation_K_CD3_CD4"],
+    ),
+    "ark": ("{}", ["{}_nuclear"], ["major_minor_axis_ratio", "perim_square_over_area", "centroid_dif", "nc_ratio"]),
+    "MIBI elements": ("{}", [], ["Au", "Ca", "Fe", "Na", "P", "Si", "Ta", "dsDNA", "Background", "Noodle"]),
+    "histoCAT": ("Cell_{}(Nd142Di)", [], ["Cell_DNA1(Ir191Di)", "Cell_80ArAr(ArAr80Di)", "Percent_Touching"]),
+    "Visiopharm": ("Intensity (Cell) - {}", ["Intensity (Nucleus) - {}"], ["Object info (cell) - Form factor"]),
+    "CosMx": ("Mean.{}", ["Max.{}"], ["AspectRatio", "Width", "Mean.DAPI", "nCount_negprobes"]),
+    "FlowJo": ("Comp-FITC-A :: {}", ["FITC-A :: {}", "Comp-FITC-H :: {}"], ["FSC-A", "Comp-BV510-A :: Live Dead"]),
+    "Cytobank": ("142Nd_{} (v)", [], ["Event_length", "191Ir_DNA1 (v)", "190BCKG", "Residual", "tSNE1"]),
+    "scikit-image": ("intensity_mean-{}", ["intensity_max-{}"], ["axis_major_length", "feret_diameter_max"]),
+    "standardised copies": ("{}", ["{}_z", "{}_asinh"], ["UMAP_1", "PC2", "pseudotime"]),
+    "unknown suffix": ("{}_smth", [], ["Area", "tumour_proximity"]),
+    "scores": ("{}", ["{}_score", "distance_to_{}"], ["row", "col"]),
+}
+DISCRETE_COLUMNS = {
+    "gates": {name: 2 for name in ("CD3+", "CD4+ICOS+", "CD8a_pos", "CD20 Positive Classification", "FOXP3")},
+    "clusters": {name: 9 for name in ("kmeans", "leiden", "spatial_kmeans", "RCN", "foo")},
+}
+
+
+def assert_panel_is_read(path, expected, side="protein"):
+    with open_source(path, side) as source:
+        np.testing.assert_allclose(read_dense(source, 100), expected, rtol=1e-6)
+    assert len(inspect_source(path, side, SourceOptions())[0].links) == len(MARKERS)
+
+
+def write_h5ad(directory, *parts):
+    anndata.AnnData(pd.concat(parts, axis=1).rename(index=str).astype(np.float32)).write_h5ad(directory / "cells.h5ad")
+    return directory / "cells.h5ad"
+
+
+@pytest.mark.parametrize("write_file", [write_table, write_h5ad, write_fcs])
+@pytest.mark.parametrize("convention", CONVENTIONS)
+def test_every_format_gives_one_column_for_each_marker(tmp_path, convention, write_file):
+    template, other_templates, other_names = CONVENTIONS[convention]
+    expected = draw_intensities(map(template.format, PANEL))
+    others = draw_columns([*other_names, *(other.format(name) for other in other_templates for name in PANEL)])
+    assert_panel_is_read(write_file(tmp_path, others, expected), expected)
+
+
+@pytest.mark.parametrize("write_file", [write_table, write_h5ad])
+@pytest.mark.parametrize("kind", DISCRETE_COLUMNS)
+def test_discrete_columns_among_intensities_are_annotations(tmp_path, kind, write_file):
+    expected = draw_intensities(PANEL)
+    codes = [draw_columns([name], level_count, int) for name, level_count in DISCRETE_COLUMNS[kind].items()]
+    path = write_file(tmp_path, expected, *codes)
+    assert_panel_is_read(path, expected)
+    with open_source(path, "protein") as source:
+        assert list(source.read_column(codes[0].columns[0])) == codes[0].iloc[:, 0].astype(str).tolist()
+
+
+def test_boolean_gates_are_annotations(tmp_path):
+    expected = draw_intensities(PANEL)
+    assert_panel_is_read(write_table(tmp_path, expected, expected.gt(9).add_suffix("+")), expected)
+
+
+def test_metadata_among_counts_are_annotations(tmp_path):
+    counts = draw_intensities(PANEL).astype(int)
+    metadata = draw_columns(["nCount_ADT", "nFeature_ADT", "nCount_RNA", "RNA_snn_res.0.8", "individual"], 9, int)
+    metadata["Hosp"] = np.arange(CELL_COUNT) // 100 + 1
+    path = write_table(tmp_path, counts, metadata)
+    assert_panel_is_read(path, counts)
+    with open_source(path, "protein") as source:
+        assert source.column_names == tuple(metadata)
+
+
+def test_marker_that_is_zero_in_the_first_rows_is_kept(tmp_path):
+    expected = draw_intensities(PANEL)
+    expected.loc[:250, NOVEL_MARKER] = 0
+    assert_panel_is_read(write_table(tmp_path, expected), expected)
+
+
+@pytest.mark.parametrize("name", ["Ki67", "S100", "B220", "pS6", "Rb IgG", "H3K27me3", "ID2", "Caspase 3", "Nephrin"])
+@pytest.mark.parametrize("write_file", [write_table, write_h5ad, write_fcs])
+def test_markers_that_resemble_other_columns_are_kept(tmp_path, name, write_file):
+    with open_source(write_file(tmp_path, draw_intensities([*MARKERS, name])), "protein") as source:
+        assert source.feature_names == (*MARKERS, name)
+
+
+@pytest.mark.parametrize("names", [["wobble"], ["CD4_special"], [f"{name}_{end}" for name in MARKERS for end in "uv"]])
+def test_columns_without_evidence_require_a_panel(tmp_path, names):
+    plain = MARKERS if len(names) == 1 else []
+    with pytest.raises(PanelRequiredError) as error:
+        open_source(write_table(tmp_path, draw_intensities(plain), draw_columns(names)), "protein")
+    assert [report.column for report in error.value.columns if report.role == "unknown"] == names
+
+
+def test_two_antibodies_against_one_marker_are_both_kept(tmp_path):
+    names = [*MARKERS, "CD3-2", "CD38-1", "CD38-2"]
+    with open_source(write_table(tmp_path, draw_intensities(names)), "protein") as source:
+        assert list(source.feature_names) == names
+
+
+@pytest.mark.parametrize(
+    ("names", "x", "y"),
+    [
+        (["In-Tile X", "In-Tile Y", "Absolute X", "Absolute Y"], 2, 3),
+        (["CenterX_local_px", "CenterY_local_px", "CenterX_global_px", "CenterY_global_px"], 2, 3),
+        (["UMAP_X", "UMAP_Y", "Location_Center_X", "Location_Center_Y"], 2, 3),
+        (["row", "col"], 1, 0),
+        (["Ypos", "Xpos"], 1, 0),
+    ],
+)
+def test_best_coordinates_are_selected(tmp_path, names, x, y):
+    positions, expected = draw_columns(names), draw_intensities(PANEL)
+    path = write_table(tmp_path, positions, expected)
+    assert_panel_is_read(path, expected)
+    with open_source(path, "protein") as source:
+        np.testing.assert_allclose(source.read_coordinates(), positions.iloc[:, [x, y]], rtol=1e-6)
+
+
+@pytest.mark.parametrize("template", ["{}|AHS0001|pAbO", "{}_TotalSeqB", "adt_{}"])
+def test_antibodies_and_genes_of_one_table_are_separated(tmp_path, template):
+    antibodies = draw_intensities(map(template.format, PANEL)).astype(int)
+    genes = draw_columns(["CD4", *(f"GENE{index}" for index in range(500))], 3, int)
+    path = write_table(tmp_path, pd.DataFrame({"Cell_Index": range(CELL_COUNT)}), antibodies, genes)
+    path.write_text("####################\n## Analysis pipeline\n####################\n" + path.read_text())
+    assert_panel_is_read(path, antibodies)
+    with open_source(path, "rna") as source:
+        assert source.feature_names == tuple(genes)
+
+
+def test_gene_table_loses_only_controls_and_metadata(tmp_path):
+    genes = [
+        "IDS",
+        "ID2",
+        "MAX",
+        "PC",
+        "DNA2",
+        "CD4",
+        "RING1",
+        "MT-CO1",
+        "COL1A1",
+        "AC004.1",
+        "NEGR1",
+        "Y_RNA",
+        "HLA-Z",
+    ]
+    others = ["fov", "NegPrb3", "SystemControl7", "BLANK_0006", "nCount_RNA", "percent.mt", "S.Score", "UMAP1"]
+    with open_source(write_table(tmp_path, draw_columns([*genes, *others], 5, int)), "rna") as source:
+        assert list(source.feature_names) == genes

@@ -1,0 +1,94 @@
+import numpy as np
+import pytest
+
+from fedmatch.datasets.sources.formats import open_source
+from fedmatch.errors import InputError
+from tests.datasets.sources.reading import read_contents
+from tests.datasets.sources.writing import MARKERS, draw_columns, draw_intensities, write_fcs
+
+VALUES = np.array([[1, 70000], [300, 5], [7, 1000]])
+DETECTORS = [f"Nd{142 + index}Di" for index in range(len(MARKERS))]
+
+
+def write_segments(directory, data, supplement=b"", end_error=0, **keywords):
+    """Write a file of three events and two parameters, with the DATA segment at offset 1000."""
+    defaults = {"BYTEORD": "1,2,3,4", "DATATYPE": "F", "MODE": "L", "NEXTDATA": 0, "PAR": 2, "TOT": 3}
+    for number, name in enumerate(["CD3", "CD4"], 1):
+        defaults |= {f"P{number}N": name, f"P{number}B": 32, f"P{number}E": "0,0", f"P{number}R": 2**18}
+    end = 999 + len(data) + end_error
+    offsets = {"BEGINDATA": 1000, "ENDDATA": end, "BEGINSTEXT": 900, "ENDSTEXT": 899 + len(supplement)}
+    fields = {key: value for key, value in (defaults | offsets | keywords).items() if value is not None}
+    text = "/" + "".join(f"${key}/{value}/" for key, value in fields.items())
+    header = "FCS3.2    " + "".join(f"{offset:8d}" for offset in (58, 57 + len(text), 1000, end, 0, 0))
+    (directory / "data.fcs").write_bytes((header + text).encode().ljust(900) + supplement.ljust(100) + data)
+    return directory / "data.fcs"
+
+
+def encode_records(*data_types):
+    return np.rec.fromarrays(VALUES.T, formats=list(data_types)).tobytes()
+
+
+ENCODINGS = {
+    "big-endian doubles": (
+        VALUES.astype(">f8").tobytes(),
+        {"DATATYPE": "D", "BYTEORD": "4,3,2,1", "P1B": 64, "P2B": 64},
+    ),
+    "data type of a parameter": (encode_records("<f4", "<u4"), {"P2DATATYPE": "I", "MODE": None}),
+    "mixed widths": (encode_records(">u2", ">u4"), {"DATATYPE": "I", "P1B": 16, "BYTEORD": "4,3,2,1"}),
+    "mixed byte order": (
+        VALUES.astype("<u4").view(np.uint8).reshape(-1, 4)[:, [2, 3, 0, 1]].tobytes(),
+        {"DATATYPE": "I", "BYTEORD": "3,4,1,2"},
+    ),
+    "bits above the range": ((VALUES + 2**20).astype("<u4").tobytes(), {"DATATYPE": "I"}),
+    "fixed-width text": (b"".join(b"%06d" % value for value in VALUES.flat), {"DATATYPE": "A", "P1B": 6, "P2B": 6}),
+    "delimited text": (b"1,70000\r\n300 5\t7,1000", {"DATATYPE": "A", "P1B": "*", "P2B": "*"}),
+    "exclusive end offset": (VALUES.astype("<f4").tobytes(), {"end_error": 1}),
+}
+
+
+@pytest.mark.parametrize("encoding", ENCODINGS)
+def test_data_encodings(tmp_path, encoding):
+    data, keywords = ENCODINGS[encoding]
+    assert read_contents(write_segments(tmp_path, data, **keywords))["values"] == VALUES.tolist()
+
+
+def test_stain_names_in_the_supplemental_text_segment(tmp_path):
+    path = write_segments(tmp_path, VALUES.astype("<f4").tobytes(), b"/$P1S/CD16//32/$P2S/Ki67/", P1N="FL1", P2N="FL2")
+    assert read_contents(path)["features"] == ["CD16/32", "Ki67"]
+
+
+@pytest.mark.parametrize(
+    ("keywords", "message"),
+    [({"TOT": 4}, "truncated"), ({"MODE": "U"}, "histograms"), ({"P1B": 10}, "10 bits"), ({"NEXTDATA": 5}, "several")],
+)
+def test_unreadable_data_is_refused(tmp_path, keywords, message):
+    with pytest.raises(InputError, match=message):
+        read_contents(write_segments(tmp_path, VALUES.astype("<f4").tobytes(), **keywords))
+
+
+def test_mass_cytometry_channels(tmp_path):
+    markers = {**dict(zip(DETECTORS, MARKERS, strict=True)), "Er168Di": "Ki67", "Yb172Di": "S100", "Yb173Di": "wobble"}
+    others = {
+        "Ce140Di": "140Ce_EQBeads",
+        "Pt195Di": "195Pt_cisPt",
+        "Cd112Di": "Cd112",
+        "Cd114Di": "",
+        "Y89Di": "CD45_BC1",
+    }
+    others |= {name: name for name in ("bc_separation_dist", "mahalanobis_dist", "beadDist", "patient_id")}
+    events = draw_intensities([*markers, *others]).assign(patient_id=draw_columns(["patient_id"], 8, int))
+    with open_source(write_fcs(tmp_path, events, stains=[*markers.values(), *others.values()]), "protein") as source:
+        assert source.feature_names == tuple(markers.values())
+        assert list(source.read_column("patient_id")) == events["patient_id"].astype(str).tolist()
+
+
+def test_pulse_area_is_preferred_to_height(tmp_path):
+    events = draw_intensities(["FSC-A", "FITC-H", "FITC-A", "PE-A", "PE-H", "APC-A", "Time"])
+    contents = read_contents(write_fcs(tmp_path, events, stains=["", "CD3", "CD3", "CD4", "CD4", "", "Time"]))
+    assert contents["features"] == ["CD3", "CD4"]
+    np.testing.assert_allclose(contents["values"], events[["FITC-A", "PE-A"]], rtol=1e-6)
+
+
+def test_markers_as_detector_names(tmp_path):
+    path = write_fcs(tmp_path, draw_intensities([*MARKERS, "Time"]), stains=[""] * len(MARKERS) + ["Time"])
+    assert read_contents(path)["features"] == MARKERS
