@@ -183,7 +183,10 @@ class Client:
         )
         requested = read_links(Path(links)) if isinstance(links, str | os.PathLike) else links
         resolved = resolve_links(
-            protein.linkable_features, rna.linkable_features, None if requested is None else list(requested)
+            protein.linkable_features,
+            rna.linkable_features,
+            None if requested is None else list(requested),
+            protein.marker_genes,
         )
         spec = Spec(
             protein.digest, rna.digest, resolved.links, parameters, protein_where=protein_filter, rna_where=rna_filter

@@ -37,14 +37,13 @@ GeneList = Annotated[
     str | None, typer.Option("--impute-genes", metavar="A,B", help="Genes to impute onto the protein cells.")
 ]
 DEFAULT_METACELL_COUNT = 60_000
-_MIN_SAMPLE_SIZE = 100
 
 
 def parse_sample_size(text: str) -> int | Literal["all"]:
     if text.lower() == "all":
         return "all"
-    if not re.fullmatch(r"[0-9]{1,9}", text) or int(text) < _MIN_SAMPLE_SIZE:
-        raise InputError(f"--sample-size must be 'all' or a number from {_MIN_SAMPLE_SIZE} to 999999999, got {text!r}")
+    if not re.fullmatch(r"[0-9]{1,100}", text):
+        raise InputError(f"--sample-size must be a number or 'all', got {text!r}")
     return int(text)
 
 

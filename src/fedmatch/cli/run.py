@@ -23,14 +23,13 @@ from fedmatch.cli.options import (
     print_links,
 )
 from fedmatch.cli.progress import show_progress
-from fedmatch.cli.run_options import AcceptInconclusive, ProteinWhere, RnaWhere, SingleValueCommand
+from fedmatch.cli.run_options import AcceptInconclusive, ProteinWhere, RnaWhere
 from fedmatch.client import Client
 from fedmatch.protocol.api import MAX_LIST_COUNT, ReleaseStatus, RunStatus
 from fedmatch.protocol.spec import DEFAULT_SAMPLE_SIZE, Side
 
 app = typer.Typer(help="Submit and follow runs.", no_args_is_help=True)
-_add_command = partial(app.command, cls=SingleValueCommand)
-_add_command("report", epilog=report.EPILOG)(report.write_report)
+app.command("report", epilog=report.EPILOG)(report.write_report)
 
 _CANCEL_WAIT_SECONDS = 3.0
 _DatasetName = Annotated[str | None, typer.Option(help="Needed only if the site publishes several datasets.")]
@@ -48,7 +47,7 @@ def _print_status(status: RunStatus, as_json: bool) -> None:
         print("The work has stopped. The run ends as cancelled once both sites have heard of it.")
 
 
-@_add_command("submit", epilog="Example: fedmatch run submit --cluster DIR --protein-site protein-1 --rna-site rna-1")
+@app.command("submit", epilog="Example: fedmatch run submit --cluster DIR --protein-site protein-1 --rna-site rna-1")
 def submit_run(
     cluster: ClusterDirectory,
     protein_site: Annotated[str, typer.Option(help="Name of the protein site.")],
@@ -81,13 +80,13 @@ def submit_run(
     _print_status(client.submit_plan(plan), as_json)
 
 
-@_add_command("status", epilog="Example: fedmatch run status RUN_ID --cluster DIR --json")
+@app.command("status", epilog="Example: fedmatch run status RUN_ID --cluster DIR --json")
 def show_status(run_id: RunIdArgument, cluster: ClusterDirectory, as_json: JsonFlag = False) -> None:
     """Show a run's state and committed rounds."""
     _print_status(Client(cluster).get_status(run_id), as_json)
 
 
-@_add_command("wait", epilog="Example: fedmatch run wait RUN_ID --cluster DIR --timeout 600")
+@app.command("wait", epilog="Example: fedmatch run wait RUN_ID --cluster DIR --timeout 600")
 def wait_for_run(
     run_id: RunIdArgument,
     cluster: ClusterDirectory,
@@ -109,7 +108,7 @@ def _print_delivery(status: ReleaseStatus, as_json: bool) -> None:
         print(f"Delivered from {status.sender} to {status.receiver}, where `fedmatch site export` now includes it.")
 
 
-@_add_command("transfer-labels", epilog="Example: fedmatch run transfer-labels RUN_ID --cluster DIR --column cell_type")
+@app.command("transfer-labels", epilog="Example: fedmatch run transfer-labels RUN_ID --cluster DIR --column cell_type")
 def transfer_labels(
     run_id: RunIdArgument,
     cluster: ClusterDirectory,
@@ -124,7 +123,7 @@ def transfer_labels(
     _print_delivery(status, as_json)
 
 
-@_add_command("impute-genes", epilog="Example: fedmatch run impute-genes RUN_ID --cluster DIR --genes GZMB,FOXP3")
+@app.command("impute-genes", epilog="Example: fedmatch run impute-genes RUN_ID --cluster DIR --genes GZMB,FOXP3")
 def impute_genes(
     run_id: RunIdArgument,
     cluster: ClusterDirectory,
@@ -138,7 +137,7 @@ def impute_genes(
     _print_delivery(status, as_json)
 
 
-@_add_command("cancel", epilog="Example: fedmatch run cancel RUN_ID --cluster DIR")
+@app.command("cancel", epilog="Example: fedmatch run cancel RUN_ID --cluster DIR")
 def cancel_run(run_id: RunIdArgument, cluster: ClusterDirectory, as_json: JsonFlag = False) -> None:
     """Cancel one of your runs. A run that has already ended keeps its state."""
     client = Client(cluster)
@@ -148,19 +147,19 @@ def cancel_run(run_id: RunIdArgument, cluster: ClusterDirectory, as_json: JsonFl
     _print_status(status, as_json)
 
 
-@_add_command("resume", epilog="Example: fedmatch run resume RUN_ID --cluster DIR")
+@app.command("resume", epilog="Example: fedmatch run resume RUN_ID --cluster DIR")
 def resume_run(run_id: RunIdArgument, cluster: ClusterDirectory, as_json: JsonFlag = False) -> None:
     """Retry a paused run now. Paused runs also retry by themselves."""
     _print_status(Client(cluster).resume_run(run_id), as_json)
 
 
-@_add_command("remove", epilog="Example: fedmatch run remove RUN_ID --cluster DIR")
+@app.command("remove", epilog="Example: fedmatch run remove RUN_ID --cluster DIR")
 def remove_run(run_id: RunIdArgument, cluster: ClusterDirectory, as_json: JsonFlag = False) -> None:
     """Remove one of your ended runs. Both sites delete its results and releases; exports and audit logs stay."""
     _print_status(Client(cluster).remove_run(run_id), as_json)
 
 
-@_add_command("list", epilog="Example: fedmatch run list --cluster DIR --count 20")
+@app.command("list", epilog="Example: fedmatch run list --cluster DIR --count 20")
 def list_runs(
     cluster: ClusterDirectory,
     count: Annotated[int, typer.Option(min=1, max=MAX_LIST_COUNT, help="Number of runs.")] = 100,

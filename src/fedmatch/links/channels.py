@@ -151,15 +151,16 @@ def _find_shared_affixes(panel: Sequence[list[_Word]]) -> list[_Affix]:
 
 
 def _identify_channel(name: str, words: list[_Word], affixes: Sequence[_Affix]) -> Channel:
-    if get_marker(name) is None and not names_state(name):
-        for prefix, suffix in affixes:
-            start, stop = len(prefix), len(words) - len(suffix)
-            if start < stop and (_generalize(words[:start]), _generalize(words[stop:])) == (prefix, suffix):
-                core = _join(words[start:stop])
-                if (start and words[start - 1].text in ("P", "PRO")) or (suffix and _is_relative(core, words[stop])):
-                    continue
-                marker = find_marker(name) or load_markers().get(core)
-                return Channel(marker, core, " ".join([*prefix, "*", *suffix]))
+    for prefix, suffix in () if names_state(name) else affixes:
+        start, stop = len(prefix), len(words) - len(suffix)
+        if start >= stop or (_generalize(words[:start]), _generalize(words[stop:])) != (prefix, suffix):
+            continue
+        core = _join(words[start:stop])
+        if (start and words[start - 1].text in ("P", "PRO")) or (suffix and _is_relative(core, words[stop])):
+            continue
+        # Beside CD4_z and CD8_z, CD3_z is CD3 and not CD3 zeta. Beside CD4-1 and CD8-1, PD-1 keeps its number.
+        if core in load_markers() or get_marker(name) is None:
+            return Channel(load_markers().get(core) or find_marker(name), core, " ".join([*prefix, "*", *suffix]))
     return Channel(find_marker(name), _join(words), "")
 
 

@@ -64,8 +64,8 @@ CONVENTIONS = {
     "scores": ("{}", ["{}_score", "distance_to_{}"], ["row", "col"]),
 }
 DISCRETE_COLUMNS = {
-    "gates": {name: 2 for name in ("CD3+", "CD4+ICOS+", "CD8a_pos", "CD20 Positive Classification", "FOXP3")},
-    "clusters": {name: 9 for name in ("kmeans", "leiden", "spatial_kmeans", "RCN", "foo")},
+    "gates": dict.fromkeys(("CD3+", "CD4+ICOS+", "CD8a_pos", "CD20 Positive Classification", "FOXP3"), 2),
+    "clusters": dict.fromkeys(("kmeans", "leiden", "spatial_kmeans", "RCN", "foo"), 9),
 }
 
 

@@ -25,6 +25,7 @@ _MAX_SCANNED_ROW_COUNT = 2**15
 _MAX_SCANNED_ENTRIES = 2**23
 _SAMPLE_ROW_COUNT = 2**11
 _HALO_SETTINGS_COLUMN = "analysis inputs"
+_UNNAMED_INDEX = "__index_level_"
 _SUMMARY_ROW_NAMES = ("total", "totals", "grand total", "sum", "mean", "average")
 
 
@@ -57,7 +58,11 @@ class CellTable(CellFile):
         return np.column_stack(columns)
 
     def read_row_labels(self, max_count: int) -> pa.Array | None:
-        indices = [index for index, column in enumerate(self.columns) if column.content == "index"]
+        indices = [
+            index
+            for index, column in enumerate(self.columns)
+            if column.content == "index" or column.name.startswith(_UNNAMED_INDEX)
+        ]
         indices += [index for index, column in enumerate(self.columns[:2]) if column.content in ("keys", "text")]
         if not indices:
             return None
@@ -160,7 +165,7 @@ class ParquetTable(CellTable):
         ]
         for index in scalars:
             name = schema.names[index]
-            is_named_index = name in index_columns and not name.startswith("__index_level_")
+            is_named_index = name in index_columns and not name.startswith(_UNNAMED_INDEX)
             self.columns[index] = (
                 Column(name, "index") if is_named_index else _describe_text_column(name, sample[index])
             )

@@ -110,6 +110,7 @@ class _Panel:
         plain = [item for item in known if not item.measurement.qualifiers and item.values.distinct_count > 2]
         self._is_qualified = len(qualified) >= MIN_FAMILY_SIZE and not plain
         self._is_affixed = bool(known) and all(item.channel.affix for item in known)
+        self._is_tagged = bool(known) and all(remove_tags(item.column.label) != item.column.label for item in known)
         self._has_detectors = sum(has_reporter(item.column.detector) for item in known) > len(known) / 2
         self._is_fractional = sum(not item.values.is_integral for item in varying) > len(varying) * 2 / 3
         self._is_continuous = sum(item.values.distinct_count > item.values.nonzero_count / 2 for item in varying) > (
@@ -150,7 +151,8 @@ class _Panel:
 
     def _describe_convention(self, item: _Candidate) -> str | None:
         """Return the evidence that the file itself presents `item` as a marker, or None."""
-        if item.measurement.qualifiers in self.qualifiers or item.channel.affix in self._affixes:
+        is_tagged = self._is_tagged and remove_tags(item.column.label) != item.column.label
+        if is_tagged or item.measurement.qualifiers in self.qualifiers or item.channel.affix in self._affixes:
             return "named like the known markers"
         if _PLACEHOLDER_NAME.fullmatch(item.column.label):
             return "named as a marker"
@@ -164,10 +166,12 @@ class _Panel:
         """Whether `name` is only a detector's, while other channels are named for a marker."""
         if not self._markers:
             return False
-        if is_metal(name) or (name == item.column.detector and self._has_detectors and has_reporter(name)):
+        if is_metal(name):
             return True
-        is_dye = has_reporter(name) and not re.search(r"[^\W\d_]{2}", remove_tags(name)) and "opal" not in name.lower()
-        return is_dye and len(self._markers) >= MIN_FAMILY_SIZE and not item.channel.marker
+        is_dye = has_reporter(name) and not re.search(r"[^\W\d_]{2}", remove_tags(name)) and not item.channel.marker
+        if name == item.column.detector and self._has_detectors:
+            return is_dye
+        return is_dye and len(self._markers) >= MIN_FAMILY_SIZE and "opal" not in name.lower()
 
     def _is_derived(self, name: str) -> bool:
         """Whether `name` joins a marker that has its own column to an ordinary word, as CD4_high does."""
@@ -279,7 +283,7 @@ def _resolve_repetitions(
         plain = [index for index in indices if not candidates[index].channel.affix]
         for index in indices:
             item = candidates[index]
-            is_version = is_systematic or (item.channel.affix and not find_marker(item.measurement.channel))
+            is_version = is_systematic or find_marker(item.measurement.channel) != item.channel.marker
             if is_version and len(plain) != 1:
                 assignments[index] = Assignment("unknown", assignments[index].name, "several columns for one marker")
             elif is_version and index != plain[0]:
