@@ -29,6 +29,11 @@ def decode_arrays(data: bytes) -> Arrays:
     }
 
 
+def describe_arrays(arrays: Arrays) -> dict[str, str]:
+    """Return the data type and shape of each array, as in `int32[3, 4]`."""
+    return {name: f"{array.dtype}{list(array.shape)}" for name, array in arrays.items()}
+
+
 def release_pages(array: Array) -> None:
     """If `array` views a mapped file, remove that file from the resident set. It stays in the page cache."""
     owner: object = array

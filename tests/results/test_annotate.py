@@ -5,7 +5,7 @@ import pytest
 
 import fedmatch
 from fedmatch.errors import InputError
-from fedmatch.releases.transfer import impute_genes
+from fedmatch.releases.imputation import impute_genes
 
 
 def create_result(cell_names):
@@ -54,6 +54,6 @@ def test_imputation_averages_within_a_population_and_keeps_missing_values():
     embedding = np.repeat(np.array([[1, 0], [-1, 0]], np.float32), 4, axis=0)
     pair_values = np.array([[1, np.nan], [3, np.nan], [8, 5]], np.float16)
     pairs = np.array([0, 0, 1, 1, 2, 2, 2, -1])
-    imputed = impute_genes(pair_values, pairs, np.repeat(np.arange(4), 2), embedding)
+    ((_, imputed),) = impute_genes(pair_values, pairs, np.repeat(np.arange(4), 2), embedding)
     np.testing.assert_allclose(imputed[:, 0], [1.75, 1.75, 2.25, 2.25, 8, 8, 8, np.nan])
     np.testing.assert_allclose(imputed[:, 1], [*[np.nan] * 4, 5, 5, 5, np.nan])

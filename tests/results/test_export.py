@@ -9,9 +9,9 @@ import pandas as pd
 import pyarrow as pa
 import pytest
 
+from fedmatch.releases.interfaces import Tile
 from fedmatch.results import export
 from fedmatch.results.export import build_anndata, write_result
-from fedmatch.results.fields import Tile
 
 
 def compute_values(rows, columns):

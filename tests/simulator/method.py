@@ -64,7 +64,7 @@ def unpack_values(arrays):
 class HashModel:
     """The interface of `SiteModel`. Round r has r + 1 steps."""
 
-    def __init__(self, dataset, spec, executor=None):
+    def __init__(self, dataset, spec, executor=None, selection=None):
         self._dataset, self._seed = dataset, spec.parameters.seed
 
     def run_round(self, round_index, state):

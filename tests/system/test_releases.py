@@ -41,7 +41,7 @@ def data_directory(tmp_path_factory):
     rna = anndata.read_h5ad(directory / "rna.h5ad")
     most_frequent = rna.obs["label"].value_counts().index[0]
     rna.obs["gaps"] = np.where(rna.obs["label"] == most_frequent, FORMULA, None)
-    rna.obs["barcode"] = rna.obs_names
+    rna.obs["barcode"], rna.obs["record"] = rna.obs_names, rna.obs["donor"]
     rna.write_h5ad(directory / "rna.h5ad")
     return directory
 
@@ -114,6 +114,13 @@ def test_labels_arrive_in_both_directions(cluster, data_directory, run_id):
         assert scores.isna().equals(data.obs["match_label"].isna())
 
 
+def test_each_transferred_column_keeps_its_own_fields(cluster, run_id):
+    newest, chosen = (load_result(get_directory(cluster, "protein"), run_id, column).obs for column in (None, "gaps"))
+    for suffix in ("", "_score"):
+        assert newest[f"match_label_label{suffix}"].equals(newest[f"match_label{suffix}"])
+        assert newest[f"match_label_gaps{suffix}"].equals(chosen[f"match_label{suffix}"])
+
+
 def test_imputed_genes_follow_their_markers(cluster, data_directory, run_id):
     protein = anndata.read_h5ad(data_directory / "protein.h5ad")
     fedmatch.annotate(protein, get_directory(cluster, "protein"), run_id)
@@ -177,14 +184,17 @@ def test_identifying_columns_do_not_leave(cluster, client, run_id):
         client.transfer_labels(run_id, "barcode")
     with pytest.raises(PolicyError, match="donor column"):
         client.transfer_labels(run_id, "donor")
+    with pytest.raises(InputError, match="no value of column 'record' is shared"):
+        client.transfer_labels(run_id, "record")
     assert list_releases(cluster, "rna") == expected
 
 
 def test_release_is_bound_to_the_researcher_and_the_version(cluster, client, run_id, tmp_path):
     issue_node(cluster.directory / "authority", tmp_path, "other", "researcher")
     shutil.copy(cluster.directory / "node.toml", tmp_path)
-    with change_policy(cluster, "rna", researchers=("*",)), pytest.raises(PolicyError, match="only researcher"):
-        fedmatch.Client(tmp_path).impute_genes(run_id, GENES)
+    request = ReleaseRequest(run_id, client.get_status(run_id).version, "rna", "genes", tuple(GENES))
+    signed = fedmatch.Client(tmp_path)._sign_statement(request)
+    assert "only researcher" in client._query_server(api.RequestRelease(signed), api.ReleaseStatus).reason
     earlier_version = client.get_record(run_id).commits[0].version
     signed = client._sign_statement(ReleaseRequest(run_id, earlier_version, "rna", "labels", ("label",)))
     status = client._query_server(api.RequestRelease(signed), api.ReleaseStatus)
@@ -257,7 +267,7 @@ def test_dry_run_predicts_the_audit_log_and_sends_nothing(cluster, run_id):
 
 def test_check_reports_each_problem(cluster, tmp_path):
     directory = get_directory(cluster, "rna")
-    assert len(run_json_command("check", "--directory", directory)) == 4
+    assert {"certificate", "policy"} < {item["subject"] for item in run_json_command("check", "--directory", directory)}
     with change_policy(cluster, "rna", partners=()):
         assert "empty: partners" in run_command("check", "--directory", directory, expected_code=1).stdout
     server = load_layout(directory).config.servers[0]
@@ -280,6 +290,47 @@ def test_releases_survive_the_loss_of_the_data_directory(cluster, client, run_id
     actual = load_result(directory, run_id)
     pd.testing.assert_frame_equal(actual.obs, expected.obs)
     pd.testing.assert_frame_equal(actual.obsm["match_imputed"], expected.obsm["match_imputed"])
+
+
+def test_filters_restrict_both_results_and_ignore_later_edits(cluster, client, data_directory, tmp_path):
+    cells = {side: anndata.read_h5ad(data_directory / f"{side}.h5ad") for side in SIDES}
+    values = [label for label in cells["rna"].obs["label"].value_counts().index[:8] if label.startswith("CD4")]
+    filters = {f"{side}_where": f"label={','.join(values)}" for side in SIDES}
+    first = client.wait_for_run(client.submit_run(*SIDES, **filters).run_id)
+    client.transfer_labels(first.run_id, "label")
+    for side in SIDES:
+        is_matched = load_result(get_directory(cluster, side), first.run_id).obs["match_pair"] >= 0
+        is_selected = cells[side].obs["label"].isin(values)
+        assert not is_matched[~is_selected].any()
+        assert is_matched[is_selected].mean() > 0.8
+    assert set(load_result(get_directory(cluster, "protein"), first.run_id).obs["match_label"].dropna()) <= set(values)
+
+    path = data_directory / "rna.h5ad"
+    shutil.copy(path, tmp_path / "original.h5ad")
+    cells["rna"].obs["label"] = np.roll(cells["rna"].obs["label"], 1)
+    cells["rna"].write_h5ad(path)
+    second = client.wait_for_run(client.submit_run(*SIDES, **filters).run_id)
+    shutil.copy(tmp_path / "original.h5ad", path)
+    assert second.version == first.version
+    for status in (first, second):
+        client.remove_run(status.run_id)
+
+
+@pytest.mark.parametrize(
+    ("cell_filter", "cause"),
+    [
+        ("absent=1", "no annotation column 'absent'"),
+        ("label=absent", "no value 'absent'"),
+        ("donor=1", "donor column"),
+        ("gaps=1", "does not allow a filter on column gaps"),
+    ],
+)
+def test_invalid_filter_is_refused_before_round_0(cluster, client, cell_filter, cause):
+    with change_policy(cluster, "rna", released_labels=("absent", "label", "donor")):
+        status = client.wait_for_run(client.submit_run(*SIDES, rna_where=cell_filter).run_id)
+    assert (status.state, status.rounds) == ("refused", 0)
+    assert cause in status.reason
+    client.remove_run(status.run_id)
 
 
 def test_researcher_removal_deletes_the_releases(cluster, client):

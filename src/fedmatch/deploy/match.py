@@ -115,7 +115,7 @@ def _check_names(
 ) -> tuple[tuple[str, ...], list[tuple[Side, str]]]:
     """Check all names before the long preparation. Return the linked genes and each label column with its side."""
     from fedmatch.datasets.inspection import read_source_names
-    from fedmatch.releases.aggregation import find_gene_indices
+    from fedmatch.releases.genes import find_gene_indices
 
     names = {side: read_source_names(paths[side], options[side], label_columns) for side in SIDES}
     markers, genes = names["protein"].features, names["rna"].features

@@ -12,7 +12,6 @@ from typing import Annotated, Literal
 import msgspec
 
 from fedmatch.protocol.records import MAX_ROUND_COUNT, Digest, Name, Outcome, RunId, RunRecord, Signed
-from fedmatch.protocol.releases import ReleaseContent
 from fedmatch.protocol.spec import ALGORITHM_VERSION, Parameters, RoundReport, Side
 
 MAX_MESSAGE_BYTES = 128 << 20
@@ -146,11 +145,21 @@ class Merged(Message, frozen=True):
     record: RunRecord
 
 
-# Releases: a server calls the sending site, then the receiving site.
+# Releases: a server calls the receiving site, the sending site, and the receiving site again. The fields that default
+# to None are absent if the server has version 1, which the site then answers with the name of the node to upgrade.
+
+
+class GetReleaseKey(Message, frozen=True):
+    signed_release: Signed
+
+
+class ReleaseKey(Message, frozen=True):
+    signed_key: Signed
 
 
 class ComputeRelease(Message, frozen=True):
     signed_release: Signed
+    signed_key: Signed | None = None
 
 
 class ReleasePending(Message, frozen=True):
@@ -161,7 +170,9 @@ class Release(Message, frozen=True):
     """The sender's reply to `ComputeRelease`, and the request to the receiver."""
 
     signed_release: Signed
-    content: ReleaseContent
+    ciphertext: bytes = b""
+    """A `ReleaseContent`; see `fedmatch.pki.encryption`."""
+    signature: Signed | None = None
 
 
 class ReleaseStored(Message, frozen=True):
@@ -302,8 +313,10 @@ class Scanned(Message, frozen=True):
 
 RunMessage = Open | Step | Accept | Finish | Merge
 RunReply = Opened | StepOutput | Accepted | Finished | Merged | Rejected
-ServerToSite = RunMessage | ComputeRelease | Release | Close | Pull | Page | RecordsChanged | ServerStatus
-SiteToServer = RunReply | ReleasePending | Release | ReleaseStored | Pull | Page | RecordsChanged | Catalog | SiteStatus
+ReleaseMessage = GetReleaseKey | ComputeRelease | Release
+ReleaseReply = ReleaseKey | ReleasePending | Release | ReleaseStored
+ServerToSite = RunMessage | ReleaseMessage | Close | Pull | Page | RecordsChanged | ServerStatus
+SiteToServer = RunReply | ReleaseReply | Pull | Page | RecordsChanged | Catalog | SiteStatus
 ServerToShard = Solve | ServerStatus
 ShardToServer = Solved | ShardStatus
 LeadToShard = LoadProblem | Scan

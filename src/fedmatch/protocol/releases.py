@@ -7,6 +7,7 @@ import msgspec
 from fedmatch.errors import InputError
 from fedmatch.protocol.records import Digest, RunId, Signed
 from fedmatch.protocol.spec import Side
+from fedmatch.protocol.versions import compute_digest
 
 MAX_GENE_COUNT = 100
 """Keeps the release of 500,000 pairs within the message size limit."""
@@ -34,11 +35,16 @@ class ReleaseRequest(msgspec.Struct, frozen=True, tag="release"):
         if not 1 <= len(self.names) <= MAX_GENE_COUNT:
             raise ValueError(f"a release names 1 to {MAX_GENE_COUNT} genes, got {len(self.names)}")
 
+    @property
+    def digest(self) -> str:
+        return compute_digest(msgspec.msgpack.encode(self))
+
 
 class ReleaseContent(msgspec.Struct, frozen=True, tag=True):
+    """The plaintext of a release."""
+
     arrays: bytes
-    """Labels: `labels` (int32[pair], an index into `label_names`, -1 if suppressed) and `shares` (uint8[pair], in
-    percent). Genes: `values` (float16[pair, gene], NaN if suppressed)."""
+    """The module of each kind in `fedmatch.releases` describes its arrays."""
     label_names: tuple[str, ...] = ()
 
 

@@ -1,1 +1,1 @@
-"""Values that one site of a succeeded run sends to the other."""
+"""Values that one site of a succeeded run sends to the other. `kinds.KINDS` has the module of each kind."""

@@ -1,56 +1,29 @@
 """The exported fields of a stored result and of the releases that the site has received. They stay at the site."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Container, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import cached_property
-from typing import Any, NamedTuple, Protocol
+from typing import Any
 
 import msgspec
 import numpy as np
 import pandas as pd
 
-from fedmatch.arrays import Array, decode_arrays
+from fedmatch.arrays import Array
 from fedmatch.errors import InputError
-from fedmatch.protocol.releases import MAX_GENE_COUNT, ReleaseContent, ReleaseRequest
-from fedmatch.releases.transfer import assign_labels, impute_genes
+from fedmatch.releases.interfaces import ReceivedRelease, ReceiverCells, Tile
+from fedmatch.releases.kinds import apply_releases
 from fedmatch.results.encoding import CELL_PREFIX, METACELL_PREFIX
 from fedmatch.results.stored import STATUS_NAMES, StoredResult
 from fedmatch.system import get_default_thread_count
 
-_TILE_BYTES = 2**26
 
-
-class Tile(NamedTuple):
-    """A rectangle of the imputed values: float32[cell, gene]."""
-
-    rows: slice
-    columns: slice
-    values: Array
-
-
-class ReceivedRelease(Protocol):
-    @property
-    def request(self) -> ReleaseRequest: ...
-    @property
-    def content(self) -> ReleaseContent: ...
-
-
-def _select_labels(releases: Sequence[ReceivedRelease], column: str | None) -> ReceivedRelease | None:
-    """Return the label release of `column`, or by default the newest."""
-    columns = {release.request.names[0]: release for release in releases if release.request.kind == "labels"}
-    if column is not None and column not in columns:
-        raise InputError(f"this site has received no labels of column {column!r}; it has: {list(columns)}")
-    return next(iter(columns.values()), None) if column is None else columns[column]
-
-
-def _collect_genes(releases: Sequence[ReceivedRelease]) -> dict[str, Array]:
-    """Return each received gene's value for each pair. A slash would nest groups in an h5ad file."""
-    genes: dict[str, Array] = {}
-    for release in reversed(releases):
-        if release.request.kind == "genes":
-            names = (name.replace("/", "_") for name in release.request.names)
-            genes.update(zip(names, decode_arrays(release.content.arrays)["values"].T, strict=True))
-    return genes
+def _choose_field_name(column: str, taken_names: Container[str]) -> str:
+    """Return a name for the labels of `column` that is free, also with `_score`. A slash would nest h5ad groups."""
+    name = f"match_label_{column.replace('/', '_')}"
+    while name in taken_names or f"{name}_score" in taken_names:
+        name += "_"
+    return name
 
 
 class ResultFields:
@@ -60,8 +33,6 @@ class ResultFields:
         """`releases` are ordered newest first."""
         self._result = result
         record, dataset, cells = result.record, result.dataset, result.arrays
-        self._genes = _collect_genes(releases)
-        self.imputed_names = list(self._genes)
         indices = np.empty(dataset.cell_count, np.intp)
         indices[dataset.cell_order] = np.arange(dataset.cell_count)
         indices = result.drop_withdrawn_rows(indices)
@@ -91,11 +62,27 @@ class ResultFields:
         }
         if record.warning:
             self.description["warning"] = record.warning
-        if release := _select_labels(releases, label_column):
-            labels, label_scores = assign_labels(release.content, pairs, scores)
-            self.columns["match_label"] = pd.Categorical.from_codes(labels, release.content.label_names)
-            self.columns["match_label_score"] = label_scores
-            self.description["label_column"] = release.request.names[0]
+        receiver = ReceiverCells(pairs, scores, self.columns["match_metacell"], lambda: self.embedding)
+        self._released = apply_releases(releases, receiver)
+        self.imputed_names = self._released.imputed_names
+        self._add_labels(label_column)
+
+    def _add_labels(self, label_column: str | None) -> None:
+        """`match_label` is `label_column`, or by default the newest one. Every column also has its own fields."""
+        labels = self._released.labels
+        if label_column is not None and label_column not in labels:
+            raise InputError(f"this site has received no labels of column {label_column!r}; it has: {list(labels)}")
+        if not labels:
+            return
+        default_column = self.description["label_column"] = label_column or next(iter(labels))
+        fields = {
+            column: (pd.Categorical.from_codes(item.codes, item.names), item.scores) for column, item in labels.items()
+        }
+        self.columns["match_label"], self.columns["match_label_score"] = fields[default_column]
+        for column in sorted(labels):
+            if not labels[column].is_version_1:
+                name = _choose_field_name(column, self.columns)
+                self.columns[name], self.columns[f"{name}_score"] = fields[column]
 
     @cached_property
     def embedding(self) -> Array:
@@ -103,9 +90,5 @@ class ResultFields:
             return self._result.drop_withdrawn_rows(self._result.embed_cells(executor))
 
     def generate_imputed_tiles(self) -> Iterator[Tile]:
-        """Yield tiles that cover the matrix of cells by `imputed_names` once, each of about `_TILE_BYTES` at most."""
-        pairs, metacells = self.columns["match_pair"], self.columns["match_metacell"]
-        genes, width = list(self._genes.values()), min(max(_TILE_BYTES // (4 * len(pairs)), 1), MAX_GENE_COUNT)
-        for start in range(0, len(genes), width):
-            values = impute_genes(np.column_stack(genes[start : start + width]), pairs, metacells, self.embedding)
-            yield Tile(slice(0, len(pairs)), slice(start, start + values.shape[1]), values)
+        """Yield tiles that cover the matrix of cells by `imputed_names` once, each of a few megabytes."""
+        return self._released.generate_imputed_tiles()

@@ -1,4 +1,4 @@
-"""Relays a release from one site of a run to the other. Its content exists here only in memory, during one request."""
+"""Relays a release from one site of a run to the other. The server sees only its ciphertext."""
 
 from fedmatch.errors import UnavailableError
 from fedmatch.protocol import api, messages
@@ -8,16 +8,20 @@ from fedmatch.server.sites import SiteRegistry
 
 
 async def relay_release(sites: SiteRegistry, record: RunRecord, signed_release: Signed) -> api.ReleaseStatus:
-    """Ask the sender for the release and, if it is ready, deliver it. The sites verify the request."""
+    """Pass the receiver's key to the sender and, if the release is ready, deliver it. The sites verify everything."""
     sender = record.request.get_site(decode_release_request(signed_release).sender)
     receiver = record.request.get_partner(sender)
     for site in (sender, receiver):
         if sites.get_status(site) is None:
             raise UnavailableError(f"site {site} is not connected to this server")
+        sites.check_version(site)
     sender_connection, receiver_connection = sites.links[sender].connection, sites.links[receiver].connection
-    site, reply = sender, await sender_connection.call(messages.ComputeRelease(signed_release))
-    if isinstance(reply, messages.Release):
-        site, reply = receiver, await receiver_connection.call(messages.Release(signed_release, reply.content))
+    site, reply = receiver, await receiver_connection.call(messages.GetReleaseKey(signed_release))
+    if isinstance(reply, messages.ReleaseKey):
+        site, reply = sender, await sender_connection.call(messages.ComputeRelease(signed_release, reply.signed_key))
+        if isinstance(reply, messages.Release):
+            release = messages.Release(signed_release, reply.ciphertext, reply.signature)
+            site, reply = receiver, await receiver_connection.call(release)
     match reply:
         case messages.ReleaseStored() if site == receiver:
             return api.ReleaseStatus("delivered", sender, receiver, 1.0)

@@ -4,12 +4,15 @@ from concurrent.futures import Executor
 
 from fedmatch.arrays import decode_arrays, encode_arrays
 from fedmatch.datasets.prepared import PreparedDataset
+from fedmatch.method.site.dataset import Selection
 from fedmatch.method.site.model import SiteModel, finish_round
 from fedmatch.protocol.spec import Spec
 
 
-def create_model(dataset: PreparedDataset, spec: Spec, executor: Executor | None) -> SiteModel:
-    return SiteModel(dataset, dataset.side, spec, executor)
+def create_model(
+    dataset: PreparedDataset, spec: Spec, executor: Executor | None, selection: Selection | None
+) -> SiteModel:
+    return SiteModel(dataset, dataset.side, spec, executor, selection)
 
 
 class EncodedRound:

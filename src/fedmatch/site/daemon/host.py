@@ -8,6 +8,8 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from fedmatch.arrays import decode_arrays
+from fedmatch.datasets.prepared import PreparedDataset
+from fedmatch.method.site.dataset import Selection
 from fedmatch.method.site.model import SiteModel
 from fedmatch.pki.signatures import SignatureError
 from fedmatch.protocol import instructions, messages
@@ -18,6 +20,7 @@ from fedmatch.protocol.spec import ALGORITHM_VERSION
 from fedmatch.site.daemon.computation import EncodedRound, create_model
 from fedmatch.site.daemon.registry import DatasetRegistry
 from fedmatch.site.daemon.replays import ReplayQueue
+from fedmatch.site.daemon.selection import SelectionResolver
 from fedmatch.site.governance.egress import Egress
 from fedmatch.site.storage.replays import find_replay_obstacle
 from fedmatch.site.storage.runs import RunStorage
@@ -48,6 +51,8 @@ class SiteHost:
     """Called when a record gains what every server has to learn: a request, an addition or an outcome."""
     cell_executor: Executor | None = None
     """Shared by the passes over cells of all runs, so that the first one to start ends first."""
+    selections: SelectionResolver | None = None
+    """Needed only for runs with a filter."""
     replays: ReplayQueue = field(default_factory=ReplayQueue)
     disk_timer: OperationTimer = field(default_factory=OperationTimer)
 
@@ -81,7 +86,7 @@ class SiteHost:
                 self.replays.remove_run(run_id)
 
     def handle_message(self, context: RunContext, message: messages.RunMessage, server: str) -> messages.SiteToServer:
-        """Run the state machine on `message` and return the reply, released for `server`."""
+        """Run the state machine on `message` and return the reply, authorized for `server`."""
         try:
             if not isinstance(message, messages.Step):
                 self.verifier.verify_record(message.record, self.site)
@@ -92,7 +97,7 @@ class SiteHost:
                     with self.disk_timer.track_operation():
                         self._discard_files_of_ended_run(context.participant.record.run_id)
             with self.disk_timer.track_operation():
-                return self.egress.release_message(reply, server, context.participant.record)
+                return self.egress.authorize_message(reply, server, context.participant.record)
         except RejectionError as error:
             rejection = messages.Rejected(error.kind, str(error))
         except (SignatureError, LedgerError) as error:
@@ -100,7 +105,7 @@ class SiteHost:
         except OSError as error:
             _LOGGER.error("%s", error, extra={"run_id": context.participant.record.run_id})
             rejection = messages.Rejected("unavailable", f"a disk operation failed: {error.strerror}")
-        return self.egress.release_message(rejection, server)
+        return self.egress.authorize_message(rejection, server)
 
     def _run_procedure(self, context: RunContext, procedure: instructions.Procedure[messages.RunReply]) -> Any:
         resume: Callable[[Any], instructions.Instruction] = procedure.send
@@ -150,13 +155,21 @@ class SiteHost:
                 self.verifier.verify_signed(record.signed_request, require_current=True)
             except SignatureError as error:
                 raise RejectionError("refused", str(error)) from error
-        self.registry.authorize_run(record.request)
+        self._get_selection(record, self.registry.authorize_run(record.request))
+
+    def _get_selection(self, record: RunRecord, dataset: PreparedDataset) -> Selection | None:
+        if (cell_filter := record.request.spec.get_filter(record.request.get_side(self.site))) is None:
+            return None
+        assert self.selections is not None
+        return self.selections.resolve_filter(dataset, cell_filter)
 
     def _get_model(self, context: RunContext, record: RunRecord) -> SiteModel:
         if context.model is None:
             self._check_request(record)
             dataset = self.registry.authorize_run(record.request)
-            context.model = create_model(dataset, record.request.spec, self.cell_executor)
+            context.model = create_model(
+                dataset, record.request.spec, self.cell_executor, self._get_selection(record, dataset)
+            )
         return context.model
 
     def _write_result(self, context: RunContext, record: RunRecord, checkpoint: instructions.Checkpoint) -> None:

@@ -1,7 +1,7 @@
-"""Computes one release in a process of its own, so that file readers hold neither the site's memory nor its GIL.
+"""Runs one job that reads a source, so that the file readers hold neither the serving site's memory nor its GIL.
 
-The site's directory is the argument and the `ReleaseRequest` is on standard input. Standard output gets lines with the
-completed fraction, an empty line, and then a `ReleaseContent` or a `Rejected`.
+The arguments are the site's directory and the niceness, and the `Job` is on standard input. Standard output gets lines
+with the completed fraction, an empty line, and then the `JobResult`.
 """
 
 import os
@@ -10,41 +10,48 @@ from pathlib import Path
 
 import msgspec
 
+from fedmatch.datasets.verified import DamagedDatasetError
 from fedmatch.errors import FedmatchError, UnavailableError
 from fedmatch.protocol.messages import Rejected
-from fedmatch.protocol.releases import ReleaseContent, ReleaseRequest
-from fedmatch.releases.aggregation import Aggregator, ReleaseError
-from fedmatch.site.storage.layout import load_layout
-from fedmatch.site.storage.results import load_stored_result
-from fedmatch.site.storage.sources import open_verified_source
+from fedmatch.releases.interfaces import ReleaseError
+from fedmatch.releases.kinds import KINDS
+from fedmatch.site.daemon.release_jobs import FilterJob, Job, JobResult
+from fedmatch.site.storage.datasets import open_dataset
+from fedmatch.site.storage.layout import SiteLayout, load_layout
+from fedmatch.site.storage.results import read_record, read_stored_result
+from fedmatch.site.storage.sender import DatasetSender
 
-_NICENESS = 10
 
-
-def _print_progress(fraction: float) -> None:
+def _print_progress(stage: str, fraction: float) -> None:
     print(fraction, flush=True)
 
 
-def _compute_release(directory: Path, request: ReleaseRequest) -> ReleaseContent | Rejected:
+def _run_job(layout: SiteLayout, job: Job) -> JobResult:
+    dataset = open_dataset(layout, job.dataset_digest)
+    sender = DatasetSender(layout, dataset, _print_progress)
+    if isinstance(job, FilterJob):
+        sender.freeze_filter(job.cell_filter)
+        return None
+    pair_metacells = read_stored_result(layout, read_record(layout, job.request.run_id), dataset).get_pair_metacells()
+    return KINDS[job.request.kind].compute_release(job.request, sender, dataset, pair_metacells)
+
+
+def _report_errors(directory: Path, job: Job) -> JobResult:
     try:
-        layout, half = load_layout(directory), load_stored_result(directory, request.run_id)
-        with open_verified_source(layout, half.dataset, lambda _, fraction: _print_progress(fraction / 2)) as source:
-            return Aggregator(half.dataset, source).compute_release(
-                request.kind,
-                request.names,
-                half.get_pair_metacells(),
-                lambda fraction: _print_progress((1 + fraction) / 2),
-            )
+        return _run_job(load_layout(directory), job)
     except ReleaseError as error:
         return Rejected("failed", str(error))
-    except UnavailableError as error:
-        return Rejected("unavailable", str(error))
-    except FedmatchError as error:
-        print(f"cannot compute a release of run {request.run_id}: {error}", file=sys.stderr)
+    except (FedmatchError, OSError) as error:
+        print(f"cannot read dataset {job.dataset_digest} for a release or a filter: {error}", file=sys.stderr)
+        if isinstance(error, UnavailableError | DamagedDatasetError | OSError):
+            return Rejected(
+                "unavailable", "the source, the dataset or the result cannot be read now; see the site's log"
+            )
         return Rejected("failed", "the source file is unreadable or differs from the prepared one; see the site's log")
 
 
 if __name__ == "__main__":
-    os.nice(_NICENESS)
-    result = _compute_release(Path(sys.argv[1]), msgspec.msgpack.decode(sys.stdin.buffer.read(), type=ReleaseRequest))
+    os.nice(int(sys.argv[2]))
+    result = _report_errors(Path(sys.argv[1]), msgspec.msgpack.decode(sys.stdin.buffer.read(), type=Job))
     sys.stdout.buffer.write(b"\n" + msgspec.msgpack.encode(result))
+    sys.stdout.buffer.flush()

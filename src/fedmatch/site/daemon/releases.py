@@ -2,56 +2,52 @@
 
 import asyncio
 import logging
-import sys
-from contextlib import suppress
-from dataclasses import dataclass, field
+from collections import OrderedDict
 
 import msgspec
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
-from fedmatch.arrays import decode_arrays
 from fedmatch.errors import InputError, PolicyError, UnavailableError
+from fedmatch.pki.encryption import StaleKeyError, decrypt_message, sign_recipient_key, verify_recipient_key
 from fedmatch.pki.identity import Identity
 from fedmatch.pki.signatures import SignatureError
 from fedmatch.protocol import messages
 from fedmatch.protocol.instructions import RejectionError
 from fedmatch.protocol.records import RunRecord, Signed
 from fedmatch.protocol.releases import ReleaseContent, ReleaseRequest, decode_release_request
+from fedmatch.releases.kinds import KINDS, validate_content
 from fedmatch.site.daemon.host import SiteHost
-from fedmatch.site.governance.egress import check_release_shape
+from fedmatch.site.daemon.release_jobs import JobQueues, QueueKey, ReleaseJob
+from fedmatch.site.governance.egress import PlainRelease
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.releases import write_release
 
 _LOGGER = logging.getLogger(__name__)
-_WAIT_SECONDS = 1.0
-_MAX_JOB_COUNT = 16
-_RETENTION_SECONDS = 60.0
-"""How long a computed release waits for its client's next request."""
-
-
-@dataclass
-class _Job:
-    task: asyncio.Task[ReleaseContent | messages.Rejected] = field(init=False)
-    progress: float = 0.0
+_MAX_KEY_COUNT = 1024
 
 
 class ReleaseHandler:
-    """Computes one release at a time, in a low-priority process, outside the queue of the runs."""
+    def __init__(self, layout: SiteLayout, host: SiteHost, jobs: JobQueues) -> None:
+        self._layout, self._host, self._jobs = layout, host, jobs
+        self._private_keys: OrderedDict[ReleaseRequest, X25519PrivateKey] = OrderedDict()
+        """Each decrypts one delivery, so a server cannot replace labels by replaying those from before an edit."""
 
-    def __init__(self, layout: SiteLayout, host: SiteHost) -> None:
-        self._layout, self._host = layout, host
-        self._jobs: dict[ReleaseRequest, _Job] = {}
-        self._worker_lock = asyncio.Lock()
-
-    async def handle_message(
-        self, message: messages.ComputeRelease | messages.Release, server: str
-    ) -> messages.SiteToServer:
+    async def handle_message(self, message: messages.ReleaseMessage, server: str) -> messages.SiteToServer:
         reply: messages.SiteToServer
         try:
-            if isinstance(message, messages.ComputeRelease):
-                return await self._send_release(message.signed_release, server)
-            reply = await asyncio.to_thread(self._store_release, message)
+            match message:
+                case messages.GetReleaseKey():
+                    reply = await self._create_key(message.signed_release)
+                case messages.ComputeRelease(signed_release, Signed() as signed_key):
+                    return await self._send_release(signed_release, signed_key, server)
+                case messages.Release(signed_release, ciphertext, Signed() as signature):
+                    reply = await self._receive_release(signed_release, ciphertext, signature)
+                case _:
+                    reply = messages.Rejected("unavailable", messages.describe_upgrade(f"server {server}"))
         except RejectionError as error:
             reply = messages.Rejected(error.kind, str(error))
+        except StaleKeyError as error:
+            reply = messages.Rejected("busy", str(error))
         except (PolicyError, SignatureError) as error:
             reply = messages.Rejected("refused", str(error))
         except (msgspec.DecodeError, ValueError):
@@ -61,7 +57,7 @@ class ReleaseHandler:
         except (OSError, InputError) as error:
             _LOGGER.error("cannot handle a release: %s", error)
             reply = messages.Rejected("unavailable", "a disk operation failed")
-        return self._host.egress.release_message(reply, server)
+        return self._host.egress.authorize_message(reply, server)
 
     def _verify_request(self, signed_release: Signed, *, is_sender: bool) -> tuple[ReleaseRequest, RunRecord]:
         signer = self._host.verifier.verify_signed(signed_release, require_current=True)
@@ -81,58 +77,46 @@ class ReleaseHandler:
             raise RejectionError("failed", f"this site is not the release's {'sender' if is_sender else 'receiver'}")
         return request, record
 
-    def _authorize_request(self, signed_release: Signed) -> tuple[ReleaseRequest, RunRecord]:
+    def _get_partner(self, record: RunRecord) -> Identity:
+        return Identity(record.request.get_partner(self._host.site), "site")
+
+    def _authorize_request(self, signed_release: Signed, signed_key: Signed) -> tuple[ReleaseJob, RunRecord]:
         request, record = self._verify_request(signed_release, is_sender=True)
-        self._host.egress.authorize_release(request, record)
-        return request, record
+        dataset = self._host.egress.authorize_release(request, record)
+        verify_recipient_key(self._layout.directory, signed_key, self._get_partner(record), request.digest)
+        return ReleaseJob(dataset.digest, request), record
 
-    async def _send_release(self, signed_release: Signed, server: str) -> messages.SiteToServer:
-        request, record = await asyncio.to_thread(self._authorize_request, signed_release)
-        job = self._jobs.get(request) or self._start_job(request)
-        await asyncio.wait([job.task], timeout=_WAIT_SECONDS)
-        if not job.task.done():
-            return self._host.egress.release_message(messages.ReleasePending(job.progress), server)
-        self._forget_job(request, job)
-        result = job.task.result()
-        reply = messages.Release(signed_release, result) if isinstance(result, ReleaseContent) else result
-        return await asyncio.to_thread(self._host.egress.release_message, reply, server, record)
+    async def _send_release(self, signed_release: Signed, signed_key: Signed, server: str) -> messages.SiteToServer:
+        job, record = await asyncio.to_thread(self._authorize_request, signed_release, signed_key)
+        kind = job.request.kind
+        result = await self._jobs.poll_job(job, QueueKey(kind, KINDS[kind].is_large(job.request)))
+        assert result is not None
+        reply = PlainRelease(signed_release, signed_key, result) if isinstance(result, ReleaseContent) else result
+        return await asyncio.to_thread(self._host.egress.authorize_message, reply, server, record)
 
-    def _start_job(self, request: ReleaseRequest) -> _Job:
-        if len(self._jobs) >= _MAX_JOB_COUNT:
-            raise RejectionError("busy", f"{_MAX_JOB_COUNT} releases are queued")
-        job = self._jobs[request] = _Job()
-        job.task = asyncio.create_task(self._run_worker(request, job))
-        loop = asyncio.get_running_loop()
-        job.task.add_done_callback(lambda _: loop.call_later(_RETENTION_SECONDS, self._forget_job, request, job))
-        return job
+    async def _create_key(self, signed_release: Signed) -> messages.ReleaseKey:
+        request, _ = await asyncio.to_thread(self._verify_request, signed_release, is_sender=False)
+        key = self._private_keys.setdefault(request, X25519PrivateKey.generate())
+        if len(self._private_keys) > _MAX_KEY_COUNT:
+            self._private_keys.popitem(last=False)
+        return messages.ReleaseKey(
+            await asyncio.to_thread(sign_recipient_key, self._layout.directory, key, request.digest)
+        )
 
-    def _forget_job(self, request: ReleaseRequest, job: _Job) -> None:
-        if self._jobs.get(request) is job:
-            del self._jobs[request]
+    async def _receive_release(
+        self, signed_release: Signed, ciphertext: bytes, signature: Signed
+    ) -> messages.ReleaseStored:
+        request, record = await asyncio.to_thread(self._verify_request, signed_release, is_sender=False)
+        key, sender = self._private_keys.pop(request, None), self._get_partner(record)
+        plaintext = await asyncio.to_thread(
+            decrypt_message, self._layout.directory, ciphertext, signature, key, sender, request.digest
+        )
+        await asyncio.to_thread(self._store_release, request, record, plaintext)
+        return messages.ReleaseStored()
 
-    async def _run_worker(self, request: ReleaseRequest, job: _Job) -> ReleaseContent | messages.Rejected:
-        command = (sys.executable, "-P", "-m", "fedmatch.site.daemon.release_worker", str(self._layout.directory))
-        async with self._worker_lock:
-            pipe = asyncio.subprocess.PIPE
-            worker = await asyncio.create_subprocess_exec(*command, stdin=pipe, stdout=pipe)
-            assert worker.stdin and worker.stdout
-            try:
-                worker.stdin.write(msgspec.msgpack.encode(request))
-                worker.stdin.close()
-                while line := (await worker.stdout.readline()).strip():
-                    job.progress = float(line)
-                data = await worker.stdout.read()
-                if await worker.wait():
-                    return messages.Rejected("unavailable", f"the release worker exited with code {worker.returncode}")
-            finally:
-                with suppress(ProcessLookupError):
-                    worker.kill()
-        return msgspec.msgpack.decode(data, type=ReleaseContent | messages.Rejected)
-
-    def _store_release(self, release: messages.Release) -> messages.ReleaseStored:
-        request, record = self._verify_request(release.signed_release, is_sender=False)
-        check_release_shape(request, record, decode_arrays(release.content.arrays), release.content.label_names)
-        write_release(self._layout, request, release.content)
+    def _store_release(self, request: ReleaseRequest, record: RunRecord, plaintext: bytes) -> None:
+        content = msgspec.msgpack.decode(plaintext, type=ReleaseContent)
+        validate_content(request, content, record)
+        write_release(self._layout, request, content)
         # A removal that overlapped the write has missed the new files.
         self._host.storage.discard_obsolete_files(self._host.ledger.read_record(record.run_id) or record)
-        return messages.ReleaseStored()

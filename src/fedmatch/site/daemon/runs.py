@@ -66,7 +66,7 @@ class RunQueue:
         server = connection.peer.name
         run = self._admit_message(connection, message)
         if isinstance(run, messages.Rejected):
-            return self._host.egress.release_message(run, server)
+            return self._host.egress.authorize_message(run, server)
         run.request_count += 1
         try:
             async with run.lock:

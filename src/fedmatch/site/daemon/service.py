@@ -18,8 +18,10 @@ from fedmatch.protocol import messages
 from fedmatch.protocol.records import RunRecord
 from fedmatch.site.daemon.host import SiteHost
 from fedmatch.site.daemon.registry import DatasetRegistry
+from fedmatch.site.daemon.release_jobs import JobQueues
 from fedmatch.site.daemon.releases import ReleaseHandler
 from fedmatch.site.daemon.runs import RunQueue
+from fedmatch.site.daemon.selection import SelectionResolver
 from fedmatch.site.governance.audit import AuditLog
 from fedmatch.site.governance.egress import Egress
 from fedmatch.site.storage.catalog import remove_scratch_directories
@@ -67,17 +69,19 @@ class _Site:
         site = read_identity(layout.directory).name
         registry = DatasetRegistry(layout, site, thread_count)
         self._audit_log = AuditLog(layout)
+        jobs = JobQueues(layout.directory)
         self._host = SiteHost(
             site,
             ledger,
             RunStorage(layout),
             registry,
-            Egress(site, registry, self._audit_log),
+            Egress(layout.directory, site, registry, self._audit_log),
             RecordVerifier(layout.directory),
             on_announcement=lambda: self._call_on_loop(self._mark_records_changed),
             cell_executor=ThreadPoolExecutor(thread_count),
+            selections=SelectionResolver(layout, jobs),
         )
-        self._releases = ReleaseHandler(layout, self._host)
+        self._releases = ReleaseHandler(layout, self._host, jobs)
         self._queue = RunQueue(self._host, thread_count)
         ledger.on_quarantine = lambda: self._call_on_loop(self._restart_catch_up)
 
@@ -115,7 +119,7 @@ class _Site:
         )
 
     def _notify_server(self, link: _ServerLink, message: messages.SiteToServer) -> None:
-        link.connection.notify(self._host.egress.release_message(message, link.connection.peer.name))
+        link.connection.notify(self._host.egress.authorize_message(message, link.connection.peer.name))
 
     async def _call_disk(self, function: Callable[..., _Result], *arguments: Any) -> _Result:
         with self._host.disk_timer.track_operation():
@@ -176,7 +180,7 @@ class _Site:
         if link.sent_catalog == catalog:
             return
         try:
-            message = await self._call_disk(self._host.egress.release_message, catalog, link.connection.peer.name)
+            message = await self._call_disk(self._host.egress.authorize_message, catalog, link.connection.peer.name)
         except OSError as error:
             _LOGGER.error("cannot publish the catalog, because the audit log is not writable: %s", error)
         else:
@@ -213,8 +217,8 @@ class _Site:
                 link.puller.request_pull()
             case messages.Pull():
                 page = await self._call_disk(self._host.ledger.read_page, message.cursor, self._host.site)
-                return self._host.egress.release_message(page, link.connection.peer.name)
-            case messages.ComputeRelease() | messages.Release():
+                return self._host.egress.authorize_message(page, link.connection.peer.name)
+            case messages.GetReleaseKey() | messages.ComputeRelease() | messages.Release():
                 return await self._releases.handle_message(message, link.connection.peer.name)
             case messages.Page():
                 link.connection.close("Page is not a request", logging.WARNING)

@@ -16,13 +16,13 @@ from fedmatch.protocol.instructions import RejectionError
 from fedmatch.protocol.records import Commit, RunRecord, RunRequest, Signed
 from fedmatch.protocol.releases import ReleaseKind, create_release_request
 from fedmatch.protocol.spec import MAX_LINK_COUNT, SIDES, Link, Parameters, RoundReport, Side, Spec
-from fedmatch.releases.aggregation import Aggregator
+from fedmatch.releases.kinds import KINDS
 from fedmatch.site.daemon.registry import DatasetRegistry
 from fedmatch.site.governance.audit import AuditEntry
 from fedmatch.site.governance.egress import Egress
 from fedmatch.site.storage.catalog import ReportProgress, list_registrations
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.site.storage.sources import open_verified_source
+from fedmatch.site.storage.sender import DatasetSender
 
 _SERVER = "the server"
 _VERSION = "0" * 64
@@ -84,24 +84,24 @@ def simulate_run(
     sites = (site, partner) if info.side == "protein" else (partner, site)
     record = RunRecord(_wrap_statement(RunRequest("dry run", researcher, *sites, spec)), submitted_at=0.0)
     requests = [create_release_request(record.run_id, _VERSION, info.side, kind, names) for kind, names in releases]
-    egress = Egress(site, registry, log)
+    egress = Egress(layout.directory, site, registry, log)
 
     def send_output(output: messages.StepOutput) -> None:
-        egress.release_message(output, _SERVER, record)
+        egress.authorize_message(output, _SERVER, record)
         report_progress("Matching", output.position.round_index / (output.position.round_index + 4))
 
     try:
         dataset = registry.authorize_run(record.request)
         for request in requests:
             egress.authorize_release(request, record)
-        egress.release_message(registry.get_catalog(), _SERVER)
+        egress.authorize_message(registry.get_catalog(), _SERVER)
         reports, pair_metacells = _run_rounds(dataset, record, send_output)
         report_progress("Matching", 1.0)
         finished = replace(record, commits=tuple(Commit(_VERSION, report) for report in reports))
+        sender = DatasetSender(layout, dataset, report_progress, is_dry_run=True)
         for request in requests:
-            with open_verified_source(layout, dataset, report_progress) as source:
-                content = Aggregator(dataset, source).compute_release(request.kind, request.names, pair_metacells)
-            egress.release_message(messages.Release(_wrap_statement(request), content), _SERVER, finished)
+            content = KINDS[request.kind].compute_release(request, sender, dataset, pair_metacells)
+            egress.audit_release(request, content, _SERVER, finished)
     except RejectionError as error:
         raise PolicyError(f"the site would not take part: {error}") from error
     return log.entries

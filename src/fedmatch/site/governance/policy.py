@@ -68,10 +68,18 @@ class Rules(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         check_allowed(self.researchers, request.researcher, "researcher")
         check_allowed(self.partners, request.get_partner(site), "partner")
         side = request.get_side(site)
+        if cell_filter := request.spec.get_filter(side):
+            check_allowed(self.released_labels, cell_filter.column, "a filter on column")
         for link in request.spec.links:
             for feature in link.get_features(side):
                 if not self._is_freely_linkable(side, feature):
                     self._check_built_in_link(side, request.spec.links, link, feature)
+
+    def check_column(self, column: str) -> None:
+        check_allowed(self.released_labels, column, "the release of column")
+
+    def check_gene(self, gene: str) -> None:
+        check_allowed(self.released_genes, gene, "the release of gene")
 
     def _is_freely_linkable(self, side: Side, feature: str) -> bool:
         """A linked gene leaves as a released one does, so the wildcard covers only the genes that may be released."""

@@ -16,6 +16,7 @@ from fedmatch.pki.identity import validate_name
 from fedmatch.protocol.messages import DatasetInfo
 from fedmatch.protocol.spec import Side
 from fedmatch.site.storage.datasets import lock_datasets, stage_dataset
+from fedmatch.site.storage.fingerprints import compute_fingerprint, mark_verified
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.scratch import create_scratch_directory, remove_scratch_directories  # noqa: F401
 from fedmatch.site.storage.suppression import check_no_withdrawn_cells, exclude_withdrawn_donors
@@ -166,6 +167,7 @@ def register_dataset(
     from fedmatch.datasets.preparation.prepare import prepare_dataset
 
     validate_name(name)
+    fingerprint = compute_fingerprint(Path(source), options.source) if isinstance(source, str) else None
     with create_scratch_directory(layout) as scratch_directory:
         path = materialize_source(source, scratch_directory, thread_count)
         options = exclude_withdrawn_donors(path, options, list_withdrawals(layout))
@@ -181,6 +183,7 @@ def register_dataset(
             )
             install_copies(info.digest)
             write_registration(layout, registration)
+            mark_verified(layout, info.digest, fingerprint)
     return registration
 
 

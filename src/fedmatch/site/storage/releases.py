@@ -1,12 +1,14 @@
 """The releases that a site has received. They cannot be recomputed without the sender, so each is also mirrored."""
 
 import time
+from functools import partial
 from pathlib import Path
 
 import msgspec
 
+from fedmatch.errors import UnavailableError
 from fedmatch.protocol.releases import ReleaseContent, ReleaseRequest
-from fedmatch.protocol.versions import compute_digest
+from fedmatch.releases.interfaces import ReceivedRelease
 from fedmatch.site.storage.content import read_content, write_content
 from fedmatch.site.storage.layout import SiteLayout
 
@@ -14,6 +16,13 @@ from fedmatch.site.storage.layout import SiteLayout
 class StoredRelease(msgspec.Struct, frozen=True):
     request: ReleaseRequest
     content: ReleaseContent
+    received_at: float
+
+
+class _ReleaseHeader(msgspec.Struct, frozen=True):
+    """A `StoredRelease` without its content."""
+
+    request: ReleaseRequest
     received_at: float
 
 
@@ -25,15 +34,21 @@ def write_release(layout: SiteLayout, request: ReleaseRequest, content: ReleaseC
     """Store a release durably, replacing an earlier delivery of the same request."""
     release = StoredRelease(request, content, time.time())
     for directory in _get_directories(layout, request.run_id):
-        write_content(directory / compute_digest(msgspec.msgpack.encode(request)), release)
+        write_content(directory / request.digest, release)
 
 
-def read_releases(layout: SiteLayout, run_id: str, version: str) -> list[StoredRelease]:
+def _read_release_content(path: Path) -> ReleaseContent:
+    if (release := read_content(path, StoredRelease)) is None:
+        raise UnavailableError(f"the release {path} was removed or damaged while it was being read")
+    return release.content
+
+
+def read_releases(layout: SiteLayout, run_id: str, version: str) -> list[ReceivedRelease]:
     """Return the releases of `version` of a run from whichever copy is intact and newer, newest first."""
     paths = (path for directory in _get_directories(layout, run_id) for path in directory.glob("[0-9a-f]*"))
-    copies = filter(None, (read_content(path, StoredRelease) for path in paths))
-    releases: dict[ReleaseRequest, StoredRelease] = {}
-    for copy in sorted(copies, key=lambda copy: copy.received_at, reverse=True):
-        if copy.request.version == version:
-            releases.setdefault(copy.request, copy)
+    copies = [(header, path) for path in paths if (header := read_content(path, _ReleaseHeader))]
+    releases: dict[ReleaseRequest, ReceivedRelease] = {}
+    for header, path in sorted(copies, key=lambda copy: copy[0].received_at, reverse=True):
+        if header.request.version == version:
+            releases.setdefault(header.request, ReceivedRelease(header.request, partial(_read_release_content, path)))
     return list(releases.values())

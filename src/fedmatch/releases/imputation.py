@@ -1,27 +1,19 @@
-"""Applies received releases to a site's own cells."""
+"""Imputes each cell's genes from the values of the pairs."""
 
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 
-from fedmatch.arrays import Array, decode_arrays
+from fedmatch.arrays import Array
 from fedmatch.numerics.kernels import compile_kernel
-from fedmatch.protocol.releases import ReleaseContent
 from fedmatch.system import count_cores
 
 _LANDMARK_COUNT = 256
 _PAIR_WEIGHT = 0.25
 _MAX_SAMPLE_SIZE = 100_000
-_CELLS_PER_CHUNK = 50_000
+_CELLS_PER_CHUNK = 20_000
 _MAX_THREAD_COUNT = 8
-
-
-def assign_labels(content: ReleaseContent, pairs: Array, scores: Array) -> tuple[Array, Array]:
-    """Return each cell's index into `content.label_names`, or -1, and its confidence, or NaN."""
-    arrays = decode_arrays(content.arrays)
-    labels = np.append(arrays["labels"], np.int32(-1))[pairs]
-    shares = np.append(arrays["shares"], np.uint8(0)).astype(np.float32)[pairs] / 100
-    return labels, np.where(labels >= 0, shares * scores, np.float32("nan"))
 
 
 @compile_kernel
@@ -48,8 +40,8 @@ def _sum_groups(groups: Array, values: Array) -> Array:
     return np.stack([np.bincount(groups, column, _LANDMARK_COUNT) for column in values.T], axis=1)
 
 
-def impute_genes(pair_values: Array, pairs: Array, metacells: Array, embedding: Array) -> Array:
-    """Return float32[cell, gene]; NaN if the cell is unmatched or its pair's value is suppressed.
+def impute_genes(pair_values: Array, pairs: Array, metacells: Array, embedding: Array) -> Iterator[tuple[slice, Array]]:
+    """Yield ranges of cells with their float32[cell, gene]; NaN if a cell is unmatched or its pair has no value.
 
     A cell's pair is a noisy guess, so its value is mixed with the average over the cells nearby in `embedding`. A
     landmark stands for a range of consecutive, and therefore similar, meta-cells. See journal/release-imputation.md.
@@ -64,18 +56,18 @@ def impute_genes(pair_values: Array, pairs: Array, metacells: Array, embedding: 
     sums = _sum_groups(
         groups, np.column_stack([np.nan_to_num(pair_values[pairs[sample]]), np.ones(len(sample))])
     ).astype(np.float32)
-    imputed = np.empty((len(pairs), pair_values.shape[1]), np.float32)
 
-    def impute_chunk(start: int) -> None:
-        cells = slice(start, start + _CELLS_PER_CHUNK)
-        _average_landmarks(embedding[cells], directions, sums, imputed[cells])
+    def impute_chunk(cells: slice) -> tuple[slice, Array]:
         values = pair_values[pairs[cells]]
-        averages = np.where(np.isnan(imputed[cells]), values, imputed[cells])
-        imputed[cells] = _PAIR_WEIGHT * values + (1 - _PAIR_WEIGHT) * averages
+        averages = np.empty_like(values)
+        _average_landmarks(embedding[cells], directions, sums, averages)
+        return cells, _PAIR_WEIGHT * values + (1 - _PAIR_WEIGHT) * np.where(np.isnan(averages), values, averages)
 
-    with ThreadPoolExecutor(min(count_cores(), _MAX_THREAD_COUNT)) as executor:
-        list(executor.map(impute_chunk, range(0, len(pairs), _CELLS_PER_CHUNK)))
-    return imputed
+    starts, thread_count = range(0, len(pairs), _CELLS_PER_CHUNK), min(count_cores(), _MAX_THREAD_COUNT)
+    chunks = [slice(start, min(start + _CELLS_PER_CHUNK, len(pairs))) for start in starts]
+    with ThreadPoolExecutor(thread_count) as executor:
+        for index in range(0, len(chunks), thread_count):  # Bounds the memory if the consumer is slower.
+            yield from executor.map(impute_chunk, chunks[index : index + thread_count])
 
 
 def _normalize_rows(rows: Array) -> Array:

@@ -1,0 +1,104 @@
+"""What a kind of release implements, and what the sending and the receiving site provide to it."""
+
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass, field
+from typing import NamedTuple, Protocol
+
+from fedmatch.arrays import Array
+from fedmatch.datasets.prepared import PreparedDataset
+from fedmatch.errors import InputError
+from fedmatch.protocol.releases import ReleaseContent, ReleaseRequest
+
+
+class ReleaseError(InputError):
+    """The release cannot be provided. The message leaves the site, so it holds no path and no value of a cell."""
+
+
+class Permissions(Protocol):
+    """The site's rules for the run's dataset. Each method raises `PolicyError` if they forbid its argument."""
+
+    def check_column(self, column: str) -> None: ...
+    def check_gene(self, gene: str) -> None: ...
+
+
+class LabelledColumn(NamedTuple):
+    """An annotation column and the labels of it that may leave. Arrays hold indices into `values`."""
+
+    values: tuple[str, ...]
+    """Sorted. Only values that meet the floors; the index `len(values)` stands for all others and for missing ones."""
+    cell_codes: Array
+    """[cell], in stored order. It never leaves."""
+    metacell_codes: Array
+    """int32[shared meta-cell]; -1 if no label meets the floors."""
+    neighbor_counts: Array
+    """int32[shared meta-cell]: how many of the nearest meta-cells took part in the vote."""
+
+
+class Sender(Protocol):
+    """A dataset's source, which is read only if a call needs it."""
+
+    def label_column(self, column: str) -> LabelledColumn: ...
+    def pool_genes(self, genes: Sequence[str]) -> Array:
+        """Return float32[gene, shared meta-cell]: the pooled means that a link to each gene would read."""
+
+
+class ReceivedRelease(NamedTuple):
+    request: ReleaseRequest
+    read_content: Callable[[], ReleaseContent]
+
+
+class ReceiverCells(NamedTuple):
+    """The exported rows of the receiver's result."""
+
+    pairs: Array
+    scores: Array
+    metacells: Array
+    get_embedding: Callable[[], Array]
+
+
+class LabelField(NamedTuple):
+    names: tuple[str, ...]
+    codes: Array
+    """An index into `names` for each cell, or -1."""
+    scores: Array
+    is_version_1: bool = False
+    """The release is exported as it was by version 1, without fields of its own."""
+
+
+class Tile(NamedTuple):
+    """A rectangle of the imputed values: float32[cell, gene]."""
+
+    rows: slice
+    columns: slice
+    values: Array
+
+
+@dataclass
+class ReleasedFields:
+    """What received releases add to an export."""
+
+    labels: dict[str, LabelField] = field(default_factory=dict)
+    """By the sender's column, newest first."""
+    imputed_names: list[str] = field(default_factory=list)
+    generate_imputed_tiles: Callable[[], Iterator[Tile]] = lambda: iter(())
+
+
+class Kind(Protocol):
+    """A module that implements one `ReleaseKind`."""
+
+    def authorize_release(self, request: ReleaseRequest, permissions: Permissions, dataset: PreparedDataset) -> None:
+        """Raise `PolicyError` unless the sender may release what `request` names."""
+
+    def is_large(self, request: ReleaseRequest) -> bool:
+        """Return whether the computation should give way to smaller ones of its kind."""
+
+    def compute_release(
+        self, request: ReleaseRequest, sender: Sender, dataset: PreparedDataset, pair_metacells: Array
+    ) -> ReleaseContent:
+        """Return the content, or raise `ReleaseError`."""
+
+    def is_valid_content(self, request: ReleaseRequest, content: ReleaseContent, pair_count: int) -> bool:
+        """Return whether `content` has exactly the requested form. Both the sender and the receiver check it."""
+
+    def apply_releases(self, releases: Sequence[ReceivedRelease], cells: ReceiverCells, fields: ReleasedFields) -> None:
+        """Add the `releases` of this kind, which are ordered newest first, to `fields`."""

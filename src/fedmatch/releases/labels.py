@@ -1,0 +1,70 @@
+"""Label transfer: the label of each pair's meta-cell in one annotation column.
+
+The array `labels` is int32[pair]: an index into `label_names`, or -1 if the label is suppressed.
+"""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from fedmatch.arrays import Array, decode_arrays, describe_arrays, encode_arrays
+from fedmatch.datasets.prepared import PreparedDataset
+from fedmatch.errors import PolicyError
+from fedmatch.protocol.releases import ReleaseContent, ReleaseRequest
+from fedmatch.releases.interfaces import (
+    LabelField,
+    Permissions,
+    ReceivedRelease,
+    ReceiverCells,
+    ReleasedFields,
+    ReleaseError,
+    Sender,
+)
+
+
+def authorize_release(request: ReleaseRequest, permissions: Permissions, dataset: PreparedDataset) -> None:
+    permissions.check_column(request.names[0])
+    if request.names[0] == dataset.options.donor_column:
+        raise PolicyError("the donor column is never released")
+
+
+def is_large(request: ReleaseRequest) -> bool:
+    return False
+
+
+def compute_release(
+    request: ReleaseRequest, sender: Sender, dataset: PreparedDataset, pair_metacells: Array
+) -> ReleaseContent:
+    column = sender.label_column(request.names[0])
+    codes = column.metacell_codes[pair_metacells]
+    is_released = (codes >= 0) & (codes < len(column.values))
+    if not is_released.any():
+        raise ReleaseError(f"no value of column {request.names[0]!r} is shared by enough neighbouring cells and donors")
+    labels = np.full(len(codes), -1, np.int32)
+    released_codes, labels[is_released] = np.unique(codes[is_released], return_inverse=True)
+    return ReleaseContent(encode_arrays({"labels": labels}), tuple(column.values[code] for code in released_codes))
+
+
+def is_valid_content(request: ReleaseRequest, content: ReleaseContent, pair_count: int) -> bool:
+    arrays, names = decode_arrays(content.arrays), content.label_names
+    return (
+        describe_arrays(arrays) == {"labels": f"int32[{pair_count}]"}
+        and len(set(names)) == len(names)
+        and set(arrays["labels"].tolist()) - {-1} == set(range(len(names)))
+    )
+
+
+def _assign_labels(release: ReceivedRelease, cells: ReceiverCells) -> LabelField:
+    content = release.read_content()
+    arrays = decode_arrays(content.arrays)
+    codes = np.append(arrays["labels"], np.int32(-1))[cells.pairs]
+    shares: Array = np.ones(len(codes), np.float32)
+    if "shares" in arrays:  # Version 1 also sent the label's share of its pool, in percent.
+        shares = np.append(arrays["shares"], np.uint8(0)).astype(np.float32)[cells.pairs] / 100
+    return LabelField(
+        content.label_names, codes, np.where(codes >= 0, shares * cells.scores, np.float32("nan")), "shares" in arrays
+    )
+
+
+def apply_releases(releases: Sequence[ReceivedRelease], cells: ReceiverCells, fields: ReleasedFields) -> None:
+    fields.labels = {release.request.names[0]: _assign_labels(release, cells) for release in releases}

@@ -1,0 +1,108 @@
+"""Queues the jobs of `release_worker`. No state has to survive a restart, because whoever needs a result polls."""
+
+import asyncio
+import sys
+from collections import defaultdict
+from contextlib import suppress
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+
+from fedmatch.protocol.instructions import RejectionError
+from fedmatch.protocol.messages import Rejected, ReleasePending
+from fedmatch.protocol.releases import ReleaseContent, ReleaseRequest
+from fedmatch.protocol.spec import CellFilter
+
+_WAIT_SECONDS = 1.0
+_MAX_QUEUE_LENGTH = 16
+_RETENTION_SECONDS = 60.0
+"""How long a result waits for the next poll."""
+_NICENESS, _LARGE_NICENESS = 5, 15
+
+
+class ReleaseJob(msgspec.Struct, frozen=True, tag=True):
+    dataset_digest: str
+    request: ReleaseRequest
+
+
+class FilterJob(msgspec.Struct, frozen=True, tag=True):
+    """Freezes a filter; its result is None."""
+
+    dataset_digest: str
+    cell_filter: CellFilter
+
+
+Job = ReleaseJob | FilterJob
+JobResult = ReleaseContent | Rejected | None
+
+
+class QueueKey(NamedTuple):
+    """Each queue runs one job at a time, so that a small job never waits for a large one."""
+
+    kind: str
+    is_large: bool = False
+
+
+@dataclass
+class _JobState:
+    queue: QueueKey
+    task: asyncio.Task[JobResult] = field(init=False)
+    progress: float = 0.0
+
+
+class JobQueues:
+    """Runs jobs in low-priority processes, outside the queue of the runs."""
+
+    def __init__(self, directory: Path) -> None:
+        self._directory = directory
+        self._states: dict[Job, _JobState] = {}
+        self._locks: defaultdict[QueueKey, asyncio.Lock] = defaultdict(asyncio.Lock)
+
+    async def poll_job(self, job: Job, queue: QueueKey) -> ReleaseContent | ReleasePending | None:
+        """Start `job` unless it has been started, and wait briefly. Raise `RejectionError` if it has failed."""
+        state = self._states.get(job) or self._start_job(job, queue)
+        await asyncio.wait([state.task], timeout=_WAIT_SECONDS)
+        if not state.task.done():
+            return ReleasePending(state.progress)
+        self._forget_job(job, state)
+        if isinstance(result := state.task.result(), Rejected):
+            raise RejectionError(result.kind, result.reason)
+        return result
+
+    def _start_job(self, job: Job, queue: QueueKey) -> _JobState:
+        if sum(state.queue == queue for state in self._states.values()) >= _MAX_QUEUE_LENGTH:
+            raise RejectionError("busy", f"{_MAX_QUEUE_LENGTH} jobs for {queue.kind} are queued")
+        state = self._states[job] = _JobState(queue)
+        state.task = asyncio.create_task(self._run_in_turn(job, state))
+        loop = asyncio.get_running_loop()
+        state.task.add_done_callback(lambda _: loop.call_later(_RETENTION_SECONDS, self._forget_job, job, state))
+        return state
+
+    def _forget_job(self, job: Job, state: _JobState) -> None:
+        if self._states.get(job) is state:
+            del self._states[job]
+
+    async def _run_in_turn(self, job: Job, state: _JobState) -> JobResult:
+        async with self._locks[state.queue]:
+            return await self._run_worker(job, state)
+
+    async def _run_worker(self, job: Job, state: _JobState) -> JobResult:
+        arguments = (str(self._directory), str(_LARGE_NICENESS if state.queue.is_large else _NICENESS))
+        command = (sys.executable, "-P", "-m", "fedmatch.site.daemon.release_worker", *arguments)
+        pipe = asyncio.subprocess.PIPE
+        worker = await asyncio.create_subprocess_exec(*command, stdin=pipe, stdout=pipe)
+        assert worker.stdin and worker.stdout
+        try:
+            worker.stdin.write(msgspec.msgpack.encode(job))
+            worker.stdin.close()
+            while line := (await worker.stdout.readline()).strip():
+                state.progress = float(line)
+            data = await worker.stdout.read()
+            if await worker.wait():
+                return Rejected("unavailable", f"the release worker exited with code {worker.returncode}")
+        finally:
+            with suppress(ProcessLookupError):
+                worker.kill()
+        return msgspec.msgpack.decode(data, type=JobResult)

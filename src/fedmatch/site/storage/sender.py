@@ -1,0 +1,116 @@
+"""Provides the labels and genes of a dataset to a release or a filter, from its frozen columns or from its source.
+
+The readers are imported on demand, because a column that is frozen already needs none.
+"""
+
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
+
+import numpy as np
+
+from fedmatch.arrays import Array
+from fedmatch.datasets.prepared import PreparedDataset
+from fedmatch.datasets.sources.base import CellSource
+from fedmatch.protocol.spec import CellFilter
+from fedmatch.releases.columns import create_voters, encode_column, label_metacells
+from fedmatch.releases.filters import select_cells
+from fedmatch.releases.genes import find_gene_indices
+from fedmatch.releases.interfaces import LabelledColumn, ReleaseError
+from fedmatch.site.storage.catalog import list_all_registrations
+from fedmatch.site.storage.columns import ColumnStore, compute_revision_id
+from fedmatch.site.storage.datasets import lock_datasets
+from fedmatch.site.storage.layout import SiteLayout
+from fedmatch.site.storage.sources import (
+    compute_source_fingerprint,
+    get_source_thread_count,
+    open_verified_source,
+)
+from fedmatch.site.storage.tombstones import list_withdrawals
+
+
+class DatasetSender:
+    """A `Sender`. With `is_dry_run` it gives the same values, but freezes nothing."""
+
+    def __init__(
+        self,
+        layout: SiteLayout,
+        dataset: PreparedDataset,
+        report_progress: Callable[[str, float], None] | None = None,
+        *,
+        is_dry_run: bool = False,
+    ) -> None:
+        self._layout, self._dataset = layout, dataset
+        self._report_progress, self._is_dry_run = report_progress, is_dry_run
+        self._store = ColumnStore(layout, dataset.digest)
+
+    @contextmanager
+    def _lock_store(self) -> Iterator[None]:
+        layout, digest = self._layout, self._dataset.digest
+        with lock_datasets(layout):
+            is_registered = any(item.info.digest == digest for item in list_all_registrations(layout))
+            if not is_registered or list_withdrawals(layout, digest):
+                raise ReleaseError("the dataset has been removed, or a donor has been withdrawn from it")
+            self._store.repair_copies()
+            yield
+
+    def _read_donors(self, source: CellSource) -> Array | None:
+        """Return the donor codes in stored order. Version 1 did not store them, so they are frozen at first use."""
+        from fedmatch.datasets.preparation.donors import read_donors
+
+        dataset, column = self._dataset, self._dataset.options.donor_column
+        if dataset.cell_donors is not None or column is None:
+            return None if dataset.cell_donors is None else dataset.cell_donors[:]
+        with self._lock_store():
+            if (donors := self._store.read_donors()) is None:
+                donors = read_donors(source, column)[dataset.cell_order[:]]
+                if not self._is_dry_run:
+                    self._store.write_donors(donors)
+        return donors
+
+    def pool_genes(self, genes: Sequence[str]) -> Array:
+        from fedmatch.datasets.preparation.pooling import pool_features
+
+        with open_verified_source(self._layout, self._dataset, self._report_progress) as source:
+            features, rows = np.unique(find_gene_indices(source.feature_names, genes), return_inverse=True)
+            donors = self._read_donors(source)
+            return pool_features(
+                self._dataset,
+                source,
+                features,
+                donors=None if donors is None else self._dataset.restore_input_order(donors),
+                thread_count=get_source_thread_count(),
+                report_progress=self._report_progress,
+            )[rows]
+
+    def label_column(self, column: str) -> LabelledColumn:
+        """Return the labels of the source's current `column`. They are durable before any of them can leave."""
+        dataset, store = self._dataset, self._store
+        fingerprint = compute_source_fingerprint(self._layout, dataset)
+        with self._lock_store():
+            if labelled := store.read_current_column(column, fingerprint):
+                return labelled
+        with open_verified_source(self._layout, dataset, self._report_progress) as source:
+            if column not in source.column_names:
+                raise ReleaseError(f"the {dataset.side} source has no annotation column {column!r}")
+            annotations, donors = source.read_column(column), self._read_donors(source)
+        voters, codes = create_voters(dataset, donors), annotations.codes[dataset.cell_order[:]]
+        values, codes = encode_column(
+            voters, annotations.categories, codes, dataset.floors, has_donors=donors is not None
+        )
+        revision_id = compute_revision_id(values, codes)
+        with self._lock_store():
+            if (labelled := store.read_revision(revision_id)) is None:
+                labelled = label_metacells(voters, values, codes, store.list_revisions())
+                if values and not self._is_dry_run:
+                    store.write_revision(revision_id, labelled)
+            if values and not self._is_dry_run:
+                store.write_current_column(column, fingerprint, revision_id)
+        return labelled
+
+    def freeze_filter(self, cell_filter: CellFilter) -> None:
+        """Fix the cells that `cell_filter` selects for good, or raise `ReleaseError` if it is invalid."""
+        column = self.label_column(cell_filter.column)
+        select_cells(cell_filter, column, self._dataset.metacell_count)
+        with self._lock_store():
+            if self._store.read_filter_column(cell_filter) is None:
+                self._store.write_filter_column(cell_filter, column)

@@ -1,0 +1,138 @@
+"""The labels and genes of a registered dataset, through edits of its source and losses of its disks."""
+
+import shutil
+import time
+
+import anndata
+import numpy as np
+import pytest
+
+from fedmatch.arrays import decode_arrays
+from fedmatch.cli.node import create_node
+from fedmatch.errors import InputError
+from fedmatch.protocol.releases import ReleaseRequest
+from fedmatch.protocol.spec import CellFilter
+from fedmatch.releases.interfaces import ReleaseError
+from fedmatch.releases.kinds import KINDS
+from fedmatch.site.storage import sources
+from fedmatch.site.storage.catalog import create_options, register_dataset
+from fedmatch.site.storage.columns import ColumnStore
+from fedmatch.site.storage.datasets import open_dataset
+from fedmatch.site.storage.layout import load_layout
+from fedmatch.site.storage.sender import DatasetSender
+
+CELL_COUNT = 1500
+GENES = ("dense", "sparse", "two_cells", "one_donor")
+FILTER = CellFilter("type", ("T",))
+
+
+class Site:
+    """Log-scale values, which are not normalised again, of three types and six donors."""
+
+    def __init__(self, directory):
+        generator = np.random.default_rng(0)
+        types, donors = generator.integers(0, 3, CELL_COUNT), generator.integers(0, 6, CELL_COUNT)
+        background = generator.random((3, 30))[types] * 4 + generator.random((CELL_COUNT, 30))
+        is_expressed = [types >= 0, generator.random(CELL_COUNT) < 0.05, np.arange(CELL_COUNT) < 2, donors == 0]
+        values = np.column_stack([background, np.transpose(is_expressed) * (1 + generator.random((CELL_COUNT, 4)))])
+        self.cells, self.path = anndata.AnnData(values.astype(np.float32)), directory / "rna.h5ad"
+        self.cells.var_names = [*(f"background{index}" for index in range(30)), *GENES]
+        self.write_columns(donor=donors.astype(str), type=np.array(["B", "NK", "T"])[types])
+        create_node("site", directory / "site", "south", ["hub=https://127.0.0.1:8443"])
+        self.layout = load_layout(directory / "site")
+        options = create_options(
+            "rna", min_metacell_donors=3, donor_column="donor", value_scale="log", extra_genes=GENES
+        )
+        digest = register_dataset(self.layout, "cells", str(self.path), options, thread_count=1).info.digest
+        self.dataset, self.store = open_dataset(self.layout, digest), ColumnStore(self.layout, digest)
+        self.sender = DatasetSender(self.layout, self.dataset)
+
+    def write_columns(self, **columns):
+        self.cells.obs = self.cells.obs.assign(**columns)
+        self.cells.write_h5ad(self.path)
+        while sources.compute_fingerprint(self.path, create_options("rna").source) is None:
+            time.sleep(0.01)
+
+    def compute_release(self, kind, *names, pair_metacells=slice(None)):
+        request = ReleaseRequest("0" * 24, "0" * 64, "rna", kind, names)
+        pair_metacells = np.arange(self.dataset.shared_metacell_count)[pair_metacells]
+        content = KINDS[kind].compute_release(request, self.sender, self.dataset, pair_metacells)
+        assert KINDS[kind].is_valid_content(request, content, len(pair_metacells))
+        return content
+
+
+@pytest.fixture
+def site(tmp_path):
+    return Site(tmp_path)
+
+
+def test_released_gene_is_a_function_of_the_linked_one(site):
+    rows = [site.dataset.linkable_features.index(gene) for gene in GENES]
+    linked = site.dataset.linkable_values[rows][:, : site.dataset.shared_metacell_count]
+    np.testing.assert_array_equal(site.sender.pool_genes(GENES), linked)
+
+
+def test_genes_below_the_floors_release_nothing_and_the_others_do_not_depend_on_the_request(site):
+    whole = decode_arrays(site.compute_release("genes", *GENES).arrays)["values"]
+    assert whole.any(axis=0).tolist() == [True, True, False, False]
+    part = site.compute_release("genes", "SPARSE", pair_metacells=slice(None, None, -2))
+    np.testing.assert_array_equal(decode_arrays(part.arrays)["values"][:, 0], whole[::-2, 1])
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_unknown_name_is_reported_without_a_path(site, kind):
+    with pytest.raises(ReleaseError, match="'absent'") as error:
+        site.compute_release(kind, "absent")
+    assert site.path.name not in str(error.value)
+
+
+def test_copy_of_the_donor_column_releases_nothing_even_if_the_original_is_edited(site):
+    site.write_columns(record=site.cells.obs["donor"], donor=np.arange(CELL_COUNT).astype(str))
+    with pytest.raises(ReleaseError, match="enough neighbouring cells and donors"):
+        site.compute_release("labels", "record")
+
+
+def test_source_is_hashed_once_after_each_change(site, monkeypatch):
+    calls, verify_source = [], sources._verify_source
+    monkeypatch.setattr(sources, "_verify_source", lambda *arguments: calls.append(verify_source(*arguments)))
+    site.compute_release("labels", "type")
+    assert not calls
+    site.write_columns(added=site.cells.obs["type"])
+    assert site.compute_release("labels", "added").label_names == ("B", "NK", "T")
+    site.compute_release("genes", "dense")
+    assert len(calls) == 1
+    site.cells.X[0, 0] += 1
+    site.write_columns()
+    with pytest.raises(InputError, match="differs"):
+        site.compute_release("labels", "type")
+
+
+def test_small_edit_stays_hidden_after_the_loss_of_either_copy(site):
+    generator = np.random.default_rng(1)
+    cells = generator.choice(["no", "yes"], CELL_COUNT)
+    site.write_columns(infected=cells)
+    expected = site.compute_release("labels", "infected")
+    edited = np.where((site.cells.obs["donor"] == "0") & (generator.random(CELL_COUNT) < 0.9), "yes", cells)
+    for index, root in enumerate(site.layout.column_directories):
+        shutil.rmtree(root)
+        edited[index] = "yes"
+        site.write_columns(infected=edited, copy=edited)
+        assert site.compute_release("labels", "infected") == site.compute_release("labels", "copy") == expected
+    for root in site.layout.column_directories:
+        shutil.rmtree(root)
+    assert site.compute_release("labels", "infected") != expected
+
+
+def test_filter_keeps_its_cells_while_a_transfer_follows_a_correction(site):
+    site.sender.freeze_filter(FILTER)
+    expected = site.store.read_filter_column(FILTER)
+    site.write_columns(type=site.cells.obs["type"].astype(str).replace({"NK": "T"}))
+    site.sender.freeze_filter(FILTER)
+    shutil.rmtree(site.layout.column_directories[0])
+    np.testing.assert_array_equal(site.store.read_filter_column(FILTER).cell_codes, expected.cell_codes)
+    assert site.compute_release("labels", "type").label_names == ("B", "T")
+
+
+def test_dry_run_freezes_nothing(site):
+    assert DatasetSender(site.layout, site.dataset, is_dry_run=True).label_column("type").values == ("B", "NK", "T")
+    assert not site.store.list_revisions()
