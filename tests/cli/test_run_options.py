@@ -2,6 +2,7 @@ import pytest
 from typer.testing import CliRunner
 
 from fedmatch.cli import run
+from fedmatch.cli.main import app
 from fedmatch.client import create_filter
 from fedmatch.errors import InputError
 from fedmatch.protocol.api import ReleaseStatus
@@ -18,7 +19,7 @@ from fedmatch.protocol.spec import CellFilter
     ],
 )
 def test_repeated_option_is_an_error(arguments, tmp_path):
-    result = CliRunner().invoke(run.app, [*arguments, "--cluster", str(tmp_path)])
+    result = CliRunner().invoke(app, ["run", *arguments, "--cluster", str(tmp_path)])
     assert result.exit_code == 2
     assert "takes one value" in result.output
 
@@ -36,7 +37,7 @@ def test_repeated_genes_are_combined(monkeypatch, tmp_path):
 
     monkeypatch.setattr(run, "Client", RecordingClient)
     arguments = ["impute-genes", "0" * 24, "--genes", "A,B", "--genes", "C", "--cluster", str(tmp_path)]
-    assert CliRunner().invoke(run.app, arguments).exit_code == 0
+    assert CliRunner().invoke(app, ["run", *arguments]).exit_code == 0
     assert requested == ["A", "B", "C"]
 
 

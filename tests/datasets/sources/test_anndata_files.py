@@ -62,7 +62,7 @@ def test_proteins_in_obsm(tmp_path):
     assert read_contents(path, "protein") == EXPECTED_PROTEINS
     path = write_h5ad(tmp_path, create_cells(obsm={"adt_clr": PROTEINS / 2, "adt_raw": PROTEINS}))
     assert read_contents(path, "protein", layer="obsm/adt_raw") == EXPECTED_PROTEINS
-    with pytest.raises(InputError, match="X holds genes.*'obsm/adt_clr', 'obsm/adt_raw'"):
+    with pytest.raises(InputError, match=r"X holds genes.*'obsm/adt_clr', 'obsm/adt_raw'"):
         read_contents(path, "protein")
 
 

@@ -66,7 +66,7 @@ def _name_table_columns(file: CellFile, side: Side) -> dict[int, str]:
         for index, (marker, compartment, statistic) in parsed.items()
         if compartment in compartments
         and statistic in _STATISTICS
-        and file.columns[index].content == "numbers"
+        and (file.columns[index].content == "numbers" or (side == "protein" and file.columns[index].content == "index"))
         and file.columns[index].name != options.id_column
         and (side == "protein" or not _is_annotation(marker))
     }
