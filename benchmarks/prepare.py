@@ -16,6 +16,7 @@ from pathlib import Path
 from fedmatch.datasets.options import PrepareOptions
 from fedmatch.datasets.preparation.prepare import prepare_dataset
 from fedmatch.protocol.spec import SIDES
+from fedmatch.site.governance.policy import DEFAULT_MIN_DONOR_COUNT
 from fedmatch.synthetic.sites import DONOR_COLUMN, SyntheticSite
 from fedmatch.synthetic.writer import write_site
 
@@ -62,7 +63,15 @@ def main() -> None:
     parser.add_argument("--scratch", type=Path, help="parent of the temporary directory")
     arguments = parser.parse_args()
     os.environ["OPENBLAS_NUM_THREADS"] = "1"
-    options, results = PrepareOptions(arguments.side, arguments.metacells, donor_column=arguments.donor_column), []
+    options, results = (
+        PrepareOptions(
+            arguments.side,
+            arguments.metacells,
+            min_metacell_donors=DEFAULT_MIN_DONOR_COUNT if arguments.donor_column else 1,
+            donor_column=arguments.donor_column,
+        ),
+        [],
+    )
     with tempfile.TemporaryDirectory(dir=arguments.scratch) as name:
         path = arguments.source or Path(name, "source.h5ad")
         if arguments.source is None:

@@ -1,7 +1,7 @@
 # The baseline commit
 
 Later versions are timed against **9e476acd1fb991989f009f198e3d5c2eb02da62a**. It is 319fce7, the first system that ran
-from end to end, plus the multiscale solver. `benchmarks/accuracy_baseline.json` was measured on 319fce7.
+from end to end, plus the multiscale solver. The accuracy baseline was measured on 319fce7.
 
 ## First figures
 
@@ -17,8 +17,8 @@ from end to end, plus the multiscale solver. `benchmarks/accuracy_baseline.json`
 | Mean accuracy | 0.677 |
 | One run with `--sample-size all` | 11.7 s and 27 core-seconds; 454 MB at a shard |
 
-Its figures on the idle machine, beside the current ones, are in
-[benchmarks](../docs/benchmarks.md#against-the-baseline).
+Its figures on the idle machine, beside those of version 1, are in
+[version 1 against its targets](version-1-speed.md#against-the-baseline).
 
 `fedmatch match` at seed 0 on the real datasets:
 

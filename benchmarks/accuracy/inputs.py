@@ -23,6 +23,7 @@ from fedmatch.datasets.prepared import PreparedDataset, load_dataset
 from fedmatch.errors import InputError
 from fedmatch.links.resolve import read_links
 from fedmatch.protocol.spec import SIDES, Side
+from fedmatch.site.governance.policy import DEFAULT_MIN_DONOR_COUNT
 from fedmatch.synthetic.sites import DONOR_COLUMN, describe_pair
 from fedmatch.synthetic.truth import TYPE_NAMES, generate_labels, get_links
 from fedmatch.synthetic.writer import write_site
@@ -66,7 +67,7 @@ class Input:
     """A key of `modifications.MODIFICATIONS`."""
     modification_seed: int = 0
     has_donors: bool = False
-    """Whether preparation receives the donor column, as at a site. `fedmatch match` needs none."""
+    """Whether preparation receives the donor column and the default floor, as at a site. `fedmatch match` has none."""
 
 
 class PreparedInput(NamedTuple):
@@ -129,6 +130,7 @@ class InputCache:
                 site_input.side,
                 extra_genes=tuple(gene for _, gene in links) if site_input.side == "rna" else (),
                 donor_column=DONOR_COLUMN if site_input.has_donors else None,
+                min_metacell_donors=DEFAULT_MIN_DONOR_COUNT if site_input.has_donors else 1,
             )
             try:
                 dataset = prepare_dataset(path, output_directory / "dataset", options, thread_count=thread_count)
