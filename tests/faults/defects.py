@@ -4,6 +4,7 @@ import asyncio
 
 import msgspec
 
+from fedmatch.errors import UnavailableError
 from fedmatch.protocol.records import RunCommand
 
 DEFECTS_FILE_NAME = "planted-defects"
@@ -13,14 +14,17 @@ def ignore_cancellations(api_class):
     """Reply to a cancellation as if it had been stored, and drop it."""
     command_run = api_class._command_run
 
-    async def drop_cancellation(self, signed_command):
+    async def drop_cancellation(self, researcher, signed_command):
         command = msgspec.msgpack.decode(signed_command.body, type=RunCommand)
         if command.action != "cancel":
-            return await command_run(self, signed_command)
-        status = self._get_status(await self._find_record(command.run_id))
+            return await command_run(self, researcher, signed_command)
+        status = self._get_status(await self._find_record(researcher, command.run_id))
         return msgspec.structs.replace(status, is_cancel_requested=True)
 
-    api_class._command_run = drop_cancellation
+    async def refuse_request(*_):
+        raise UnavailableError("the cancellation was not stored")
+
+    api_class._command_run, api_class._cancel_without_sites = drop_cancellation, refuse_request
 
 
 def confirm_without_site(api_class):

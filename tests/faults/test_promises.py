@@ -296,6 +296,7 @@ DOCTORED_RECORDS = [
     ),
     (requests.check_confirmed_requests_have_two_copies, lambda d: d.remove_events("server", "store-request")),
     (requests.check_confirmed_requests_have_two_copies, confirm_before_any_site),
+    (requests.check_confirmed_cancellations_have_two_copies, succeed_after_cancellation),
     (requests.check_cancellations_take_effect, succeed_after_cancellation),
     (stalls.check_frozen_volumes_stall_no_run, wait_for_frozen_volume("server", reason=None)),
     (stalls.check_frozen_volumes_stall_no_run, wait_for_frozen_volume("site", reason="shard-1 is slow")),

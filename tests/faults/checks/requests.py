@@ -25,6 +25,17 @@ def check_confirmed_requests_have_two_copies(history):
                     yield f"{process.node} confirmed {key} before {holder} held it"
 
 
+def check_confirmed_cancellations_have_two_copies(history):
+    """The client also confirms a cancellation that no site can store, if two servers hold it."""
+    store_times = defaultdict(dict)
+    for event in history.list_events("server", "store-request") + history.list_events("site", "store-request"):
+        store_times[event["action"], event["run"]].setdefault(event["node"], event["time"])
+    for run_id, status in history.confirmations["cancel"].items():
+        copy_count = sum(t < status["time"] + CLOCK_TOLERANCE_SECONDS for t in store_times["cancel", run_id].values())
+        if copy_count < 2 and status["state"] not in TERMINAL_STATES:
+            yield f"the cancellation of run {run_id} was confirmed with {copy_count} copies"
+
+
 def check_cancellations_take_effect(history):
     """A cancelled run may succeed only if a site had acknowledged the final round before the confirmation."""
     for run_id, status in history.confirmations["cancel"].items():
