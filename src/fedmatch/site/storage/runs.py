@@ -48,10 +48,9 @@ class RunStorage:
 
         This also migrates the results of format version 1, because they have no copy in the mirror.
         """
-        for root in self._result_roots:
-            for path in root.glob(".*.tmp"):
-                path.unlink(missing_ok=True)
         for root in (*self._run_roots, *self._result_roots):
+            for path in root.rglob(".*.tmp"):
+                path.unlink(missing_ok=True)
             if root.is_dir():
                 sync_path(root.parent)
                 sync_path(root)
