@@ -17,7 +17,9 @@ from fedmatch.method.in_process import run_rounds
 from fedmatch.method.site.dataset import Selection
 from fedmatch.method.site.model import SiteModel
 from fedmatch.numerics.embedding import embed_cells
-from fedmatch.protocol.spec import PARTNER_SIDES, SIDES, Parameters, Side, Spec
+from fedmatch.protocol.spec import PARTNER_SIDES, SIDES, CellFilter, Parameters, Side, Spec
+from fedmatch.releases.columns import create_voters, encode_column, label_metacells
+from fedmatch.releases.filters import select_cells
 from fedmatch.synthetic.panel import TISSUE_PANEL, get_lineage
 
 _SIMULATED_LINEAGES = {cell_type.name: get_lineage(cell_type) for cell_type in TISSUE_PANEL.cell_types}
@@ -59,23 +61,33 @@ def _get_metacells(prepared: PreparedInput) -> Array:
     return np.repeat(np.arange(len(sizes)), sizes)
 
 
-def _select_cells(run: Run, side: Side, prepared: PreparedInput) -> Selection | None:
+def _get_lineages(run: Run, side: Side, prepared: PreparedInput) -> Array:
+    source = run.protein.source
+    lineages = get_lineages(source, side) if source in REAL_DATASETS else _SIMULATED_LINEAGES
+    return pd.Series(prepared.labels).map(lineages).fillna("").to_numpy(str)
+
+
+def _resolve_filter(run: Run, side: Side, prepared: PreparedInput) -> Selection | None:
+    """Return what a site selects for `--protein-where lineage=...` or `--rna-where lineage=...`."""
     if (subset := run.get_filter(side)) is None:
         return None
-    is_selected, metacells = subset.select_cells(run.protein.source, side, prepared.labels), _get_metacells(prepared)
-    return Selection(is_selected, 2 * np.bincount(metacells, is_selected) > np.bincount(metacells))
+    dataset, (codes, names) = prepared.dataset, pd.factorize(_get_lineages(run, side, prepared))
+    voters = create_voters(dataset, None)
+    column = label_metacells(voters, *encode_column(voters, names, codes, dataset.floors, has_donors=False), ())
+    cell_filter = CellFilter("lineage", tuple(name for name in subset.lineages if name in column.values))
+    return Selection(*select_cells(cell_filter, column, dataset.metacell_count))
 
 
 def execute_run(run: Run, cache: InputCache) -> dict[str, object]:
-    """Return the metrics of `run`, prefixed by side. A run that fails, or whose input is refused, has none."""
+    """Return the metrics of `run`, prefixed by side. A run that fails, or whose input or filter is refused, has none."""
     try:
         inputs = {side: cache.load_input(run.get_input(side)) for side in SIDES}
+        selections = {side: _resolve_filter(run, side, inputs[side]) for side in SIDES}
     except InputError as error:
-        return {"failed": True, "failure": f"preparation: {error}"}
+        return {"failed": True, "failure": f"refused: {error}"}
     protein, rna = (inputs[side].dataset for side in SIDES)
     links = resolve_links(protein.linkable_features, rna.linkable_features, draw_links(inputs["rna"].links, run)).links
     spec = Spec(protein.digest, rna.digest, links, Parameters(seed=run.seed))
-    selections = {side: _select_cells(run, side, inputs[side]) for side in SIDES}
 
     start_seconds = time.process_time()
     models = {side: SiteModel(inputs[side].dataset, side, spec, selection=selections[side]) for side in SIDES}
@@ -87,10 +99,9 @@ def execute_run(run: Run, cache: InputCache) -> dict[str, object]:
 
     source, outcomes, embeddings = run.protein.source, {}, []
     for side, prepared in inputs.items():
-        lineages = get_lineages(source, side) if source in REAL_DATASETS else _SIMULATED_LINEAGES
         outcomes[side] = SiteOutcome(
             labels=prepared.labels,
-            lineages=pd.Series(prepared.labels).map(lineages).fillna("").to_numpy(str),
+            lineages=_get_lineages(run, side, prepared),
             is_selected=selections[side].cells if selections[side] else np.ones(len(prepared.labels), bool),
             pairs=results[side]["pair"],
             confidences=results[side]["score"],
