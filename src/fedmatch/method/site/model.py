@@ -213,7 +213,7 @@ class SiteModel:
         """Return the final summary, and each meta-cell's support, which is 0 if the partner lacks its population."""
         dataset, embedding = self._dataset, self._get_embedding(model)
         # First, because it may wait for the passes of other runs.
-        compactness = compute_compactness(embedding, len(self._slot_order))
+        compactness = compute_compactness(embedding, len(dataset.neighbors))
         graph = Graph(dataset.metacell_components, dataset.neighbors, np.arange(len(dataset.neighbors)))
         sampled_metacells = self._slot_order[state["support_slots"]]
         support = graph.interpolate_values(
