@@ -79,7 +79,7 @@ def _resolve_filter(run: Run, side: Side, prepared: PreparedInput) -> Selection 
 
 
 def execute_run(run: Run, cache: InputCache) -> dict[str, object]:
-    """Return the metrics of `run`, prefixed by side. A run that fails, or whose input or filter is refused, has none."""
+    """Return the metrics of `run`, prefixed by side. A run that fails or is refused has none."""
     try:
         inputs = {side: cache.load_input(run.get_input(side)) for side in SIDES}
         selections = {side: _resolve_filter(run, side, inputs[side]) for side in SIDES}
@@ -113,7 +113,8 @@ def execute_run(run: Run, cache: InputCache) -> dict[str, object]:
     exempt_labels = REAL_DATASETS[source].patient_specific_labels if source in REAL_DATASETS else _CLONAL_TYPES
     for side in SIDES:
         own, partner = outcomes[side], outcomes[PARTNER_SIDES[side]]
-        metrics = score_lineages(own, partner)
+        dataset = inputs[side].dataset
+        metrics = score_lineages(own, partner) | {"local_cells": 1 - dataset.shared_cell_count / dataset.cell_count}
         if source not in REAL_DATASETS or side in REAL_DATASETS[source].scored_sides:
             metrics |= score_labels(own, partner, exempt_labels)
         record |= {f"{side}_{name}": value for name, value in metrics.items()}

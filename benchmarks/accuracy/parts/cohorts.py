@@ -68,7 +68,7 @@ def _list_donor_trials(settings: Settings) -> Iterator[Trial]:
 
 def _summarize_donors(results: pd.DataFrame) -> Iterator[Table | Check]:
     figures = average_seeds(results, ["dataset", "case"])
-    table = select_columns(figures, ("accuracy", "macro_recall", "wrong_lineage", "coverage"))
+    table = select_columns(figures, ("accuracy", "macro_recall", "wrong_lineage", "coverage", "local_cells"))
     yield Table("P: from protein to RNA; R: from RNA to protein", table.join(figures["failed"]))
     yield check_no_failure(results[results["case"] == "with donors"])
 
