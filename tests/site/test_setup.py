@@ -3,8 +3,8 @@ import pytest
 from fedmatch.cli.node import create_node
 from fedmatch.errors import InputError
 from fedmatch.site.governance.policy import POLICY_TEMPLATE, Policy, load_policy
-from fedmatch.site.storage.catalog import create_scratch_directory, remove_scratch_directories
 from fedmatch.site.storage.layout import load_layout
+from fedmatch.site.storage.scratch import create_scratch_directory, remove_scratch_directories
 
 SERVERS = ["hub=https://127.0.0.1:8443"]
 

@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from fedmatch.cli import withdraw
 from fedmatch.cli.options import GeneList, JsonFlag, LabelColumn, NodeDirectory, parse_genes, print_json
 from fedmatch.cli.progress import show_progress
 from fedmatch.pki.identity import validate_name
@@ -16,6 +17,7 @@ if TYPE_CHECKING:
     from fedmatch.site.governance.audit import AuditEntry, AuditSummary
 
 app = typer.Typer()
+app.command("withdraw", epilog=withdraw.EPILOG)(withdraw.withdraw_site_donor)
 
 
 def _print_erasure(entry: "AuditEntry") -> None:

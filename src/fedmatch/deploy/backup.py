@@ -22,6 +22,7 @@ from fedmatch.pki.identity import Role
 from fedmatch.pki.signatures import read_identity
 from fedmatch.site.governance.erasure import complete_erasures
 from fedmatch.site.storage.datasets import lock_datasets
+from fedmatch.site.storage.history import HISTORY_DIRECTORY_NAME
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.scratch import SCRATCH_PREFIX, replace_output_file
 from fedmatch.site.storage.tombstones import DIRECTORY_NAMES
@@ -94,7 +95,7 @@ def _add_site_files(archive: zipfile.ZipFile, layout: SiteLayout) -> list[str]:
                 mirrored_paths.append(path)
                 continue
         _add_file(archive, f"mirror/{path}", mirror / path)
-    for name in (layout.catalog_directory.name, *DIRECTORY_NAMES):
+    for name in (layout.catalog_directory.name, HISTORY_DIRECTORY_NAME, *DIRECTORY_NAMES):
         for path in _list_files(layout.directory / name):
             _add_file(archive, f"node/{name}/{path}", layout.directory / name / path)
     return mirrored_paths

@@ -36,9 +36,9 @@ def layout(archive):
 
 
 def list_stored_paths(layout, name):
-    """Return the paths that contain the run id or digest `name`, other than tombstones and audit segments."""
+    """Return the paths that contain the run id or digest `name`, other than those that outlive a removal."""
     paths = layout.directory.rglob(f"*{name}*")
-    return [path for path in paths if path.parent.name not in ("removed-runs", "audit")]
+    return [path for path in paths if path.parent.name not in ("removed-runs", "audit", "sharing")]
 
 
 def list_erasures(layout):

@@ -9,6 +9,7 @@ from typing import Any
 
 from fedmatch.arrays import decode_arrays
 from fedmatch.datasets.prepared import PreparedDataset
+from fedmatch.datasets.verified import DamagedDatasetError
 from fedmatch.method.site.dataset import Selection
 from fedmatch.method.site.model import SiteModel
 from fedmatch.pki.signatures import SignatureError
@@ -97,11 +98,16 @@ class SiteHost:
                     with self.disk_timer.track_operation():
                         self._discard_files_of_ended_run(context.participant.record.run_id)
             with self.disk_timer.track_operation():
+                if not isinstance(message, messages.Open | messages.Merge):
+                    self._check_not_removed(context.participant.record.run_id)
                 return self.egress.authorize_message(reply, server, context.participant.record)
         except RejectionError as error:
             rejection = messages.Rejected(error.kind, str(error))
         except (SignatureError, LedgerError) as error:
             rejection = messages.Rejected("unavailable", str(error))
+        except DamagedDatasetError as error:
+            _LOGGER.error("%s", error, extra={"run_id": context.participant.record.run_id})
+            rejection = messages.Rejected("unavailable", "the dataset is damaged and has to be prepared again")
         except OSError as error:
             _LOGGER.error("%s", error, extra={"run_id": context.participant.record.run_id})
             rejection = messages.Rejected("unavailable", f"a disk operation failed: {error.strerror}")
@@ -140,6 +146,11 @@ class SiteHost:
                     return self.storage.write_checkpoint(run_id, checkpoint)
         raise TypeError(f"a site cannot execute {type(instruction).__name__}")
 
+    def _check_not_removed(self, run_id: str) -> None:
+        if self.storage.is_removed(run_id):
+            self.storage.delete_run_files(run_id)  # The steward's command has missed a write that overlapped it.
+            raise RejectionError("failed", "the site's steward has removed the run")
+
     def _check_request(self, record: RunRecord) -> None:
         algorithm_version = record.request.spec.algorithm_version
         if algorithm_version < ALGORITHM_VERSION:
@@ -148,8 +159,7 @@ class SiteHost:
             raise RejectionError("unavailable", messages.describe_upgrade(f"site {self.site}"))
         if record.notice_text:
             raise RejectionError("failed", record.notice_text)
-        if self.storage.is_removed(record.run_id):
-            raise RejectionError("failed", "the site's steward has removed the run")
+        self._check_not_removed(record.run_id)
         if not record.commits:
             try:
                 self.verifier.verify_signed(record.signed_request, require_current=True)

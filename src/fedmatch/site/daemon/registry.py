@@ -4,90 +4,62 @@ import logging
 import threading
 import time
 from collections.abc import Callable
+from contextlib import suppress
 
 from msgspec.structs import replace
 
-from fedmatch.datasets.prepared import PreparedDataset, load_dataset, verify_dataset
-from fedmatch.errors import FedmatchError, InputError, PolicyError
+from fedmatch.datasets.prepared import PreparedDataset
+from fedmatch.errors import FedmatchError, PolicyError
 from fedmatch.protocol.instructions import RejectionError
 from fedmatch.protocol.messages import Catalog, DatasetInfo
 from fedmatch.protocol.records import RunRequest
-from fedmatch.protocol.spec import MIN_LINK_COUNT, Side
+from fedmatch.protocol.spec import MIN_LINK_COUNT, Side, Spec
+from fedmatch.site.daemon.changes import POLL_SECONDS, ChangeDetector
+from fedmatch.site.daemon.integrity import IntegrityMonitor
+from fedmatch.site.governance.inventory import list_required_actions
 from fedmatch.site.governance.policy import Policy, Rules, load_policy
-from fedmatch.site.storage.catalog import Registration, list_registrations, restore_dataset
+from fedmatch.site.storage.catalog import Registration, list_registrations
 from fedmatch.site.storage.layout import SiteLayout
+from fedmatch.site.storage.tombstones import list_withdrawals
 
 _LOGGER = logging.getLogger(__name__)
-_POLL_SECONDS = 0.2
-_MAX_RESTORE_DELAY_SECONDS = 300.0
+_REMEDY = "the steward has to repeat `fedmatch site prepare`, as `fedmatch site datasets` shows"
 
 
 class DatasetRegistry:
-    """All methods are thread-safe. Two daemon threads follow the catalog directory and restore datasets."""
+    """All methods are thread-safe. Two daemon threads follow the catalog and repair the datasets."""
 
     def __init__(self, layout: SiteLayout, site: str, thread_count: int) -> None:
-        self._layout, self._site, self._thread_count = layout, site, thread_count
+        self._layout, self._site = layout, site
         self._registrations = list_registrations(layout)
-        self._datasets: dict[str, PreparedDataset] = {}
-        self._lost: dict[str, Registration] = {}
-        self._is_lost = threading.Event()
+        self._monitor = IntegrityMonitor(layout, self._list_versions, thread_count)
+        self.suspended_digests: set[str] = set()
+        """Datasets from which, according to a run record, a donor was withdrawn after the site's last backup."""
 
     def start_threads(self, on_change: Callable[[], None]) -> None:
+        with suppress(FedmatchError):
+            for line in list_required_actions(self._layout, self.read_policy()):
+                _LOGGER.warning("%s", line)
         threading.Thread(target=self._follow_catalog, args=(on_change,), daemon=True).start()
-        threading.Thread(target=self._restore_datasets, daemon=True).start()
+        self._monitor.start_thread()
 
     def _follow_catalog(self, on_change: Callable[[], None]) -> None:
-        known_times = None
+        changes = ChangeDetector([self._layout.catalog_directory, self._layout.policy_path])
         while True:
-            paths = (self._layout.catalog_directory, self._layout.policy_path)
-            times = [path.stat().st_mtime_ns if path.exists() else 0 for path in paths]
-            # A second change within the resolution of the timestamps would be missed.
-            if times != known_times or time.time_ns() - max(times) < 2e9 * _POLL_SECONDS:
-                known_times = times
+            if changes.poll_paths():
                 try:
                     self.reload_catalog()
-                except FedmatchError as error:
+                except (FedmatchError, OSError) as error:
                     _LOGGER.error("%s%s", error, f": {error.__cause__}" if isinstance(error, PolicyError) else "")
                 on_change()
-            time.sleep(_POLL_SECONDS)
+            time.sleep(POLL_SECONDS)
 
     def reload_catalog(self) -> None:
         self._registrations = list_registrations(self._layout)
-        registered = {registration.info.digest: registration for registration in self._registrations}
-        for digest in (self._datasets.keys() | self._lost.keys()) - registered.keys():
-            self._datasets.pop(digest, None)
-            self._lost.pop(digest, None)
-        for digest, registration in registered.items():
-            if digest not in self._datasets and not self._load_dataset(digest):
-                self._lost[digest] = registration
-                self._is_lost.set()
         load_policy(self._layout.policy_path)
 
-    def _load_dataset(self, digest: str) -> bool:
-        directory = self._layout.get_dataset_directory(digest)
-        try:
-            verify_dataset(load_dataset(directory))
-            # Mapped again, so that the arrays that no run reads leave the resident set.
-            self._datasets[digest] = load_dataset(directory)
-        except InputError as error:
-            _LOGGER.warning("%s", error)
-            return False
-        self._lost.pop(digest, None)
-        return True
-
-    def _restore_datasets(self) -> None:
-        delay_seconds = 0.5
-        while True:
-            self._is_lost.wait(delay_seconds if self._lost else None)
-            self._is_lost.clear()
-            for digest, registration in list(self._lost.items()):
-                _LOGGER.info("preparing dataset %s again from its source", registration.info.name)
-                try:
-                    restore_dataset(self._layout, registration, thread_count=self._thread_count)
-                except Exception:
-                    _LOGGER.exception("cannot restore dataset %s", registration.info.name)
-                self._load_dataset(digest)
-            delay_seconds = min(1.5 * delay_seconds, _MAX_RESTORE_DELAY_SECONDS) if self._lost else 0.5
+    def _list_versions(self) -> list[Registration]:
+        return [version for registration in self._registrations for version in registration.list_versions()]
 
     def read_policy(self) -> Policy:
         return load_policy(self._layout.policy_path)
@@ -101,7 +73,8 @@ class DatasetRegistry:
         infos = []
         for info in (item.info for item in self._registrations if policy.is_published(item.info.name)):
             features = policy.get_rules(info.name).select_linkable_features(info.side, info.linkable_features)
-            infos.append(replace(info, linkable_features=features))
+            marker_genes = {marker: genes for marker, genes in info.marker_genes.items() if marker in features}
+            infos.append(replace(info, linkable_features=features, marker_genes=marker_genes))
         listed = {info.name: policy.get_rules(info.name).researchers for info in infos}
         return Catalog(tuple(infos), tuple(sorted(set(policy.researchers).union(*listed.values()))), listed)
 
@@ -109,7 +82,7 @@ class DatasetRegistry:
         """Return the run's dataset. Of several names of one digest, the oldest published one has its rules applied."""
         side = request.get_side(self._site)
         digest = request.spec.get_dataset(side)
-        infos = [item.info for item in self._registrations if (item.info.digest, item.info.side) == (digest, side)]
+        infos = [item.info for item in self._list_versions() if (item.info.digest, item.info.side) == (digest, side)]
         if not infos:
             raise PolicyError(f"no {side} dataset has digest {digest}")
         return max(infos, key=lambda info: policy.is_published(info.name))
@@ -120,21 +93,40 @@ class DatasetRegistry:
 
     def authorize_run(self, request: RunRequest) -> PreparedDataset:
         """Return the run's dataset, or raise `RejectionError` if this site may not or cannot compute for the run."""
-        spec, side = request.spec, request.get_side(self._site)
+        side = request.get_side(self._site)
         try:
             policy = load_policy(self._layout.policy_path)
-            digest = spec.get_dataset(side)
             info = self._find_info(policy, request)
             policy.check_run(request, self._site, info.name)
             _check_links(request, side, info.linkable_features)
-            if digest in self._lost:
-                raise RejectionError("unavailable", f"dataset {info.name} is lost and has to be prepared again")
-            if (dataset := self._datasets.get(digest)) is None:
-                raise RejectionError("busy", f"dataset {info.name} is being verified")
-            policy.get_rules(info.name).check_floors(dataset.min_metacell_size, dataset.min_metacell_donors)
+            dataset = self._open_dataset(info, request.spec)
+            _check_floors(policy.get_rules(info.name), info.name, dataset)
         except PolicyError as error:
             raise RejectionError("refused", str(error)) from error
         return dataset
+
+    def _open_dataset(self, info: DatasetInfo, spec: Spec) -> PreparedDataset:
+        """The tombstones are read for every message, so that a withdrawal takes effect at once."""
+        if info.digest in self.suspended_digests or list_withdrawals(self._layout, info.digest):
+            raise RejectionError(
+                "failed",
+                f"a donor has been withdrawn from dataset {info.name}; submit a new run once the site's steward has "
+                "prepared its successor",
+            )
+        if (dataset := self._monitor.get_dataset(info.digest)) is None:
+            raise RejectionError("unavailable", f"dataset {info.name} is lost and has to be prepared again")
+        if spec.algorithm_version > 1 and dataset.format_version == 1:
+            raise PolicyError(
+                f"dataset {info.name} has format version 1, which serves only its finished runs; {_REMEDY}"
+            )
+        return dataset
+
+
+def _check_floors(rules: Rules, name: str, dataset: PreparedDataset) -> None:
+    try:
+        rules.check_floors(dataset.min_metacell_size, dataset.min_metacell_donors)
+    except PolicyError as error:
+        raise PolicyError(f"{error}, which dataset {name} does not have; {_REMEDY}") from error
 
 
 def _check_links(request: RunRequest, side: Side, linkable_features: tuple[str, ...]) -> None:

@@ -16,6 +16,7 @@ from fedmatch.method.self_test import check_site_kernels
 from fedmatch.pki.signatures import read_identity
 from fedmatch.protocol import messages
 from fedmatch.protocol.records import RunRecord
+from fedmatch.site.daemon.erasures import ErasureWorker
 from fedmatch.site.daemon.host import SiteHost
 from fedmatch.site.daemon.registry import DatasetRegistry
 from fedmatch.site.daemon.release_jobs import JobQueues
@@ -24,7 +25,6 @@ from fedmatch.site.daemon.runs import RunQueue
 from fedmatch.site.daemon.selection import SelectionResolver
 from fedmatch.site.governance.audit import AuditLog
 from fedmatch.site.governance.egress import Egress
-from fedmatch.site.storage.catalog import remove_scratch_directories
 from fedmatch.site.storage.layout import SiteLayout, load_layout
 from fedmatch.site.storage.replays import write_replay_failures
 from fedmatch.site.storage.runs import RunStorage
@@ -99,7 +99,7 @@ class _Site:
         self._is_changed.set()
 
     async def serve(self) -> None:
-        remove_scratch_directories(self._layout)
+        ErasureWorker(self._layout, self._host).start_thread()
         self._host.registry.start_threads(lambda: self._call_on_loop(self._are_files_changed.set))
         check_site_kernels()
         try:

@@ -32,6 +32,7 @@ from fedmatch.site.storage.datasets import (
     read_withdrawn_rows,
     stage_dataset,
 )
+from fedmatch.site.storage.history import delete_unused_records
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.runs import RunStorage
 from fedmatch.site.storage.scratch import create_scratch_directory, remove_scratch_directories
@@ -67,7 +68,8 @@ def _delete_removed_datasets(layout: SiteLayout) -> None:
                 path.unlink()
                 sync_path(path.parent)
         directories = list_stored_directories(layout)
-        for digest in _list_removed_digests(layout):
+        delete_unused_records(layout, digests := _list_removed_digests(layout))
+        for digest in digests:
             delete_columns(layout, digest)
             for directory in directories.get(digest, ()):
                 delete_directory(directory)

@@ -3,7 +3,7 @@
 import time
 from collections.abc import Callable, Mapping
 from pathlib import Path
-from typing import Any, Literal
+from typing import TYPE_CHECKING, Any, Literal
 
 import msgspec
 from msgspec.structs import replace
@@ -17,12 +17,21 @@ from fedmatch.protocol.messages import DatasetInfo
 from fedmatch.protocol.spec import Side
 from fedmatch.site.storage.datasets import lock_datasets, stage_dataset
 from fedmatch.site.storage.fingerprints import compute_fingerprint, mark_verified
+from fedmatch.site.storage.history import (
+    list_record_names,
+    read_sharing_record,
+    write_missing_records,
+    write_sharing_record,
+)
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.site.storage.scratch import create_scratch_directory, remove_scratch_directories  # noqa: F401
+from fedmatch.site.storage.scratch import create_scratch_directory
 from fedmatch.site.storage.suppression import check_no_withdrawn_cells, exclude_withdrawn_donors
 from fedmatch.site.storage.tombstones import DatasetRemoval, RegistrationKey, list_withdrawals, read_tombstones
 from fedmatch.storage.files import create_directory, write_file
 from fedmatch.synthetic.sites import SyntheticSite
+
+if TYPE_CHECKING:
+    from fedmatch.datasets.sharing import SharingRecord
 
 Source = str | SyntheticSite
 """The absolute path of a source file, or the parameters that generate one."""
@@ -115,13 +124,10 @@ def find_registration(layout: SiteLayout, name: str) -> Registration:
 
 
 def describe_dataset(name: str, dataset: PreparedDataset) -> DatasetInfo:
+    counts = dataset.shared_cell_count, dataset.shared_metacell_count
+    marker_genes = dataset.options.source.get_marker_genes()
     return DatasetInfo(
-        name,
-        dataset.digest,
-        dataset.side,
-        dataset.shared_cell_count,
-        dataset.shared_metacell_count,
-        dataset.linkable_features,
+        name, dataset.digest, dataset.side, *counts, dataset.linkable_features, marker_genes=marker_genes
     )
 
 
@@ -135,23 +141,30 @@ def materialize_source(source: Source, scratch_directory: Path, thread_count: in
     return scratch_directory / "source.h5ad"
 
 
-def _list_predecessors(layout: SiteLayout, info: DatasetInfo, options: PrepareOptions) -> tuple[Registration, ...]:
-    """Return the predecessors of a new registration. Only a dataset that new runs cannot use gives up its name."""
-    current = next((item for item in list_registrations(layout) if item.info.name == info.name), None)
+def _link_registration(layout: SiteLayout, new: Registration) -> Registration:
+    """Return `new` as it replaces the registration of its name. Only an unusable dataset gives up its name."""
+    current = next((item for item in list_registrations(layout) if item.info.name == new.info.name), None)
     if current is None:
-        return ()
-    if current.info.digest == info.digest:
-        return current.predecessors
+        return new
+    if current.info.digest == new.info.digest:
+        return replace(new, registered_at=current.registered_at, predecessors=current.predecessors)
     has_lower_floors = (
-        current.options.min_metacell_size < options.min_metacell_size
-        or current.options.min_metacell_donors < options.min_metacell_donors
+        current.options.min_metacell_size < new.options.min_metacell_size
+        or current.options.min_metacell_donors < new.options.min_metacell_donors
     )
     is_unusable = current.format_version < FORMAT_VERSION or list_withdrawals(layout, current.info.digest)
-    if current.info.side == info.side and (is_unusable or has_lower_floors):
-        return tuple(current.list_versions())
+    if current.info.side == new.info.side and (is_unusable or has_lower_floors):
+        return replace(new, predecessors=tuple(current.list_versions()))
     raise InputError(
-        f"dataset {info.name} was prepared from other content or options, and runs may refer to it; use another name"
+        f"dataset {new.info.name} was prepared from other content or options, and runs may refer to it; "
+        "use another name"
     )
+
+
+def _read_history(layout: SiteLayout, side: Side) -> dict[str, "SharingRecord"]:
+    with lock_datasets(layout):
+        write_missing_records(layout, (item.info.digest for item in list_all_registrations(layout)))
+        return {name: read_sharing_record(layout, name) for name in list_record_names(layout, side)}
 
 
 def register_dataset(
@@ -163,28 +176,39 @@ def register_dataset(
     thread_count: int,
     report_progress: ReportProgress | None = None,
 ) -> Registration:
-    """Prepare `source` and register it as `name`. A serving site publishes it once the policy lists that name."""
+    """Prepare `source` and register it as `name`. A serving site publishes it once the policy lists that name.
+
+    The dataset has no withdrawn donor, and differs from no earlier dataset of the site by less than the floors.
+    """
     from fedmatch.datasets.preparation.prepare import prepare_dataset
 
     validate_name(name)
+    options.check_limits()
     fingerprint = compute_fingerprint(Path(source), options.source) if isinstance(source, str) else None
-    with create_scratch_directory(layout) as scratch_directory:
-        path = materialize_source(source, scratch_directory, thread_count)
-        options = exclude_withdrawn_donors(path, options, list_withdrawals(layout))
-        dataset = prepare_dataset(
-            path, scratch_directory / "dataset", options, thread_count=thread_count, report_progress=report_progress
-        )
-        info = describe_dataset(name, dataset)
-        with stage_dataset(layout, dataset.directory) as install_copies, lock_datasets(layout):
-            check_no_withdrawn_cells(dataset, list_withdrawals(layout))
-            predecessors = _list_predecessors(layout, info, options)
-            registration = Registration(
-                info, source, options, dataset.value_scale, time.time(), predecessors=predecessors
+    while True:
+        with create_scratch_directory(layout) as scratch_directory:
+            path, withdrawals = materialize_source(source, scratch_directory, thread_count), list_withdrawals(layout)
+            history = _read_history(layout, options.side)
+            dataset = prepare_dataset(
+                path,
+                scratch_directory / "dataset",
+                exclude_withdrawn_donors(path, options, withdrawals),
+                thread_count=thread_count,
+                report_progress=report_progress,
+                history=list(history.values()),
             )
-            install_copies(info.digest)
-            write_registration(layout, registration)
-            mark_verified(layout, info.digest, fingerprint)
-    return registration
+            check_no_withdrawn_cells(dataset, withdrawals)
+            info = describe_dataset(name, dataset)
+            with stage_dataset(layout, dataset.directory) as install_copies, lock_datasets(layout):
+                if list_record_names(layout, options.side) != list(history) or list_withdrawals(layout) != withdrawals:
+                    continue  # Another preparation or a withdrawal has ended meanwhile.
+                registration = Registration(info, source, dataset.options, dataset.value_scale, time.time())
+                registration = _link_registration(layout, registration)
+                write_sharing_record(layout, dataset)
+                install_copies(info.digest)
+                write_registration(layout, registration)
+                mark_verified(layout, info.digest, fingerprint)
+                return registration
 
 
 def restore_dataset(layout: SiteLayout, registration: Registration, *, thread_count: int) -> None:
@@ -201,6 +225,7 @@ def restore_dataset(layout: SiteLayout, registration: Registration, *, thread_co
             registration.options,
             thread_count=thread_count,
             linkable_features=info.linkable_features,
+            history=list(_read_history(layout, info.side).values()),
         )
         if dataset.digest != info.digest:
             raise InputError(

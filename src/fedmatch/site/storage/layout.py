@@ -62,9 +62,6 @@ class SiteLayout:
         """Return whether the run has been removed from this site."""
         return any((root / REMOVED_RUNS / run_id).exists() for root in self.tombstone_roots)
 
-    def get_dataset_directory(self, digest: str) -> Path:
-        return self.data_directory / "datasets" / digest
-
 
 def load_layout(directory: Path) -> SiteLayout:
     return SiteLayout(directory, load_node_config(directory))

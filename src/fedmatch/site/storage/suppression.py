@@ -46,10 +46,8 @@ def exclude_withdrawn_donors(path: Path, options: PrepareOptions, withdrawals: S
 
 
 def check_no_withdrawn_cells(dataset: PreparedDataset, withdrawals: Sequence[Withdrawal]) -> None:
-    """Raise `InputError` if the new `dataset` has a withdrawn id, or a withdrawn donor's cells under another id."""
+    """Raise `InputError` if the new `dataset` has a withdrawn donor's cells under another id."""
     for withdrawal in withdrawals:
-        if not set(withdrawal.ids).isdisjoint(dataset.donor_names):
-            raise InputError(f"donor {withdrawal.donor!r} was withdrawn during the preparation; repeat it")
         if len(rows := find_rows_by_content(dataset, withdrawal.cell_hashes)):
             raise InputError(
                 f"{len(rows):,} cells of the source, such as {dataset.read_cell_names()[rows[0]].as_py()!r}, are those "

@@ -1,0 +1,68 @@
+# Removal, withdrawal and backup
+
+**Problem.** With release 0.1.0, on a local cluster:
+
+| Steps | Result |
+|---|---|
+| `site remove-run` on an unfinished run, partner stopped | "Removed", and all 10 checkpoints stay |
+| Remove all runs and the dataset, restore the old data directory, start | The dataset and two results are on disk again, and nothing lists them |
+| `site audit` after that | No removal |
+| `site export` | Mode 0644 |
+
+There was no way to withdraw a donor. Each command deleted files in its own order, so each had its own crash windows.
+
+## One mechanism
+
+| Design | Verdict |
+|---|---|
+| Order each command's deletions carefully | Rejected. It can make a kill harmless, but not a restored backup |
+| Delete whatever the catalog does not list | Rejected. A lost or outdated `catalog/` would then destroy datasets that cannot be recomputed. Such directories are listed as `unregistered` instead |
+| **A tombstone, then idempotent deletion** | Chosen. Readers consult the tombstones, so use stops with one durable write. Commands and the serving site run the same deletion |
+
+A tombstone is kept in the node, data and mirror directories, because an operator restores any of them. If all three
+are old, the site's signed notices in the run records bring run removals and withdrawals back from the servers. The
+notice has an HMAC of the donor's id under the dataset's secret, which the site resolves by trying its donors.
+
+A dataset's tombstone names the registration with its time, not only the digest: the same content can be prepared
+again, and an old tombstone from a restored directory must not delete it.
+
+The audit entry follows the tombstone, unlike that of a message, which precedes the sending. Removing runs is how a
+steward frees a full disk, so it must not need a block first. Each entry is a segment named after its tombstone, which
+makes a repetition harmless.
+
+## What a withdrawal does to old results
+
+| Design | Verdict |
+|---|---|
+| Delete the affected runs | Rejected. One donor would cost the results of all others, and a run cannot be repeated with the same matching |
+| Delete the rows from dataset and results | Rejected. The indices shift, so the dataset and every result would have to change in one atomic step |
+| **Zero the rows, and omit them on export** | Chosen. Every file can be redacted alone, in any order and repeatedly |
+
+The redacted dataset has a directory name that depends on its withdrawals. An original that returns from a backup is
+therefore never opened, and its mere existence marks the work as incomplete. The means of mixed meta-cells stay, since
+the other cells' embedding includes them.
+
+The first plan derived the successor from the stored dataset. That is not possible: it has no feature values of single
+cells, and dropping the donor's meta-cells would show which they were. The successor is a preparation of the source.
+
+Two wrong guesses were found by tests. A second withdrawal from a version 1 dataset could not verify the source, because
+that check uses the cell names that the first had erased, and a steward would by then have edited the source anyway. The
+first tombstone now keeps each row's donor as an HMAC. And the donor's cells under another id in a second dataset were
+erased there, but came back in its successor; a tombstone now has aliases.
+
+## Killed exports
+
+`O_TMPFILE` would leave nothing after a kill, but NFS lacks it and the writers take a path. An export instead records
+its temporary file in a locked scratch directory of the site, which deletes both once the lock is free.
+
+## Backup
+
+Backing up only the mirror would halve the reading, but a site that has not yet been started after an upgrade has
+datasets and results only in its data directory, and a damaged mirror file would be the only copy in the backup. The
+backup takes both trees and stores equal files once. It knows no file format but the ledger's, so new kinds of stored
+file are included without a change. ZIP was chosen over tar for its checksums and because a truncated file does not open.
+
+## Tests
+
+`tests/site/governance/crash_states.py` copies the site before each `fsync`, `rename`, `mkdir`, `rmdir` and `unlink` of
+a command, which gives the states that a kill can leave without timing. It does not model lost unsynced writes.

@@ -1,0 +1,142 @@
+"""Keeps a serving site's tombstones, files and run records in agreement."""
+
+import logging
+import threading
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+import msgspec
+
+from fedmatch.errors import FedmatchError
+from fedmatch.pki.signatures import sign_message
+from fedmatch.protocol.messages import Cursor
+from fedmatch.protocol.records import OutcomeStage, RunRecord, Signed, SiteNotice
+from fedmatch.site.daemon.changes import POLL_SECONDS, ChangeDetector
+from fedmatch.site.daemon.host import SiteHost
+from fedmatch.site.governance.erasure import complete_erasures, is_redacted, redact_result
+from fedmatch.site.governance.withdrawal import repeat_withdrawal
+from fedmatch.site.storage.layout import SiteLayout
+from fedmatch.site.storage.tombstones import DIRECTORY_NAMES, list_withdrawals, read_removed_runs, write_run_tombstone
+
+_LOGGER = logging.getLogger(__name__)
+_RETRY_SECONDS = 60.0
+_SWEEP_INTERVAL_SECONDS = 10.0
+"""Bounds the life of the files of a killed export, and of a backup that is restored while the site serves."""
+
+
+@contextmanager
+def _log_errors() -> Iterator[None]:
+    try:
+        yield
+    except (FedmatchError, OSError) as error:
+        _LOGGER.error("%s", error)
+    except Exception:
+        _LOGGER.exception("cannot complete an erasure")
+
+
+class ErasureWorker:
+    """Completes erasures, and copies them in both directions between the tombstones and the run records.
+
+    The notice in a record tells the partner and the researcher. It also returns to the site from the servers, and
+    then restores a tombstone that was written after the site's last backup.
+    """
+
+    def __init__(self, layout: SiteLayout, host: SiteHost) -> None:
+        self._layout, self._host = layout, host
+        self._changes = ChangeDetector([layout.directory / name for name in DIRECTORY_NAMES])
+        self._cursor = Cursor()
+        self._next_sweep_time = 0.0
+        self._removed_run_ids: set[str] = set()
+        self._tokens: dict[str, set[str]] = {}
+        """The withdrawals from each dataset digest."""
+        self._pending_run_ids: set[str] = set()
+        """The runs to update at the next sweep."""
+        self._failed_tokens: dict[str, float] = {}
+        """When to try again to restore the tombstone of each withdrawal."""
+
+    def start_thread(self) -> None:
+        """Complete the erasures, so that the site connects without erased data, and continue in the background."""
+        with _log_errors():
+            complete_erasures(self._layout)
+        threading.Thread(target=self._run_continuously, daemon=True).start()
+
+    def _run_continuously(self) -> None:
+        while True:
+            with _log_errors():
+                self._run_pass()
+            time.sleep(POLL_SECONDS)
+
+    def _run_pass(self) -> None:
+        if is_sweep := self._changes.poll_paths() or time.monotonic() >= self._next_sweep_time:
+            self._next_sweep_time = time.monotonic() + _SWEEP_INTERVAL_SECONDS
+            self._read_tombstones()
+        while True:
+            page = self._host.ledger.read_page(self._cursor, self._host.site)
+            for record in page.records:
+                self._update_run(record)
+            self._cursor = page.cursor
+            if page.is_last:
+                break
+        if is_sweep:
+            with _log_errors():
+                complete_erasures(self._layout)
+            for run_id in sorted(self._pending_run_ids):
+                if stored := self._host.ledger.read_record(run_id):
+                    self._update_run(stored)
+                else:
+                    self._pending_run_ids.discard(run_id)
+
+    def _read_tombstones(self) -> None:
+        run_ids = set(read_removed_runs(self._layout))
+        tokens: dict[str, set[str]] = {}
+        for withdrawal in list_withdrawals(self._layout):
+            tokens.setdefault(withdrawal.digest, set()).add(withdrawal.token)
+        if tokens != self._tokens:
+            self._cursor = Cursor()
+        self._pending_run_ids |= run_ids - self._removed_run_ids
+        self._removed_run_ids, self._tokens = run_ids, tokens
+
+    def _update_run(self, record: RunRecord) -> None:
+        digest = record.request.spec.get_dataset(record.request.get_side(self._host.site))
+        self._pending_run_ids.add(record.run_id)
+        with _log_errors():
+            self._add_notices(record, digest)
+            is_restored = self._restore_tombstones(record, digest)
+            if digest in self._tokens:
+                if not is_redacted(self._layout, digest):
+                    return
+                redact_result(self._layout, record)
+            if is_restored:
+                self._pending_run_ids.discard(record.run_id)
+
+    def _add_notices(self, record: RunRecord, digest: str) -> None:
+        if record.tombstone is not None:
+            return
+        run_id, site = record.run_id, self._host.site
+        notices = [SiteNotice(run_id, site, "removed")] if run_id in self._removed_run_ids else []
+        notices += [SiteNotice(run_id, site, "withdrawn", token) for token in sorted(self._tokens.get(digest, ()))]
+        updated = record
+        for notice in notices:
+            if notice not in record.notices:
+                body = msgspec.msgpack.encode(notice)
+                updated = updated.add_notice(Signed(body, *sign_message(self._layout.directory, body)))
+        if updated != record:
+            self._host.store_records([updated])
+
+    def _restore_tombstones(self, record: RunRecord, digest: str) -> bool:
+        """Write the tombstones that `record` implies, and return whether all of them exist."""
+        notices = [notice for notice in record.notices if notice.site == self._host.site]
+        is_removed = record.tombstone is not None and record.outcome_stage >= OutcomeStage.COPIED
+        if record.run_id not in self._removed_run_ids and (is_removed or any(n.kind == "removed" for n in notices)):
+            write_run_tombstone(self._layout, record.run_id)
+        tokens = {notice.token for notice in notices if notice.kind == "withdrawn"} - self._tokens.get(digest, set())
+        for token in sorted(tokens):
+            self._host.registry.suspended_digests.add(digest)
+            if time.monotonic() < self._failed_tokens.get(token, 0.0):
+                return False
+            self._failed_tokens[token] = time.monotonic() + _RETRY_SECONDS
+            repeat_withdrawal(self._layout, digest, token)
+            del self._failed_tokens[token]
+            complete_erasures(self._layout)
+        return True

@@ -1,0 +1,22 @@
+"""A site without a cluster, with small datasets."""
+
+from fedmatch.cli.node import create_node
+from fedmatch.datasets.options import PrepareOptions
+from fedmatch.pki.authority import create_authority, issue_node
+from fedmatch.site.storage.catalog import register_dataset
+from fedmatch.site.storage.layout import load_layout
+from tests.datasets.preparation.fixtures import write_matrix
+
+
+def create_site(directory):
+    """Return the layout of the new site "north" in a subdirectory of `directory`."""
+    create_node("site", directory / "site", "north", ["hub=https://127.0.0.1:8443"])
+    create_authority(directory / "authority")
+    issue_node(directory / "authority", directory / "site", "north", "site")
+    return load_layout(directory / "site")
+
+
+def prepare_counts(layout, name, counts, donor_column="donor", *, side="protein", min_metacell_donors=1, **columns):
+    path = write_matrix(layout.directory.parent, counts, **columns)
+    options = PrepareOptions(side, donor_column=donor_column, min_metacell_donors=min_metacell_donors)
+    return register_dataset(layout, name, str(path), options, thread_count=1)
