@@ -26,9 +26,9 @@ for side, path in zip(("protein", "rna"), sys.argv[1:]):
 def test_digest_is_independent_of_thread_count(tmp_path, monkeypatch):
     monkeypatch.setattr("fedmatch.datasets.preparation.blocks._MAX_BLOCK_ROWS", 300)
     monkeypatch.setattr("fedmatch.datasets.preparation.scan._MAX_SAMPLE_ENTRIES", 600_000)
-    monkeypatch.setattr("fedmatch.datasets.preparation.denoising._MAX_SHARD_CELLS", 3000)
-    monkeypatch.setattr("fedmatch.datasets.preparation.denoising._SEARCHED_TILE_BUDGET", 16)
-    monkeypatch.setattr("fedmatch.datasets.preparation.denoising._MIN_SEARCHED_TILE_COUNT", 4)
+    monkeypatch.setattr("fedmatch.datasets.preparation.denoising._MAX_SHARD_CELLS", 1500)
+    monkeypatch.setattr("fedmatch.datasets.preparation.denoising._MAX_SMOOTHED_CELLS", 4000)
+    monkeypatch.setattr("fedmatch.datasets.preparation.denoising._LANDMARK_COUNT", 128)
     monkeypatch.setattr("fedmatch.datasets.preparation.partition._METACELLS_PER_REFINEMENT", 300)
     path = write_matrix(tmp_path, generate_counts(8000, 100)[0])
     assert len({prepare_file(path, thread_count=count).digest for count in (1, 2, 8)}) == 1

@@ -3,7 +3,7 @@ import pytest
 from scipy.spatial.distance import cdist
 
 from fedmatch.datasets.preparation.denoising import denoise_cells
-from fedmatch.datasets.preparation.graph import DonorPenalty, find_neighbors
+from fedmatch.datasets.preparation.graph import DonorPenalty, find_nearest_keys, find_neighbors
 from fedmatch.datasets.preparation.normalization import apply_signed_log1p
 from fedmatch.datasets.preparation.partition import compute_centroids, partition_cells, refine_partition
 from fedmatch.datasets.preparation.workers import Workers
@@ -31,21 +31,21 @@ def test_leading_components_span_the_lapack_subspace(tmp_path, feature_count):
 def test_neighbors_match_exhaustive_search(point_count):
     points = np.random.default_rng(0).normal(size=(point_count, 10))
     distances = cdist(points, points) + np.diag(np.full(point_count, np.inf))
-    neighbors = find_neighbors(points, 32, Workers(2))
+    neighbors = find_neighbors(points, Workers(2))
     np.testing.assert_allclose(np.take_along_axis(distances, neighbors, 1), np.sort(distances)[:, :15], atol=0.02)
 
 
 def test_approximate_neighbors_are_found_in_similar_tiles():
     points = (np.random.default_rng(0).normal(size=(4000, 3)) * 1000).astype(np.int16)
-    order, offsets = partition_cells(points, 40, 50, Workers())
+    order = partition_cells(points, 400, 10, Workers()).order
     expected = np.argsort(cdist(points[order], points[order]), axis=1)[:, 1:16]
-    actual = find_neighbors(points[order], 12, Workers(), offsets)
+    actual = find_neighbors(points[order], Workers(), searched_tile_count=10)
     assert (actual[:, :, None] == expected[:, None, :]).any(axis=2).mean() > 0.95
 
 
 def test_too_few_points_are_refused():
     with pytest.raises(ValueError, match="15 rows are too few"):
-        find_neighbors(np.eye(15), 1, Workers())
+        find_neighbors(np.eye(15), Workers())
 
 
 def test_refinement_lowers_the_variance_and_keeps_the_sizes():
@@ -63,21 +63,31 @@ def test_refinement_lowers_the_variance_and_keeps_the_sizes():
     np.testing.assert_array_equal(np.diff(partition.offsets), sizes)
 
 
-def test_denoising_separates_overlapping_clusters():
+def test_nearest_keys_match_exhaustive_search():
+    points, keys = np.split(np.random.default_rng(0).normal(size=(664, 10)), [600])
+    distances = cdist(points, keys)
+    actual = np.take_along_axis(distances, find_nearest_keys(points, keys, 6), 1)
+    np.testing.assert_allclose(actual, np.sort(distances)[:, :6], atol=0.02)
+
+
+@pytest.mark.parametrize("max_smoothed_cells", [3000, 1500])
+def test_denoising_separates_overlapping_clusters(monkeypatch, max_smoothed_cells):
+    monkeypatch.setattr("fedmatch.datasets.preparation.denoising._MAX_SMOOTHED_CELLS", max_smoothed_cells)
+    monkeypatch.setattr("fedmatch.datasets.preparation.denoising._LANDMARK_COUNT", 96)
     generator = np.random.default_rng(0)
     labels = generator.integers(10, size=3000)
     centers = generator.normal(size=(10, 40)) * 0.7
     points = ((centers[labels] + generator.normal(size=(3000, 40))) * 1000).astype(np.int16)
 
     def compute_label_agreement(coordinates):
-        return (labels[find_neighbors(coordinates, 32, Workers())] == labels[:, None]).mean()
+        return (labels[find_neighbors(coordinates, Workers())] == labels[:, None]).mean()
 
     denoised = denoise_cells(points, DonorPenalty(0.0, np.zeros(3000, np.int32)), Workers())
     assert 1 - compute_label_agreement(denoised) < 0.5 * (1 - compute_label_agreement(points))
 
 
 def test_identical_points_have_distinct_neighbors():
-    neighbors = find_neighbors(np.zeros((30, 4)), 32, Workers())
+    neighbors = find_neighbors(np.zeros((30, 4)), Workers())
     assert all(len({row, *neighbors[row]}) == 16 for row in range(30))
 
 

@@ -34,10 +34,16 @@ def read_named_donors(source: CellSource, donor_column: str) -> tuple[Array, tup
     return indices.astype(np.int32)[donors], tuple(names.tolist())
 
 
+@compile_kernel
 def count_donors(partition: Partition, donors: Array) -> Array:
     """Return the number of distinct donors in each meta-cell."""
-    metacells = partition.get_metacells(len(donors))[partition.order].astype(np.int64)
-    return np.bincount(np.unique(metacells * len(donors) + donors[partition.order]) // len(donors))
+    stored_donors, counts = donors[partition.order], np.zeros(len(partition.offsets) - 1, np.int64)
+    last_metacells = np.full(donors.max() + 1, -1)
+    for metacell in range(len(counts)):
+        for donor in stored_donors[partition.offsets[metacell] : partition.offsets[metacell + 1]]:
+            counts[metacell] += last_metacells[donor] != metacell
+            last_metacells[donor] = metacell
+    return counts
 
 
 @compile_kernel

@@ -31,19 +31,21 @@ class DonorPenalty(NamedTuple):
         return DonorPenalty(self.weight, self.donors[rows])
 
 
+class _Rows(NamedTuple):
+    """One side of a matrix of dot products."""
+
+    indices: Array
+    """int64; a row is not its own neighbour."""
+    donors: Array
+    half_norms: Array
+
+
 @compile_kernel
 def _insert_candidates(
-    dots: Array,
-    half_norms: Array,
-    first_row: int,
-    candidates: Array,
-    penalty: DonorPenalty,
-    row_half_norms: Array,
-    distances: Array,
-    neighbors: Array,
+    dots: Array, queries: _Rows, keys: _Rows, donor_weight: float, distances: Array, neighbors: Array
 ) -> None:
-    """Merge `candidates` into each row's sorted `neighbors`. `distances` holds |candidate|**2 / 2 - dot."""
-    last = NEIGHBOR_COUNT - 1
+    """Merge `keys` into each query's sorted `neighbors`. `distances` holds |key|**2 / 2 - dot."""
+    last, candidates, half_norms = neighbors.shape[1] - 1, keys.indices, keys.half_norms
     for row in range(dots.shape[0]):
         row_dots, limit = dots[row], distances[row, last]
         for start in range(0, len(candidates), _CANDIDATES_PER_TEST):
@@ -57,9 +59,9 @@ def _insert_candidates(
                 mask = np.uint32(mask ^ lowest_bit)
                 index = start + (np.float32(lowest_bit).view(np.int32) >> 23) - 127
                 distance = half_norms[index] - row_dots[index]
-                if penalty.donors[candidates[index]] == penalty.donors[first_row + row]:
-                    distance += np.float32(penalty.weight) * (distance + row_half_norms[row])
-                if distance < limit and candidates[index] != first_row + row:
+                if keys.donors[index] == queries.donors[row]:
+                    distance += np.float32(donor_weight) * (distance + queries.half_norms[row])
+                if distance < limit and candidates[index] != queries.indices[row]:
                     rank = last
                     while rank > 0 and distances[row, rank - 1] > distance:
                         distances[row, rank], neighbors[row, rank] = distances[row, rank - 1], neighbors[row, rank - 1]
@@ -82,20 +84,19 @@ def _quantize_points(points: Array) -> tuple[Array, Array]:
 @limit_blas_threads()
 def find_neighbors(
     points: Array,
-    searched_tile_count: int,
     workers: Workers,
-    tile_offsets: Array | None = None,
+    *,
+    searched_tile_count: int | None = None,
     stage: str | None = None,
     first_row: int = 0,
     penalty: DonorPenalty | None = None,
 ) -> Array:
     """Return the int32 indices of the 15 nearest other rows of each row from `first_row` on, nearest first.
 
-    A tile is a range of rows between `tile_offsets`, by default `TILE_SIZE` rows. Each tile searches the
-    `searched_tile_count` tiles with the nearest centroids. If there are no more tiles than that, the search is exact on
-    rounded coordinates; otherwise the rows of a tile must be similar.
+    The search is exact on rounded coordinates. With `searched_tile_count`, each tile of `TILE_SIZE` consecutive rows,
+    which must be similar, searches only that many tiles with the nearest centroids.
     """
-    offsets = np.append(np.arange(0, len(points), TILE_SIZE), len(points)) if tile_offsets is None else tile_offsets
+    offsets = np.append(np.arange(0, len(points), TILE_SIZE), len(points))
     sizes, tiles = np.diff(offsets), np.arange(len(offsets) - 1)
     vectors, half_norms = _quantize_points(points)
     penalty = penalty or DonorPenalty(0.0, np.zeros(len(points), np.int32))
@@ -108,7 +109,7 @@ def find_neighbors(
         """Return the rows of the nearest tiles, padded with -1 to a multiple of `_CANDIDATES_PER_TEST`."""
         keys = (centroid_norms - 2 * (centroids @ centroids[tile])).astype(np.int64) * len(tiles) + tiles
         keys[tile] = tile - 2**26 * len(tiles)
-        count = min(searched_tile_count, len(tiles))
+        count = min(searched_tile_count or len(tiles), len(tiles))
         nearest = np.sort(np.partition(keys, count - 1)[:count]) % len(tiles)
         ends = np.cumsum(sizes[nearest])
         if ends[-1] <= NEIGHBOR_COUNT:
@@ -119,20 +120,33 @@ def find_neighbors(
     def search_tile(tile: int) -> None:
         rows, candidates = slice(offsets[tile], offsets[tile + 1]), find_candidates(tile)
         queries, distances = vectors[rows].astype(np.float32), np.full(neighbors[rows].shape, np.inf, np.float32)
+        query_rows = _Rows(np.arange(rows.start, rows.stop), penalty.donors[rows], half_norms[rows])
         keys = vectors.take(candidates, axis=0).astype(np.float32)
-        key_norms = np.where(candidates < 0, np.inf, half_norms[candidates])
+        key_rows = candidates, penalty.donors[candidates], np.where(candidates < 0, np.inf, half_norms[candidates])
         for batch in split_range(len(candidates), _CANDIDATES_PER_PRODUCT):
-            dots = queries @ keys[batch].T
-            _insert_candidates(
-                dots,
-                key_norms[batch],
-                rows.start,
-                candidates[batch],
-                penalty,
-                half_norms[rows],
-                distances,
-                neighbors[rows],
-            )
+            dots, batch_rows = queries @ keys[batch].T, _Rows(*(array[batch] for array in key_rows))
+            _insert_candidates(dots, query_rows, batch_rows, penalty.weight, distances, neighbors[rows])
 
     workers.run_items(search_tile, range(np.count_nonzero(offsets[1:] <= first_row), len(tiles)), stage)
     return neighbors[first_row:]
+
+
+@limit_blas_threads()
+def find_nearest_keys(points: Array, keys: Array, count: int) -> Array:
+    """Return the int32 indices of the `count` rows of `keys` nearest to each row of `points`, by an exact search.
+
+    The number of `keys` must be a multiple of 32.
+    """
+    vectors, half_norms = _quantize_points(np.concatenate([keys, points]))
+    all_rows = np.arange(len(vectors)), np.zeros(len(vectors), np.int32), half_norms
+    key_rows, key_columns = (
+        _Rows(*(array[: len(keys)] for array in all_rows)),
+        vectors[: len(keys)].T.astype(np.float32),
+    )
+    distances = np.full((len(vectors), count), np.inf, np.float32)
+    nearest = np.empty((len(vectors), count), np.int32)
+    for start in range(len(keys), len(vectors), TILE_SIZE):
+        rows = slice(start, start + TILE_SIZE)
+        dots, query_rows = vectors[rows].astype(np.float32) @ key_columns, _Rows(*(array[rows] for array in all_rows))
+        _insert_candidates(dots, query_rows, key_rows, 0.0, distances[rows], nearest[rows])
+    return nearest[len(keys) :]

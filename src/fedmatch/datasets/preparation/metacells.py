@@ -13,8 +13,8 @@ from fedmatch.datasets.preparation.partition import Partition, compute_centroids
 from fedmatch.datasets.preparation.workers import Workers
 from fedmatch.errors import InputError
 
-_SEARCHED_TILE_COUNT = 256
-"""Makes the graph exact up to 65,536 meta-cells."""
+_SEARCHED_TILE_COUNT = 64
+"""Makes the graph exact up to 16,384 meta-cells."""
 _STAGE = "Partitioning"
 
 
@@ -71,7 +71,7 @@ def build_metacells(
             f"required; the cells come from {len(np.unique(donors))} donors"
         )
     neighbors = find_neighbors(
-        compute_centroids(points, shared), _SEARCHED_TILE_COUNT, workers, stage="Building the graph"
+        compute_centroids(points, shared), workers, searched_tile_count=_SEARCHED_TILE_COUNT, stage="Building the graph"
     )
     if len(local_rows) == 0:
         return Metacells(shared, neighbors, shared_count)
@@ -82,5 +82,7 @@ def build_metacells(
         np.concatenate([shared.offsets, shared.offsets[-1] + local.offsets[1:]]),
     )
     centroids = compute_centroids(points, partition)
-    local_neighbors = find_neighbors(centroids, _SEARCHED_TILE_COUNT, workers, first_row=shared_count)
+    local_neighbors = find_neighbors(
+        centroids, workers, searched_tile_count=_SEARCHED_TILE_COUNT, first_row=shared_count
+    )
     return Metacells(partition, np.concatenate([neighbors, local_neighbors]), shared_count)

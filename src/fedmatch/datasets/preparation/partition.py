@@ -259,7 +259,7 @@ def refine_partition(
         cells = partition.order[offsets[0] : offsets[-1]]
         members, subset = points[cells], Partition(np.arange(len(cells), dtype=np.int32), offsets - offsets[0])
         member_donors = np.zeros(1, np.int32) if donors is None else donors[cells]
-        neighbors = find_neighbors(compute_centroids(members, subset), _METACELLS_PER_REFINEMENT, Workers())
+        neighbors = find_neighbors(compute_centroids(members, subset), Workers())
         for _ in range(_SWEEP_COUNT):
             centroids = compute_centroids(members, subset)
             _swap_members(members, subset, centroids, neighbors, member_donors, min_donor_count)
