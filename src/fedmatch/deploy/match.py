@@ -18,7 +18,7 @@ from fedmatch.protocol.api import RunStatus
 from fedmatch.protocol.spec import MIN_LINK_COUNT, SIDES, CellFilter, Side
 from fedmatch.site.storage.catalog import PrepareOptions, ReportProgress, register_dataset
 from fedmatch.site.storage.layout import load_layout
-from fedmatch.storage.files import replace_file, write_file
+from fedmatch.storage.files import create_directory, replace_file, write_file
 from fedmatch.system import count_cores
 from fedmatch.transport.config import NodeConfig
 
@@ -165,7 +165,7 @@ def _export_results(cluster: LocalCluster, status: RunStatus, output_directory: 
     with ThreadPoolExecutor() as executor:
         directories = [get_node_directory(cluster.directory, side) for side in SIDES]
         protein, rna = executor.map(load_result, directories, [status.run_id] * len(SIDES))
-    output_directory.mkdir(parents=True, exist_ok=True)
+    create_directory(output_directory.absolute())
     with (
         replace_file(_get_output_path(output_directory, "protein")) as protein_path,
         replace_file(_get_output_path(output_directory, "rna")) as rna_path,
