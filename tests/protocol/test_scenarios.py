@@ -1,11 +1,24 @@
 """Failures that users fear, each as one fixed order of events. The simulator checks the promises at every step."""
 
+from random import Random
+
+import pytest
 from msgspec.structs import replace
 
-from fedmatch.protocol import messages
+from fedmatch.protocol import driver, messages
 from fedmatch.protocol.records import OutcomeStage
+from fedmatch.site.daemon import host
+from tests.simulator.disk import Inode
 from tests.simulator.method import alter_assignment
-from tests.simulator.scenarios import FAILED_VERDICT_SEED, cut_all_power, drive_until, get_record, submit_run
+from tests.simulator.scenarios import (
+    FAILED_VERDICT_SEED,
+    add_notice,
+    cut_all_power,
+    drive_until,
+    get_record,
+    submit_run,
+)
+from tests.simulator.simulation import Simulation, create_record, patch_environment
 from tests.simulator.site import FORBIDDEN_RESEARCHER
 
 
@@ -217,3 +230,111 @@ def test_failed_verdict_leaves_no_result():
         simulation.recover_runs()
         assert (checker.outcome[0].state, checker.outcome[0].reason) == ("failed", "the verdict failed")
         assert not [path for site in checker.sites for path in site.files.list_files("")]
+
+
+def test_cancelled_run_that_restored_sites_complete_again_ends_as_cancelled_everywhere():
+    """One server misses the cancellation, both sites return with earlier backups, and that server starts first."""
+    with submit_run(server_count=3) as (simulation, checker):
+        *informed_servers, stale_server = simulation.servers
+        backups = [site.create_backup() for site in checker.sites]
+        stale_server.stop_process()
+        informed_servers[0].handle_request(checker, "cancellation")
+        drive_until(informed_servers[0])
+        for site, backup in zip(checker.sites, backups, strict=True):
+            site.restore_backup(backup)
+            site.start_process()
+        stale_server.start_process()
+        for site in checker.sites:
+            simulation.connect_nodes(stale_server, site)
+        drive_until(stale_server)
+        assert get_record(stale_server).outcome.state == "succeeded"
+
+        simulation.recover_runs()
+        assert {get_record(node).outcome.state for node in simulation.nodes} == {"cancelled"}
+        assert not [path for site in checker.sites for path in site.files.list_files("")]
+
+
+def test_servers_settle_a_cancellation_although_the_absent_protein_site_has_decided_on_a_refusal():
+    """Only the first server gets the client's second request; the other one then settles the outcome with the sites."""
+    with submit_run(server_count=2, researcher=FORBIDDEN_RESEARCHER) as (simulation, checker):
+        (first_server, second_server), (protein, _) = simulation.servers, checker.sites
+        drive_until(first_server, lambda: get_record(protein).outcome is not None)
+        simulation.events.clear()
+        for site in checker.sites:
+            site.stop_process()
+        confirming_servers = set()
+        for server in (first_server, second_server, first_server):
+            server.cancel_without_sites(checker, confirming_servers)
+        assert get_record(first_server).is_settled
+        first_server.stop_process()
+        simulation.events.clear()
+        for site in checker.sites:
+            site.start_process()
+            simulation.connect_nodes(second_server, site)
+        drive_until(second_server)
+        assert get_record(second_server).outcome.state == "cancelled"
+
+
+def test_servers_do_not_settle_the_cancellation_of_a_run_that_may_have_succeeded():
+    with submit_run() as (simulation, checker):
+        (server,), (protein, _) = simulation.servers, checker.sites
+        drive_until(server, lambda: get_record(protein).outcome is not None)
+        simulation.events.clear()
+        protein.stop_process()
+        server.cancel_without_sites(checker, set())
+        assert_twin_result(simulation, checker)
+
+
+def test_replays_that_cannot_proceed_do_not_block_the_others():
+    with patch_environment():
+        records = sorted((create_record(0, nonce=str(index)) for index in range(6)), key=lambda record: record.run_id)
+        simulation = Simulation(records, Random(0), max_open_runs=12)
+        simulation.recover_runs()
+        (server,), (protein, rna) = simulation.servers, simulation.sites.values()
+        removed_run_ids = {record.run_id for record in records[:-1]}
+        protein.layout.is_run_removed = removed_run_ids.__contains__
+        rna.restore_backup(None)
+        rna.replace_directory("mirror", Inode({}))
+        for _ in range(6):
+            simulation.restart_nodes()
+            server.schedule_runs()
+            simulation.execute_events()
+        assert rna.export_result(records[-1].run_id)
+        expected_reason = "site protein-1: the site's steward has removed the run"
+        assert rna.host.replays.get_failure_reasons() == dict.fromkeys(removed_run_ids, expected_reason)
+
+
+def test_withdrawal_fails_an_unfinished_run_and_reaches_the_partner():
+    with submit_run() as (simulation, checker):
+        (server,), (protein, rna) = simulation.servers, checker.sites
+        drive_until(server, lambda: get_record(server).commits)
+        add_notice(rna, checker)
+        simulation.recover_runs()
+        assert get_record(protein).outcome.state == "failed"
+        assert "site rna-1 has withdrawn a donor" in get_record(protein).outcome.reason
+
+
+def test_succeeded_run_with_a_withdrawal_is_not_replayed():
+    with submit_run() as (simulation, checker):
+        protein, rna = checker.sites
+        simulation.recover_runs()
+        add_notice(rna, checker)
+        simulation.recover_runs()
+        protein.restore_backup(None)
+        protein.replace_directory("mirror", Inode({}))
+        simulation.sent_requests.clear()
+        simulation.recover_runs()
+        assert get_record(protein).has_result
+        assert not simulation.sent_requests
+
+
+@pytest.mark.parametrize("upgraded_module", [driver, host])
+def test_unfinished_run_of_an_older_algorithm_fails_and_says_to_submit_it_again(upgraded_module, monkeypatch):
+    with submit_run() as (simulation, checker):
+        (server,) = simulation.servers
+        drive_until(server, lambda: get_record(server).commits).end_attempt("the node is upgraded")
+        monkeypatch.setattr(upgraded_module, "ALGORITHM_VERSION", upgraded_module.ALGORITHM_VERSION + 1)
+        checker.has_faulty_output = True  # Lets the checker accept a failure.
+        simulation.recover_runs()
+        assert checker.outcome[0].state == "failed"
+        assert "submit it again" in checker.outcome[0].reason

@@ -1,34 +1,68 @@
 """The server's shard pool, with connections whose replies and silence the test controls."""
 
 import asyncio
-from types import SimpleNamespace
 
+import pytest
+
+from fedmatch.pki.identity import Identity
 from fedmatch.protocol import messages
 from fedmatch.protocol.spec import ALGORITHM_VERSION, Parameters, RoundReport
-from fedmatch.server.shards import Shard, ShardPool, SolveContext
+from fedmatch.server import shards
+from fedmatch.server.shards import ShardPool, SolveContext, SolveError
+from fedmatch.transport.connection import ConnectionClosedError, RemoteError
 
 POSITION = messages.Position("0" * 24, 0, "0" * 64, 1)
 SOLVE = messages.Solve(POSITION, ALGORITHM_VERSION, Parameters(), (), {"protein": b"", "rna": b""})
 SOLVED = messages.Solved(POSITION, {}, {}, RoundReport(0, 0, False))
 
 
-def attach_shard(pool, name):
-    calls = asyncio.Queue()
+class ShardConnection:
+    """`reply` is the result or the exception of every call; with None, the test completes each call itself."""
 
-    async def call(_):
-        calls.put_nowait(reply := asyncio.get_running_loop().create_future())
-        return await reply
+    def __init__(self, name, reply):
+        self.peer, self.is_closed, self.silence_seconds = Identity(name, "shard"), False, 0.0
+        self.reply, self.requests, self.calls = reply, [], asyncio.Queue()
+        self._last_call = None
 
-    connection = SimpleNamespace(is_closed=False, silence_seconds=0.0, call=call, calls=calls, close=None)
-    pool.shards[name] = Shard(connection, messages.ShardAddress(name, ""))
+    async def call(self, message):
+        self.requests.append(message)
+        self._last_call = asyncio.get_running_loop().create_future()
+        self.calls.put_nowait(self._last_call)
+        if isinstance(self.reply, Exception):
+            raise self.reply
+        return self.reply or await self._last_call
+
+    def notify(self, message):
+        pass
+
+    def close(self, reason):
+        self.is_closed = True
+        self._last_call.set_exception(ConnectionClosedError(reason))
+
+
+async def attach_shard(pool, name, reply=None, version=messages.NODE_VERSION):
+    connection = ShardConnection(name, reply)
+    await pool._handle_message(connection, messages.ShardStatus("", version.algorithm, version.protocol))
     return connection
 
 
+def create_pool(deadline_seconds=120.0):
+    return ShardPool("server-1", deadline_seconds, lambda: None)
+
+
+def start_solve(pool, message=SOLVE, context=None):
+    return asyncio.create_task(pool.solve_round(message, context or SolveContext("researcher"), 1))
+
+
+def run_scenario(scenario):
+    asyncio.run(asyncio.wait_for(scenario(), 60))
+
+
 def test_silent_lead_keeps_its_solve_while_another_shard_starts_it():
-    async def run_scenario():
-        pool = ShardPool("server-1", 120.0, lambda: None)
-        first, second = attach_shard(pool, "first"), attach_shard(pool, "second")
-        solve = asyncio.create_task(pool.solve_round(SOLVE, SolveContext("researcher"), 1))
+    async def scenario():
+        pool = create_pool()
+        first, second = await attach_shard(pool, "first"), await attach_shard(pool, "second")
+        solve = start_solve(pool)
         first_reply = await first.calls.get()
         first.silence_seconds = 2.0
         second_reply = await second.calls.get()
@@ -37,6 +71,81 @@ def test_silent_lead_keeps_its_solve_while_another_shard_starts_it():
         assert [shard.is_busy for shard in pool.shards.values()] == [False, True]
         second_reply.set_result(SOLVED)
         await asyncio.sleep(0.01)
-        assert not pool.shards["second"].is_busy
+        assert not pool.shards[second].is_busy
 
-    asyncio.run(asyncio.wait_for(run_scenario(), 60))
+    run_scenario(scenario)
+
+
+def test_hung_lead_frees_its_scan_shards_and_one_of_them_solves():
+    async def scenario():
+        pool = create_pool(deadline_seconds=0.2)
+        hung, other = await attach_shard(pool, "hung"), await attach_shard(pool, "other", SOLVED)
+        summaries = dict.fromkeys(("protein", "rna"), bytes(shards._MIN_SHARED_SUMMARY_BYTES))
+        assert await start_solve(pool, messages.Solve(POSITION, 1, Parameters(), (), summaries)) is SOLVED
+        assert [address.name for address in hung.requests[0].scan_shards] == ["other"]
+        assert await start_solve(pool) is SOLVED
+        assert (len(hung.requests), len(other.requests)) == (1, 2)
+
+    run_scenario(scenario)
+
+
+def test_only_shard_that_hangs_is_named_then_disconnected_and_gets_more_time_after_its_restart(monkeypatch):
+    monkeypatch.setattr(shards, "_MIN_TIMEOUT_SECONDS", 0.0)
+    monkeypatch.setattr(shards, "_RESTART_SECONDS", 0.0)
+
+    async def scenario():
+        pool = create_pool(deadline_seconds=0.4)
+        hung = await attach_shard(pool, "shard-1")
+        solve = start_solve(pool)
+        while pool.is_ready:
+            await asyncio.sleep(0)
+        assert "shard shard-1 has not finished a solve" in pool.describe_delay(POSITION.run_id)[0]
+        while pool.shards[hung].is_busy:
+            await asyncio.sleep(0.01)
+        assert hung.is_closed
+        restarted = await attach_shard(pool, "shard-1", SOLVED)
+        assert not pool.is_ready
+        assert await solve is SOLVED
+        assert restarted.requests[0].timeout_seconds == 2 * hung.requests[0].timeout_seconds
+        assert pool.is_ready
+
+    run_scenario(scenario)
+
+
+def test_failing_shard_gets_no_retry_and_no_further_solve_while_another_one_works():
+    async def scenario():
+        pool = create_pool()
+        failing, other = await attach_shard(pool, "failing", RemoteError("MemoryError")), await attach_shard(pool, "b")
+        solves = [start_solve(pool) for _ in range(4)]
+        for _ in solves:
+            (await other.calls.get()).set_result(SOLVED)
+        assert await asyncio.gather(*solves) == [SOLVED] * 4
+        assert len(failing.requests) == 1
+
+    run_scenario(scenario)
+
+
+def test_solve_that_fails_everywhere_names_the_last_shard_and_blocks_no_other_solve():
+    async def scenario():
+        pool = create_pool()
+        connections = [await attach_shard(pool, name, RemoteError("MemoryError")) for name in "abc"]
+        with pytest.raises(SolveError, match="last on shard c: MemoryError"):
+            await start_solve(pool)
+        assert [len(connection.requests) for connection in connections] == [1, 1, 1]
+        connections[0].reply = SOLVED
+        assert await start_solve(pool) is SOLVED
+
+    run_scenario(scenario)
+
+
+@pytest.mark.parametrize(
+    ("version", "outdated_node"), [(messages.NodeVersion(), "shard shard-1"), (messages.NodeVersion(9, 9), "server-1")]
+)
+def test_shard_of_another_version_is_not_used_and_the_older_node_is_named(version, outdated_node):
+    async def scenario():
+        pool = create_pool()
+        await attach_shard(pool, "shard-1", version=version)
+        assert not pool.is_ready
+        assert f"{outdated_node} has an older release" in pool.describe_delay(POSITION.run_id)[0]
+
+    run_scenario(scenario)

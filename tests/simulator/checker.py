@@ -3,12 +3,14 @@
 The fault model, beyond which two checks are suspended:
 
 - A confirmed submit, cancellation or removal survives the loss of any one ledger.
-- The outcome is unique unless both sites lose a ledger that holds an outcome of the run.
+- The outcome is unique unless both sites lose a ledger that holds an outcome of the run, or a ledger is lost when the
+  servers have settled a cancellation without the sites. Even then, all nodes agree in the end.
 """
 
 from functools import partial
 
 import msgspec
+from msgspec.structs import replace
 
 from fedmatch.arrays import decode_arrays
 from fedmatch.protocol import messages
@@ -24,7 +26,7 @@ class RunChecker:
         self.record, self.sites, self._nodes = record, sites, nodes
         self.twin = compute_twin(record.request.spec.parameters.seed)
         self.has_refusal = self.has_faulty_output = self.has_stale_reply = self.has_file_loss = False
-        self.has_second_outcome = False
+        self.has_second_outcome = self.has_notice = self.is_cancelled_without_sites = False
         self.audited_digests = set()
         self.commits = {}
         """Every commit that a ledger has held, by version."""
@@ -39,6 +41,8 @@ class RunChecker:
         self._acknowledged_states = {site: {} for site in sites}
         self._finished_versions = {site: set() for site in sites}
         self._requested_fields = set()
+        self._copied_versions = []
+        """The final version, or None, of each outcome that a ledger has stored at the stage COPIED or later."""
         self._ledger_loss_count = 0
         self._sites_with_lost_outcome = set()
         self._held_outcomes = {site: set() for site in sites}
@@ -150,26 +154,37 @@ class RunChecker:
             require(is_finished, "promise 4: the run succeeded before both sites had stored their results")
             require(not self._is_cancelled_in_time, "the run succeeded although it was cancelled before its finish")
         elif state == "failed":
-            require(self.has_faulty_output or self.twin[-1].report.failure, "the run failed: %s", record.outcome.reason)
+            is_explained = self.has_faulty_output or self.has_notice or self.twin[-1].report.failure
+            require(is_explained, "the run failed: %s", record.outcome.reason)
         elif state == "refused":
             require(self.has_refusal, "the run was refused, but no site refused it")
             is_allowed = not self.commits or self.has_file_loss or self._ledger_loss_count
             require(is_allowed, "the run was refused although round 0 was committed")
         else:
             require("cancellation" in self._requested_fields, "the run was cancelled without a request")
-        outcome = (record.outcome, version)
+        # Several nodes may decide on a cancellation, each with its own clock.
+        outcome = (replace(record.outcome, run_seconds=0.0) if state == "cancelled" else record.outcome, version)
         if node in self.sites:
             self._held_outcomes[node].add(outcome)
         if record.outcome_stage >= OutcomeStage.COPIED:
-            self.outcome = self.outcome or outcome
-            if outcome != self.outcome:
-                require(len(self._sites_with_lost_outcome) == 2, "the outcome changed from %s", self.outcome)
-                self.has_second_outcome = True
+            self._check_uniqueness(self._copied_versions, version)
+            # Until it is settled, a cancellation may replace another outcome without a result.
+            if record.is_settled or state == "succeeded" or "cancellation" not in self._requested_fields:
+                self.outcome = self.outcome or outcome
+                self._check_uniqueness([self.outcome], outcome)
             if node in self.sites:
                 is_retained = record.has_result and self._retained_versions.get(node, version) == version
                 self._retained_versions[node] = version if is_retained else None
-        if record.is_settled:
+        if record.is_settled and not (state == "cancelled" and self.is_cancelled_without_sites):
             require(all(outcome in held for held in self._held_outcomes.values()), "a site never held the outcome")
+
+    def _check_uniqueness(self, earlier_outcomes, outcome):
+        earlier_outcomes.append(outcome)
+        if outcome != earlier_outcomes[0]:
+            is_beyond_model = len(self._sites_with_lost_outcome) == 2
+            is_beyond_model |= self.is_cancelled_without_sites and self._ledger_loss_count > 0
+            require(is_beyond_model, "the outcome changed from %s", earlier_outcomes[0])
+            self.has_second_outcome = True
 
     def check_result_source(self, site, state):
         """`site` is about to compute its cell-level result from `state`."""
@@ -189,14 +204,17 @@ class RunChecker:
         records += [site.ledger.read_record(run_id) for site in self.sites]
         if not all(record is not None and record.is_settled for record in records):
             return "the outcome is not settled on every node"
-        if len({(record.outcome, record.cancellation, record.tombstone) for record in records}) > 1:
+        if (
+            len({(record.outcome, record.cancellation, record.tombstone, record.signed_notices) for record in records})
+            > 1
+        ):
             return "the nodes hold different records"
         for site in self.sites:
             if not records[0].has_result:
                 if paths := [path for path, _ in site.files.list_files("") if run_id in path and "replay" not in path]:
                     return f"{site} keeps a file of a run without a result: {paths[0].partition(run_id)[0]}"
-            # A version that a faulty node produced cannot be replayed.
-            elif records[0].commits == self.twin and not (
+            # A version that a faulty node produced cannot be replayed, and a run with a notice must not be.
+            elif (records[0].commits == self.twin and not records[0].signed_notices) and not (
                 site.export_result(run_id) and site.host.storage.has_result(run_id)
             ):
                 return f"{site} has not restored its result"

@@ -61,8 +61,12 @@ class Link:
             records = source.ledger.list_records(self.site.name)
             if records := [record for record in records if record != target.ledger.read_record(record.run_id)]:
                 self._simulation.schedule_event(self._deliver_page, source, target, records)
+            elif target is self.server:
+                self.server.reported_sites.add(self.site.name)
 
     def _deliver_page(self, source, target, records):
         if target.is_running:
             self._simulation.log_event("%s pulls from %s", target, source)
             target.store_records(records)
+            if target is self.server and not self.is_closed:
+                self.server.reported_sites.add(self.site.name)

@@ -3,6 +3,9 @@
 from contextlib import contextmanager
 from random import Random
 
+import msgspec
+
+from fedmatch.protocol.records import Signed, SiteNotice
 from tests.simulator.simulation import Simulation, create_record, patch_environment
 
 THREE_ROUND_SEED, FAILED_VERDICT_SEED = 2, 23
@@ -30,6 +33,12 @@ def drive_until(server, condition=bool):
     attempt = server.start_attempt(get_record(server).run_id)
     server.simulation.execute_events(until=condition)
     return attempt
+
+
+def add_notice(site, checker, token=""):
+    checker.has_notice = True
+    notice = msgspec.msgpack.encode(SiteNotice(checker.record.run_id, site.name, "withdrawn", token))
+    site.store_records([site.ledger.read_record(checker.record.run_id).add_notice(Signed(notice, b"", b""))])
 
 
 def cut_all_power(simulation):

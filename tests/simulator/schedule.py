@@ -4,6 +4,7 @@ from random import Random
 
 from tests.simulator.disk import Inode
 from tests.simulator.method import SEED_COUNT
+from tests.simulator.scenarios import add_notice
 from tests.simulator.simulation import Simulation, create_record
 from tests.simulator.site import FORBIDDEN_RESEARCHER
 
@@ -154,6 +155,14 @@ class Schedule:
         node.restore_backup(self._random.choice(self._backups[node]))
         return node
 
+    def roll_back_both_sites(self):
+        sites = self._random.choice(self._checkers).sites
+        if self._random.random() < 0.7 or not all(self._backups[site] for site in sites):
+            return None
+        for site in sites:
+            site.restore_backup(self._random.choice(self._backups[site]))
+        return " and ".join(map(str, sites))
+
     def empty_disk(self):
         (node := self._choose_node()).restore_backup(None)
         return node
@@ -195,6 +204,22 @@ class Schedule:
     def cancel_run(self):
         return self._send_command("cancellation") if self._random.random() < 0.5 else None
 
+    def cancel_without_sites(self):
+        if self._random.random() < 0.7:
+            return None
+        checker, confirming_servers = self._random.choice(self._checkers), set()
+        for server in self.simulation.servers:
+            self.simulation.schedule_event(server.cancel_without_sites, checker, confirming_servers)
+        return checker.record
+
+    def add_notice(self):
+        checker = self._random.choice(self._checkers)
+        site = self._random.choice(checker.sites)
+        if self._random.random() < 0.7 or not site.is_running or not site.ledger.read_record(checker.record.run_id):
+            return None
+        add_notice(site, checker, token=str(self._random.randrange(3)))
+        return site
+
     def remove_run(self):
         return self._send_command("tombstone")
 
@@ -219,6 +244,7 @@ FAULTS = (
     Schedule.arm_crash,
     Schedule.fill_disk,
     Schedule.roll_back_disk,
+    Schedule.roll_back_both_sites,
     Schedule.empty_disk,
     Schedule.empty_disk_and_mirror,
     Schedule.quarantine_ledger,
@@ -227,6 +253,8 @@ FAULTS = (
     Schedule.arm_faulty_site,
     Schedule.arm_concurrent_pull,
     Schedule.cancel_run,
+    Schedule.cancel_without_sites,
+    Schedule.add_notice,
     Schedule.remove_run,
     Schedule.export_result,
 )

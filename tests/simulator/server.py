@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from fedmatch.protocol import instructions, messages
 from fedmatch.protocol.driver import create_close_message, drive_run
 from fedmatch.protocol.ownership import select_owner
+from fedmatch.protocol.records import settle_cancellation
 from fedmatch.protocol.spec import SIDES
 from fedmatch.storage.ledger import LedgerError
 from tests.simulator.method import solve_round
@@ -102,9 +103,11 @@ class Server(Node):
         self.attempts = {}
         self.paused_run_ids = set()
         """These runs skip one pass, which stands for the scheduler's backoff."""
+        self.reported_sites = set()
 
     def stop_process(self):
         super().stop_process()
+        self.reported_sites.clear()
         for attempt in list(self.attempts.values()):
             attempt.end_attempt("the process stopped")
 
@@ -138,6 +141,27 @@ class Server(Node):
     def _select_owner(self, record):
         views = (self.links[site].site.links for site in record.request.sites)
         return select_owner(record.run_id, *({name: not v[name].server.is_disk_full for name in v} for v in views))
+
+    def cancel_without_sites(self, checker, confirming_servers):
+        """Handle `CancelWithoutSites` as `ResearcherApi` does, and start the client's second phase."""
+        record, servers = self.ledger.read_record(checker.record.run_id), self.simulation.servers
+        if (
+            not self.is_running
+            or not record
+            or record.is_settled
+            or self.reported_sites.isdisjoint(record.request.sites)
+        ):
+            return
+        checker.note_request("cancellation")
+        record = replace(record, cancellation=record.signed_request)
+        if len(confirming_servers) == len(servers):
+            self.simulation.log_event("%s settles the cancellation of run %.6s", self, record.run_id)
+            checker.is_cancelled_without_sites = True
+            self.store_records([settle_cancellation(record, float(self.simulation.step_count))])
+        elif self.store_records([record])[0].is_success_excluded:
+            confirming_servers.add(self)
+            for server in servers if len(confirming_servers) == len(servers) else ():
+                self.simulation.schedule_event(server.cancel_without_sites, checker, confirming_servers)
 
     def handle_request(self, checker, field):
         """Submit, cancel or remove a run as `ResearcherApi` does; `field` is the record's field that gets a value."""

@@ -10,6 +10,7 @@ from fedmatch.site.daemon.replays import ReplayQueue
 from fedmatch.site.storage.runs import RunStorage
 from fedmatch.storage import files
 from tests.simulator.runner import simulate_seeds
+from tests.simulator.test_seeds import SEED_COUNT
 
 # Name: the function, a fragment of its source, the replacement, and a fragment of the expected violation.
 MUTATIONS = {
@@ -53,14 +54,15 @@ MUTATIONS = {
     ),
     "resumption from the last commit": (driver._compute_rounds, "in held_versions", "is None", "was repeated"),
     "finish before success": (driver._compute_rounds, "report.failure is None", "report is None", "promise 4"),
-    "first outcome wins": (records.merge_records, "min(stored, received, key", "min(received, stored, key", "outcome"),
+    "higher stage wins": (records._rank_outcome, "(-record.outcome_stage,)", "(record.outcome_stage,)", "shrank"),
     "copy of the outcome at the RNA site": (
         records.advance_outcome,
-        'side == "rna"',
-        "record.outcome_stage < 2",
+        'if side == "rna" else',
+        "if record.outcome_stage < 2 else",
         "never held",
     ),
     "merge of cancellations": (records.merge_records, "stored.cancellation or ", "", "confirmed cancellation"),
+    "order of settled outcomes": (records._rank_outcome, " and record.is_settled", " and False", "different records"),
     "replay of lost results": (ReplayQueue.list_due_runs, "self._replays.items()", "[]", "not restored"),
 }
 
@@ -79,7 +81,7 @@ def mutate_function(monkeypatch, function, fragment, replacement):
 def test_simulator_detects_the_removal_of(safeguard, monkeypatch):
     *mutation, expected_violation = MUTATIONS[safeguard]
     mutate_function(monkeypatch, *mutation)
-    for seed in range(2000):
+    for seed in range(SEED_COUNT):
         message = simulate_seeds([seed]).failures.get(seed, "")
         if message.startswith("ViolationError") and expected_violation in message:
             break

@@ -261,14 +261,18 @@ def _merge_notices(stored: tuple[Signed, ...], received: tuple[Signed, ...]) -> 
     return tuple(notices[body] for body in sorted(notices)[:MAX_NOTICE_COUNT])
 
 
+def _describe_cancellation(record: RunRecord) -> tuple[TerminalState, str]:
+    return "cancelled", f"cancelled by {record.request.researcher}"
+
+
 def propose_outcome(record: RunRecord) -> tuple[TerminalState, str | None]:
     """Return the state and the reason of a run that is stopped or complete."""
     if record.outcome is not None:
         return record.outcome.state, record.outcome.reason
+    if record.cancellation is not None:
+        return _describe_cancellation(record)
     if record.has_conflict:
         return "failed", "two different versions of one round were committed"
-    if record.cancellation is not None:
-        return "cancelled", f"cancelled by {record.request.researcher}"
     if record.signed_notices:
         return "failed", f"{record.notice_text}; submit a new run"
     report = record.commits[-1].report
@@ -279,7 +283,7 @@ def settle_cancellation(record: RunRecord, run_seconds: float) -> RunRecord:
     """Return `record` as cancelled, if its success is still excluded. Every server must have confirmed that before."""
     if not record.is_success_excluded:
         return record
-    outcome = Outcome(*propose_outcome(record), run_seconds)
+    outcome = Outcome(*_describe_cancellation(record), run_seconds)
     return msgspec.structs.replace(record, outcome=outcome, outcome_stage=OutcomeStage.SETTLED)
 
 
@@ -291,6 +295,10 @@ def advance_outcome(record: RunRecord, side: Side, read_stored: Callable[[str], 
     awaited_stage = OutcomeStage.DECIDED if side == "rna" else OutcomeStage.COPIED
     if record.outcome_stage == awaited_stage:
         record = merge_records(read_stored(record.run_id), record)
-    if record.outcome_stage != awaited_stage:
+    outcome = record.outcome
+    if outcome is None or record.outcome_stage != awaited_stage:
         return record
-    return msgspec.structs.replace(record, outcome_stage=OutcomeStage(awaited_stage + 1))
+    if side == "rna" and record.cancellation is not None and outcome.state != "succeeded":
+        # The servers may have settled the cancellation while the protein site held a failure that none of them knew.
+        outcome = Outcome(*_describe_cancellation(record), outcome.run_seconds)
+    return msgspec.structs.replace(record, outcome=outcome, outcome_stage=OutcomeStage(awaited_stage + 1))

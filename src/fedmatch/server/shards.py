@@ -112,7 +112,10 @@ class ShardPool:
         if not self.shards:
             reason = "; ".join(sorted(set(self._version_errors.values()))[:_MAX_FAILURES])
             seconds = time.monotonic() - self._empty_time
-            return reason or "no shard is attached to a server that both sites reach", seconds
+            return (
+                reason or f"no shard is attached to server {self._server} or another one that both sites reach",
+                seconds,
+            )
         overdue = [(*shard.overdue_solve, shard.address.name) for shard in self.shards.values() if shard.overdue_solve]
         for position, start_time, name in overdue:
             if position.run_id == run_id or len(overdue) == len(self.shards):

@@ -1,0 +1,30 @@
+from msgspec.structs import replace
+
+from fedmatch.server.admission import Admission
+from fedmatch.server.runs import ActiveRun
+from tests.simulator.simulation import create_record
+
+MAX_OPEN_RUNS = {"protein-1": 6, "rna-1": 6}
+
+
+def create_run(submitted_at, researcher="first", rna_site="rna-1"):
+    return ActiveRun(replace(create_record(0, researcher, rna_site, str(submitted_at)), submitted_at=submitted_at))
+
+
+def test_researchers_and_their_pairs_of_sites_take_turns():
+    runs = [create_run(0), create_run(1), create_run(2), create_run(3, rna_site="rna-2"), create_run(4, "second")]
+    admission = Admission("server-1")
+    assert [run.record.submitted_at for run in admission.sort_runs(reversed(runs))] == [0, 4, 3, 1, 2]
+    admission.count_run(runs[0].record.request, 1)
+    assert [run.record.submitted_at for run in admission.sort_runs(runs[1:])] == [4, 3, 1, 2]
+
+
+def test_only_a_researcher_without_a_run_exceeds_a_limit_and_only_by_the_reserve():
+    admission, admitted = Admission("server-1"), []
+    for researcher in "aaaaaabbcd":
+        request = create_run(0, researcher).record.request
+        if admission.find_limit(request, 1, MAX_OPEN_RUNS) is None:
+            admission.count_run(request, 1)
+            admitted.append(researcher)
+    assert "".join(admitted) == "aaaabc"
+    assert admission.find_limit(request, 1, MAX_OPEN_RUNS) == "site protein-1"
