@@ -98,6 +98,10 @@ class MemoryPath:
         inode = self.find_inode()
         return [self / name for name in (inode.content if inode else ()) if fnmatchcase(name, pattern)]
 
+    def rglob(self, pattern):
+        subdirectories = [path for path in self.glob("*") if path.is_dir()]
+        return self.glob(pattern) + [path for directory in subdirectories for path in directory.rglob(pattern)]
+
     def read_bytes(self):
         return self.get_inode().content
 
