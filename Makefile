@@ -6,7 +6,7 @@ WARMED := .venv/.warmed
 TEST_WORKERS ?= $(shell nproc 2>/dev/null || echo auto)
 MAX_TEST_WORKERS ?= 8
 
-.PHONY: setup test lint demo bench bench-scale accuracy faults portability lock
+.PHONY: setup test lint demo bench bench-scale accuracy faults rolling-upgrade portability lock
 
 setup: $(WARMED)
 
@@ -43,6 +43,9 @@ bench-scale: setup
 
 accuracy: setup
 	@$(BIN)/python -m benchmarks.accuracy $(ARGS)
+
+rolling-upgrade: setup
+	@$(BIN)/python -m tests.archives.rolling_upgrade $(ARGS)
 
 faults: setup
 	@$(BIN)/python -m tests.faults $(ARGS)

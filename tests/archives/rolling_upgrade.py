@@ -1,7 +1,7 @@
 """Upgrades a consortium of the previous release one node at a time, while researchers of both releases submit runs.
 
 It fails unless
-- after each step, every unfinished run ends or names a node that has not been upgraded, with the word "upgrade",
+- after each step, every unfinished run ends or asks for the upgrade of a node that has not been upgraded,
 - at the end, every run has ended, and one that did not succeed says to submit it again,
 - every run that was reported as succeeded keeps its version, and exports what its sites exported at the time, and
 - a run of the previous release accepts a label transfer, and a new run succeeds for every pair of sites.
@@ -32,8 +32,12 @@ from tests.archives.previous_release import extract_previous_release
 
 PAIRS = (("protein-1", "rna-1"), ("protein-2", "rna-2"), ("protein-1", "rna-2"))
 ORDERS = {"servers-first": ("server", "shard", "site"), "sites-first": ("site", "shard", "server")}
+UPGRADE_PATTERNS = (
+    r"(\S+) has an older release of fedmatch and must be upgraded",
+    r"site (\S+): the run needs algorithm version \d+, but this site has",  # The wording of release 0.1.0.
+)
 ROUND_DEADLINE_SECONDS = 5
-TIMEOUT_SECONDS = 180
+TIMEOUT_SECONDS = 120
 
 
 class RollingUpgrade:
@@ -87,10 +91,8 @@ class RollingUpgrade:
         return statuses
 
     def names_node_to_upgrade(self, status):
-        words = set(re.findall(r"[\w-]+", status.reason or ""))
-        return "upgrade" in {word.lower() for word in words} and any(
-            self.releases.get(word) == "previous" for word in words
-        )
+        matches = filter(None, (re.search(pattern, status.reason or "") for pattern in UPGRADE_PATTERNS))
+        return any(self.releases.get(match[1]) == "previous" for match in matches)
 
     def wait_for_runs(self):
         """Wait until each run submitted so far has ended or names a node to upgrade, and return their statuses."""
