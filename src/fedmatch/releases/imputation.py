@@ -1,7 +1,8 @@
 """Imputes each cell's genes from the values of the pairs."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from itertools import chain
 
 import numpy as np
 
@@ -12,7 +13,7 @@ from fedmatch.system import count_cores
 _LANDMARK_COUNT = 256
 _PAIR_WEIGHT = 0.25
 _MAX_SAMPLE_SIZE = 100_000
-_CELLS_PER_CHUNK = 20_000
+_CELLS_PER_CHUNK = 8_000
 _MAX_THREAD_COUNT = 8
 
 
@@ -36,8 +37,8 @@ def _average_landmarks(embedding: Array, directions: Array, sums: Array, average
             averages[cell, gene] = totals[gene] / totals[-1]
 
 
-def _sum_groups(groups: Array, values: Array) -> Array:
-    return np.stack([np.bincount(groups, column, _LANDMARK_COUNT) for column in values.T], axis=1)
+def _sum_groups(groups: Array, columns: Iterable[Array]) -> Array:
+    return np.stack([np.bincount(groups, column, _LANDMARK_COUNT) for column in columns], axis=1)
 
 
 def impute_genes(pair_values: Array, pairs: Array, metacells: Array, embedding: Array) -> Iterator[tuple[slice, Array]]:
@@ -51,11 +52,11 @@ def impute_genes(pair_values: Array, pairs: Array, metacells: Array, embedding: 
     sample = matched_cells[:: len(matched_cells) // _MAX_SAMPLE_SIZE + 1]
     groups = metacells[sample].astype(np.int64) * _LANDMARK_COUNT // (int(metacells.max()) + 1)
     directions = np.array(
-        _normalize_rows(_sum_groups(groups, _normalize_rows(embedding[sample]))).T, np.float32, order="C"
+        _normalize_rows(_sum_groups(groups, _normalize_rows(embedding[sample]).T)).T, np.float32, order="C"
     )
-    sums = _sum_groups(
-        groups, np.column_stack([np.nan_to_num(pair_values[pairs[sample]]), np.ones(len(sample))])
-    ).astype(np.float32)
+    sample_pairs = pairs[sample]
+    columns = chain((np.nan_to_num(column[sample_pairs]) for column in pair_values.T), [np.ones(len(sample))])
+    sums = _sum_groups(groups, columns).astype(np.float32)
 
     def impute_chunk(cells: slice) -> tuple[slice, Array]:
         values = pair_values[pairs[cells]]

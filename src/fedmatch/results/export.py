@@ -5,9 +5,10 @@ A file is written in parts, so the imputed values are never all in memory.
 
 import os
 import tempfile
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from itertools import groupby
 from pathlib import Path
 from typing import Any
 
@@ -20,62 +21,80 @@ import pyarrow.compute as pc
 import pyarrow.csv
 import pyarrow.parquet
 
+from fedmatch.arrays import Arrays
 from fedmatch.errors import InputError
 from fedmatch.results.fields import ResultFields
 
 _FORMULA_PATTERN = r"^(\s*[=+\-@]|[\t\r])"
+_NO_FEATURES = pd.DataFrame(index=pd.Index([], dtype=object))
+_NAMES_PER_WRITE = 2**16
 _VALUE_BYTES = np.dtype(np.float32).itemsize
 _MAX_BATCH_ROW_COUNT = 2**20
-_MAX_BATCH_BYTES = 2**27
+_MAX_BATCH_BYTES = 2**26
 """Of the imputed values in the rows of a table that are written at once."""
 
 
-def _generate_elements(result: ResultFields) -> Iterator[tuple[str, Any]]:
-    """Yield the elements of the AnnData but the imputed values. The embedding is computed on a second thread."""
-    with ThreadPoolExecutor(1) as executor:
-        embedding = executor.submit(lambda: result.embedding)
-        cell_names = pd.Index(result.cell_names.to_numpy(zero_copy_only=False), dtype=object)
-        yield "obs", pd.DataFrame(result.columns, cell_names, copy=False)
-        yield "var", pd.DataFrame(index=pd.Index([], dtype=object))
-        yield "uns", {"match": result.description}
-        matrices = {"X_match": embedding.result()}
-    if result.imputed_names:
-        matrices["match_imputed"] = pd.DataFrame(index=cell_names)
-    if result.coordinates is not None:
-        matrices["spatial"] = np.array(result.coordinates)
-    yield "obsm", matrices
+def _collect_matrices(result: ResultFields) -> Arrays:
+    coordinates = {} if result.coordinates is None else {"spatial": np.array(result.coordinates)}
+    return {"X_match": result.embedding, **coordinates}
 
 
 def build_anndata(result: ResultFields) -> anndata.AnnData:
-    data = anndata.AnnData(**dict(_generate_elements(result)))
+    cell_names = pd.Index(result.cell_names.to_numpy(zero_copy_only=False), dtype=object)
+    matrices: dict[str, Any] = _collect_matrices(result)
     if result.imputed_names:
-        values = np.empty((data.n_obs, len(result.imputed_names)), np.float32, order="F")
+        values = np.empty((len(cell_names), len(result.imputed_names)), np.float32, order="F")
         for tile in result.generate_imputed_tiles():
             values[tile.rows, tile.columns] = tile.values
-        data.obsm["match_imputed"] = pd.DataFrame(values, data.obs_names, result.imputed_names, copy=False)
-    return data
+        matrices["match_imputed"] = pd.DataFrame(values, cell_names, result.imputed_names, copy=False)
+    columns = pd.DataFrame(result.columns, cell_names, copy=False)
+    return anndata.AnnData(obs=columns, var=_NO_FEATURES.copy(), obsm=matrices, uns={"match": result.description})
 
 
-def _write_imputed_columns(result: ResultFields, frame: h5py.Group) -> None:
-    frame.attrs["column-order"] = np.array(result.imputed_names, h5py.string_dtype())
+def _set_encoding(node: h5py.HLObject, encoding_type: str, version: str = "0.2.0") -> Any:
+    node.attrs.update({"encoding-type": encoding_type, "encoding-version": version})
+    return node
+
+
+def _create_data_frame(parent: h5py.Group, name: str, column_names: Sequence[str]) -> h5py.Group:
+    frame = _set_encoding(parent.create_group(name), "dataframe")
+    frame.attrs.update({"_index": "_index", "column-order": np.array(column_names, h5py.string_dtype())})
+    return frame
+
+
+def _write_columns(result: ResultFields, file: h5py.File) -> None:
+    frame, cell_names = _create_data_frame(file, "obs", list(result.columns)), result.cell_names
+    index = _set_encoding(frame.create_dataset("_index", (len(cell_names),), h5py.string_dtype()), "string-array")
+    for start in range(0, len(cell_names), _NAMES_PER_WRITE):
+        rows = slice(start, start + _NAMES_PER_WRITE)
+        index[rows] = cell_names[rows].to_numpy(zero_copy_only=False)
+    for name, values in result.columns.items():
+        anndata.io.write_elem(frame, name, values)
+
+
+def _write_imputed_values(result: ResultFields, file: h5py.File) -> None:
+    frame = _create_data_frame(file["obsm"], "match_imputed", result.imputed_names)
+    frame["_index"] = file["obs/_index"]  # A hard link, so the names are stored once.
     for name in result.imputed_names:
-        column = frame.create_dataset(name, (len(result.cell_names),), np.float32)
-        column.attrs.update({"encoding-type": "array", "encoding-version": "0.2.0"})
-    for tile in result.generate_imputed_tiles():
-        for name, values in zip(result.imputed_names[tile.columns], tile.values.T, strict=True):
-            frame[name][tile.rows] = values
+        _set_encoding(frame.create_dataset(name, (len(result.cell_names),), np.float32), "array")
+    for columns, tiles in groupby(result.generate_imputed_tiles(), lambda tile: tile.columns):
+        datasets = [frame[name] for name in result.imputed_names[columns]]
+        for tile in tiles:
+            for dataset, values in zip(datasets, tile.values.T, strict=True):
+                dataset[tile.rows] = values
 
 
 def _write_h5ad(result: ResultFields, path: Path) -> None:
-    """Write the elements directly: constructing an AnnData would hash millions of names that are known to be unique."""
+    """Write the elements directly: an AnnData would hold millions of names as Python strings, and hash them."""
     # Before HDF5 1.8, the attribute that lists a data frame's columns could hold only 4,000 names.
-    with h5py.File(path, "w", libver=("v108", "v108")) as file:
-        file.attrs.update({"encoding-type": "anndata", "encoding-version": "0.1.0"})
-        for name, element in _generate_elements(result):
-            anndata.io.write_elem(file, name, element)
-        del element  # It refers to the cell names, which are Python strings.
+    with h5py.File(path, "w", libver=("v108", "v108")) as file, ThreadPoolExecutor(1) as executor:
+        matrices = executor.submit(_collect_matrices, result)
+        _write_columns(result, _set_encoding(file, "anndata", "0.1.0"))
+        anndata.io.write_elem(file, "var", _NO_FEATURES)
+        anndata.io.write_elem(file, "uns", {"match": result.description})
+        anndata.io.write_elem(file, "obsm", matrices.result())
         if result.imputed_names:
-            _write_imputed_columns(result, file["obsm/match_imputed"])
+            _write_imputed_values(result, file)
 
 
 def _generate_tables(result: ResultFields, temporary_directory: Path) -> Iterator[pa.Table]:

@@ -15,7 +15,10 @@ from fedmatch.releases.interfaces import ReceivedRelease, ReceiverCells, Tile
 from fedmatch.releases.kinds import apply_releases
 from fedmatch.results.encoding import CELL_PREFIX, METACELL_PREFIX
 from fedmatch.results.stored import STATUS_NAMES, StoredResult
-from fedmatch.system import get_default_thread_count
+from fedmatch.system import count_cores
+
+_MAX_THREAD_COUNT = 4
+"""Each thread of the embedding takes 25 MB."""
 
 
 def _choose_field_name(column: str, taken_names: Container[str]) -> str:
@@ -88,7 +91,7 @@ class ResultFields:
 
     @cached_property
     def embedding(self) -> Array:
-        with ThreadPoolExecutor(get_default_thread_count()) as executor:
+        with ThreadPoolExecutor(min(count_cores(), _MAX_THREAD_COUNT)) as executor:
             return self._result.drop_withdrawn_rows(self._result.embed_cells(executor))
 
     def generate_imputed_tiles(self) -> Iterator[Tile]:
