@@ -16,4 +16,5 @@ here date from the decision; the current ones are in [benchmarks](../docs/benchm
 | Scale | [From one machine to 1,000](scale.md) |
 | Transport | [Framing](transport-framing.md), [certificates](transport-certificates.md) |
 | Fault tests | [The simulator](simulator.md), [the checker](faults-checker.md), [bugs found](faults-bugs.md) |
+| Upgrades | [Stored results and upgrades](upgrades.md) |
 | Results | [Pooling](release-pooling.md), [imputation](release-imputation.md), [export](release-export.md), [report and dashboard](pages.md) |

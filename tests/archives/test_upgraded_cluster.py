@@ -1,13 +1,20 @@
 """The current daemons on the directories of an earlier release."""
 
+import shutil
+from contextlib import suppress
+from functools import partial
+
+import anndata
 import pytest
 
 import fedmatch
 from fedmatch.deploy.consortium import start_cluster
+from fedmatch.errors import InputError, UnavailableError
 from fedmatch.protocol.spec import ALGORITHM_VERSION, SIDES
 from fedmatch.site.export import load_result
 from tests.archives.archive import ARCHIVED_RESULTS, extract_archive
 from tests.archives.exports import assert_same_export
+from tests.system.commands import run_command, wait_until
 
 TIMEOUT_SECONDS = 120
 
@@ -53,3 +60,66 @@ def test_old_run_accepts_new_releases(archive, client):
     result = load_result(archive.get_node_directory(SIDES[0]), run_id)
     assert result.obs["match_label"].notna().any()
     assert result.obsm["match_imputed"].columns.tolist() == genes
+
+
+def test_old_results_survive_the_loss_of_the_data_directories(archive):
+    """Neither the results nor the datasets of an earlier release can be recomputed."""
+    cluster = archive.get_cluster()
+    for site in SIDES:
+        wait_until(partial(is_mirrored, archive.get_node_directory(site), "datasets"))
+    cluster.stop_processes(SIDES)
+    (archive.directory / "sources").rename(archive.directory / "moved")
+    for site in SIDES:
+        shutil.rmtree(archive.get_node_directory(site) / "data")
+    cluster.start_processes()
+    for run_name, site in ARCHIVED_RESULTS:
+        (actual,) = wait_until(partial(try_export, archive.get_node_directory(site), archive.run_ids[run_name]))
+        assert_same_export(actual, archive.read_export(run_name, site))
+    for site in SIDES:
+        directory = archive.get_node_directory(site)
+        wait_until(lambda directory=directory: all(is_mirrored(directory, name) for name in ("results", "releases")))
+    (archive.directory / "moved").rename(archive.directory / "sources")
+
+
+def test_export_names_the_lost_releases_until_they_are_repeated(archive, client, tmp_path):
+    """The releases date from the earlier release, whose records did not list them. Only the servers' copies survive."""
+    cluster, directory, run_id = (
+        archive.get_cluster(),
+        archive.get_node_directory("protein"),
+        archive.run_ids["released"],
+    )
+    wait_until(lambda: len(client.get_record(run_id).deliveries) == 5)
+    cluster.stop_processes(["protein"])
+    for name in ("data", "mirror/releases"):
+        shutil.rmtree(directory / name)
+    cluster.start_processes()
+    wait_until(lambda: try_export(directory, run_id, accept_lost_releases=True))
+    options = (run_id, "--directory", directory, "--output", tmp_path / "result.h5ad")
+    message = run_command("site", "export", *options, expected_code=2).stderr
+    assert "2 release(s) of genes and 2 release(s) of labels" in message
+    assert not (tmp_path / "result.h5ad").exists()
+    run_command("site", "export", *options, "--accept-lost-releases")
+    assert "lost_releases" in anndata.read_h5ad(tmp_path / "result.h5ad").uns["match"]
+
+    genes = [gene for _, gene in archive.links]
+    client.impute_genes(run_id, genes[:3])
+    client.impute_genes(run_id, genes[2:5])
+    client.transfer_labels(run_id, "gaps")
+    with pytest.raises(InputError, match=r"copies of 1 release\(s\) of labels"):
+        load_result(directory, run_id)
+    client.transfer_labels(run_id, "label")
+    assert load_result(directory, run_id).obs["match_label"].notna().any()
+
+
+def is_mirrored(directory, name):
+    first, second = (
+        {path.relative_to(root) for path in root.glob(f"{name}/**/*")}
+        for root in (directory / "data", directory / "mirror")
+    )
+    return first and first == second
+
+
+def try_export(directory, run_id, **options):
+    with suppress(UnavailableError):
+        return [load_result(directory, run_id, **options)]
+    return []

@@ -1,5 +1,6 @@
 """`fedmatch run report`."""
 
+import sys
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -88,7 +89,9 @@ def _load_cells(directory: Path, run_id: str, label_column: str | None) -> "Site
     if label_column is not None:
         with show_progress() as report_progress:
             source_labels = read_source_column(directory, run_id, label_column, report_progress)
-    result = load_result(directory, run_id)
+    result = load_result(directory, run_id, accept_lost_releases=True)
+    if loss := result.uns["match"].get("lost_releases"):
+        print(f"warning: {loss}", file=sys.stderr)
     return SiteCells(
         site=read_identity(directory).name,
         annotations=result.obs,

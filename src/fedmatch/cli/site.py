@@ -124,17 +124,20 @@ def prepare_file(
         print(f'To publish it, add "{name}" to datasets in {layout.policy_path}.')
 
 
-@app.command("export", epilog="Example: fedmatch site export RUN_ID --directory site --output half.h5ad")
-def export_half(
+@app.command("export", epilog="Example: fedmatch site export RUN_ID --directory site --output result.h5ad")
+def export_site_result(
     run_id: RunIdArgument,
     directory: NodeDirectory,
     output_path: Annotated[Path, typer.Option("--output", help="The file to write: .h5ad, .csv or .parquet.")],
     label_column: Annotated[
         str | None, typer.Option(help="Which transferred column becomes match_label. Default: the last one received.")
     ] = None,
+    accept_lost_releases: Annotated[
+        bool, typer.Option("--accept-lost-releases", help="Export even if delivered labels or genes have been lost.")
+    ] = False,
 ) -> None:
-    """Write this site's half of a succeeded run, one row for each cell, with the labels and genes received."""
+    """Write this site's result of a succeeded run, one row for each cell, with the labels and genes received."""
     from fedmatch.site.export import export_result
 
-    export_result(directory, run_id, output_path, label_column)
+    export_result(directory, run_id, output_path, label_column, accept_lost_releases=accept_lost_releases)
     print(f"Wrote {output_path}.")

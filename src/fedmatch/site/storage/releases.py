@@ -2,6 +2,7 @@
 
 import time
 from functools import partial
+from itertools import permutations
 from pathlib import Path
 
 import msgspec
@@ -11,6 +12,7 @@ from fedmatch.protocol.releases import ReleaseContent, ReleaseRequest
 from fedmatch.releases.interfaces import ReceivedRelease
 from fedmatch.site.storage.content import read_content, write_content
 from fedmatch.site.storage.layout import SiteLayout
+from fedmatch.storage.files import copy_file, create_directory
 
 
 class StoredRelease(msgspec.Struct, frozen=True):
@@ -52,3 +54,21 @@ def read_releases(layout: SiteLayout, run_id: str, version: str) -> list[Receive
         if header.request.version == version:
             releases.setdefault(header.request, ReceivedRelease(header.request, partial(_read_release_content, path)))
     return list(releases.values())
+
+
+def restore_release_copies(layout: SiteLayout, run_id: str) -> None:
+    """Copy each of the run's release files that only the data directory or only the mirror has to the other."""
+    for source, target in permutations(_get_directories(layout, run_id)):
+        for path in source.glob("[0-9a-f]*"):
+            if not (target / path.name).exists():
+                create_directory(target)
+                copy_file(path, target / path.name)
+
+
+def list_release_digests(layout: SiteLayout) -> dict[str, set[str]]:
+    """Return the digests of the requests that have a file, by run."""
+    digests: dict[str, set[str]] = {}
+    for root in layout.release_directories:
+        for path in root.glob("[0-9a-f]*/[0-9a-f]*"):
+            digests.setdefault(path.parent.name, set()).add(path.name)
+    return digests
