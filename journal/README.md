@@ -14,6 +14,7 @@ here date from the decision; the current ones are in [benchmarks](../docs/benchm
 | Speed | [The roofline](speed-roofline.md), [CPU time and memory at the sites](speed-sites.md), [scans on several shards](speed-fan-out.md), [many machines](scale.md) |
 | Protocol | [State machines](protocol-state-machines.md), [who decides the outcome](protocol-outcome.md), [ledger catch-up](ledger-catch-up.md) |
 | Scale | [From one machine to 1,000](scale.md) |
+| Custody | [Damaged and lost datasets](dataset-integrity.md), [removal, withdrawal and backup](erasure.md) |
 | Transport | [Framing](transport-framing.md), [certificates](transport-certificates.md) |
 | Fault tests | [The simulator](simulator.md), [the checker](faults-checker.md), [bugs found](faults-bugs.md) |
 | Upgrades | [Stored results and upgrades](upgrades.md) |
