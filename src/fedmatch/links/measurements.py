@@ -10,12 +10,12 @@ COMPARTMENTS = {
     "cell": r"(entire|whole) cell|cell( ring)?( mask)?|cells|mp cell",
     "region": r"(roi|circle|square)\W[^:]*?per pixel",
     "nucleus": r"nucle(us|i|ar)( ring)?( mask)?|nuc",
-    "cytoplasm": r"cytoplasm(ic)?( ring)?( mask)?|cyto( ring)?( mask)?|ring( mask)?",
+    "cytoplasm": r"cytoplasm(ic)?( ring)?( mask)?|cyto?( ring)?( mask)?|ring( mask)?",
     "membrane": r"membrane( mask)?|memb?",
 }
 STATISTICS = {
     "mean": r"(mean|average|avg|ave)( pixel)?( intensity| int| expression)?|mfi",
-    "intensity": r"intensity|intensities|expression|expr|counts|signal",
+    "intensity": r"intensity|intensities|expression|expr?|counts|signal|od",
     "median": r"median( pixel)?( intensity| int)?",
     "sum": r"(sum|total|integrated)( intensity| density)?|(raw )?intden",
     "other": (

@@ -65,8 +65,8 @@ _FLUOROPHORE = re.compile(
     rf"(?<![a-z0-9])(?:(?:fj)?comp[\W_])?(?:(?:{_DYE})[\W_]?)*(?:{_DYE})(?:[-._ ][AHW])?(?![a-z0-9])", re.IGNORECASE
 )
 _PRODUCT = re.compile(
-    r"(?<![a-z0-9])(?:total[\W_]?seq(?:[\W_]?[a-d](?:[\W_]?\d{4})?)?|adt|cite|prot|protein(?=$)|ab|abseq|pabo|antibody|"
-    r"a[hm][sm]\d{4}|[a-d]\d{4}(?=[\W_])|(?-i:[ACGT]{10,})|recombinant|anti|human|hu|mouse|ms|hums(?:rt)?|rat|rabbit|"
+    r"(?<![a-z0-9])(?:total[\W_]?seq(?:[\W_]?[a-d](?:[\W_]?\d{4})?)?|adt|cite|prot|protein(?=$)|(?<!tcr.)ab|abseq|pabo|"
+    r"antibody|a[hm][sm]\d{4}|[a-d]\d{4}(?=[\W_])|(?-i:[ACGT]{10,})|recombinant|anti|human|hu|mouse|ms|hums(?:rt)?|rat|rabbit|"
     r"goat|cyc(?:le)?[\W_]?\d+(?:[\W_]?ch[\W_]?\d+)?|ch(?:annel)?[\W_]?\d+|(?:fj)?comp|(?:barcode|bx|rx)\d{3}|"
     r"\d{3}[\W_]?nm)(?![a-z0-9])",
     re.IGNORECASE,

@@ -61,6 +61,9 @@ CONVENTIONS = {
     "scikit-image": ("intensity_mean-{}", ["intensity_max-{}"], ["axis_major_length", "feret_diameter_max"]),
     "standardised copies": ("{}", ["{}_z", "{}_asinh"], ["UMAP_1", "PC2", "pseudotime"]),
     "unknown suffix": ("{}_smth", [], ["Area", "tumour_proximity"]),
+    "upper case": ("{}", [], ["MAJORAXISLENGTH", "CELLAREA", "XMIN", "NUCLEUSPERIMETER"]),
+    "ImageJ": ("{}", [], ["XM", "BX", "Circ.", "AR", "Round", "RawIntDen", "MinFeret", "StdDev"]),
+    "MACSima": ("{} Cell Exp", ["{} Nucleus Exp"], ["Nuc Size"]),
     "scores": ("{}", ["{}_score", "distance_to_{}"], ["row", "col"]),
 }
 DISCRETE_COLUMNS = {
@@ -121,14 +124,18 @@ def test_marker_that_is_zero_in_the_first_rows_is_kept(tmp_path):
     assert_panel_is_read(write_table(tmp_path, expected), expected)
 
 
-@pytest.mark.parametrize("name", ["Ki67", "S100", "B220", "pS6", "Rb IgG", "H3K27me3", "ID2", "Caspase 3", "Nephrin"])
+@pytest.mark.parametrize(
+    "name", ["Ki67", "S100", "B220", "pS6", "Rb IgG", "H3K27me3", "ID2", "Caspase 3", "Nephrin", "156Gd_p38"]
+)
 @pytest.mark.parametrize("write_file", [write_table, write_h5ad, write_fcs])
 def test_markers_that_resemble_other_columns_are_kept(tmp_path, name, write_file):
     with open_source(write_file(tmp_path, draw_intensities([*MARKERS, name])), "protein") as source:
         assert source.feature_names == (*MARKERS, name)
 
 
-@pytest.mark.parametrize("names", [["wobble"], ["CD4_special"], [f"{name}_{end}" for name in MARKERS for end in "uv"]])
+@pytest.mark.parametrize(
+    "names", [["wobble"], ["PFS"], ["CD4_special"], [f"{name}_{end}" for name in MARKERS for end in "uv"]]
+)
 def test_columns_without_evidence_require_a_panel(tmp_path, names):
     plain = MARKERS if len(names) == 1 else []
     with pytest.raises(PanelRequiredError) as error:

@@ -96,6 +96,8 @@ def _find_id_column(columns: Sequence[Column], id_column: str | None, sample_col
         return names.index(id_column)
     indices = [index for index, column in enumerate(columns) if column.content == "index"][::-1]
     for index in [*indices, *find_id_columns(names)]:
+        if columns[index].content == "missing":
+            continue
         # "label" is a cell's number in a mask, or else its class.
         if not names[index].lower().endswith("label") or columns[index].content in ("keys", "index"):
             return index
@@ -111,7 +113,9 @@ def _classify_genes(columns: Sequence[Column], is_table: bool) -> list[Assignmen
         name = column.name
         if is_control_probe(name):
             return Assignment("ignore", name, "control probe")
-        is_symbol = not (is_table and ((is_cased and name.islower()) or re.search(r"[a-z]{2} [A-Za-z]", name)))
+        is_symbol = not (
+            is_table and ((is_cased and name.isalpha() and name.islower()) or re.search(r"[a-z]{2} [A-Za-z]", name))
+        )
         if column.feature_type or (is_symbol and not is_annotation_among_genes(name, is_table)) or get_marker(name):
             return Assignment("feature", name, "gene")
         return Assignment("annotation", name, "named like an annotation")

@@ -30,7 +30,8 @@ _MAX_GATE_LEVEL_COUNT = 4
 _GATE_NAME = re.compile(r"[^\W_]\s?\+|[^\W_]\s?-$|(?<![a-z])(pos|neg|hi|lo|high|low|gated?)(itive|ative)?\W*$", re.I)
 _PULSE_SHAPE = re.compile(r"[-._ ]([HW]|Height|Width)(?=$|\s*::)")
 _SYMBOL = re.compile(
-    r"[A-Za-z]*[A-Z][A-Za-z]*[-._ ]?\d.*|[a-z]{1,6}\d[a-z\d]*|[a-z]?[-._]?[A-Z]{2}[A-Za-z\d._/-]*( \S{1,3})*|"
+    r"[A-Za-z]*[A-Z][A-Za-z]*[-._ ]?\d.*|[a-z]{1,6}\d[a-z\d]*|"
+    r"[a-z]?[-._]?(?![A-Za-z]{9})[A-Z]{2}[A-Za-z\d._/-]*( \S{1,3})*|"
     r"(?i:.*[a-z]{3}(in|ins|ase|gen|kine|can|globulin|receptor|factor)([-._ ]\w{1,4})?)"
 )
 _PLACEHOLDER_NAME = re.compile(
@@ -56,6 +57,8 @@ class _Profile(NamedTuple):
     change_count: int
     is_integral: bool
     is_increasing: bool
+    is_skewed: bool
+    """Whether the upper tail is the longer one, as that of a marker usually is."""
     minimum: float
     maximum: float
 
@@ -63,7 +66,8 @@ class _Profile(NamedTuple):
 def _summarize_values(values: Array) -> _Profile:
     values = values[np.isfinite(values)]
     if len(values) == 0:
-        return _Profile(0, 0, 0, 0, False, False, 0, 0)
+        return _Profile(0, 0, 0, 0, False, False, False, 0, 0)
+    lower, median, upper = np.sort(values)[[len(values) // 50, len(values) // 2, -1 - len(values) // 50]]
     return _Profile(
         len(values),
         len(np.unique(values)),
@@ -71,6 +75,7 @@ def _summarize_values(values: Array) -> _Profile:
         int(np.count_nonzero(np.diff(values))),
         np.array_equal(values, np.rint(values)),
         bool(np.count_nonzero(np.diff(values) > 0) > 0.95 * len(values)),
+        bool(upper - median > 1.5 * (median - lower)),
         float(values.min()),
         float(values.max()),
     )
@@ -119,10 +124,14 @@ class _Panel:
         self._minimum = min((item.values.minimum for item in reference), default=0)
         self._maximum = max((item.values.maximum for item in reference), default=0)
         # A matrix that holds areas or coordinates was converted from a table without selecting its columns.
-        self._is_table = is_table or any(
-            not item.is_known and is_annotation_name(item.column.label) and not find_control_reason(item.column.label)
-            for item in candidates
-        )
+        self._annotation_positions = [
+            position
+            for position, item in enumerate(candidates)
+            if not item.is_known
+            and is_annotation_name(item.column.label)
+            and not find_control_reason(item.column.label)
+        ]
+        self._is_table = is_table or bool(self._annotation_positions)
         stems = (re.fullmatch(r"(.*?)[\W_]?([012])", item.column.label) for item in candidates if not item.is_known)
         self._series = {stem for stem, count in Counter(match[1] for match in stems if match).items() if count > 1}
 
@@ -168,7 +177,7 @@ class _Panel:
             return False
         if is_metal(name):
             return True
-        is_dye = has_reporter(name) and not re.search(r"[^\W\d_]{2}", remove_tags(name)) and not item.channel.marker
+        is_dye = has_reporter(name) and not re.search(r"[^\W\d_][^\W_]", remove_tags(name)) and not item.channel.marker
         if name == item.column.detector and self._has_detectors:
             return is_dye
         return is_dye and len(self._markers) >= MIN_FAMILY_SIZE and "opal" not in name.lower()
@@ -221,21 +230,25 @@ class _Panel:
             return Assignment("unknown", name, "may be an axis of an embedding")
         if values.minimum < 0 <= self._minimum:
             return Assignment("unknown", name, "negative values, unlike the known markers")
-        if is_symbol:
-            return Assignment("feature", name, "named like a protein")
         is_between = self._positions[0] < position < self._positions[-1]
+        start, stop = min(position, self._positions[-1]), max(position, self._positions[0])
+        is_adjacent = not any(start < other < stop for other in self._annotation_positions)
+        # Short abbreviations, and names among the annotations, are as likely to be covariates.
+        if is_symbol and (is_between or (is_adjacent and (len(name) > 3 or values.is_skewed))):
+            return Assignment("feature", name, "named like a protein")
         is_count_like = values.is_integral and values.distinct_count <= 50
         if is_between and values.maximum <= 3 * self._maximum and not is_count_like:
             return Assignment("feature", name, "between known markers, with similar values")
         return Assignment("unknown", name, "unknown name")
 
 
-def _rank_measurement(item: _Candidate) -> tuple[int, ...]:
+def _rank_measurement(item: _Candidate, unknown_affixes: set[str]) -> tuple[int, ...]:
     """Return the order of preference among the columns of one marker; lower is better."""
     _, compartment, statistic, transformation = item.measurement
     names = item.column.label, item.column.detector
     return (
         item.values.size == 0 or (item.values.size >= _MIN_SAMPLE_SIZE and item.values.distinct_count == 1),
+        item.channel.affix in unknown_affixes,
         statistic == "sum",
         list(COMPARTMENTS).index(compartment or "cell"),
         _STATISTIC_ORDER.index(statistic),
@@ -255,10 +268,13 @@ def _select_measurements(
         if assignment.role in ("feature", "ignore"):
             core = item.channel.core if re.search("[A-Z]{2}", item.channel.core) else ""
             groups[assignment.role, item.channel.marker or core or _PULSE_SHAPE.sub("", assignment.name)].append(index)
+    unknown_affixes = {
+        item.channel.affix for item in candidates if find_marker(item.measurement.channel) != item.channel.marker
+    }
     selections = []
     for indices in groups.values():
         ranks = {
-            index: _rank_measurement(candidates[index])
+            index: _rank_measurement(candidates[index], unknown_affixes)
             for index in indices
             if candidates[index].measurement.statistic in _STATISTIC_ORDER
             and compartment in (None, candidates[index].measurement.compartment)
@@ -278,16 +294,15 @@ def _resolve_repetitions(
 ) -> None:
     """A few markers may have two antibodies. If most have several columns, those are versions of one measurement."""
     repeated = [indices for indices in selections if len(indices) > 1]
-    is_systematic = len(repeated) >= max(2, len(selections) / 2)
+    if len(repeated) < max(2, len(selections) / 2):
+        return
     for indices in repeated:
         plain = [index for index in indices if not candidates[index].channel.affix]
         for index in indices:
-            item = candidates[index]
-            is_version = is_systematic or find_marker(item.measurement.channel) != item.channel.marker
-            if is_version and len(plain) != 1:
+            if len(plain) != 1:
                 assignments[index] = Assignment("unknown", assignments[index].name, "several columns for one marker")
-            elif is_version and index != plain[0]:
-                assignments[index] = Assignment("ignore", item.column.label, "other measurement")
+            elif index != plain[0]:
+                assignments[index] = Assignment("ignore", candidates[index].column.label, "other measurement")
 
 
 def classify_markers(
@@ -307,6 +322,11 @@ def classify_markers(
         )
         for column, measurement, channel, values in zip(columns, measurements, channels, sample.T, strict=True)
     ]
+    for position, item in enumerate(candidates):
+        # AR is the androgen receptor among markers, and the aspect ratio among shapes.
+        neighbors = candidates[max(position - 1, 0) : position + 2]
+        if item.column.label == "AR" and any(is_annotation_name(n.column.label) for n in neighbors if n is not item):
+            item.is_known = sum(neighbor.is_known for neighbor in neighbors) > 1
     panel = _Panel(candidates, is_table)
     assignments = [panel.assign_role(position, item) for position, item in enumerate(candidates)]
     for item, assignment in zip(candidates, assignments, strict=True):

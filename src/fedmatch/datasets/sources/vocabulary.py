@@ -35,18 +35,26 @@ _GENERIC_WORD = re.compile(
     r"[xyz]|n|no|nr|of|to|per|in|is|row|col|column|cells?|objects?|events?|nucle(us|i|ar)|cytoplasm|membrane|mask|"
     r"tissue|tumou?r|stroma|class|type|name|site|run|field|point|scene|frame|plane|layer|cycle|center|centre|edge|"
     r"global|local|absolute|um|µm|μm|mm|microns?|major|minor|left|right|top|bottom|total|sum|mean|median|min|max|std|"
+    r"dev|raw|int|den|stddev|(raw)?intden|mode|skew|kurt|envelope|channel|nucl?|[xy](m|t|corr)|b[xy]|"
     r"intensity|factor|som|res|k|level|value|rank|order|state|lineage|compartment|round|ar|slope|cn|\d+"
 )
-_EMBEDDING_AXIS = re.compile(r"(x[\W_])?(pc|dc|ic|lv|ld|fa|fdl|umap|t-?sne|pca|dim)[\W_]?\d+", re.IGNORECASE)
+# Words that are joined without a separator or a change of case, as in MAJORAXISLENGTH.
+_ANY_WORDS = f"(?:{_ANNOTATION_WORD.pattern}|{_GENERIC_WORD.pattern})*"
+_JOINED_WORDS = re.compile(rf"(?=[a-z]{{8}}){_ANY_WORDS}(?:{_ANNOTATION_WORD.pattern}){_ANY_WORDS}(?<!in)")
+_EMBEDDING_AXIS = re.compile(
+    r"(x[\W_])?(pc|dc|ic|lv|ld|fa|fdl|umap|t-?sne|pca|dim|som|comp|diffusion[\W_]?map)[\W_]?\d+", re.IGNORECASE
+)
 _CONTROL_CHANNELS = {
     reason: re.compile(rf"(?<![a-z])({pattern})(?![a-z])", re.IGNORECASE)
     for reason, pattern in {
         "nuclear stain": (
             r"dapi|hoechst|hoeschst|(ds)?dna(?![\W_]*(pk|lig|pol))|draq[57]?|syto|sytox|iridium|intercalator|nuclei|"
+            r"icsk|"
             r"(total[\W_]*)?histone[\W_]*h?3(?![\W_]*(k\d|s\d|p|\(p))|^hh3|^h3$|ha?ematoxylin|eosin|ruthenium"
         ),
         "blank channel": (
             r"blank|empty|background|bckg|bkg|bg(\d[a-z]?)?|autofluorescence|autofluo|auto[\W_]?fl|af(?![\W_]?\d{3})|"
+            r"environ(ment(al)?)?|"
             r"unused|^(control|ctrl)[\W_]*\d*$|noodle|noise|^none$|^na$|^chan[\W_]?\d+$|\d+ar[\W_]?ar|arar\d+"
         ),
         "viability stain": r"live|dead|livedead|l/d|^ld$|viability|viab|cisplatin|cispt|zombie|7[\W_]?aad|fv[sd]|^pi$",
@@ -90,7 +98,11 @@ _AXIS_WORDS = (("x", "y"), ("col", "row"), ("column", "row"), ("imagecol", "imag
 
 def split_words(name: str) -> list[str]:
     """Return the lower-case words of `name`, which may be in camel case."""
-    name = re.sub(r"(?<=[a-z]{2})(?=[A-Z])|(?<=\b[XYxy])(?=[A-Z][a-z]|m(?:in|ax)\b|pos|coord|cent)", " ", name)
+    name = re.sub(
+        r"(?<=[a-z]{2})(?=[A-Z])|(?i:(?<=centroid)|(?<=center)|(?<=\bpos))(?=[XYxy](?![A-Za-z]))|(?<=\b[XYxy])(?=[A-Z][a-z]|(?i:m(?:in|ax)\b|pos|coord|cent))",
+        " ",
+        name,
+    )
     return re.findall(r"[^\W_]+", name.lower())
 
 
@@ -98,11 +110,15 @@ def _has_annotation_word(name: str) -> bool:
     words = split_words(name)
     # ID2 is a gene, but cluster2 an annotation.
     words += [match[1] for word in words if (match := re.fullmatch(r"([a-z]{4,}|fov|roi|day)\d+", word))]
-    return any(map(_ANNOTATION_WORD.fullmatch, words)) or _EMBEDDING_AXIS.fullmatch(name) is not None
+    has_word = any(
+        _ANNOTATION_WORD.fullmatch(word) or (word.isalpha() and _JOINED_WORDS.fullmatch(word)) for word in words
+    )
+    return has_word or _EMBEDDING_AXIS.fullmatch(name) is not None
 
 
 def is_annotation_name(name: str) -> bool:
-    return _has_annotation_word(name) or all(map(_GENERIC_WORD.fullmatch, split_words(name)))
+    words = split_words(name)
+    return _has_annotation_word(name) or all(map(_GENERIC_WORD.fullmatch, words)) or words[-1] == "cells"
 
 
 def is_annotation_among_genes(name: str, is_table: bool = True) -> bool:
