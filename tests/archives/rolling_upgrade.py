@@ -2,6 +2,7 @@
 
 It fails unless
 - after each step, every unfinished run ends or asks for the upgrade of a node that has not been upgraded,
+- in the recommended order, a run between two sites of one release succeeds after each step,
 - at the end, every run has ended, and one that did not succeed says to submit it again,
 - every run that was reported as succeeded keeps its version, and exports what its sites exported at the time, and
 - a run of the previous release accepts a label transfer, and a new run succeeds for every pair of sites.
@@ -24,6 +25,7 @@ from pathlib import Path
 import anndata
 
 import fedmatch
+from fedmatch.deploy.consortium import upgrade_site_dataset
 from fedmatch.deploy.local import LOG_NAME, LocalCluster
 from fedmatch.deploy.warm_up import warm_up_kernels
 from fedmatch.site.export import load_result
@@ -31,7 +33,12 @@ from tests.archives.exports import assert_same_export
 from tests.archives.previous_release import extract_previous_release
 
 PAIRS = (("protein-1", "rna-1"), ("protein-2", "rna-2"), ("protein-1", "rna-2"))
-ORDERS = {"servers-first": ("server", "shard", "site"), "sites-first": ("site", "shard", "server")}
+SITES = ("protein-1", "rna-1", "protein-2", "rna-2")
+ORDERS = {
+    "recommended": ("server-1", "shard-1", *SITES, "server-2", "shard-2"),
+    "servers-first": ("server-1", "server-2", "shard-1", "shard-2", *SITES),
+    "sites-first": (*SITES, "shard-1", "shard-2", "server-1", "server-2"),
+}
 UPGRADE_PATTERNS = (
     r"(\S+) has an older release of fedmatch and must be upgraded",
     r"site (\S+): the run needs algorithm version \d+, but this site has",  # The wording of release 0.1.0.
@@ -120,13 +127,21 @@ class RollingUpgrade:
             list(executor.map(export_result, [run_id for run_id in self.versions if site in self.runs[run_id]]))
 
     def upgrade_node(self, name):
-        if self.cluster.processes[name].role == "site":
+        is_site = self.cluster.processes[name].role == "site"
+        if is_site:
             self.export_results(name)
         self.cluster.stop_processes([name])
+        if is_site:
+            upgrade_site_dataset(self.cluster, name)
         self.cluster.start_processes([name])
         self.releases[name] = "current"
 
+    def submit_between_equal_sites(self):
+        pairs = [sites for sites in PAIRS if self.releases[sites[0]] == self.releases[sites[1]]]
+        return [self.submit_run(self.releases[sites[0]], sites, 0) for sites in pairs]
+
     def upgrade_under_load(self, names):
+        is_recommended = names == ORDERS["recommended"]
         is_stopped = threading.Event()
         with ThreadPoolExecutor() as executor:
             loads = [executor.submit(self.submit_continuously, release, is_stopped) for release in self.environments]
@@ -134,7 +149,9 @@ class RollingUpgrade:
                 for name in names:
                     self.upgrade_node(name)
                     time.sleep(ROUND_DEADLINE_SECONDS)
+                    matched_run_ids = self.submit_between_equal_sites() if is_recommended else []
                     print_statuses(f"upgraded {name}", self.wait_for_runs())
+                    assert self.versions.keys() >= set(matched_run_ids), "sites of one release could not run"
                     self.cluster.check_processes()
             finally:
                 is_stopped.set()
@@ -170,12 +187,12 @@ def print_statuses(title, statuses):
 def order_nodes(cluster, order, seed):
     if order == "random":
         return random.Random(seed).sample(list(cluster.processes), len(cluster.processes))
-    return [name for role in ORDERS[order] for name in cluster.list_names(role)]
+    return ORDERS[order]
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("--order", choices=[*ORDERS, "random"], default="servers-first")
+    parser.add_argument("--order", choices=[*ORDERS, "random"], default="recommended")
     parser.add_argument("--seed", type=int, default=0, help="of the random order")
     parser.add_argument("--cells", type=int, default=8000)
     parser.add_argument("--directory", type=Path, help="a new directory to keep; default: a temporary one")

@@ -5,11 +5,13 @@ from contextlib import suppress
 from functools import partial
 
 import anndata
+import msgspec
 import pytest
 
 import fedmatch
 from fedmatch.deploy.consortium import start_cluster
 from fedmatch.errors import InputError, UnavailableError
+from fedmatch.protocol.records import RunRequest
 from fedmatch.protocol.spec import ALGORITHM_VERSION, SIDES
 from fedmatch.site.export import load_result
 from tests.archives.archive import ARCHIVED_RESULTS, extract_archive
@@ -60,6 +62,33 @@ def test_old_run_accepts_new_releases(archive, client):
     result = load_result(archive.get_node_directory(SIDES[0]), run_id)
     assert result.obs["match_label"].notna().any()
     assert result.obsm["match_imputed"].columns.tolist() == genes
+
+
+def test_datasets_prepared_again_serve_new_runs_and_leave_the_old_results(archive, client):
+    outdated_plan = client.plan_run(*SIDES)
+    for side in SIDES:
+        options = ("--directory", archive.get_node_directory(side), "--side", side, "--name", "cells")
+        run_command(
+            "site", "prepare", archive.directory / "sources" / f"{side}.h5ad", *options, "--donor-column", "donor"
+        )
+
+    def is_published(side):
+        specs = (decode_spec(plan) for plan in (outdated_plan, client.plan_run(*SIDES)))
+        return len({spec.get_dataset(side) for spec in specs}) == 2
+
+    wait_until(lambda: all(map(is_published, SIDES)))
+    status = client.wait_for_run(client.submit_run(*SIDES).run_id, timeout_seconds=TIMEOUT_SECONDS)
+    assert status.state == "succeeded", status.reason
+    if ALGORITHM_VERSION > 1:
+        status = client.wait_for_run(client.submit_plan(outdated_plan).run_id, timeout_seconds=TIMEOUT_SECONDS)
+        assert (status.state, "submit the run again" in status.reason) == ("refused", True)
+    for run_name, site in ARCHIVED_RESULTS:
+        actual = load_result(archive.get_node_directory(site), archive.run_ids[run_name])
+        assert_same_export(actual, archive.read_export(run_name, site))
+
+
+def decode_spec(plan):
+    return msgspec.msgpack.decode(plan.signed_request.body, type=RunRequest).spec
 
 
 def test_old_results_survive_the_loss_of_the_data_directories(archive):

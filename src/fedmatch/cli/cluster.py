@@ -29,7 +29,7 @@ def start_consortium(
     ] = NodeConfig().round_deadline_seconds,
 ) -> None:
     """Create a cluster and return when it is ready. For an existing cluster, start the nodes that are not running."""
-    from fedmatch.deploy.consortium import describe_sites, prepare_sites, start_cluster
+    from fedmatch.deploy.consortium import describe_sites, prepare_sites, start_cluster, upgrade_site_dataset
     from fedmatch.deploy.local import MANIFEST_NAME, LocalCluster
 
     sites = describe_sites([cell_count] * site_count, seed)
@@ -37,6 +37,8 @@ def start_consortium(
         cluster = LocalCluster(directory)
         if cluster.list_unprepared_sites() - sites.keys():
             raise InputError(f"the cluster in {directory} is incomplete; repeat the options that created it")
+        for name in cluster.list_names("site"):
+            upgrade_site_dataset(cluster, name)
     else:
         defaults = NodeConfig(round_deadline_seconds=deadline_seconds)
         cluster = LocalCluster.create(directory, list(sites), server_count, shard_count, defaults)

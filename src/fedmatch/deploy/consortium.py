@@ -3,13 +3,14 @@
 from collections.abc import Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
+from fedmatch.datasets.prepared import FORMAT_VERSION
 from fedmatch.deploy.local import LocalCluster
 from fedmatch.deploy.nodes import get_node_directory
 from fedmatch.deploy.warm_up import warm_up_kernels
 from fedmatch.protocol.spec import SIDES
 from fedmatch.site.governance.policy import DEFAULT_MIN_DONOR_COUNT
-from fedmatch.site.storage.catalog import PrepareOptions, ReportProgress, register_dataset
-from fedmatch.site.storage.layout import load_layout
+from fedmatch.site.storage.catalog import PrepareOptions, ReportProgress, list_registrations, register_dataset
+from fedmatch.site.storage.layout import SiteLayout, load_layout
 from fedmatch.synthetic.sites import DONOR_COLUMN, SyntheticSite
 from fedmatch.system import count_cores
 
@@ -26,6 +27,21 @@ def describe_sites(cell_counts: Sequence[int], seed: int = 0, scenario: str = "b
     return sites
 
 
+def _register_site(layout: SiteLayout, site: SyntheticSite, metacell_count: int, thread_count: int) -> None:
+    options = PrepareOptions(
+        site.side, metacell_count, min_metacell_donors=DEFAULT_MIN_DONOR_COUNT, donor_column=DONOR_COLUMN
+    )
+    register_dataset(layout, DATASET_NAME, site, options, thread_count=thread_count)
+
+
+def upgrade_site_dataset(cluster: LocalCluster, site: str) -> None:
+    """Prepare the site's synthetic dataset again if an earlier release prepared it, because new runs cannot use it."""
+    layout = load_layout(get_node_directory(cluster.directory, site))
+    for registration in list_registrations(layout):
+        if isinstance(registration.source, SyntheticSite) and registration.format_version < FORMAT_VERSION:
+            _register_site(layout, registration.source, registration.options.metacell_count, count_cores())
+
+
 def prepare_sites(
     cluster: LocalCluster,
     sites: Mapping[str, SyntheticSite],
@@ -40,11 +56,8 @@ def prepare_sites(
     names = sorted(cluster.list_unprepared_sites())
 
     def prepare_site(name: str) -> None:
-        layout, site = load_layout(get_node_directory(cluster.directory, name)), sites[name]
-        options = PrepareOptions(
-            site.side, metacell_count, min_metacell_donors=DEFAULT_MIN_DONOR_COUNT, donor_column=DONOR_COLUMN
-        )
-        register_dataset(layout, DATASET_NAME, site, options, thread_count=thread_count)
+        layout = load_layout(get_node_directory(cluster.directory, name))
+        _register_site(layout, sites[name], metacell_count, thread_count)
 
     report_progress("Preparing sites", 0.0 if names else 1.0)
     with ThreadPoolExecutor(count_cores() // thread_count) as executor:

@@ -116,6 +116,8 @@ class DatasetRegistry:
         if (dataset := self._monitor.get_dataset(info.digest)) is None:
             raise RejectionError("unavailable", f"dataset {info.name} is lost and has to be prepared again")
         if spec.algorithm_version > 1 and dataset.format_version == 1:
+            if all(item.info.digest != info.digest for item in self._registrations):
+                raise PolicyError(f"dataset {info.name} has been prepared again since; submit the run again")
             raise PolicyError(
                 f"dataset {info.name} has format version 1, which serves only its finished runs; {_REMEDY}"
             )
