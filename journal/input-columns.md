@@ -1,0 +1,69 @@
+# Classifying columns
+
+## Problem
+
+Fifty small inputs, of kinds that users have reported against similar tools, were all misread or refused by the first
+release. Most had one cause: a numeric column was a marker unless its name held an excluded word, and each format applied
+other lists. A public CODEX header lost 16 of 56 markers because their descriptions say "cells", while gates, cluster numbers
+and smoothed copies became markers.
+
+## Options
+
+1. **More excluded words, or a template for each vendor.** Not built. Every failing input needed another entry, and a list
+   cannot notice a column that it does not know.
+2. **Only names in the marker table.** Not built. It loses every marker outside the table in silence (`LAM`, `ERTR7`,
+   `H3K9ac` in the public data), and unlinked markers carry much of the signal.
+3. **Always require a panel file.** Safe, but it breaks every existing command.
+4. **Use the known markers as the reference for the other columns.** Chosen. The columns that the table recognises show the
+   file's naming convention, where its markers lie, and whether their values are fractional. An unknown column is compared
+   with them, and without evidence the command stops.
+
+A vocabulary of annotation words remains, but it is consulted only after the marker table and never for a description, and
+failing to match it no longer makes a column a marker.
+
+Readers now only list columns and return values, so several files are classified once, from their pooled samples. Classifying
+each file alone would drop a marker that is zero in one image.
+
+## What failed
+
+I wrote 20 further headers from memory of vendors' exports and from public column lists, and ran 234 variants of four
+public tables. These are not independent tests, because I knew the rules.
+
+- **"Looks like a gene symbol" was too weak.** It accepted `OS`, `PFS`, `XM`, `SOM1` and `NK`. Such a name now counts only
+  between the known markers, or directly beside them if it has over three characters or right-skewed values. Requiring values
+  like the markers' for all symbols was rejected: channels of one panel differ a hundredfold.
+- **Upper-case headers lost their word boundaries.** `MAJORAXISLENGTH` became a marker, and `XMIN` was no coordinate. Words
+  are now also recognised when joined.
+- **An unknown suffix beat a known one.** `CD3 Cytoplasm OD` had no parsed compartment and so ranked as the whole cell.
+  Columns with an unexplained affix now rank last.
+- **`nCount_ADT` was taken for an antibody tag,** which turned the real markers into genes.
+- **`156Gd_p38` was an empty channel,** because no two letters remained after the isotope.
+- **The gene vocabulary** misreads `PCA3` among 62,645 human and `a` among 55,494 mouse symbols of Ensembl 100, in tables.
+
+## Sources of format version 1
+
+Releases of old runs reread the source and compare a hash of its feature names, cell names and values. The stored feature
+names do not identify columns alone: `CD3` came from `CD3_intensity_median` where the new rules take `CD3`, and an RNA dataset
+stores only its linkable genes. `version_1.py` therefore freezes the old header grammar, and the stored cell names are reused.
+
+I compared it with the first release on every test file and public file that the release could read. On the protein side,
+281 of 285 gave the same features, after a fix for Parquet indices. The others are damaged or byte-swapped FCS files, which
+the release decoded wrongly, and an h5ad whose annotation names it split into letters. On the RNA side, 35 of 292 differ: the
+same files, 26 FCS files and 4 protein tables read as RNA, and a Parquet file whose numeric index had become a gene.
+
+## FCS data
+
+FlowIO ignores `$PnDATATYPE`, reads a mixed `$BYTEORD` in native order with only a warning, raises on ASCII data and loads
+all events. It still parses the header and keywords; numpy decodes the data by row ranges, so no temporary copy is needed.
+I first ignored `$PnE` for floating-point data, as the standard says. FlowIO and the first release apply it, so it stays.
+
+## Empty droplets
+
+The reference is the total above which half of all counts lie. The median would be an empty droplet's, and so would the 99th
+percentile when fewer than 1% of barcodes are cells. The ratio alone would refuse neutrophils beside tumour cells, hence the
+absolute limit of 300 counts. The thresholds were checked only on simulated droplets and on the filtered public data.
+
+## Many files
+
+300 CSV files of 10,000 cells and 46 markers (965 MiB) prepared in 84 s on 4 threads of a busy machine, with a peak RSS of
+1.54 GiB. All files share one temporary file, and a reader keeps no rows of its header sample.
