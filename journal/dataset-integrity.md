@@ -36,6 +36,10 @@ The floor is the copy out of the page cache; XXH3 adds under 0.01 s to it. CRC-3
 would add a fifth to a run's core-second. The checksum guards against accidents: whoever can write the files can also
 rewrite the policy.
 
+In a whole run the difference is below the noise. A one-thread site with 2,000,000 cells (176 MB of components) took
+3.56-4.81 CPU seconds a run with memory maps (median 3.89) and 3.57-4.30 with verified reads (median 3.75): nine runs
+each, in three alternating starts, at a load average of 45. An idle site uses under 0.01 core and 18 descriptors.
+
 The chunk checksums are not stored. The first use of a file (0.18 s for 200 MB) computes them in the same pass as the
 SHA-256 that the digest covers, so datasets of format version 1 need no migration and there is no second file that can
 be damaged. A file is opened for each read and closed after it. An earlier entry (`speed-sites.md`) rejected reading by

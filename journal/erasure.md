@@ -50,6 +50,14 @@ that check uses the cell names that the first had erased, and a steward would by
 first tombstone now keeps each row's donor as an HMAC. And the donor's cells under another id in a second dataset were
 erased there, but came back in its successor; a tombstone now has aliases.
 
+A withdrawal writes one tombstone for each dataset, the named one first, so that its use stops before the others are
+searched. A kill between two tombstones would have left the others in use; the request is therefore stored first.
+
+With 2,000,000 cells, of which 249,663 were the donor's, and four runs, at a load average of 24-40 (one measurement each):
+use stopped 4.3 s after the command began, half of it in `np.setdiff1d`, which deduplicates all hashes; with a sort and a
+binary search, 1.9 s. The files were redacted after 6-7 s, and the successor was ready after 55 s. A backup of that site
+(439 MB) took 1.7 s, and its restoration 2.1 s.
+
 ## Killed exports
 
 `O_TMPFILE` would leave nothing after a kill, but NFS lacks it and the writers take a path. An export instead records

@@ -9,6 +9,14 @@ _MIN_FOUND_FRACTION = 0.1
 _MIN_DONOR_FRACTION = 0.5
 
 
+def _find_members(values: Array, members: Array) -> Array:
+    """Like `np.isin`, which first deduplicates both arrays and takes seconds for millions of hashes."""
+    members = np.sort(members)
+    if len(members) == 0:
+        return np.zeros(len(values), bool)
+    return members[np.minimum(np.searchsorted(members, values), len(members) - 1)] == values
+
+
 def find_rows_by_id(dataset: PreparedDataset, donor: str) -> Array:
     """Return the ascending input rows of `donor`; none if the dataset stores no donors."""
     if dataset.cell_donors is None or donor not in dataset.donor_names:
@@ -21,7 +29,8 @@ def get_exclusive_hashes(dataset: PreparedDataset, rows: Array) -> Array:
     if dataset.cell_hashes is None:
         return np.zeros(0, np.uint64)
     hashes = dataset.restore_input_order(dataset.cell_hashes)
-    return np.setdiff1d(hashes[rows], np.delete(hashes, rows))
+    own_hashes = np.unique(hashes[rows])
+    return own_hashes[~_find_members(own_hashes, np.delete(hashes, rows))]
 
 
 def list_covered_donors(dataset: PreparedDataset, rows: Array) -> list[str]:
@@ -42,7 +51,7 @@ def find_rows_by_content(dataset: PreparedDataset, cell_hashes: Array) -> Array:
     """
     if dataset.cell_hashes is None or len(cell_hashes) == 0:
         return np.zeros(0, np.int32)
-    is_found = np.isin(dataset.cell_hashes, cell_hashes)
+    is_found = _find_members(dataset.cell_hashes, cell_hashes)
     rows = np.sort(dataset.cell_order[is_found])
     is_frequent = len(np.unique(dataset.cell_hashes[is_found])) >= _MIN_FOUND_FRACTION * len(cell_hashes)
     return rows if is_frequent or list_covered_donors(dataset, rows) else rows[:0]

@@ -95,7 +95,8 @@ def _add_site_files(archive: zipfile.ZipFile, layout: SiteLayout) -> list[str]:
                 mirrored_paths.append(path)
                 continue
         _add_file(archive, f"mirror/{path}", mirror / path)
-    for name in (layout.catalog_directory.name, HISTORY_DIRECTORY_NAME, *DIRECTORY_NAMES):
+    names = (layout.catalog_directory.name, layout.pending_withdrawal_directory.name, HISTORY_DIRECTORY_NAME)
+    for name in (*names, *DIRECTORY_NAMES):
         for path in _list_files(layout.directory / name):
             _add_file(archive, f"node/{name}/{path}", layout.directory / name / path)
     return mirrored_paths

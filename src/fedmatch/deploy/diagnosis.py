@@ -102,7 +102,7 @@ def _check_datasets(directory: Path) -> Iterator[Finding]:
             is_ok = status.is_intact and not (status.problem and status.state == "published")
             yield Finding(subject, is_ok, status.problem or f"{status.state}; both copies are intact")
         if count := count_pending_erasures(layout):
-            detail = f"files of {count} erased run(s) or dataset(s) remain; start the site, or read its log"
+            detail = f"{count} removal(s) or withdrawal(s) are incomplete; start the site, or read its log"
             yield Finding("erasures", False, detail)
     except (FedmatchError, OSError) as error:
         yield Finding("datasets", False, str(error))

@@ -14,6 +14,7 @@ from fedmatch.site.export import load_result
 from fedmatch.site.governance.audit import read_audit_entries
 from fedmatch.site.governance.erasure import complete_erasures, count_pending_erasures
 from fedmatch.site.governance.removal import read_record
+from fedmatch.site.governance.withdrawal import resume_withdrawals, withdraw_donor
 from fedmatch.site.storage.catalog import find_registration
 from fedmatch.site.storage.datasets import list_stored_directories, open_dataset, read_withdrawn_rows
 from fedmatch.site.storage.layout import load_layout
@@ -95,7 +96,7 @@ def test_killed_withdrawal_never_exports_the_donor_and_is_completed(archive, lay
             assert load_result(state.directory, archive.run_ids["released"]).n_obs == (~is_withdrawn).sum()
         except UnavailableError as error:
             assert "site withdraw" in str(error)
-            assert count_pending_erasures(state) == 1
+            assert count_pending_erasures(state)
         complete_erasures(state)
         assert_donors_are_erased(archive, state, is_withdrawn)
         assert [entry.kind for entry in read_audit_entries(state)].count("withdrawal") == 1
@@ -121,6 +122,7 @@ def test_invalid_withdrawal_changes_nothing(archive, layout, donors):
     with pytest.raises(InputError, match="--donor-column"):
         withdraw_site_donor(archive.get_node_directory("protein"), "table", donors.iloc[0])
     assert not list_withdrawals(layout)
+    assert not count_pending_erasures(layout)
 
 
 @pytest.fixture
@@ -146,6 +148,22 @@ def test_withdrawal_covers_the_same_cells_elsewhere_but_not_another_person_with_
     assert "P3" in read_donors(new_layout, "other")
     assert "P3" not in read_donors(new_layout, "blood")
     assert "XP3" not in read_donors(new_layout, "renamed")
+
+
+def test_search_of_a_killed_withdrawal_is_resumed(new_layout, tmp_path):
+    counts = generate_counts(CELL_COUNT)[0]
+    registration = prepare_counts(new_layout, "blood", counts, donor=DONORS)
+    prepare_counts(new_layout, "reversed", counts[::-1], donor=DONORS[::-1])
+    directories = collect_crash_states(
+        new_layout.directory, tmp_path / "states", lambda: withdraw_donor(new_layout, registration, "P3")
+    )
+    states = [state for state in map(load_layout, directories) if count_pending_erasures(state)]
+    assert {len(list_withdrawals(state)) for state in states} == {0, 1, 2}
+    for state in states:
+        resume_withdrawals(state)
+        complete_erasures(state)
+        assert [withdrawal.dataset_name for withdrawal in list_withdrawals(state)] == ["blood", "reversed"]
+        assert not count_pending_erasures(state)
 
 
 def test_withdrawn_donor_never_returns(new_layout):

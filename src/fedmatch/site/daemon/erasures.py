@@ -15,7 +15,7 @@ from fedmatch.protocol.records import OutcomeStage, RunRecord, Signed, SiteNotic
 from fedmatch.site.daemon.changes import POLL_SECONDS, ChangeDetector
 from fedmatch.site.daemon.host import SiteHost
 from fedmatch.site.governance.erasure import complete_erasures, is_redacted, redact_result
-from fedmatch.site.governance.withdrawal import repeat_withdrawal
+from fedmatch.site.governance.withdrawal import repeat_withdrawal, resume_withdrawals
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.tombstones import DIRECTORY_NAMES, list_withdrawals, read_removed_runs, write_run_tombstone
 
@@ -57,8 +57,7 @@ class ErasureWorker:
 
     def start_thread(self) -> None:
         """Complete the erasures, so that the site connects without erased data, and continue in the background."""
-        with _log_errors():
-            complete_erasures(self._layout)
+        self._sweep_files()
         threading.Thread(target=self._run_continuously, daemon=True).start()
 
     def _run_continuously(self) -> None:
@@ -79,13 +78,17 @@ class ErasureWorker:
             if page.is_last:
                 break
         if is_sweep:
-            with _log_errors():
-                complete_erasures(self._layout)
+            self._sweep_files()
             for run_id in sorted(self._pending_run_ids):
                 if stored := self._host.ledger.read_record(run_id):
                     self._update_run(stored)
                 else:
                     self._pending_run_ids.discard(run_id)
+
+    def _sweep_files(self) -> None:
+        for complete in (resume_withdrawals, complete_erasures):
+            with _log_errors():
+                complete(self._layout)
 
     def _read_tombstones(self) -> None:
         run_ids = set(read_removed_runs(self._layout))

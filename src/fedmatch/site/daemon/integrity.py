@@ -12,6 +12,7 @@ from pathlib import Path
 from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.datasets.verified import DamagedDatasetError, VerifiedDataset
 from fedmatch.errors import FedmatchError
+from fedmatch.site.governance.erasure import is_redacted
 from fedmatch.site.storage.catalog import Registration, restore_dataset
 from fedmatch.site.storage.datasets import get_dataset_directories, open_copies, repair_dataset
 from fedmatch.site.storage.layout import SiteLayout
@@ -92,6 +93,10 @@ class IntegrityMonitor:
 
     def _repair_if_due(self, registration: Registration) -> None:
         state = self._get_state(registration.info.digest)
+        if state.directories[0].name != registration.info.digest and not is_redacted(
+            self._layout, registration.info.digest
+        ):
+            return  # A withdrawal is replacing its files.
         file_stats = _read_file_stats(state.directories)
         has_new_damage = state.is_suspect and not state.retry_delay_seconds
         if not (has_new_damage or file_stats != state.file_stats or time.monotonic() >= state.next_repair_time):

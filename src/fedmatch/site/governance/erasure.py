@@ -163,8 +163,8 @@ def complete_erasures(layout: SiteLayout) -> None:
 
 
 def count_pending_erasures(layout: SiteLayout) -> int:
-    """Return the number of erased runs and datasets of which files are still stored."""
+    """Return the number of erased runs and datasets of which files are still stored, and of interrupted searches."""
     run_ids = RunStorage(layout).list_run_ids() & read_removed_runs(layout).keys()
     digests = _list_removed_digests(layout) & list_stored_directories(layout).keys()
     digests.update(digest for digest in _list_withdrawn_digests(layout) if not is_redacted(layout, digest))
-    return len(run_ids) + len(digests)
+    return len(run_ids) + len(digests) + len(list(layout.pending_withdrawal_directory.glob("[0-9a-f]*")))

@@ -56,7 +56,7 @@ def _find_obstacle(layout: SiteLayout, registration: Registration, policy: Polic
     """Return why the current dataset `registration` has to be prepared again, and how. This reads no large array."""
     info, command = registration.info, _format_prepare_command(layout, registration, policy)
     if list_withdrawals(layout, info.digest):
-        return f"a donor has been withdrawn and it has no successor yet; {command}"
+        return f"a donor has been withdrawn and it has no successor yet; repeat `fedmatch site withdraw`, or {command}"
     dataset = open_dataset(layout, info.digest)
     if registration.format_version < FORMAT_VERSION:
         return f"it has format version {registration.format_version}, which serves only its finished runs; {command}"

@@ -5,9 +5,11 @@ dataset, a withdrawal therefore covers only those with the same name or source, 
 """
 
 import hmac
+import logging
 from contextlib import suppress
 from dataclasses import dataclass, field
 
+import msgspec
 import numpy as np
 
 from fedmatch.arrays import Array
@@ -19,12 +21,17 @@ from fedmatch.datasets.donor_cells import (
 )
 from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.errors import FedmatchError, InputError, NotFoundError, UnavailableError
+from fedmatch.protocol.versions import compute_digest
 from fedmatch.site.governance.erasure import complete_erasures
-from fedmatch.site.storage.catalog import Registration, list_all_registrations
+from fedmatch.site.storage.catalog import Registration, find_registration, list_all_registrations, list_registrations
 from fedmatch.site.storage.datasets import list_stored_directories, lock_datasets, open_dataset
 from fedmatch.site.storage.history import write_missing_records
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.tombstones import Withdrawal, list_withdrawals, write_tombstone
+from fedmatch.storage.files import create_directory, lock_file, write_file
+
+_LOGGER = logging.getLogger(__name__)
+_LOCK_NAME = "withdrawal.lock"
 
 
 def compute_token(dataset: PreparedDataset, donor: str) -> str:
@@ -100,12 +107,45 @@ class WithdrawalScope:
 def withdraw_donor(
     layout: SiteLayout, registration: Registration, donor: str, donor_column: str | None = None
 ) -> WithdrawalScope:
-    """Write the tombstones of `donor`. A repetition writes those that are missing."""
-    with suppress(UnavailableError):  # A dataset is readable only after its earlier withdrawals have been completed.
-        complete_erasures(layout)
-    name, versions = registration.info.name, registration.list_versions()[::-1]
+    """Write the tombstones of `donor`. A repetition writes those that are missing.
+
+    The request is stored while the datasets are searched, so that `resume_withdrawals` can continue after a kill.
+    """
+    name = registration.info.name
     if (donor_column := registration.options.donor_column or donor_column) is None:
         raise InputError(f"dataset {name} was prepared without donors; name the source's column with --donor-column")
+    request = msgspec.json.encode((name, donor, donor_column))
+    path = layout.pending_withdrawal_directory / compute_digest(request)
+    with lock_file(layout.directory / _LOCK_NAME):
+        with suppress(UnavailableError):  # A dataset is readable only after its earlier withdrawals are complete.
+            complete_erasures(layout)
+        create_directory(path.parent)
+        write_file(path, request)
+        try:
+            scope = _search_datasets(layout, registration, donor, donor_column)
+        except (InputError, NotFoundError):
+            path.unlink()
+            raise
+        path.unlink()
+    return scope
+
+
+def resume_withdrawals(layout: SiteLayout) -> None:
+    """Continue the searches of killed commands."""
+    for path in sorted(layout.pending_withdrawal_directory.glob("[0-9a-f]*")):
+        with lock_file(layout.directory / _LOCK_NAME):  # A running command deletes its request first.
+            if not path.exists():
+                continue
+            name, donor, donor_column = msgspec.json.decode(path.read_bytes(), type=tuple[str, str, str])
+            if name not in {registration.info.name for registration in list_registrations(layout)}:
+                path.unlink()
+                continue
+        for note in withdraw_donor(layout, find_registration(layout, name), donor, donor_column).notes:
+            _LOGGER.warning("%s", note)
+
+
+def _search_datasets(layout: SiteLayout, registration: Registration, donor: str, donor_column: str) -> WithdrawalScope:
+    name, versions = registration.info.name, registration.list_versions()[::-1]
     scope = WithdrawalScope(layout, donor, donor_column)
 
     def search_dataset(digest: str, other: Registration | None) -> None:

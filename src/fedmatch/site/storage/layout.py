@@ -55,6 +55,10 @@ class SiteLayout:
         return self.data_directory / "columns", self.mirror_directory / "columns"
 
     @property
+    def pending_withdrawal_directory(self) -> Path:
+        return self.directory / "pending-withdrawals"
+
+    @property
     def tombstone_roots(self) -> tuple[Path, Path, Path]:
         return self.directory, self.data_directory / "tombstones", self.mirror_directory / "tombstones"
 
