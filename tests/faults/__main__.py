@@ -38,15 +38,21 @@ from fedmatch.protocol.spec import DEFAULT_SAMPLE_SIZE
 from tests.faults.checker import print_report
 from tests.faults.defects import DEFECTS
 from tests.faults.experiment import Experiment, run_experiment
-from tests.faults.injector import ALL_FAULTS, create_faults
+from tests.faults.injector import ALL_FAULTS, STALL_FAULTS, create_faults
 
 _SCAN_FAULTS = tuple((kind, role) for kind, role in ALL_FAULTS if role == "shard" or kind in ("kill", "stop"))
 
 
 def create_experiments(options):
+    def draw_faults(choices, count):
+        choices = [(kind, role) for kind, role in choices if not options.kind or kind in options.kind]
+        return create_faults(choices, count, options.seed) if choices else []
+
     scan_fault_count = {"burst": 0, "scans": options.faults}.get(options.only, options.faults // 6)
+    burst_fault_count = options.faults - scan_fault_count
+    isolated_faults = STALL_FAULTS if burst_fault_count >= len(STALL_FAULTS + ALL_FAULTS) and not options.kind else ()
     burst = Experiment(
-        create_faults(ALL_FAULTS, options.faults - scan_fault_count, options.seed),
+        [*isolated_faults, *draw_faults(ALL_FAULTS, burst_fault_count - len(isolated_faults))],
         options.seed,
         options.sites,
         options.servers,
@@ -56,15 +62,17 @@ def create_experiments(options):
         options.interval_seconds,
         options.sample_size,
         tuple(options.defect),
+        isolated_count=len(isolated_faults),
     )
     scans = burst._replace(
-        faults=create_faults(_SCAN_FAULTS, scan_fault_count, options.seed),
+        faults=draw_faults(_SCAN_FAULTS, scan_fault_count),
         site_count=2,
         server_count=2,
         shard_count=8,
         cell_count=220_000,
         concurrency=2,
         has_releases=False,
+        isolated_count=0,
         sample_size=DEFAULT_SAMPLE_SIZE,
     )
     return {name: experiment for name, experiment in (("burst", burst), ("scans", scans)) if experiment.faults}
@@ -75,6 +83,7 @@ def main():
     parser.add_argument("--faults", type=int, default=300)
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--only", choices=("burst", "scans"), help="give all faults to one cluster")
+    parser.add_argument("--kind", choices=sorted(dict(ALL_FAULTS)), action="append", help="inject only these kinds")
     parser.add_argument("--defect", choices=DEFECTS, action="append", default=[], help="plant it in the servers")
     parser.add_argument("--interval-seconds", type=float, default=0.8, help="mean time between faults")
     parser.add_argument("--directory", type=Path, help="keep the clusters and the records in this new directory")

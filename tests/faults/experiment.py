@@ -28,6 +28,8 @@ class Experiment(NamedTuple):
     """Of every second job."""
     defects: tuple = ()
     has_releases: bool = True
+    isolated_count: int = 0
+    """How many of the first faults are injected one at a time."""
 
 
 def run_experiment(experiment, directory):
@@ -89,7 +91,9 @@ def run_experiment(experiment, directory):
         print_stage(f"injecting {len(experiment.faults)} faults")
         injector.save_reference_state()
         load = start_tool("client", *load_arguments)
-        injector.inject_faults(experiment.faults, experiment.seed, experiment.interval_seconds)
+        injector.inject_faults(
+            experiment.faults, experiment.seed, experiment.interval_seconds, experiment.isolated_count
+        )
         print_stage("waiting for the runs in flight")
         load.terminate()
         wait_for_tool(load)

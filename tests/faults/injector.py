@@ -17,6 +17,13 @@ ALL_FAULTS = (
     *((kind, role) for kind, (_, roles) in NODE_FAULTS.items() for role in roles),
     *((kind, "site") for kind in SCENARIOS),
 )
+STALL_FAULTS = (
+    ("hung-solver", "shard"),
+    ("frozen-volume", "server"),
+    ("out-of-memory", "shard"),
+    ("frozen-volume", "site"),
+)
+"""Their checks demand the most when all other nodes are healthy, which is rare among overlapping faults."""
 _MAX_CONCURRENT_FAULTS = 5
 _TARGET_TIMEOUT_SECONDS = 20.0
 _SCENARIO_TIMEOUT_SECONDS = 25.0
@@ -45,21 +52,26 @@ class Injector:
         for node in self._cluster.nodes.values():
             back_up_disks(node)
 
-    def inject_faults(self, faults, seed, interval_seconds):
-        """Inject each (kind, role) of `faults`, and return when all have ended."""
+    def inject_faults(self, faults, seed, interval_seconds, isolated_count):
+        """Inject each (kind, role) of `faults`, the first `isolated_count` one at a time, until all have ended."""
         generator, has_ended = random.Random(seed), threading.Event()
         with ThreadPoolExecutor(_MAX_CONCURRENT_FAULTS + 1) as executor:
             exports = executor.submit(self._export_continuously, random.Random(seed), has_ended)
             try:
-                for kind, role in faults:
+                for index, (kind, role) in enumerate(faults):
                     time.sleep(generator.uniform(0, 2 * interval_seconds))
-                    self._start_fault(kind, role, random.Random(generator.random()), executor)
-                while self._active_faults:
-                    self.restart_exited_nodes()
-                    time.sleep(0.1)
+                    self._start_fault(kind, role, random.Random(generator.random()), executor, index < isolated_count)
+                    if index < isolated_count:
+                        self._wait_for_faults()
+                self._wait_for_faults()
             finally:
                 has_ended.set()
         exports.result()
+
+    def _wait_for_faults(self):
+        while self._active_faults:
+            self.restart_exited_nodes()
+            time.sleep(0.1)
 
     def restart_exited_nodes(self):
         for name, fault in list(self._active_faults.items()):
@@ -76,9 +88,11 @@ class Injector:
             if statuses := [status for status in self._steward.list_runs(site) if status.state == "succeeded"]:
                 self._steward.export_run(site, generator.choice(statuses[:20]).run_id)
 
-    def _start_fault(self, kind, role, generator, executor):
+    def _start_fault(self, kind, role, generator, executor, is_isolated):
         def create_fault(node):
-            return Fault(kind, node, generator, self._cluster, self._steward, self._writer, self._deadline_seconds)
+            return Fault(
+                kind, node, generator, self._cluster, self._steward, self._writer, self._deadline_seconds, is_isolated
+            )
 
         if kind in SCENARIOS:
             servers = self._cluster.list_nodes("server")

@@ -25,6 +25,8 @@ class Fault:
     steward: Steward
     writer: RecordWriter
     deadline_seconds: float
+    is_isolated: bool = False
+    """Whether no other fault overlaps it."""
     is_part: bool = False
     """Whether it belongs to a scenario, which counts as one fault."""
 
@@ -34,7 +36,7 @@ class Fault:
 
     def draw_stall_seconds(self):
         """A stall must usually outlast the round deadline, or it would prove nothing."""
-        is_long = self.generator.random() < _LONG_STALL_PROBABILITY
+        is_long = self.generator.random() < _LONG_STALL_PROBABILITY or self.is_isolated
         return self.deadline_seconds + self.generator.uniform(7, 9) if is_long else self.generator.uniform(0.2, 4)
 
     @contextmanager

@@ -114,7 +114,7 @@ class Recorder:
                 checkpoint_name = f"{message.position.run_id}/{message.version}"
                 fields["is_durable"] = checkpoint_name in self._durable_names
                 self._durable_names.discard(checkpoint_name)
-            if fields.keys() & {"run", "records", "datasets", "version", "reason", "shapes", "task"}:
+            if fields.keys() & {"run", "records", "datasets", "version", "reason", "shapes", "task", "task_digest"}:
                 self.writer.write_event(event, peer=connection.peer.name, call=call_id, **fields)
 
     async def record_confirmation(self, request, response):

@@ -193,7 +193,7 @@ def wait_for_frozen_volume(role, reason):
 def wait_for_hung_solve(editor):
     request = editor.find_event("server", "send", "Solve")
     editor.append_fault("hung-solver", "shard", request["peer"])
-    editor.append_event(request, time=LATE_TIME + 1)
+    editor.append_event(request, time=LATE_TIME + 1, call=0)
     editor.append_stalled_status()
 
 
@@ -202,7 +202,7 @@ def repeat_solve_on_failing_shard(editor):
     editor.append_fault("out-of-memory", "shard", request["peer"])
     editor.append_event(request, event="receive", type="Solved", peer="other", time=LATE_TIME + 1)
     for _ in range(3):
-        editor.append_event(request, time=LATE_TIME + 1)
+        editor.append_event(request, time=LATE_TIME + 1, call=0)
 
 
 def send_array(data_type, shape):

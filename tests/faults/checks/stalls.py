@@ -89,10 +89,13 @@ def check_frozen_volumes_stall_no_run(history):
 
 
 def _list_solves(history, kind):
-    """Yield (fault, request) for each solve that a server gave to a shard during a fault of `kind`."""
+    """Yield (fault, request) for each solve that a shard left unanswered during a fault of `kind`."""
     for fault in (fault for fault in history.faults if fault["kind"] == kind):
+        period = fault["start_time"] - 1.0, fault["end_time"]
+        answered = {(event["node"], event["call"]) for event in _list_solutions(history, *period)}
         for request in history.list_events("server", "send", "Solve"):
-            if request["peer"] == fault["target"] and fault["start_time"] + 0.1 < request["time"] < fault["end_time"]:
+            is_in_fault = request["peer"] == fault["target"] and period[0] < request["time"] < period[1]
+            if is_in_fault and (request["node"], request["call"]) not in answered:
                 yield fault, request
 
 
