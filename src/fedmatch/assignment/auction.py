@@ -7,10 +7,12 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 
 from fedmatch.arrays import Array
-from fedmatch.assignment.bidding import AuctionState, offer_targets, place_bids, release_violators
+from fedmatch.assignment.bidding import offer_targets, place_bids, release_violators
+from fedmatch.assignment.duplicates import place_class_bids
 from fedmatch.assignment.index import build_index, find_entries, partition_vectors
 from fedmatch.assignment.pruning import EXACT_RADIUS_SCALE, ScanSettings
 from fedmatch.assignment.scan import CANDIDATE_COUNT, Scanner, choose_quantum
+from fedmatch.assignment.state import AuctionState, build_heaps, equalize_duals, find_classes
 from fedmatch.assignment.tasks import PooledScans, ScanPool
 from fedmatch.assignment.tiles import EXCLUDED_PRICE
 from fedmatch.numerics.kernels import allocate_aligned
@@ -25,6 +27,7 @@ _MAX_EPSILON = 1 << 16
 _MIN_PROGRESS = 0.1  # A pair of passes that removes a smaller share of the active entries has stalled.
 _REFRESH_SHARE = 1 / 16  # Of the rows; a phase's first pass ends after rescanning this many.
 _REFRESH_GROWTH = 1.1
+_CLASS_BID_COST = 4  # In rescans; the bid scores every target.
 _MIN_POOL_PAIRS = 300_000_000  # A smaller problem is solved before other processes could load it.
 _MIN_TASK_PAIRS = 50_000_000
 _MIN_TASK_ENTRIES = 500
@@ -38,12 +41,24 @@ class Side:
         self.order, self.layout = partition_vectors(vectors)  # Entry `entries[i]` is the vector `order[i]`.
         self.entries = find_entries(self.layout["block_sizes"])
         self.index = build_index(**self.layout)
+        labels, members, offsets = find_classes(self.index.words, self.entries)
+        self._copies = np.delete(members, offsets[:-1])
         size = len(self.index.words)
         self.duals = allocate_aligned((size,), np.int32)
         self.duals[:], self.duals[self.entries] = EXCLUDED_PRICE, 0
         candidates = allocate_aligned((size, 2 * CANDIDATE_COUNT), np.int32)
-        self.state = AuctionState(self.duals, np.full(size, -1, np.int32), candidates, np.zeros(size, np.int32))
+        self.state = AuctionState(
+            self.duals, np.full(size, -1, np.int32), candidates, np.zeros(size, np.int32), labels, members, offsets
+        )
         self.seen_prices: Array | None = None  # The other side's duals that the candidates account for.
+
+    def get_prices(self) -> Array:
+        """Return the duals, with every member of a class but its root excluded."""
+        if len(self._copies) == 0:
+            return self.duals
+        prices = self.duals.copy()
+        prices[self._copies] = EXCLUDED_PRICE
+        return prices
 
     def find_active_entries(self) -> Array:
         """Return the unmatched entries with a positive dual, which have to bid."""
@@ -70,19 +85,19 @@ class Auction:
         self._scanners = Scanner(rows.index, columns.index), Scanner(columns.index, rows.index)
 
     def _scan_candidates(self, bidders: Side, targets: Side, entries: Array) -> None:
-        scanner, state = self._scanners[bidders.number], bidders.state
+        scanner, state, prices = self._scanners[bidders.number], bidders.state, targets.get_prices()
         if len(entries) >= _MIN_TASK_ENTRIES and len(entries) * len(targets.entries) >= _MIN_TASK_PAIRS:
             # Workers have no cached tables. The result and the cache must be the same with and without them.
             scanner.clear_tables()
             if self._pooled_scans is None:
-                scanner.find_candidates(targets.duals, self.settings, entries, entries, state.candidates, state.bounds)
+                scanner.find_candidates(prices, self.settings, entries, entries, state.candidates, state.bounds)
                 scanner.clear_tables()
             else:
                 self._pooled_scans.find_candidates(
-                    bidders.number, targets.duals, self.settings, entries, state.candidates, state.bounds
+                    bidders.number, prices, self.settings, entries, state.candidates, state.bounds
                 )
         else:
-            scanner.find_candidates(targets.duals, self.settings, entries, entries, state.candidates, state.bounds)
+            scanner.find_candidates(prices, self.settings, entries, entries, state.candidates, state.bounds)
 
     def _scan_maxima(self, bidders: Side, targets: Side, settings: ScanSettings, floors: Array) -> Array:
         if self._pooled_scans is None:
@@ -92,6 +107,7 @@ class Auction:
 
     def _update_candidates(self, bidders: Side, targets: Side) -> None:
         """Create the candidates of `bidders`, or amend them for the targets whose prices have decreased."""
+        build_heaps(bidders.state, targets.state)
         if bidders.seen_prices is None:
             self._scanners[bidders.number].clear_tables()
             self._scan_candidates(bidders, targets, bidders.entries)
@@ -99,6 +115,15 @@ class Auction:
             self._scanners[bidders.number].clear_tables()
             offer_targets(bidders.state, targets.state, discounted)
         bidders.seen_prices = targets.duals.copy()
+
+    def _refresh_entries(self, bidders: Side, targets: Side, stale: Array, epsilon: int) -> tuple[Array, int]:
+        """Rescan the `stale` entries, or bid for their classes. Return the next queue, and the cost in rescans."""
+        stale_labels = bidders.state.labels[stale]
+        singles, labels = stale[stale_labels < 0], np.unique(stale_labels[stale_labels >= 0])
+        vectors = (side.index.words.view(np.int16) for side in (bidders, targets))
+        place_class_bids(bidders.state, targets.state, labels, *vectors, self.settings, epsilon)
+        self._scan_candidates(bidders, targets, singles)
+        return bidders.find_active_entries() if len(labels) else stale, len(singles) + _CLASS_BID_COST * len(labels)
 
     def _run_passes(self, epsilon: int, refresh_budget: float) -> None:
         """Let the rows and then the columns bid, until none is active or `refresh_budget` have been rescanned."""
@@ -110,8 +135,9 @@ class Auction:
             while stale_count := place_bids(bidders.state, targets.state, queue, epsilon):
                 if refresh_count >= refresh_budget:
                     break
-                queue, refresh_count = np.sort(queue[:stale_count]), refresh_count + stale_count
-                self._scan_candidates(bidders, targets, queue)
+                queue, cost = self._refresh_entries(bidders, targets, np.sort(queue[:stale_count]), epsilon)
+                refresh_count += cost
+            equalize_duals(bidders.state, targets.state)
             bidders.seen_prices = targets.duals.copy()
 
     def _release_rows(self, epsilon: int) -> None:

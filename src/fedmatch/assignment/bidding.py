@@ -1,24 +1,14 @@
 """Sequential auction kernels on cached candidates. Swapping `bidders` and `targets` reverses the auction."""
 
-from typing import NamedTuple
-
 import numpy as np
 
 from fedmatch.arrays import Array
 from fedmatch.assignment.scan import CANDIDATE_COUNT
+from fedmatch.assignment.state import AuctionState, get_root, sift_down
 from fedmatch.assignment.tiles import EXCLUDED_PRICE
 from fedmatch.numerics.kernels import compile_borrowing, compile_inlined
 
 _SLOT_BITS = 6
-
-
-class AuctionState(NamedTuple):
-    """The auction state of one side, by entry."""
-
-    duals: Array  # At least 0; the duals of a matched pair add up to its weight. They are the other side's prices.
-    partners: Array  # -1 if unmatched.
-    candidates: Array  # int32[entry, targets followed by their weights]; an empty slot has weight -EXCLUDED_PRICE.
-    bounds: Array  # Estimated bound on the scores of all other targets.
 
 
 @compile_inlined
@@ -51,13 +41,15 @@ def place_bids(bidders: AuctionState, targets: AuctionState, queue: Array, epsil
                 queue[stale_count] = entry
                 stale_count, next_stop = stale_count + 1, next_stop + 1
             else:
-                target, dual = np.uint32(candidates[slot]), max(max(second, bound) - epsilon, 0)
+                target, dual = np.uint32(get_root(targets, candidates[slot])), max(max(second, bound) - epsilon, 0)
                 displaced = targets.partners[target]
                 bidders.duals[entry], targets.duals[target] = dual, candidates[CANDIDATE_COUNT + slot] - dual
                 bidders.partners[entry], targets.partners[target] = target, entry
                 if displaced >= 0:
                     bidders.partners[displaced], queue[next_stop] = -1, displaced
                     next_stop += 1
+                if targets.labels[target] >= 0:
+                    sift_down(bidders, targets, targets.labels[target], np.int64(0))
         stop = next_stop
     return stale_count
 
@@ -65,8 +57,8 @@ def place_bids(bidders: AuctionState, targets: AuctionState, queue: Array, epsil
 @compile_borrowing
 def offer_targets(bidders: AuctionState, targets: AuctionState, discounted_targets: Array) -> None:
     """Add each of `discounted_targets` to the candidates of the bidders that are its own candidates."""
-    for target in discounted_targets:
-        offers = targets.candidates[target]
+    for member in discounted_targets:
+        offers, target = targets.candidates[member], get_root(targets, member)
         for offer in range(CANDIDATE_COUNT):
             entry, weight = np.uint32(offers[offer]), offers[CANDIDATE_COUNT + offer]
             score = weight - targets.duals[target]
