@@ -72,6 +72,14 @@ def measure_shared_inputs(options):
         yield {"input": name} | measure_solve(load_shared_input(options.data, name), options.repeats)[1]
 
 
+def measure_ties(options):
+    left, right, threshold = load_shared_input(options.data, "skew_round2")
+    left = np.random.default_rng(0).permutation(left)
+    for copy_count in (1, 6, 30, 300):
+        problem = left[np.arange(len(left)) // copy_count], right, threshold
+        yield {"copies": copy_count} | measure_solve(problem, options.repeats)[1]
+
+
 def measure_pool(options):
     problem = load_shared_input(options.data, "skew_round2")
     expected = compute_digest(solve_assignment(*problem))
@@ -138,6 +146,7 @@ def measure_growth(options):
 SECTIONS = {
     "kernel": measure_kernel,
     "shared": measure_shared_inputs,
+    "ties": measure_ties,
     "pool": measure_pool,
     "shards": measure_shards,
     "growth": measure_growth,

@@ -67,4 +67,4 @@ with scipy; 600 of up to 20,000 rows passed the dense check. 4-7% needed a repai
 
 The slowest took 37 s: a forced full matching of 13,843 x 17,383 in which 5,938 rows are identical. Another with 8,145
 identical rows took 15 s. Identical bidders presumably outbid each other by epsilon for the same few targets. Bidding
-for a class of identical rows at once would address that, and is not built.
+for a class of identical rows at once addresses that; see [ties](assignment-ties.md).

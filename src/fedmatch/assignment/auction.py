@@ -120,8 +120,8 @@ class Auction:
         """Rescan the `stale` entries, or bid for their classes. Return the next queue, and the cost in rescans."""
         stale_labels = bidders.state.labels[stale]
         singles, labels = stale[stale_labels < 0], np.unique(stale_labels[stale_labels >= 0])
-        vectors = (side.index.words.view(np.int16) for side in (bidders, targets))
-        place_class_bids(bidders.state, targets.state, labels, *vectors, self.settings, epsilon)
+        bidder_vectors, target_vectors = (side.index.words.view(np.int16) for side in (bidders, targets))
+        place_class_bids(bidders.state, targets.state, labels, bidder_vectors, target_vectors, self.settings, epsilon)
         self._scan_candidates(bidders, targets, singles)
         return bidders.find_active_entries() if len(labels) else stale, len(singles) + _CLASS_BID_COST * len(labels)
 

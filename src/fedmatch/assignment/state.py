@@ -9,6 +9,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fedmatch.arrays import Array
+from fedmatch.assignment.tiles import Integer
 from fedmatch.numerics.kernels import compile_borrowing, compile_inlined, compile_kernel
 
 _MIN_CLASS_SIZE = 6  # journal/assignment-ties.md
@@ -56,7 +57,7 @@ def get_root(state: AuctionState, entry: int) -> int:
 
 
 @compile_borrowing
-def sift_down(bidders: AuctionState, targets: AuctionState, label: int, position: int) -> None:
+def sift_down(bidders: AuctionState, targets: AuctionState, label: int, position: Integer) -> None:
     """Restore the heap of a class of `targets` after the dual at `position` has risen. Partners move with the duals."""
     members = targets.members[targets.offsets[label] : targets.offsets[label + 1]]
     duals, partners = targets.duals, targets.partners

@@ -1,0 +1,51 @@
+import numpy as np
+import pytest
+
+from fedmatch.assignment.auction import Auction, Side
+from fedmatch.assignment.solver import UNIT, solve_assignment
+from fedmatch.synthetic.assignment import check_certificate, generate_clusters
+from tests.assignment.instances import check_against_scipy, generate_random_case
+
+
+def repeat_vectors(vectors, copy_count):
+    return vectors[np.arange(len(vectors)) // copy_count]
+
+
+def test_classes_are_the_large_groups_of_equal_vectors():
+    (vectors,) = generate_clusters(np.random.default_rng(0), [500], 20)
+    vectors[:100], vectors[100:110], vectors[110:113] = vectors[0], vectors[100], vectors[110]
+    vectors[99, -1] += 1
+    side = Side(vectors, 0)
+    indices = dict(zip(side.entries, side.order, strict=True))
+    classes = [
+        {indices[entry] for entry in members} for members in np.split(side.state.members, side.state.offsets[1:-1])
+    ]
+    assert sorted(classes, key=len) == [set(range(100, 110)), set(range(99))]
+
+
+@pytest.mark.parametrize("skipped_methods", [[], ["solve", "repair_rows"]])
+def test_random_cases_with_copies_agree_with_scipy(monkeypatch, skipped_methods):
+    for name in skipped_methods:
+        monkeypatch.setattr(Auction, name, lambda *arguments: None)
+    for seed in range(60):
+        *sides, threshold = generate_random_case(seed, max_size=300)
+        copy_counts = np.random.default_rng(seed).choice([1, 7, 30, 100], 2)
+        problem = *map(repeat_vectors, sides, copy_counts), threshold
+        result = solve_assignment(*problem)
+        check_certificate(*problem, result)
+        check_against_scipy(*problem, result)
+
+
+@pytest.mark.parametrize("copy_counts", [(40, 1), (1, 40), (1500, 1), (1, 1500)])
+def test_copies_do_not_multiply_the_rescans(monkeypatch, copy_counts):
+    scan_candidates, scanned_counts = Auction._scan_candidates, []
+
+    def count_entries(auction, bidders, targets, entries):
+        scanned_counts.append(len(entries))
+        scan_candidates(auction, bidders, targets, entries)
+
+    monkeypatch.setattr(Auction, "_scan_candidates", count_entries)
+    sides = generate_clusters(np.random.default_rng(1), (3000, 3000), 16)
+    problem = *map(repeat_vectors, sides, copy_counts), -UNIT
+    check_certificate(*problem, solve_assignment(*problem))
+    assert sum(scanned_counts) < 5 * 6000
