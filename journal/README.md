@@ -10,7 +10,7 @@ here date from the decision; the current ones are in [benchmarks](../docs/benchm
 | Input | [Readers](input-readers.md), [built-in links](input-links.md), [classifying columns](input-columns.md) |
 | Preparation | [Meta-cell purity](prepare-purity.md), [scale](prepare-scale.md), [donors](prepare-donors.md) |
 | Method | [The refinement loop](method-refinement.md), [from pairs to cells](method-finish.md), [confidence](method-confidence.md), [site-only populations](method-site-only.md), [the verdict](method-verdict.md) |
-| Assignment | [The auction](assignment-auction.md), [the scan kernel](assignment-kernel.md), [pruning](assignment-pruning.md), [the kernel cache](kernel-cache.md) |
+| Assignment | [The auction](assignment-auction.md), [the scan kernel](assignment-kernel.md), [pruning](assignment-pruning.md), [ties](assignment-ties.md), [the kernel cache](kernel-cache.md) |
 | Speed | [The roofline](speed-roofline.md), [CPU time and memory at the sites](speed-sites.md), [scans on several shards](speed-fan-out.md), [many machines](scale.md) |
 | Protocol | [State machines](protocol-state-machines.md), [who decides the outcome](protocol-outcome.md), [ledger catch-up](ledger-catch-up.md) |
 | Scale | [From one machine to 1,000](scale.md) |
