@@ -51,7 +51,7 @@ def list_genes(index: int, count: int) -> list[str]:
 
 def time_releases(cluster: LocalCluster) -> dict[str, list[float]]:
     client, layout = Client(cluster.directory), load_layout(get_node_directory(cluster.directory, "rna-1"))
-    run_id = client.wait_for_run(client.submit_run("protein-1", "rna-1").run_id).run_id
+    run_id = client.wait_for_run(client.submit_run("protein-1", "rna-1").run_id, timeout_seconds=300).run_id
     client.transfer_labels(run_id, "label")  # Compiles the kernels.
     client.impute_genes(run_id, list_genes(0, 1))
     seconds: dict[str, list[float]] = {"first_labels": [], "repeated_labels": [], "100_genes": []}

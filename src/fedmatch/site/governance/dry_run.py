@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from fedmatch.arrays import Array, encode_arrays
 from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.errors import NotFoundError, PolicyError
+from fedmatch.links.table import index_genes, infer_species, normalize_gene_name
 from fedmatch.method.in_process import run_rounds
 from fedmatch.method.site.model import Message, SiteModel
 from fedmatch.pki.signatures import read_identity
@@ -40,11 +41,19 @@ def _wrap_statement(statement: msgspec.Struct) -> Signed:
     return Signed(msgspec.msgpack.encode(statement), certificate=b"", signature=b"")
 
 
+def _create_links(side: Side, features: Sequence[str]) -> tuple[Link, ...]:
+    """Link each feature. The marker of a gene is its symbol, which makes it a built-in link if the table has the gene."""
+    genes = index_genes(infer_species(features)) if side == "rna" else {}
+    table_genes = (genes.get(normalize_gene_name(name)) for name in features)
+    return tuple(Link(gene.symbol if gene else name, (name,)) for name, gene in zip(features, table_genes, strict=True))
+
+
 def _run_rounds(
     dataset: PreparedDataset, record: RunRecord, send: Callable[[messages.StepOutput], object]
 ) -> tuple[list[RoundReport], Array]:
     """Match `dataset` with itself, and return the reports and the meta-cell of each pair."""
     spec = record.request.spec
+    spec = replace(spec, links=tuple(Link(link.genes[0], link.genes) for link in spec.links))
     models = {side: SiteModel(dataset, side, spec) for side in SIDES}
 
     def send_message(side: Side, round_index: int, step_index: int, message: Message) -> None:
@@ -79,7 +88,7 @@ def simulate_run(
     features = (
         registry.read_policy().get_rules(dataset_name).select_linkable_features(info.side, info.linkable_features)
     )
-    links = tuple(Link(name, (name,)) for name in features)
+    links = _create_links(info.side, features)
     spec = Spec(info.digest, info.digest, links[:MAX_LINK_COUNT], Parameters())
     sites = (site, partner) if info.side == "protein" else (partner, site)
     record = RunRecord(_wrap_statement(RunRequest("dry run", researcher, *sites, spec)), submitted_at=0.0)

@@ -64,7 +64,7 @@ class Egress:
 
     def authorize_release(self, request: ReleaseRequest, record: RunRecord) -> PreparedDataset:
         """Return the dataset; raise `PolicyError` or `RejectionError` unless the policy allows the release."""
-        dataset = self._registry.authorize_run(record.request)
+        dataset = self._registry.authorize_run(record.request, is_finished=True)
         KINDS[request.kind].authorize_release(request, self._registry.get_rules(record.request), dataset)
         return dataset
 

@@ -63,10 +63,8 @@ class Rules(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     min_metacell_size: Annotated[int, msgspec.Meta(ge=2)] = 10
     min_metacell_donors: Annotated[int, msgspec.Meta(ge=1)] = DEFAULT_MIN_DONOR_COUNT
 
-    def check_request(self, request: RunRequest, site: str) -> None:
-        """Raise `PolicyError` unless `site` may take part in the run."""
-        check_allowed(self.researchers, request.researcher, "researcher")
-        check_allowed(self.partners, request.get_partner(site), "partner")
+    def check_spec(self, request: RunRequest, site: str) -> None:
+        """Raise `PolicyError` unless the run may use its links and its filter at `site`."""
         side = request.get_side(site)
         if cell_filter := request.spec.get_filter(side):
             check_allowed(self.released_labels, cell_filter.column, "a filter on column")
@@ -137,10 +135,17 @@ class Policy(Rules, frozen=True, forbid_unknown_fields=True):
     def is_published(self, dataset_name: str) -> bool:
         return is_allowed(self.datasets, dataset_name)
 
-    def check_run(self, request: RunRequest, site: str, dataset_name: str) -> None:
-        """Raise `PolicyError` unless `site` may take part in the run with its dataset `dataset_name`."""
+    def check_parties(self, request: RunRequest, site: str, dataset_name: str) -> None:
+        """Raise `PolicyError` unless `site` may share its dataset `dataset_name` with the run's other parties."""
+        rules = self.get_rules(dataset_name)
         check_allowed(self.datasets, dataset_name, "dataset")
-        self.get_rules(dataset_name).check_request(request, site)
+        check_allowed(rules.researchers, request.researcher, "researcher")
+        check_allowed(rules.partners, request.get_partner(site), "partner")
+
+    def check_run(self, request: RunRequest, site: str, dataset_name: str) -> None:
+        """Raise `PolicyError` unless `site` may compute the rounds of the run with its dataset `dataset_name`."""
+        self.check_parties(request, site, dataset_name)
+        self.get_rules(dataset_name).check_spec(request, site)
 
     def get_rules(self, dataset_name: str) -> Rules:
         defaults = {name: getattr(self, name) for name in Rules.__struct_fields__}

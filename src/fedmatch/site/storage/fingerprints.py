@@ -18,9 +18,10 @@ _COARSE_RESOLUTION_NS = 2_000_000_000
 def _list_files(path: Path, options: SourceOptions) -> list[Path]:
     files: list[Path] = []
     for sample in [path / sample.path for sample in options.samples] or [path]:
-        # A Matrix Market file has its feature and cell names in the files next to it.
-        directory = sample.parent if ".mtx" in sample.name.lower() and sample.is_file() else sample
-        files += sorted(directory.iterdir()) if directory.is_dir() else [sample]
+        if sample.is_dir():
+            files += sorted(sample.rglob("*"))
+        else:  # A Matrix Market file has its feature and cell names in the files next to it.
+            files += sorted(filter(Path.is_file, sample.parent.iterdir())) if ".mtx" in sample.name.lower() else [sample]
     return files
 
 
