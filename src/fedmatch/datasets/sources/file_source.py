@@ -76,10 +76,16 @@ class _Part(NamedTuple):
 
 class FileSource(CellSource):
     def __init__(
-        self, path: Path, side: Side | None, options: SourceOptions, open_file: OpenFile, stored: StoredNames | None
+        self,
+        path: Path,
+        side: Side | None,
+        options: SourceOptions,
+        open_file: OpenFile,
+        stored: StoredNames | None,
+        is_prepared: bool,
     ) -> None:
         super().__init__()
-        self.path, self._stored = path, stored
+        self.path, self._stored, self._is_prepared = path, stored, is_prepared or stored is not None
         self._rows: Array | None = None
         """The rows that remain after exclusions; None for all."""
         try:
@@ -99,7 +105,7 @@ class FileSource(CellSource):
         for sample in context.options.samples or (Sample("", ""),):
             with _report_errors(self.path / sample.path):
                 file = open_file(self.path / sample.path, context)
-                if not self._parts and not context.is_version_1 and file.columns:
+                if not self._parts and not self._is_prepared and file.columns:
                     check_orientation(file)
             keys = number_duplicates([column.name for column in file.columns])
             for key, column in zip(keys, file.columns, strict=True):
@@ -201,7 +207,7 @@ class FileSource(CellSource):
                 if (
                     has_droplets
                     and matrix.row_count
-                    and not self._stored
+                    and not self._is_prepared
                     and part.file.context.options.min_counts is None
                 ):
                     check_droplets(matrix, len(indices))

@@ -55,10 +55,16 @@ def _open_file(path: Path, context: ReadContext) -> CellFile:
 
 
 def open_source(
-    path: Path, side: Side | None, options: SourceOptions = _DEFAULT_OPTIONS, *, stored: StoredNames | None = None
+    path: Path,
+    side: Side | None,
+    options: SourceOptions = _DEFAULT_OPTIONS,
+    *,
+    stored: StoredNames | None = None,
+    is_prepared: bool = False,
 ) -> FileSource:
     """Open `path` as a context manager. If `side` is None, it is inferred from the features.
 
-    With `stored`, the source is read as it was for that dataset of format version 1.
+    With `stored`, the source is read as it was for that dataset of format version 1. `is_prepared` skips the slow
+    checks that its rows are cells, for a caller that compares the content with a dataset.
     """
-    return FileSource(path, side, options, _open_file, stored)
+    return FileSource(path, side, options, _open_file, stored, is_prepared)

@@ -55,3 +55,4 @@ if __name__ == "__main__":
     result = _report_errors(Path(sys.argv[1]), msgspec.msgpack.decode(sys.stdin.buffer.read(), type=Job))
     sys.stdout.buffer.write(b"\n" + msgspec.msgpack.encode(result))
     sys.stdout.buffer.flush()
+    os._exit(0)  # Unloading the libraries takes a tenth of a small job's time.

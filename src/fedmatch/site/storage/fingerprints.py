@@ -21,7 +21,9 @@ def _list_files(path: Path, options: SourceOptions) -> list[Path]:
         if sample.is_dir():
             files += sorted(sample.rglob("*"))
         else:  # A Matrix Market file has its feature and cell names in the files next to it.
-            files += sorted(filter(Path.is_file, sample.parent.iterdir())) if ".mtx" in sample.name.lower() else [sample]
+            files += (
+                sorted(filter(Path.is_file, sample.parent.iterdir())) if ".mtx" in sample.name.lower() else [sample]
+            )
     return files
 
 
