@@ -8,6 +8,7 @@ import argparse
 import json
 import shutil
 import time
+from collections import defaultdict
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -54,7 +55,7 @@ def time_releases(cluster: LocalCluster) -> dict[str, list[float]]:
     run_id = client.wait_for_run(client.submit_run("protein-1", "rna-1").run_id, timeout_seconds=300).run_id
     client.transfer_labels(run_id, "label")  # Compiles the kernels.
     client.impute_genes(run_id, list_genes(0, 1))
-    seconds: dict[str, list[float]] = {"first_labels": [], "repeated_labels": [], "100_genes": []}
+    seconds: dict[str, list[float]] = defaultdict(list)
     for index in range(REPEAT_COUNT):
         shutil.rmtree(layout.column_directories[1])
         for path in layout.column_directories[0].glob("*/[cr]*"):
@@ -65,8 +66,9 @@ def time_releases(cluster: LocalCluster) -> dict[str, list[float]]:
     with ThreadPoolExecutor(LARGE_RELEASE_COUNT) as executor:
         futures = [executor.submit(client.impute_genes, run_id, list_genes(i, 100)) for i in range(LARGE_RELEASE_COUNT)]
         time.sleep(3)
-        for name, call in {"labels": (client.transfer_labels, "label"), "1_gene": (client.impute_genes, "CD4")}.items():
-            seconds[f"{name}_behind_large"] = [time_call(call[0], run_id, call[1]) for _ in range(REPEAT_COUNT)]
+        for _ in range(REPEAT_COUNT):
+            seconds["labels_behind_large"].append(time_call(client.transfer_labels, run_id, "label"))
+            seconds["1_gene_behind_large"].append(time_call(client.impute_genes, run_id, "GENE0050"))
         for future in futures:
             future.result()
     client.remove_run(run_id)

@@ -172,6 +172,11 @@ def test_policy_refuses_before_anything_leaves(cluster, client, run_id, fields, 
     assert list_releases(cluster, "rna") == expected
 
 
+def test_release_does_not_depend_on_the_links_being_allowed(cluster, client, run_id):
+    with change_policy(cluster, "rna", linkable_features=()):
+        assert client.transfer_labels(run_id, "label").state == "delivered"
+
+
 def test_forbidden_release_has_its_own_exit_code(cluster, run_id):
     options = ("--cluster", cluster.directory, "--column", "label")
     with change_policy(cluster, "rna", released_labels=("gaps",)):

@@ -67,9 +67,9 @@ def site(tmp_path):
 
 
 def test_released_gene_is_a_function_of_the_linked_one(site):
-    rows = [site.dataset.linkable_features.index(gene) for gene in GENES]
-    linked = site.dataset.linkable_values[rows][:, : site.dataset.shared_metacell_count]
-    np.testing.assert_array_equal(site.sender.pool_genes(GENES), linked)
+    from_source = site.sender.pool_genes([*GENES, "background0"])[:-1]
+    site.path.unlink()
+    np.testing.assert_array_equal(site.sender.pool_genes(GENES), from_source)
 
 
 def test_genes_below_the_floors_release_nothing_and_the_others_do_not_depend_on_the_request(site):
@@ -99,7 +99,7 @@ def test_source_is_hashed_once_after_each_change(site, monkeypatch):
     assert not calls
     site.write_columns(added=site.cells.obs["type"])
     assert site.compute_release("labels", "added").label_names == ("B", "NK", "T")
-    site.compute_release("genes", "dense")
+    site.compute_release("genes", "background0")
     assert len(calls) == 1
     site.cells.X[0, 0] += 1
     site.write_columns()

@@ -91,14 +91,20 @@ class DatasetRegistry:
         policy = self.read_policy()
         return policy.get_rules(self._find_info(policy, request).name)
 
-    def authorize_run(self, request: RunRequest) -> PreparedDataset:
-        """Return the run's dataset, or raise `RejectionError` if this site may not or cannot compute for the run."""
+    def authorize_run(self, request: RunRequest, *, is_finished: bool = False) -> PreparedDataset:
+        """Return the run's dataset, or raise `RejectionError` if this site may not or cannot compute for the run.
+
+        A release of a run that `is_finished` does not use its links or its filter, so they are not checked.
+        """
         side = request.get_side(self._site)
         try:
             policy = load_policy(self._layout.policy_path)
             info = self._find_info(policy, request)
-            policy.check_run(request, self._site, info.name)
-            _check_links(request, side, info.linkable_features)
+            if is_finished:
+                policy.check_parties(request, self._site, info.name)
+            else:
+                policy.check_run(request, self._site, info.name)
+                _check_links(request, side, info.linkable_features)
             dataset = self._open_dataset(info, request.spec)
             _check_floors(policy.get_rules(info.name), info.name, dataset)
         except PolicyError as error:

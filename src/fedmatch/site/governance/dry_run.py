@@ -42,7 +42,7 @@ def _wrap_statement(statement: msgspec.Struct) -> Signed:
 
 
 def _create_links(side: Side, features: Sequence[str]) -> tuple[Link, ...]:
-    """Link each feature. The marker of a gene is its symbol, which makes it a built-in link if the table has the gene."""
+    """Link each feature. The marker of a gene is its symbol, as in a link of the built-in table."""
     genes = index_genes(infer_species(features)) if side == "rna" else {}
     table_genes = (genes.get(normalize_gene_name(name)) for name in features)
     return tuple(Link(gene.symbol if gene else name, (name,)) for name, gene in zip(features, table_genes, strict=True))

@@ -68,6 +68,13 @@ class DatasetSender:
         return donors
 
     def pool_genes(self, genes: Sequence[str]) -> Array:
+        dataset = self._dataset
+        if dataset.format_version > 1 and set(genes) <= set(dataset.linkable_features):
+            rows = np.array([dataset.linkable_features.index(gene) for gene in genes])
+            return dataset.linkable_values[rows][:, : dataset.shared_metacell_count]
+        return self._pool_source_genes(genes)
+
+    def _pool_source_genes(self, genes: Sequence[str]) -> Array:
         from fedmatch.datasets.preparation.pooling import pool_features
 
         with open_verified_source(self._layout, self._dataset, self._report_progress) as source:
