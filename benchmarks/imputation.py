@@ -17,6 +17,7 @@ import pandas as pd
 
 from benchmarks import DATA_DIRECTORY
 from fedmatch import Client
+from fedmatch.datasets.options import PrepareOptions
 from fedmatch.deploy.consortium import start_cluster
 from fedmatch.deploy.local import LocalCluster
 from fedmatch.deploy.nodes import get_node_directory, write_open_policy
@@ -24,7 +25,7 @@ from fedmatch.links.resolve import read_links
 from fedmatch.protocol.releases import MAX_GENE_COUNT
 from fedmatch.protocol.spec import SIDES
 from fedmatch.site.export import load_result
-from fedmatch.site.storage.catalog import create_options, register_dataset
+from fedmatch.site.storage.catalog import register_dataset
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.transport.config import NodeConfig
 
@@ -58,7 +59,7 @@ def start_sites(case_directory: Path) -> Iterator[LocalCluster]:
         for side in SIDES:
             layout, options = (
                 load_layout(get_node_directory(cluster.directory, side)),
-                create_options(side, extra_genes=genes),
+                PrepareOptions(side, extra_genes=genes),
             )
             write_open_policy(layout.directory, min_metacell_donors=1)
             register_dataset(layout, "cells", str(paths[side].absolute()), options, thread_count=1)

@@ -13,12 +13,13 @@ import msgspec
 from msgspec.structs import replace
 
 from fedmatch.client import Client
+from fedmatch.datasets.options import PrepareOptions
 from fedmatch.deploy.consortium import describe_sites, prepare_sites
 from fedmatch.deploy.local import LOG_NAME, LocalCluster
 from fedmatch.deploy.nodes import get_start_arguments
 from fedmatch.deploy.warm_up import warm_up_kernels
 from fedmatch.site.governance.policy import load_policy
-from fedmatch.site.storage.catalog import create_options, register_dataset
+from fedmatch.site.storage.catalog import register_dataset
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.storage.files import write_file
 from fedmatch.transport.config import NodeConfig, load_node_config, write_node_config
@@ -141,7 +142,7 @@ class RecordedCluster:
 
     def prepare_site(self, name, side, path, **options):
         layout = load_layout(self.nodes[name].directory)
-        options = create_options(
+        options = PrepareOptions(
             side, min_metacell_donors=load_policy(layout.policy_path).min_metacell_donors, **options
         )
         register_dataset(layout, "cells", str(path), options, thread_count=2)

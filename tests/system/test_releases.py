@@ -11,6 +11,7 @@ import pandas as pd
 import pytest
 
 import fedmatch
+from fedmatch.datasets.options import PrepareOptions
 from fedmatch.deploy.consortium import start_cluster
 from fedmatch.deploy.local import LocalCluster
 from fedmatch.deploy.nodes import get_node_directory
@@ -22,7 +23,7 @@ from fedmatch.protocol.spec import SIDES
 from fedmatch.site.export import export_result, load_result
 from fedmatch.site.governance.audit import read_audit_entries
 from fedmatch.site.governance.policy import load_policy, write_policy
-from fedmatch.site.storage.catalog import create_options, register_dataset
+from fedmatch.site.storage.catalog import register_dataset
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.synthetic.truth import get_links
 from fedmatch.synthetic.writer import simulate_pair
@@ -52,7 +53,7 @@ def cluster(data_directory):
     for side in SIDES:
         source, options = (
             str(data_directory / f"{side}.h5ad"),
-            create_options(side, min_metacell_donors=3, donor_column="donor"),
+            PrepareOptions(side, min_metacell_donors=3, donor_column="donor"),
         )
         register_dataset(load_layout(get_directory(cluster, side)), "cells", source, options, thread_count=1)
     start_cluster(cluster)

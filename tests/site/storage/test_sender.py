@@ -9,13 +9,14 @@ import pytest
 
 from fedmatch.arrays import decode_arrays
 from fedmatch.cli.node import create_node
+from fedmatch.datasets.options import PrepareOptions
 from fedmatch.errors import InputError
 from fedmatch.protocol.releases import ReleaseRequest
 from fedmatch.protocol.spec import CellFilter
 from fedmatch.releases.interfaces import ReleaseError
 from fedmatch.releases.kinds import KINDS
 from fedmatch.site.storage import sources
-from fedmatch.site.storage.catalog import create_options, register_dataset
+from fedmatch.site.storage.catalog import register_dataset
 from fedmatch.site.storage.columns import ColumnStore
 from fedmatch.site.storage.datasets import open_dataset
 from fedmatch.site.storage.layout import load_layout
@@ -40,7 +41,7 @@ class Site:
         self.write_columns(donor=donors.astype(str), type=np.array(["B", "NK", "T"])[types])
         create_node("site", directory / "site", "south", ["hub=https://127.0.0.1:8443"])
         self.layout = load_layout(directory / "site")
-        options = create_options(
+        options = PrepareOptions(
             "rna", min_metacell_donors=3, donor_column="donor", value_scale="log", extra_genes=GENES
         )
         digest = register_dataset(self.layout, "cells", str(self.path), options, thread_count=1).info.digest
@@ -50,7 +51,7 @@ class Site:
     def write_columns(self, **columns):
         self.cells.obs = self.cells.obs.assign(**columns)
         self.cells.write_h5ad(self.path)
-        while sources.compute_fingerprint(self.path, create_options("rna").source) is None:
+        while sources.compute_fingerprint(self.path, PrepareOptions("rna").source) is None:
             time.sleep(0.01)
 
     def compute_release(self, kind, *names, pair_metacells=slice(None)):

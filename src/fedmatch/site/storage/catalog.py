@@ -1,16 +1,15 @@
 """Dataset registrations: the name, source and options of each prepared dataset."""
 
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, Literal
+from typing import TYPE_CHECKING, Literal
 
 import msgspec
 from msgspec.structs import replace
 
 from fedmatch.datasets.options import PrepareOptions
 from fedmatch.datasets.prepared import FORMAT_VERSION, PreparedDataset
-from fedmatch.datasets.sources.base import SourceOptions
 from fedmatch.errors import InputError, NotFoundError
 from fedmatch.pki.identity import validate_name
 from fedmatch.protocol.messages import DatasetInfo
@@ -66,12 +65,6 @@ class Registration(msgspec.Struct, frozen=True):
     def list_versions(self) -> list["Registration"]:
         """Return the predecessors and then this registration, none of them with predecessors of its own."""
         return [*self.predecessors, replace(self, predecessors=())]
-
-
-def create_options(side: Side, source: Mapping[str, object] | None = None, **options: Any) -> PrepareOptions:
-    """Return the `PrepareOptions` with the fields `options` and those `SourceOptions` in `source` that are set."""
-    source_fields = {name: value for name, value in (source or {}).items() if value is not None}
-    return PrepareOptions(side, source=msgspec.convert(source_fields, SourceOptions), **options)
 
 
 def get_registration_path(layout: SiteLayout, name: str) -> Path:
