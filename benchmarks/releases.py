@@ -14,10 +14,11 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from fedmatch import Client
+from fedmatch.datasets.options import PrepareOptions
 from fedmatch.deploy.consortium import describe_sites, prepare_sites, start_cluster
 from fedmatch.deploy.local import MANIFEST_NAME, LocalCluster
 from fedmatch.deploy.nodes import get_node_directory
-from fedmatch.site.storage.catalog import create_options, register_dataset
+from fedmatch.site.storage.catalog import register_dataset
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.synthetic.sites import DONOR_COLUMN
 from fedmatch.synthetic.writer import write_site
@@ -34,7 +35,7 @@ def create_cluster(directory: Path, cell_count: int) -> None:
     cluster, path = LocalCluster.create(directory, list(sites), 1, 1, NodeConfig()), directory.absolute() / "rna.h5ad"
     write_site(sites["rna-1"], path, thread_count=count_cores())
     time.sleep(0.1)  # A file that has only just been written has no fingerprint.
-    options = create_options("rna", min_metacell_donors=3, donor_column=DONOR_COLUMN)
+    options = PrepareOptions("rna", min_metacell_donors=3, donor_column=DONOR_COLUMN)
     layout = load_layout(get_node_directory(directory, "rna-1"))
     register_dataset(layout, "cells", str(path), options, thread_count=count_cores())
     prepare_sites(cluster, sites, metacell_count=60_000)
