@@ -149,3 +149,17 @@ def test_shard_of_another_version_is_not_used_and_the_older_node_is_named(versio
         assert f"{outdated_node} has an older release" in pool.describe_delay(POSITION.run_id)[0]
 
     run_scenario(scenario)
+
+
+def test_researchers_take_turns_on_one_shard():
+    async def scenario():
+        pool = create_pool()
+        shard = await attach_shard(pool, "shard-1")
+        solves = [start_solve(pool, context=SolveContext(researcher)) for researcher in "aaaab"]
+        for _ in range(2):
+            (await shard.calls.get()).set_result(SOLVED)
+        await shard.calls.get()
+        await asyncio.wait([solves[0], solves[-1]], timeout=5)
+        assert [solve.done() for solve in solves] == [True, False, False, False, True]
+
+    run_scenario(scenario)

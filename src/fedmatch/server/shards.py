@@ -93,6 +93,8 @@ class ShardPool:
         self.shards: dict[Connection, Shard] = {}
         self._server, self._deadline_seconds, self._on_change = server, deadline_seconds, on_change
         self._waiters: list[_Attempt] = []
+        self._dispatch_times: dict[str, float] = {}
+        """When a solve of each researcher last got a shard."""
         self._health: dict[str, _Health] = {}
         self._version_errors: dict[Connection, str] = {}
         self._server_status = messages.ServerStatus(True, messages.NODE_VERSION)
@@ -171,14 +173,20 @@ class ShardPool:
         return [shard for shard, rank in ranks.items() if rank == best_rank and not shard.is_busy]
 
     def dispatch_waiters(self) -> None:
-        """Give each idle shard to the first waiting solve of the researcher who occupies the fewest shards."""
+        """Give each idle shard to the first waiting solve of the researcher who occupies the fewest shards.
+
+        Researchers who occupy equally many take turns.
+        """
         while self._waiters and not all(shard.is_busy for shard in self.shards.values()):
             lead_counts = Counter(shard.researcher for shard in self.shards.values())
-            for attempt in sorted(self._waiters, key=lambda waiter: lead_counts[waiter.context.researcher]):
+            researchers = {waiter.context.researcher for waiter in self._waiters}
+            ranks = {name: (lead_counts[name], self._dispatch_times.get(name, 0.0)) for name in researchers}
+            for attempt in sorted(self._waiters, key=lambda waiter: ranks[waiter.context.researcher]):
                 if not attempt.assignment.done() and (shards := self._list_idle_shards(attempt.failed_shards)):
                     self._waiters.remove(attempt)
                     attempt.lead = shards[0]
                     attempt.lead.is_busy, attempt.lead.researcher = True, attempt.context.researcher
+                    self._dispatch_times[attempt.context.researcher] = time.monotonic()
                     attempt.assignment.set_result(attempt.lead)
                     break
             else:
