@@ -57,8 +57,12 @@ def test_paused_run_ends(archive, client):
 
 def test_old_run_accepts_new_releases(archive, client):
     run_id, genes = archive.run_ids["succeeded"], [gene for _, gene in archive.links[:2]]
+    policy_path = archive.get_node_directory("rna") / "policy.toml"
+    policy = policy_path.read_text()
+    policy_path.write_text(policy.replace("min_metacell_donors = 1", "min_metacell_donors = 5"))
     client.transfer_labels(run_id, "label")
     client.impute_genes(run_id, genes)
+    policy_path.write_text(policy)
     result = load_result(archive.get_node_directory(SIDES[0]), run_id)
     assert result.obs["match_label"].notna().any()
     assert result.obsm["match_imputed"].columns.tolist() == genes

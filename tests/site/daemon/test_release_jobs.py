@@ -23,7 +23,7 @@ def test_small_releases_pass_a_full_queue_of_large_ones(tmp_path, monkeypatch):
 
     async def poll_job(queues, kind, names):
         request = ReleaseRequest("0" * 24, "0" * 64, "rna", kind, tuple(names))
-        result = await queues.poll_job(ReleaseJob("", request), QueueKey(kind, KINDS[kind].is_large(request)))
+        result = await queues.poll_job(ReleaseJob("", request, 3), QueueKey(kind, KINDS[kind].is_large(request)))
         return isinstance(result, ReleaseContent)
 
     async def check_queues():

@@ -10,17 +10,17 @@ import pytest
 from fedmatch.arrays import decode_arrays
 from fedmatch.cli.node import create_node
 from fedmatch.datasets.options import PrepareOptions
-from fedmatch.errors import InputError
+from fedmatch.errors import InputError, PolicyError
 from fedmatch.protocol.releases import ReleaseRequest
 from fedmatch.protocol.spec import CellFilter
 from fedmatch.releases.interfaces import ReleaseError
 from fedmatch.releases.kinds import KINDS
 from fedmatch.site.storage import sources
-from fedmatch.site.storage.catalog import register_dataset
+from fedmatch.site.storage.catalog import list_registrations, register_dataset
 from fedmatch.site.storage.columns import ColumnStore
 from fedmatch.site.storage.datasets import open_dataset
 from fedmatch.site.storage.layout import load_layout
-from fedmatch.site.storage.sender import DatasetSender
+from fedmatch.site.storage.sender import DatasetSender, apply_donor_floor
 
 CELL_COUNT = 1500
 GENES = ("dense", "sparse", "two_cells", "one_donor")
@@ -137,3 +137,16 @@ def test_filter_keeps_its_cells_while_a_transfer_follows_a_correction(site):
 def test_dry_run_freezes_nothing(site):
     assert DatasetSender(site.layout, site.dataset, is_dry_run=True).label_column("type").values == ("B", "NK", "T")
     assert not site.store.list_revisions()
+
+
+def test_dataset_of_version_1_releases_under_the_donor_floor_of_its_first_release(archive):
+    layout = load_layout(archive.get_node_directory("rna"))
+    dataset = open_dataset(layout, list_registrations(layout)[0].info.digest)
+    assert dataset.floors.min_donor_count < 5
+    with pytest.raises(PolicyError, match="has fewer"):
+        DatasetSender(layout, apply_donor_floor(layout, dataset, 100)).label_column("label")
+    sender = DatasetSender(layout, apply_donor_floor(layout, dataset, 5))
+    assert sender.label_column("label").neighbor_counts.any()
+    assert apply_donor_floor(layout, dataset, 1).floors.min_donor_count == 5
+    with pytest.raises(PolicyError, match="has released with 5"):
+        apply_donor_floor(layout, dataset, 6)

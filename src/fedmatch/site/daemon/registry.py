@@ -106,7 +106,10 @@ class DatasetRegistry:
                 policy.check_run(request, self._site, info.name)
                 _check_links(request, side, info.linkable_features)
             dataset = self._open_dataset(info, request.spec)
-            _check_floors(policy.get_rules(info.name), info.name, dataset)
+            rules = policy.get_rules(info.name)
+            if is_finished and dataset.format_version == 1 and dataset.options.donor_column:
+                rules = replace(rules, min_metacell_donors=1)  # `apply_donor_floor` pools the release up to the floor.
+            _check_floors(rules, info.name, dataset)
         except PolicyError as error:
             raise RejectionError("refused", str(error)) from error
         return dataset

@@ -25,6 +25,8 @@ _NICENESS, _LARGE_NICENESS = 5, 15
 class ReleaseJob(msgspec.Struct, frozen=True, tag=True):
     dataset_digest: str
     request: ReleaseRequest
+    min_donor_count: int
+    """The policy's floor."""
 
 
 class FilterJob(msgspec.Struct, frozen=True, tag=True):

@@ -11,7 +11,7 @@ from pathlib import Path
 import msgspec
 
 from fedmatch.datasets.verified import DamagedDatasetError
-from fedmatch.errors import FedmatchError, UnavailableError
+from fedmatch.errors import FedmatchError, PolicyError, UnavailableError
 from fedmatch.protocol.messages import Rejected
 from fedmatch.releases.interfaces import ReleaseError
 from fedmatch.releases.kinds import KINDS
@@ -19,7 +19,7 @@ from fedmatch.site.daemon.release_jobs import FilterJob, Job, JobResult
 from fedmatch.site.storage.datasets import open_dataset
 from fedmatch.site.storage.layout import SiteLayout, load_layout
 from fedmatch.site.storage.results import read_record, read_stored_result
-from fedmatch.site.storage.sender import DatasetSender
+from fedmatch.site.storage.sender import DatasetSender, apply_donor_floor
 
 
 def _print_progress(stage: str, fraction: float) -> None:
@@ -28,10 +28,10 @@ def _print_progress(stage: str, fraction: float) -> None:
 
 def _run_job(layout: SiteLayout, job: Job) -> JobResult:
     dataset = open_dataset(layout, job.dataset_digest)
-    sender = DatasetSender(layout, dataset, _print_progress)
     if isinstance(job, FilterJob):
-        sender.freeze_filter(job.cell_filter)
+        DatasetSender(layout, dataset, _print_progress).freeze_filter(job.cell_filter)
         return None
+    sender = DatasetSender(layout, apply_donor_floor(layout, dataset, job.min_donor_count), _print_progress)
     pair_metacells = read_stored_result(layout, read_record(layout, job.request.run_id), dataset).get_pair_metacells()
     return KINDS[job.request.kind].compute_release(job.request, sender, dataset, pair_metacells)
 
@@ -41,6 +41,8 @@ def _report_errors(directory: Path, job: Job) -> JobResult:
         return _run_job(load_layout(directory), job)
     except ReleaseError as error:
         return Rejected("failed", str(error))
+    except PolicyError as error:
+        return Rejected("refused", str(error))
     except (FedmatchError, OSError) as error:
         print(f"cannot read dataset {job.dataset_digest} for a release or a filter: {error}", file=sys.stderr)
         if isinstance(error, UnavailableError | DamagedDatasetError | OSError):

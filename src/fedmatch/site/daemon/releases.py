@@ -86,7 +86,9 @@ class ReleaseHandler:
         request, record = self._verify_request(signed_release, is_sender=True)
         dataset = self._host.egress.authorize_release(request, record)
         verify_recipient_key(self._layout.directory, signed_key, self._get_partner(record), request.digest)
-        return ReleaseJob(dataset.digest, request), record
+        return ReleaseJob(
+            dataset.digest, request, self._host.registry.get_rules(record.request).min_metacell_donors
+        ), record
 
     async def _send_release(self, signed_release: Signed, signed_key: Signed, server: str) -> messages.SiteToServer:
         job, record = await asyncio.to_thread(self._authorize_request, signed_release, signed_key)

@@ -31,6 +31,7 @@ class _Reference(msgspec.Struct, frozen=True):
 
 class _Donors(msgspec.Struct, frozen=True):
     arrays: bytes
+    min_donor_count: int
 
 
 def compute_revision_id(values: tuple[str, ...], cell_codes: Array) -> str:
@@ -101,10 +102,10 @@ class ColumnStore:
         reference = _Reference(compute_revision_id(column.values, column.cell_codes))
         self._write_file(_get_filter_name(cell_filter), reference)
 
-    def read_donors(self) -> Array | None:
-        """Return the donor codes of a dataset of format version 1, which does not store them, in stored order."""
+    def read_donors(self) -> tuple[Array, int] | None:
+        """Return the donor codes of a dataset of format version 1, in stored order, and its releases' donor floor."""
         donors = self._read_file("donors", _Donors)
-        return None if donors is None else decode_arrays(donors.arrays)["codes"]
+        return None if donors is None else (decode_arrays(donors.arrays)["codes"], donors.min_donor_count)
 
-    def write_donors(self, codes: Array) -> None:
-        self._write_file("donors", _Donors(encode_arrays({"codes": codes})))
+    def write_donors(self, codes: Array, min_donor_count: int) -> None:
+        self._write_file("donors", _Donors(encode_arrays({"codes": codes}), min_donor_count))

@@ -5,12 +5,15 @@ The readers are imported on demand, because a column that is frozen already need
 
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
+from typing import Any
 
 import numpy as np
 
 from fedmatch.arrays import Array
+from fedmatch.datasets.floors import Floors
 from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.datasets.sources.base import CellSource
+from fedmatch.errors import PolicyError, UnavailableError
 from fedmatch.protocol.spec import CellFilter
 from fedmatch.releases.columns import create_voters, encode_column, label_metacells
 from fedmatch.releases.filters import select_cells
@@ -26,6 +29,22 @@ from fedmatch.site.storage.sources import (
     open_verified_source,
 )
 from fedmatch.site.storage.tombstones import list_withdrawals
+
+
+def apply_donor_floor(layout: SiteLayout, dataset: PreparedDataset, min_donor_count: int) -> PreparedDataset:
+    """Return `dataset` with the floors of its releases, under a policy that requires `min_donor_count` donors.
+
+    A dataset of format version 1 cannot be prepared again for its finished runs, so its releases pool up to the floor
+    that the policy has at the first one. That floor then stays, because two poolings of a gene could be differenced.
+    """
+    if not (dataset.format_version == 1 and dataset.options.donor_column):
+        return dataset
+    frozen = ColumnStore(layout, dataset.digest).read_donors()
+    floor = frozen[1] if frozen else max(dataset.floors.min_donor_count, min_donor_count)
+    if floor < min_donor_count:
+        raise PolicyError(f"the policy requires {min_donor_count} donors, but the dataset has released with {floor}")
+    fields: dict[str, Any] = vars(dataset) | {"floors": Floors(dataset.floors.min_cell_count, floor)}
+    return type(dataset)(**fields)  # `dataclasses.replace` would load every array.
 
 
 class DatasetSender:
@@ -57,14 +76,19 @@ class DatasetSender:
         """Return the donor codes in stored order. Version 1 did not store them, so they are frozen at first use."""
         from fedmatch.datasets.preparation.donors import read_donors
 
-        dataset, column = self._dataset, self._dataset.options.donor_column
+        dataset, column, floor = self._dataset, self._dataset.options.donor_column, self._dataset.floors.min_donor_count
         if dataset.cell_donors is not None or column is None:
             return None if dataset.cell_donors is None else dataset.cell_donors[:]
         with self._lock_store():
-            if (donors := self._store.read_donors()) is None:
-                donors = read_donors(source, column)[dataset.cell_order[:]]
-                if not self._is_dry_run:
-                    self._store.write_donors(donors)
+            if frozen := self._store.read_donors():
+                if frozen[1] != floor:
+                    raise UnavailableError("the donor floor changed while a release was being computed")
+                return frozen[0]
+            donors = read_donors(source, column)[dataset.cell_order[:]]
+            if donors.max() + 1 < floor:
+                raise PolicyError(f"the policy requires {floor} donors, and the dataset has fewer")
+            if not self._is_dry_run:
+                self._store.write_donors(donors, floor)
         return donors
 
     def pool_genes(self, genes: Sequence[str]) -> Array:
