@@ -62,6 +62,10 @@ Peak resident memory of an h5ad export of 2 million cells with one label.
 | Cell names written 65,536 at a time, and linked instead of repeated | 950-963 MiB | 1,271 MiB |
 | Imputation in chunks of 8,000 cells, its sample summed by column | | 972-985 MiB |
 
+With 710 genes it takes 989 MiB. Parquet misses the target of 1 GiB: 1,044 MiB for 310 genes and 1,091 MiB for 710. Its
+row groups shrink as genes are added, and the writer keeps an entry for each column of each group, so that growth is
+probably quadratic.
+
 More than about 4,000 genes also need the HDF5 1.8 file format: in the default one, the attribute that
 lists a data frame's columns is limited to 64 KiB.
 
@@ -71,3 +75,6 @@ lists a data frame's columns is limited to 64 KiB.
 upgraded servers with old shards left runs `running` without a reason until its timeout. The check first required the
 word "upgrade" in every reason, which was wrong: a run that an old server drives between old sites carries the old
 release's wording. It now extracts the node from either wording, and requires that this node is really an old one.
+
+It also found that a run which had waited for a site was told that the steward had to prepare the dataset again, although
+that had just been done. The reason now says to submit the run again.
