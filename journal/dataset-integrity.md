@@ -7,7 +7,7 @@ cluster with 6,000 cells a site:
 |---|---|
 | 4 bytes of `linkable_values.npy` zeroed | The run succeeds with another version |
 | `cell_components.npy` truncated | The site dies of SIGBUS |
-| Many datasets | Each map keeps a descriptor, 12 a dataset, so a limit of 1,024 ends at the 84th |
+| Many datasets | Each map keeps a descriptor, 11 or 12 a dataset, so a limit of 1,024 ends at the 84th |
 
 A lost dataset was prepared again from its source, which works only while the installed code and links table give the
 same bytes.
