@@ -67,3 +67,21 @@ the page cache. One run each unless several times are given. The 3-million-cell 
 The 8-thread target of 60 s is missed when the machine is fully loaded (76 s at a load average of 32). On one core, the
 neighbour searches take 35% of the time and the sparse products 11%. On 8, reading and checking the cell names and h5py's
 global lock are serial. Compiling the kernels takes about 7 s, once.
+
+## Landmarks
+
+At 2 million cells, smoothing every shard took 50 of each side's 94 and 133 CPU-seconds, and the exact meta-cell graph 12 more. Now
+81,920 cells are smoothed and grouped into landmarks, and every cell moves towards its nearest ones. A landmark averages 40 cells, so
+it is also a better estimate than a neighbour. Protein purity (and its mean over types) at 400,000 cells, 25 a meta-cell:
+
+| Denoising | `shifted` | `imaging` |
+|---|---|---|
+| Shards, 25 tiles searched | 0.938 (0.917) | 0.691 (0.675) |
+| 1,024 landmarks, 4 nearest | 0.945 (0.932) | 0.721 (0.718) |
+| The same, searched by their smoothed positions | 0.946 (0.932) | 0.720 (0.710) |
+| 1,024 refined by swaps, 8 nearest | 0.945 (0.929) | 0.721 (0.711) |
+| 2,048 landmarks, 6 nearest (chosen) | 0.945 (0.934) | 0.722 (0.724) |
+
+RNA purity changed by at most 0.002, and accuracy stayed within its noise of 0.02. Denoising fell to 27 CPU-seconds. Searching 64 tiles
+of meta-cells instead of all 235 finds 99% of the neighbours in 4 CPU-seconds. In total, protein fell from 94 to 57 CPU-seconds and RNA
+from 133 to 98, on 4 threads of a fully loaded machine, one run each. The remaining profile is flat.

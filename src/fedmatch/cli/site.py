@@ -39,8 +39,9 @@ def prepare_file(
     metacell_count: MetacellCount = DEFAULT_METACELL_COUNT,
     donor_column: Annotated[str | None, typer.Option(help="The column that identifies each cell's donor.")] = None,
     correct_donors: Annotated[
-        bool, typer.Option("--correct-donors", help="Remove each donor's offset; for strong batch effects.")
-    ] = False,
+        bool | None,
+        typer.Option(help="Remove each donor's offset; the default with --donor-column."),
+    ] = None,
     value_scale: ValueScaleOption = None,
     layer: source_options.Layer = None,
     compartment: source_options.Compartment = None,

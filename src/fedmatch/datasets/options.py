@@ -24,12 +24,8 @@ class PrepareOptions(msgspec.Struct, frozen=True):
     extra_genes: tuple[str, ...] = ()
     """Genes to keep linkable in addition to those of the built-in link table."""
     source: SourceOptions = SourceOptions()
-    correct_donors: bool = False
-    """Remove each donor's offset from the components; `min_metacell_donors` above 1 implies it.
-
-    It gains accuracy when batch effects are as large as the differences between related types. It is off because it
-    also removes real differences between samples, such as a treatment. See journal/prepare-donors.md.
-    """
+    correct_donors: bool | None = None
+    """Remove each donor's offset from the components. None does so if donors are known, and a donor floor always."""
 
     def __post_init__(self) -> None:
         minima = {"metacell_count": MIN_METACELL_COUNT, "min_metacell_size": 2, "min_metacell_donors": 1}
@@ -40,6 +36,10 @@ class PrepareOptions(msgspec.Struct, frozen=True):
             raise InputError(f"min_metacell_donors={self.min_metacell_donors} requires donor_column")
         if self.correct_donors and self.donor_column is None:
             raise InputError("correct_donors requires donor_column")
+
+    @property
+    def removes_donor_offsets(self) -> bool:
+        return self.min_metacell_donors > 1 or (self.donor_column is not None and self.correct_donors is not False)
 
     def check_limits(self) -> None:
         """Raise InputError if no run could use the dataset. Stored options of format version 1 may exceed this."""

@@ -148,7 +148,7 @@ def test_donor_correction_mixes_donors_within_types(tmp_path):
     donors = generator.integers(4, size=3000)
     values = np.log1p(counts) + generator.uniform(0, 3, (4, 30))[donors]
     path = write_matrix(tmp_path, values, donor=donors.astype(str))
-    assert compute_purity(prepare_file(path, donor_column="donor"), donors) > 0.95
+    assert compute_purity(prepare_file(path, donor_column="donor", correct_donors=False), donors) > 0.95
     for options in ({"correct_donors": True}, {"min_metacell_donors": 3}):
         dataset = prepare_file(path, donor_column="donor", **options)
         assert compute_purity(dataset, donors) < 0.7

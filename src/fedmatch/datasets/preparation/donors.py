@@ -3,19 +3,22 @@
 import numpy as np
 
 from fedmatch.arrays import Array
-from fedmatch.datasets.preparation.partition import Partition, compute_centroids, partition_cells
+from fedmatch.datasets.preparation.partition import Partition, partition_cells
 from fedmatch.datasets.preparation.workers import Workers
 from fedmatch.datasets.sources.base import CellSource
 from fedmatch.datasets.sources.checks import check_spellings
 from fedmatch.errors import InputError
 from fedmatch.numerics.kernels import compile_kernel
+from fedmatch.numerics.linear_algebra import sum_rows
 
 _MAX_SAMPLE_CELLS = 2**16
 _CLUSTER_COUNT = 20
-_CLUSTERING_COUNT = 6
+_CLUSTERING_COUNT = 10
 _UPDATES_PER_CLUSTERING = 3
 _PRIOR_CELL_COUNT = 20
 """Shrinks the offset of a donor with few cells towards zero."""
+_MIN_MIXING = 0.1
+"""A donor is isolated if its cells share their clusters with less than this fraction of the expected other cells."""
 
 
 def read_donors(source: CellSource, donor_column: str) -> Array:
@@ -47,17 +50,10 @@ def count_donors(partition: Partition, donors: Array) -> Array:
 
 
 @compile_kernel
-def _add_residuals(components: Array, groups: Array, centroids: Array, clusters: Array, sums: Array) -> None:
+def _add_to_groups(components: Array, groups: Array, sums: Array) -> None:
     for row in range(len(components)):
         for column in range(components.shape[1]):
-            sums[groups[row], column] += components[row, column] - centroids[clusters[row], column]
-
-
-def _average_residuals(components: Array, groups: Array, group_count: int, centroids: Array, clusters: Array) -> Array:
-    """Return each group's mean difference from the centroids of its cells' clusters, shrunk towards zero."""
-    sums = np.zeros((group_count, components.shape[1]))
-    _add_residuals(components, groups, centroids, clusters, sums)
-    return sums / (np.bincount(groups, minlength=group_count)[:, None] + _PRIOR_CELL_COUNT)
+            sums[groups[row], column] += components[row, column]
 
 
 @compile_kernel
@@ -69,17 +65,47 @@ def _subtract_offsets(components: Array, offsets: Array, groups: Array, correcte
     return corrected
 
 
+def _average_clusters(components: Array, donors: Array, offsets: Array) -> tuple[Array, Array]:
+    """Cluster the corrected cells. Return the cell count and the uncorrected mean of each cluster and donor."""
+    corrected = _subtract_offsets(components, offsets, donors, np.empty_like(components))
+    clusters = partition_cells(corrected, _CLUSTER_COUNT, 1, Workers()).get_metacells(len(components))
+    groups, shape = clusters * len(offsets) + donors, (_CLUSTER_COUNT, len(offsets))
+    counts, sums = np.bincount(groups, minlength=shape[0] * shape[1]), np.zeros((shape[0] * shape[1], offsets.shape[1]))
+    _add_to_groups(components, groups, sums)
+    return counts.reshape(shape), (sums / np.maximum(counts, 1)[:, None]).reshape(*shape, -1)
+
+
+def _sum_weighted(values: Array, weights: Array) -> Array:
+    """Return the weighted sum of the matrices `values[i]`, whose rows have the weights `weights[i]`, in index order."""
+    return sum(
+        (matrix * row_weights[:, None] for matrix, row_weights in zip(values, weights, strict=True)), np.zeros(1)
+    )
+
+
+def _initialize_offsets(components: Array, donors: Array, donor_count: int) -> Array:
+    """Return zero offsets, except for isolated donors: no cluster relates them to the others, so use their means."""
+    counts, means = _average_clusters(components, donors, np.zeros((donor_count, components.shape[1])))
+    donor_sizes = counts.sum(axis=0)
+    mixing = sum_rows((counts * (1 - counts / counts.sum(axis=1, keepdims=True))).T)
+    is_isolated = mixing < _MIN_MIXING * donor_sizes * (1 - donor_sizes / len(donors))
+    return _sum_weighted(means, counts * is_isolated / (donor_sizes + _PRIOR_CELL_COUNT))
+
+
 def _fit_offsets(components: Array, donors: Array, donor_count: int) -> Array:
-    """Fit `components = cluster mean + donor offset`, so that a donor's composition is not taken for its offset."""
-    corrected, origin = np.empty_like(components), np.zeros((1, components.shape[1]))
-    offsets = _average_residuals(components, donors, donor_count, origin, np.zeros_like(donors))
+    """Fit `components = cluster mean + donor offset`, so that a donor's composition is not taken for its offset.
+
+    A cluster counts for a donor as far as other donors share it, so one patient's tumour does not set the offset.
+    """
+    offsets = _initialize_offsets(components, donors, donor_count)
     for _ in range(_CLUSTERING_COUNT):
-        _subtract_offsets(components, offsets, donors, corrected)
-        partition = partition_cells(corrected, _CLUSTER_COUNT, 1, Workers())
-        clusters = partition.get_metacells(len(components))
+        counts, means = _average_clusters(components, donors, offsets)
+        shares, donor_sizes = counts / counts.sum(axis=1, keepdims=True), counts.sum(axis=0)
+        weights = np.sqrt(counts) * np.square(np.square(1 - shares))
+        weights *= donor_sizes / (donor_sizes + _PRIOR_CELL_COUNT) / np.maximum(sum_rows(weights.T), 1e-30)
         for _ in range(_UPDATES_PER_CLUSTERING):
-            centroids = compute_centroids(_subtract_offsets(components, offsets, donors, corrected), partition)
-            offsets = _average_residuals(components, donors, donor_count, centroids, clusters)
+            centroids = _sum_weighted((means - offsets).swapaxes(0, 1), shares.T)
+            fitted = _sum_weighted(means - centroids[:, None], weights)
+            offsets = np.where(weights.any(axis=0)[:, None], fitted, offsets)
     return offsets
 
 
