@@ -1,8 +1,9 @@
 """One run from files to files, for a custodian who holds both datasets."""
 
 import tempfile
+import threading
 from collections.abc import Mapping
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import CancelledError, ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 from typing import Literal
@@ -59,7 +60,7 @@ def match_files(
             cluster.start_processes(["server-1", "shard-1", *SIDES])
             genes, label_senders = _check_names(paths, options, requested, label_columns, imputed_genes, filters)
             options = {**options, "rna": msgspec.structs.replace(options["rna"], extra_genes=genes)}
-            value_scales = {side: _prepare_site(cluster, paths[side], options[side], report_progress) for side in SIDES}
+            value_scales = _prepare_sites(cluster, paths, options, report_progress)
             cluster.start_processes()
             cluster.wait_until_ready()
             client = Client(cluster.directory)
@@ -157,6 +158,31 @@ def _prepare_site(cluster: LocalCluster, path: Path, options: PrepareOptions, re
         ).value_scale
     except InputError as error:
         raise InputError(f"{side} input: {error}") from error
+
+
+def _prepare_sites(
+    cluster: LocalCluster,
+    paths: Mapping[Side, Path],
+    options: Mapping[Side, PrepareOptions],
+    report_progress: ReportProgress,
+) -> dict[Side, str]:
+    """Prepare both files at once, so that each uses the cores during the other's serial steps."""
+    is_cancelled = threading.Event()
+
+    def report_unless_cancelled(stage: str, fraction: float) -> None:
+        if is_cancelled.is_set():
+            raise CancelledError
+        report_progress(stage, fraction)
+
+    with ThreadPoolExecutor(len(SIDES)) as executor:
+        try:
+            futures = {
+                side: executor.submit(_prepare_site, cluster, paths[side], options[side], report_unless_cancelled)
+                for side in SIDES
+            }
+            return {side: future.result() for side, future in futures.items()}
+        finally:
+            is_cancelled.set()
 
 
 def _export_results(cluster: LocalCluster, status: RunStatus, output_directory: Path) -> None:

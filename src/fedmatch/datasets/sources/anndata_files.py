@@ -63,14 +63,17 @@ class _Frame:
             else index.shape[0]
         )
 
-    def _read_element(self, element: Any) -> Any:
+    def _read_element(self, element: Any, max_count: int | None = None) -> Any:
         if _is_group(element):
             if "categories" not in element:
-                return read_elem(element)
-            return pd.Categorical.from_codes(element["codes"][:], self._read_element(element["categories"]))
+                return read_elem(element)[:max_count]
+            return pd.Categorical.from_codes(element["codes"][:max_count], self._read_element(element["categories"]))
         if element.dtype.kind in "SO" and isinstance(element, h5py.Dataset):
-            return element.asstr("utf-8")[:]
-        return element[:].astype(object) if element.dtype.kind in "UT" else element[:]
+            return element.asstr("utf-8")[:max_count]
+        return element[:max_count].astype(object) if element.dtype.kind in "UT" else element[:max_count]
+
+    def read_index(self, max_count: int | None) -> Any:
+        return self._read_element(self._group[self._index_name], max_count)
 
     def read_column(self, name: str | None = None) -> Any:
         """Return the column `name`, or the index."""
@@ -86,6 +89,9 @@ class _LoadedFrame(_Frame):
 
     def count_rows(self) -> int:
         return len(self._frame)
+
+    def read_index(self, max_count: int | None) -> Any:
+        return self._frame.index.values[:max_count]
 
     def read_column(self, name: str | None = None) -> Any:
         return (self._frame.index if name is None else self._frame[name]).values
@@ -255,7 +261,10 @@ class AnnDataFile(MatrixFile):
         return CsrMatrix(element, shape[1])
 
     def read_cell_names(self) -> pa.Array:
-        names = pa.array(self._obs.read_column(), from_pandas=True).cast(pa.string())
+        return self.read_row_labels(None)
+
+    def read_row_labels(self, max_count: int | None) -> pa.Array:
+        names = pa.array(self._obs.read_index(max_count), from_pandas=True).cast(pa.string())
         return names.combine_chunks() if isinstance(names, pa.ChunkedArray) else names
 
     def read_annotation(self, name: str) -> pd.Categorical:
