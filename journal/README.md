@@ -18,4 +18,4 @@ here date from the decision; the current ones are in [benchmarks](../docs/benchm
 | Transport | [Framing](transport-framing.md), [certificates](transport-certificates.md), [DNS, the pool and other Python builds](transport-environments.md) |
 | Fault tests | [The simulator](simulator.md), [the checker](faults-checker.md), [bugs found](faults-bugs.md) |
 | Upgrades | [Stored results and upgrades](upgrades.md) |
-| Results | [Pooling](release-pooling.md), [imputation](release-imputation.md), [export](release-export.md), [report and dashboard](pages.md) |
+| Results | [Pooling](release-pooling.md), [labels](release-labels.md), [delivery](release-delivery.md), [imputation](release-imputation.md), [export](release-export.md), [report and dashboard](pages.md) |

@@ -1,5 +1,8 @@
 # Releases: pooling and transport
 
+This is the design of version 1. [Labels](release-labels.md), [delivery](release-delivery.md) and the
+[contributor floor](prepare-floors.md) have replaced parts of it.
+
 ## Problem
 
 Label transfer and imputation move information between hospitals. The floor of 10 cells per meta-cell does not protect

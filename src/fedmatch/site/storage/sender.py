@@ -4,6 +4,7 @@ The readers are imported on demand, because a column that is frozen already need
 """
 
 from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from typing import Any
 
@@ -113,6 +114,13 @@ class DatasetSender:
                 report_progress=self._report_progress,
             )[rows]
 
+    def _read_annotations(self, column: str) -> tuple[Any, Array | None]:
+        """Return the source's `column`, as a pandas Categorical in input order, and the donors."""
+        with open_verified_source(self._layout, self._dataset, self._report_progress) as source:
+            if column not in source.column_names:
+                raise ReleaseError(f"the {self._dataset.side} source has no annotation column {column!r}")
+            return source.read_column(column), self._read_donors(source)
+
     def label_column(self, column: str) -> LabelledColumn:
         """Return the labels of the source's current `column`. They are durable before any of them can leave."""
         dataset, store = self._dataset, self._store
@@ -120,11 +128,13 @@ class DatasetSender:
         with self._lock_store():
             if labelled := store.read_current_column(column, fingerprint):
                 return labelled
-        with open_verified_source(self._layout, dataset, self._report_progress) as source:
-            if column not in source.column_names:
-                raise ReleaseError(f"the {dataset.side} source has no annotation column {column!r}")
-            annotations, donors = source.read_column(column), self._read_donors(source)
-        voters, codes = create_voters(dataset, donors), annotations.codes[dataset.cell_order[:]]
+        with ThreadPoolExecutor(1) as executor:  # Reads and verifies the arrays while the readers are imported.
+            future = executor.submit(create_voters, dataset, None)
+            annotations, donors = self._read_annotations(column)
+        voters = future.result()
+        if donors is not None:
+            voters = voters._replace(donors=donors[voters.cells])
+        codes = annotations.codes[dataset.cell_order[:]]
         values, codes = encode_column(
             voters, annotations.categories, codes, dataset.floors, has_donors=donors is not None
         )
