@@ -14,11 +14,11 @@ On separate machines, from the repository's root, with node directories from `fe
 2. On the client, once all nodes are ready and before any fault:
        python -m tests.faults.load --cluster CLUSTER --references >> RECORDS/client.jsonl
    Then, on each site:
-       python -m tests.faults.collector --directory NODE --references >> RECORDS/NAME-collected.jsonl
+       python -m tests.faults.collector --directory NODE --cluster CLUSTER --references >> RECORDS/NAME-collected.jsonl
 3. On the client, while faults are injected from outside. Heal everything before the drain time ends:
        python -m tests.faults.load --cluster CLUSTER --seconds 300 >> RECORDS/client.jsonl
 4. On each site, while it serves:
-       python -m tests.faults.collector --directory NODE >> RECORDS/NAME-collected.jsonl
+       python -m tests.faults.collector --directory NODE --cluster CLUSTER >> RECORDS/NAME-collected.jsonl
    When it has ended on all sites, run it with --audit-only, because an export can make the partner send arrays.
 5. Copy the records (about 350 KB a run, or 40 KB with gzip) into any directory tree, then:
        python -m tests.faults.checker DIRECTORY [--faults NUMBER_INJECTED]

@@ -59,6 +59,7 @@ def count_coverage(history):
         sampled_summaries=sum(_is_sampled(event, history.plans[event["run"]]["job"][3]) for event in summaries),
         scans=len(history.list_events("shard", "send", "Scanned")),
         delivered_releases=sum(e["state"] == "delivered" for e in history.list_events("client", "release")),
+        repeated_releases=len(history.list_events("collector", "release")),
         exports_under_load=len(history.list_events("injector", "export")),
         final_exports=sum(export["is_final"] for export in history.exports),
         researcher_removals=len(history.confirmations["remove"]),

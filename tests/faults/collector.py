@@ -1,6 +1,7 @@
 """Writes the digests of a site's exports, or its audit log and the list of its files, to standard output.
 
-    python -m tests.faults.collector --directory NODE_DIRECTORY [--references | --audit-only] >> RECORD.jsonl
+    python -m tests.faults.collector --directory NODE --cluster CLUSTER [--references] >> RECORD.jsonl
+    python -m tests.faults.collector --directory NODE --audit-only >> RECORD.jsonl
 
 Run it while the site serves: it waits for the site to catch up and to restore lost results.
 """
@@ -10,6 +11,7 @@ import logging
 import os
 import re
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 from pathlib import Path
 
@@ -24,6 +26,7 @@ from fedmatch.site.storage.catalog import list_registrations
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.storage.ledger import Ledger
 from tests.faults.record import RecordWriter, compute_short_digest, shorten_digest
+from tests.faults.researcher import Researcher
 
 _QUIET_SECONDS = 3.0
 """How long no new run must have appeared in the site's ledger."""
@@ -31,6 +34,7 @@ _RELEASE_FIELD_PREFIXES = {"labels": "match_label", "genes": "match_imputed"}
 _RUN_ID = re.compile(r"(?<![0-9a-f])[0-9a-f]{24}(?![0-9a-f])")
 _DATASET_DIGEST = re.compile(r"(?:datasets|columns)/[^/]*?([0-9a-f]{64})")
 _KEPT_DIRECTORY = re.compile(r"/(removed-[a-z]+|audit)$")
+_LOST_RELEASE = re.compile(r"release\(s\) of (labels|genes)")
 _FINAL_REFUSAL = re.compile("has no matching|removed")
 
 
@@ -80,36 +84,67 @@ def collect_inventory(directory, writer):
     )
 
 
-def collect_exports(directory, writer, timeout_seconds, is_final):
-    """Export every run of the site's ledger; give up when none has been exported or added for `timeout_seconds`."""
-    from fedmatch.site.export import load_result
+class ExportCollector:
+    """Exports every run of a site. For lost releases it follows the error's advice, as the researcher would."""
 
-    site, data_directory = read_identity(directory).name, load_layout(directory).data_directory
-    known_run_ids, errors, change_time = set(), {}, time.monotonic()
-    while time.monotonic() < change_time + (timeout_seconds if errors else _QUIET_SECONDS):
-        with suppress(UnavailableError), closing(Ledger(data_directory, is_owner=False)) as ledger:
-            for record in ledger.list_newest_records(MAX_LIST_COUNT):
-                if record.run_id not in known_run_ids:
-                    known_run_ids.add(record.run_id)
-                    errors[record.run_id], change_time = "not tried", time.monotonic()
-        for run_id in list(errors):
-            fields = {"site": site, "run": run_id, "start_time": time.time(), "is_final": is_final}
-            try:
-                writer.write_event("export", **fields, **describe_export(load_result(directory, run_id)))
-            except FedmatchError as error:
-                errors[run_id] = str(error)
-                if isinstance(error, UnavailableError) or not _FINAL_REFUSAL.search(str(error)):
-                    continue
-            del errors[run_id]
-            change_time = time.monotonic()
-        time.sleep(1.0)
-    for run_id, text in errors.items():
-        writer.write_event("export-timeout", site=site, run=run_id, text=text)
+    def __init__(self, options, writer):
+        self._options, self._writer, self._site = options, writer, read_identity(options.directory).name
+        self._change_time, self._repetitions, self._executor = time.monotonic(), {}, ThreadPoolExecutor(4)
+        self._researcher = Researcher(options.cluster, writer, self._is_expired)
+
+    def _is_expired(self):
+        return time.monotonic() > self._change_time + self._options.timeout_seconds
+
+    def _repeat_releases(self, run_id, kinds):
+        self._writer.write_event("release-loss", site=self._site, run=run_id)
+        for kind in kinds:
+            self._researcher.request_release(kind, run_id)
+
+    def _export_run(self, run_id):
+        """Return why the export should be tried again, or None."""
+        from fedmatch.site.export import load_result
+
+        if (repetition := self._repetitions.get(run_id)) and not repetition.done():
+            return "its lost releases were not delivered again"
+        fields = {
+            "site": self._site,
+            "run": run_id,
+            "start_time": time.time(),
+            "is_final": not self._options.references,
+        }
+        try:
+            export = load_result(self._options.directory, run_id, accept_lost_releases=repetition is not None)
+        except FedmatchError as error:
+            if kinds := _LOST_RELEASE.findall(str(error)):
+                self._repetitions[run_id] = self._executor.submit(self._repeat_releases, run_id, kinds)
+            return str(error) if isinstance(error, UnavailableError) or not _FINAL_REFUSAL.search(str(error)) else None
+        has_lost_releases = "lost_releases" in export.uns["match"]
+        self._writer.write_event("export", **fields, has_lost_releases=has_lost_releases, **describe_export(export))
+        return None
+
+    def collect_exports(self):
+        """Give up when no run has been exported or added for the timeout."""
+        data_directory, known_run_ids, errors = load_layout(self._options.directory).data_directory, set(), {}
+        while not self._is_expired() and (errors or time.monotonic() < self._change_time + _QUIET_SECONDS):
+            with suppress(UnavailableError), closing(Ledger(data_directory, is_owner=False)) as ledger:
+                for record in ledger.list_newest_records(MAX_LIST_COUNT):
+                    if record.run_id not in known_run_ids:
+                        known_run_ids.add(record.run_id)
+                        errors[record.run_id], self._change_time = "not tried", time.monotonic()
+            for run_id in list(errors):
+                errors[run_id] = self._export_run(run_id)
+                if errors[run_id] is None:
+                    del errors[run_id]
+                    self._change_time = time.monotonic()
+            time.sleep(1.0)
+        for run_id, text in errors.items():
+            self._writer.write_event("export-timeout", site=self._site, run=run_id, text=text)
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--directory", type=Path, required=True)
+    parser.add_argument("--cluster", type=Path, help="the researcher's directory; the exports need it")
     parser.add_argument("--audit-only", action="store_true", help="the audit log and the files, instead of the exports")
     parser.add_argument("--references", action="store_true", help="export the reference runs, before any fault")
     parser.add_argument("--timeout-seconds", type=float, default=60.0, help="without any progress")
@@ -120,7 +155,7 @@ def main():
         collect_audit_log(options.directory, writer)
         collect_inventory(options.directory, writer)
     else:
-        collect_exports(options.directory, writer, options.timeout_seconds, is_final=not options.references)
+        ExportCollector(options, writer).collect_exports()
 
 
 if __name__ == "__main__":

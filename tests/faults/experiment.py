@@ -67,6 +67,7 @@ def run_experiment(experiment, directory):
                 raise RuntimeError(f"{process.args} exited with code {process.returncode}")
 
         def collect_exports(*options):
+            options = "--cluster", cluster.directory, *options
             arguments = {site.name: ["collector", "--directory", site.directory, *options] for site in sites}
             for collector in [start_tool(f"{name}-collected", *arguments[name]) for name in arguments]:
                 wait_for_tool(collector)

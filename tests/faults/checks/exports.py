@@ -28,8 +28,15 @@ def check_every_result_is_exported(history):
 
 
 def check_releases_are_delivered_and_kept(history):
-    """An export has every release that was delivered before it began. A site that lost both disks may need time."""
-    for release in history.list_events("client", "release"):
+    """An export has every release that was delivered before it began.
+
+    Only a site that has lost both disks may need time, or a repeated request, which fails if the sender has removed the
+    run.
+    """
+    for loss in history.list_events("collector", "release-loss"):
+        if not history.list_faults(loss["site"], history.plans[loss["run"]]["time"], math.inf, "disk-and-mirror"):
+            yield f"{loss['site']} lost a release of run {loss['run']}, although it kept its mirror"
+    for release in history.list_events("client", "release") + history.list_events("collector", "release"):
         run_id, kind = release["run"], release["kind"]
         if release["state"] != "delivered":
             if run_id not in history.removals and not history.was_rolled_back(run_id):
@@ -40,7 +47,8 @@ def check_releases_are_delivered_and_kept(history):
             is_later = (export["run"], export["site"]) == (run_id, receiver) and export["start_time"] > release["time"]
             if is_later and kind not in export["digests"]:
                 is_catching_up = history.list_faults(receiver, release["time"], export["time"], "disk-and-mirror")
-                if export["is_final"] or not is_catching_up:
+                is_reported = export.get("has_lost_releases") and run_id in history.removals
+                if not is_reported and (export["is_final"] or not is_catching_up):
                     yield f"{receiver} exported run {run_id} without the {kind} that had been delivered"
 
 
