@@ -3,7 +3,7 @@
 import hashlib
 import hmac
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
@@ -58,6 +58,10 @@ class _Manifest(_Header, frozen=True):
     options: PrepareOptions
 
 
+def _create_empty_array() -> Array:
+    return np.zeros(0, np.float32)
+
+
 @dataclass(frozen=True, eq=False)
 class PreparedDataset:
     """An immutable dataset. docs/preparation.md describes each field."""
@@ -102,6 +106,9 @@ class PreparedDataset:
     is_withheld: Array | None = None
     """bool[cell] in stored order: local because of an earlier dataset. None if there is no such cell."""
     feature_backgrounds: Array | None = None
+    feature_baselines: Array = field(default_factory=_create_empty_array)
+    log_parameters: Array = field(default_factory=_create_empty_array)
+    linkable_deviations: Array = field(default_factory=_create_empty_array)
 
     def __repr__(self) -> str:
         return f"PreparedDataset(digest={self.digest!r})"  # The default would put the secret into logs.

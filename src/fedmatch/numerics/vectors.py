@@ -1,4 +1,4 @@
-"""Deterministic operations on rows of vectors."""
+"""Operations on rows of vectors. They replace numpy's reductions, whose order differs between its versions."""
 
 import numpy as np
 
@@ -6,7 +6,6 @@ from fedmatch.arrays import Array
 from fedmatch.numerics.kernels import compile_kernel
 
 _MIN_SCALE = 1e-12
-_SIMILARITY_SCALE = 1400
 
 
 def freeze_array(values: Array, data_type: type[np.generic]) -> Array:
@@ -21,41 +20,73 @@ def divide_safely(values: Array, scales: Array) -> Array:
     return values / np.where(scales > _MIN_SCALE, scales, np.inf)
 
 
-def standardize_columns(values: Array, reference: Array | None = None) -> Array:
-    """Centre and scale `values` by the column means and standard deviations of `reference` (default: `values`)."""
-    reference = values if reference is None else reference
-    return divide_safely(values - reference.mean(axis=0, dtype=np.float64), reference.std(axis=0, dtype=np.float64))
+@compile_kernel
+def _add_to_groups(values: Array, groups: Array, sums: Array) -> None:
+    for row in range(len(values)):
+        target = sums[groups[row]]
+        for column in range(len(target)):
+            target[column] += values[row, column]
+
+
+def sum_groups(values: Array, groups: Array, group_count: int) -> Array:
+    """Return the float64 sum of the float32 rows of each group, added in row order."""
+    sums = np.zeros((group_count, values.shape[1]))
+    _add_to_groups(freeze_array(values, np.float32), freeze_array(groups, np.uint32), sums)
+    return sums
+
+
+def average_groups(values: Array, groups: Array, group_count: int) -> Array:
+    """Return the float32 mean row of each group; zeros for an empty group."""
+    counts = np.maximum(np.bincount(groups, minlength=group_count), 1)
+    return (sum_groups(values, groups, group_count) / counts[:, None]).astype(np.float32)
+
+
+def average_columns(values: Array) -> Array:
+    return average_groups(values, np.zeros(len(values), np.uint32), 1)[0]
+
+
+def compute_mean(values: Array) -> float:
+    return float(average_columns(values.reshape(-1, 1))[0])
+
+
+def compute_deviations(values: Array) -> Array:
+    """Return the standard deviation of each column."""
+    return np.sqrt(average_columns(np.square(values - average_columns(values))))
 
 
 def correlate_columns(left: Array, right: Array) -> Array:
     """Return the Pearson correlation of each column of `left` with the same column of `right`."""
-    return (standardize_columns(left) * standardize_columns(right)).mean(axis=0)
+    covariances = average_columns((left - average_columns(left)) * (right - average_columns(right)))
+    return divide_safely(covariances, compute_deviations(left) * compute_deviations(right))
+
+
+@compile_kernel
+def _add_products(left: Array, right: Array, sums: Array) -> None:
+    for row in range(len(sums)):
+        total = np.float32(0)
+        for column in range(left.shape[1]):
+            total += left[row, column] * right[row, column]
+        sums[row] = total
+
+
+def compute_row_dots(left: Array, right: Array) -> Array:
+    """Return the float32 dot product of each row of `left` with the same row of `right`."""
+    sums = np.empty(len(left), np.float32)
+    _add_products(freeze_array(left, np.float32), freeze_array(right, np.float32), sums)
+    return sums
 
 
 def compute_norms(values: Array) -> Array:
-    return np.sqrt((values * values).sum(axis=1))
+    values = freeze_array(values, np.float32)
+    return np.sqrt(compute_row_dots(values, values))
 
 
 def normalize_rows(values: Array) -> Array:
     return divide_safely(values, compute_norms(values)[:, None])
 
 
-def compute_similarities(left: Array, right: Array) -> Array:
-    """Return the dot products of unit vectors. Rounding them first makes the float32 product exact on any BLAS."""
-    left, right = (np.rint(vectors * _SIMILARITY_SCALE).astype(np.float32) for vectors in (left, right))
-    similarities = left @ right.T
-    similarities /= _SIMILARITY_SCALE**2
-    return similarities
-
-
-def compute_logarithm(values: Array) -> Array:
-    """Approximate `log(values)` by square roots, which every CPU rounds alike; within 3% from 0.02 to 50."""
-    root = np.sqrt(np.sqrt(np.sqrt(np.sqrt(values))))
-    return 8 * (root - 1 / root)
-
-
 @compile_kernel
-def _multiply_rows(left: Array, right: Array, product: Array) -> None:
+def add_product(left: Array, right: Array, product: Array) -> None:
     """Add `left @ right` to `product`; all are C-ordered float32. Four terms at a time save loads and stores."""
     inner_count = len(right)
     for row in range(len(left)):
@@ -73,5 +104,5 @@ def _multiply_rows(left: Array, right: Array, product: Array) -> None:
 def transform_rows(rows: Array, matrix: Array) -> Array:
     """Return `rows @ matrix` in float32, with a fixed operation order."""
     product = np.zeros((len(rows), matrix.shape[1]), np.float32)
-    _multiply_rows(freeze_array(rows, np.float32), freeze_array(matrix, np.float32), product)
+    add_product(freeze_array(rows, np.float32), freeze_array(matrix, np.float32), product)
     return product

@@ -7,7 +7,7 @@ from fedmatch.datasets.options import PrepareOptions
 from fedmatch.datasets.preparation.prepare import prepare_dataset
 from fedmatch.datasets.sharing import create_record, decode_record, encode_record
 from fedmatch.errors import InputError
-from tests.datasets.preparation.fixtures import generate_counts, write_matrix
+from tests.datasets.preparation.fixtures import generate_counts, get_feature_names, write_matrix
 
 CELL_COUNT, DONOR_COUNT, FEATURE_COUNT = 4000, 10, 100
 COUNTS, LABELS = generate_counts(CELL_COUNT, FEATURE_COUNT)
@@ -27,7 +27,8 @@ class Site:
         rows = np.flatnonzero(is_included)
         names = [f"cell-{row}" for row in rows] if has_stable_names else None
         path = write_matrix(self.directory, values[rows], names, donor=DONORS[rows].astype(str))
-        options = PrepareOptions("protein", donor_column="donor", min_metacell_donors=3, value_scale="log", **options)
+        options |= {"extra_genes": tuple(get_feature_names(values.shape[1]))}
+        options = PrepareOptions("rna", donor_column="donor", min_metacell_donors=3, value_scale="log", **options)
         dataset = prepare_dataset(path, path.with_suffix(""), options, thread_count=1, history=self.history)
         self.history.append(decode_record(encode_record(create_record(dataset))))
         return dataset, np.isin(np.arange(CELL_COUNT), rows[dataset.find_contributing_metacells() >= 0])

@@ -4,9 +4,9 @@ from scipy.spatial.distance import cdist
 
 from fedmatch.datasets.preparation.denoising import denoise_cells
 from fedmatch.datasets.preparation.graph import DonorPenalty, find_nearest_keys, find_neighbors
-from fedmatch.datasets.preparation.normalization import apply_signed_log1p
 from fedmatch.datasets.preparation.partition import compute_centroids, partition_cells, refine_partition
 from fedmatch.datasets.preparation.workers import Workers
+from fedmatch.numerics.elementary import apply_signed_log1p
 from tests.datasets.preparation.fixtures import generate_counts, prepare_matrix
 
 
@@ -21,7 +21,7 @@ def test_signed_log1p_matches_numpy():
 @pytest.mark.parametrize("feature_count", [20, 300])
 def test_leading_components_span_the_lapack_subspace(tmp_path, feature_count):
     values = np.log1p(generate_counts(500, feature_count)[0])
-    dataset = prepare_matrix(tmp_path, values)
+    dataset = prepare_matrix(tmp_path, values, "rna")
     expected = np.linalg.svd((values - values.mean(axis=0)) / values.std(axis=0), full_matrices=False)[0][:, :4]
     actual = np.linalg.qr(dataset.cell_components[np.argsort(dataset.cell_order), :4].astype(float))[0]
     assert np.linalg.svd(expected.T @ actual)[1].min() > 0.99

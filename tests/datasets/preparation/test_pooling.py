@@ -39,7 +39,7 @@ def list_pools(dataset, feature):
 def test_every_value_is_the_background_or_the_mean_of_a_valid_pool(tmp_path, value_scale, min_donor_count):
     raw = generate_values()
     values = (raw - raw.mean(axis=0)) / raw.std(axis=0) if value_scale == "scaled" else raw
-    dataset = prepare_values(tmp_path, values, value_scale=value_scale, min_metacell_donors=min_donor_count)
+    dataset = prepare_values(tmp_path, values, "rna", value_scale=value_scale, min_metacell_donors=min_donor_count)
     contributors = DONORS if min_donor_count > 1 else np.arange(CELL_COUNT)
     pool_counts = np.zeros(4, int)
     for feature in range(4):

@@ -10,6 +10,7 @@ from tests.datasets.preparation.fixtures import (
     LINKABLE_GENES,
     compute_purity,
     generate_counts,
+    get_feature_names,
     get_members,
     prepare_file,
     prepare_matrix,
@@ -44,12 +45,12 @@ def test_metacell_components_are_the_means_of_cell_components(tmp_path):
 
 
 @pytest.mark.parametrize("value_scale", ["log", "scaled"])
-def test_transformed_values_are_not_transformed_again(tmp_path, value_scale):
+def test_transformed_genes_are_not_transformed_again(tmp_path, value_scale):
     counts, labels = generate_counts()
     values = np.log1p(counts)
     if value_scale == "scaled":
         values = (values - values.mean(axis=0)) / values.std(axis=0)
-    dataset = prepare_matrix(tmp_path, values)
+    dataset = prepare_matrix(tmp_path, values, "rna", extra_genes=tuple(get_feature_names(30)))
     assert dataset.value_scale == value_scale
     expected = [values[rows].mean(axis=0) for rows in get_members(dataset)]
     assert np.isclose(dataset.linkable_values.T, expected, atol=1e-5).mean() > 0.9  # The others are pooled.
@@ -148,9 +149,9 @@ def test_donor_correction_mixes_donors_within_types(tmp_path):
     donors = generator.integers(4, size=3000)
     values = np.log1p(counts) + generator.uniform(0, 3, (4, 30))[donors]
     path = write_matrix(tmp_path, values, donor=donors.astype(str))
-    assert compute_purity(prepare_file(path, donor_column="donor", correct_donors=False), donors) > 0.95
+    assert compute_purity(prepare_file(path, "rna", donor_column="donor", correct_donors=False), donors) > 0.95
     for options in ({"correct_donors": True}, {"min_metacell_donors": 3}):
-        dataset = prepare_file(path, donor_column="donor", **options)
+        dataset = prepare_file(path, "rna", donor_column="donor", **options)
         assert compute_purity(dataset, donors) < 0.7
         assert compute_purity(dataset, labels) > 0.95
         assert dataset.metacell_count > 150

@@ -97,7 +97,7 @@ def test_cell_ranger(shared_data, name):
         ("inform_comma_cell_seg_data.txt", (270, 4, "intensities")),
         ("halo_tiny.csv.gz", (10, 6, "intensities")),
         ("cytof_data_02.fcs", (12217, 36, "intensities")),
-        ("codex_hpap071.h5ad", (1516, 24, "scaled")),
+        ("codex_hpap071.h5ad", (1516, 24, "intensities")),
         ("10x_v3_filtered_feature_bc_matrix.h5", (1107, 507, "counts")),
     ],
 )

@@ -28,7 +28,10 @@ CASES = {
     "background-subtracted": (INTENSITIES - 40, "intensities"),
     "randomised ion counts": (ION_COUNTS, "intensities"),
     "arcsinh": (np.arcsinh(ION_COUNTS / 5), "log"),
-    "standardised markers": (standardize_columns(INTENSITIES), "scaled"),
+    "standardised markers": (standardize_columns(np.log(INTENSITIES)), "scaled"),
+    "standardised linear markers": (standardize_columns(INTENSITIES), "intensities"),
+    "small linear markers": (15 * INTENSITIES / INTENSITIES.max(), "intensities"),
+    "log markers in deviations of the background": (np.log(INTENSITIES) / 0.3, "log"),
     "percentile-rescaled": (np.clip((INTENSITIES - LOWER) / (UPPER - LOWER), 0, 1), "scaled"),
     "one marker multiplied by 1,000": (COUNTS * np.where(np.arange(200) == 0, 1000, 1), "counts"),
 }
@@ -38,5 +41,5 @@ CASES = {
 def test_value_scale_is_inferred(tmp_path, case):
     matrix, expected_scale = CASES[case]
     anndata.AnnData(matrix).write_h5ad(tmp_path / "data.h5ad")
-    with open_source(tmp_path / "data.h5ad", None) as source:
+    with open_source(tmp_path / "data.h5ad", "protein" if matrix.shape[1] == 20 else "rna") as source:
         assert infer_value_scale(source) == expected_scale

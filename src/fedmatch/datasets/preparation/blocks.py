@@ -67,15 +67,25 @@ def _compress_rows(matrix: Array, offsets: Array, features: Array, values: Array
         offsets[row + 1] = count
 
 
+def compress_matrix(matrix: Array) -> Block:
+    capacity = np.count_nonzero(matrix != 0) + 1  # The branch-free kernel writes one entry past the last.
+    offsets = np.zeros(len(matrix) + 1, np.int64)
+    features, values = np.empty(capacity, np.int32), np.empty(capacity, np.float32)
+    _compress_rows(np.require(matrix, np.float32, ("C", "W")), offsets, features, values)
+    return Block(offsets, features[:-1], values[:-1])
+
+
+def expand_block(block: Block, feature_count: int) -> Array:
+    matrix = np.zeros((block.row_count, feature_count), np.float32)
+    matrix[np.repeat(np.arange(block.row_count), np.diff(block.offsets)), block.features] = block.values
+    return matrix
+
+
 def read_block(source: CellSource, rows: slice) -> Block:
     """Read `rows` of `source` without explicit zeros or repeated entries."""
     matrix = source.read_rows(rows.start, rows.stop)
     if isinstance(matrix, np.ndarray):
-        capacity = np.count_nonzero(matrix != 0) + 1  # The branch-free kernel writes one entry past the last.
-        offsets = np.zeros(len(matrix) + 1, np.int64)
-        features, values = np.empty(capacity, np.int32), np.empty(capacity, np.float32)
-        _compress_rows(np.require(matrix, np.float32, ("C", "W")), offsets, features, values)
-        return Block(offsets, features[:-1], values[:-1])
+        return compress_matrix(matrix)
     if not matrix.has_canonical_format or (matrix.data == 0).any():
         matrix = matrix.copy()
         matrix.sum_duplicates()

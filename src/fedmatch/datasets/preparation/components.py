@@ -171,14 +171,13 @@ def _find_principal_axes(blocks: list[Block], moments: FeatureMoments, workers: 
     return variances, weights * axes
 
 
-def fit_projection(sample: list[Block], normalization: Normalization, is_scaled: bool, workers: Workers) -> Projection:
-    """Select the variable features of `sample` and fit their principal components."""
-    all_features = np.arange(len(normalization.feature_factors))
-    normalize = partial(normalize_block, normalization=normalization, feature_indices=all_features)
-    moments = compute_moments(list(workers.map_items(normalize, sample)), len(all_features))
+def fit_projection(
+    sample: list[Block], normalization: Normalization, moments: FeatureMoments, is_scaled: bool, workers: Workers
+) -> Projection:
+    """Select the variable features of `sample` by their normalised `moments`, and fit their principal components."""
     selected = _select_features(moments, is_scaled)
     if len(selected) < 2:
-        raise InputError(f"only {len(selected)} of {len(all_features)} features vary between cells; 2 are required")
+        raise InputError(f"only {len(selected)} of {len(moments.means)} features vary between cells; 2 are required")
     standardization = Standardization(selected, moments.means[selected], np.sqrt(moments.variances[selected]))
     blocks = list(workers.map_items(partial(standardization.scale_block, normalization=normalization), sample))
     moments = compute_moments(blocks, len(selected))

@@ -1,41 +1,64 @@
-"""Per-cell normalisation: a size factor and a logarithm, unless the values are already transformed."""
+"""Per-cell normalisation: a size factor and a logarithm.
+
+Markers are first brought to a linear scale above their background, so their unit, offset and earlier transformation
+have little effect. Genes that are already transformed stay as they are.
+"""
 
 from collections.abc import Iterator
 from typing import NamedTuple
 
 import numpy as np
 
-from fedmatch.arrays import Array
-from fedmatch.datasets.preparation.blocks import Block, get_block_ranges, read_block
+from fedmatch.arrays import Array, Arrays
+from fedmatch.datasets.preparation.blocks import Block, compress_matrix, expand_block, get_block_ranges, read_block
 from fedmatch.datasets.preparation.workers import Workers
-from fedmatch.datasets.sources.base import CellSource
-from fedmatch.datasets.sources.scale import ValueScale
+from fedmatch.datasets.prepared import PreparedDataset
+from fedmatch.datasets.sources.base import CellSource, ValueScale
+from fedmatch.numerics.elementary import apply_signed_log1p, compute_exponential
 from fedmatch.numerics.kernels import compile_kernel
+from fedmatch.numerics.linear_algebra import sum_rows
+from fedmatch.numerics.vectors import average_columns, compute_deviations, compute_mean
 from fedmatch.protocol.spec import Side
 
 _TRANSFORMED_SCALES = ("log", "scaled")
 _MAX_GENE_SHARE = 0.02
-_PROTEIN_MEAN = 4.0
+_PROTEIN_MEAN = 2.5
 _COUNT_FACTOR = 2.0
 _MIN_SIZE_FACTOR = 0.05
+_BASELINE_QUANTILE, _CEILING_QUANTILE = 0.02, 0.999
+_MAX_NOISE_SHARE = 0.35
+"""With fewer negative values they are the noise of a background subtraction; with more, the values were centred."""
+_LOG_DEVIATIONS = (0.7, 1.4)
+"""The range of a median marker's deviation in natural logarithms. Outside it, the unit or the base differs."""
+_MAX_FIT_ENTRIES = 2**23
 
 
 class Normalization(NamedTuple):
     """Maps a value `x` of feature `j` to `sign(x) * log1p(abs(x) * feature_factors[j] / size_factor)`."""
 
     is_identity: bool
-    sums_roots: bool
+    is_protein: bool
     size_weights: Array
-    """float32[feature]: a cell's size factor is the weighted sum of its positive values, or of their square roots."""
+    """float32[feature]: a cell's size factor is `sum(weight * gene)`, or `sqrt(sum(weight * sqrt(marker)))`."""
     feature_factors: Array
     """float32[feature]"""
+    feature_baselines: Array
+    """float32[marker]: subtracted first, with clipping at 0. Empty for genes."""
+    log_parameters: Array
+    """The origin and the slope of the exponential that restores a linear scale of markers. Empty if there is none."""
+
+    def get_arrays(self) -> Arrays:
+        return {name: values for name in self._fields[2:] if len(values := getattr(self, name))}
 
 
-def create_normalization(
-    side: Side, value_scale: ValueScale, size_weights: Array, feature_factors: Array
-) -> Normalization:
-    arrays = np.array(size_weights, np.float32), np.array(feature_factors, np.float32)
-    return Normalization(value_scale in _TRANSFORMED_SCALES, side == "protein", *arrays)
+def _create_normalization(side: Side, value_scale: ValueScale, *arrays: Array) -> Normalization:
+    is_identity = side == "rna" and value_scale in _TRANSFORMED_SCALES
+    return Normalization(is_identity, side == "protein", *(np.array(values, np.float32) for values in arrays))
+
+
+def get_normalization(dataset: PreparedDataset) -> Normalization:
+    arrays = (getattr(dataset, name) for name in Normalization._fields[2:])
+    return _create_normalization(dataset.side, dataset.value_scale, *arrays)
 
 
 class FeatureMoments(NamedTuple):
@@ -66,19 +89,13 @@ def compute_moments(blocks: list[Block], feature_count: int) -> FeatureMoments:
     return FeatureMoments(means, np.maximum(sums[:, 1] / row_count - means * means, 0), sums[:, 2])
 
 
-@compile_kernel
-def apply_signed_log1p(values: Array) -> None:
-    """Replace each float32 `x` by `sign(x) * log1p(abs(x))`, using only operations that IEEE 754 rounds exactly."""
-    one, two = np.float32(1), np.float32(2)
-    for index in range(len(values)):
-        bits = np.float32(one + abs(values[index])).view(np.int32)
-        exponent = (bits - 0x3F3504F3) >> 23  # Leaves a mantissa between sqrt(1/2) and sqrt(2).
-        mantissa = np.int32(bits - (exponent << 23)).view(np.float32)
-        ratio = (mantissa - one) / (mantissa + one)
-        square = ratio * ratio
-        series = one + square * (np.float32(1 / 3) + square * (np.float32(1 / 5) + square * np.float32(1 / 7)))
-        logarithm = two * ratio * series + np.float32(exponent) * np.float32(0.6931471805599453)
-        values[index] = logarithm if values[index] >= 0 else -logarithm
+def _linearize_values(values: Array, log_parameters: Array) -> Array:
+    return compute_exponential((values - log_parameters[0]) * log_parameters[1]) if len(log_parameters) else values
+
+
+def _subtract_baselines(block: Block, normalization: Normalization) -> Block:
+    values = _linearize_values(expand_block(block, len(normalization.feature_factors)), normalization.log_parameters)
+    return compress_matrix(np.maximum(values - normalization.feature_baselines, 0))
 
 
 @compile_kernel
@@ -93,8 +110,9 @@ def _scale_entries(block: Block, normalization: Normalization, columns: Array, o
             for entry in range(len(values)):
                 value = max(values[entry], np.float32(0))
                 weight = normalization.size_weights[np.uint32(features[entry])]
-                size_factor += weight * (np.sqrt(value) if normalization.sums_roots else value)
-        multiplier = np.float32(1 / max(size_factor, _MIN_SIZE_FACTOR))
+                size_factor += weight * (np.sqrt(value) if normalization.is_protein else value)
+        size_factor = max(size_factor, _MIN_SIZE_FACTOR)
+        multiplier = np.float32(1 / (np.sqrt(size_factor) if normalization.is_protein else size_factor))
         for entry in range(len(values)):
             feature = np.uint32(features[entry])
             output.features[count] = columns[feature]
@@ -105,6 +123,7 @@ def _scale_entries(block: Block, normalization: Normalization, columns: Array, o
 
 def normalize_block(block: Block, normalization: Normalization, feature_indices: Array) -> Block:
     """Return the normalised values of the distinct `feature_indices`, renumbered by their position in that array."""
+    block = _subtract_baselines(block, normalization) if normalization.is_protein else block
     columns = np.full(len(normalization.feature_factors), -1, np.int32)
     columns[feature_indices] = np.arange(len(feature_indices))
     output = Block(np.zeros_like(block.offsets), np.empty_like(block.features), np.empty_like(block.values))
@@ -113,6 +132,12 @@ def normalize_block(block: Block, normalization: Normalization, feature_indices:
     if not normalization.is_identity:
         apply_signed_log1p(values)
     return Block(output.offsets, features, values)
+
+
+def compute_normalized_moments(sample: list[Block], normalization: Normalization, workers: Workers) -> FeatureMoments:
+    features = np.arange(len(normalization.feature_factors))
+    blocks = workers.map_items(lambda block: normalize_block(block, normalization, features), sample)
+    return compute_moments(list(blocks), len(features))
 
 
 def read_normalized_blocks(
@@ -126,22 +151,42 @@ def read_normalized_blocks(
     return workers.map_items(read_rows, get_block_ranges(source), "Averaging features")
 
 
-def fit_normalization(sample: list[Block], feature_count: int, side: Side, value_scale: ValueScale) -> Normalization:
-    """Fit the normalisation to a `sample` of non-empty cells; their mean size factor is 1."""
+def _fit_markers(sample: list[Block], feature_count: int, value_scale: ValueScale) -> Normalization:
+    """Markers have arbitrary units, so each is measured relative to its mean.
+
+    The size factor removes only a quarter of the log size, because the rest is largely biological.
+    """
+    step = -(-sum(block.row_count for block in sample) * feature_count // _MAX_FIT_ENTRIES)
+    values = np.vstack([expand_block(block, feature_count)[::step] for block in sample])
+    is_centered, log_parameters = np.count_nonzero(values < 0) > _MAX_NOISE_SHARE * values.size, np.zeros(0, np.float32)
     if value_scale in _TRANSFORMED_SCALES:
-        return create_normalization(side, value_scale, np.zeros(feature_count), np.ones(feature_count))
-    # A constant feature would otherwise vary with the size factor.
-    moments = compute_moments(sample, feature_count)
-    is_included = ~moments.is_constant | (moments.nonzero_counts == 0)
-    sample = [block._replace(values=np.maximum(block.values, 0)) for block in sample]
-    means = compute_moments(sample, feature_count).means * is_included
-    divisors = np.where(means > 0, means, 1)
+        deviations = compute_deviations(values)
+        deviation = np.median(deviations[deviations > 0]) if deviations.any() else 1.0
+        log_parameters = np.array([compute_mean(values), np.clip(deviation, *_LOG_DEVIATIONS) / deviation], np.float32)
+    values = _linearize_values(values, log_parameters)
+    baselines, ceilings = np.quantile(values, [_BASELINE_QUANTILE, _CEILING_QUANTILE], axis=0, method="higher")
+    baselines = baselines if is_centered else np.maximum(baselines, 0)
+    values = np.maximum(values - baselines, 0)
+    means = average_columns(np.minimum(values, np.where(ceilings > baselines, ceilings - baselines, np.inf)))
+    divisors = np.where(means > 0, means, np.inf)
+    weights = 1 / np.sqrt(divisors)
+    weights /= sum_rows((weights * average_columns(np.sqrt(values)))[None])[0] or 1
+    return _create_normalization("protein", value_scale, weights, _PROTEIN_MEAN / divisors, baselines, log_parameters)
+
+
+def fit_normalization(sample: list[Block], feature_count: int, side: Side, value_scale: ValueScale) -> Normalization:
+    """Fit the normalisation to a `sample` of non-empty cells; their mean size factor is about 1."""
     if side == "protein":
-        # Markers have arbitrary units, so each is measured relative to its mean. Summing square roots removes only
-        # half of the log size, because the rest is largely biological.
-        weights, factors = is_included / np.sqrt(divisors), _PROTEIN_MEAN / divisors
-        means = compute_moments([block._replace(values=np.sqrt(block.values)) for block in sample], feature_count).means
-    else:
-        weights = is_included * np.minimum(1, _MAX_GENE_SHARE * means.sum() / divisors)
-        factors = np.full(feature_count, _COUNT_FACTOR)
-    return create_normalization(side, value_scale, weights / ((weights * means).sum() or 1), is_included * factors)
+        return _fit_markers(sample, feature_count, value_scale)
+    weights, factors = np.zeros(feature_count), np.ones(feature_count)
+    if value_scale not in _TRANSFORMED_SCALES:
+        # A constant feature would otherwise vary with the size factor.
+        moments = compute_moments(sample, feature_count)
+        is_included = ~moments.is_constant | (moments.nonzero_counts == 0)
+        sample = [block._replace(values=np.maximum(block.values, 0)) for block in sample]
+        means = compute_moments(sample, feature_count).means * is_included
+        weights = is_included * np.minimum(
+            1, _MAX_GENE_SHARE * sum_rows(means[None])[0] / np.where(means > 0, means, 1)
+        )
+        weights, factors = weights / (sum_rows((weights * means)[None])[0] or 1), is_included * _COUNT_FACTOR
+    return _create_normalization(side, value_scale, weights, factors, np.zeros(0), np.zeros(0))

@@ -16,7 +16,7 @@ from fedmatch.datasets.floors import MIN_CONTRIBUTOR_COUNT
 from fedmatch.datasets.preparation.blocks import Block, compute_offsets, concatenate_blocks, split_range
 from fedmatch.datasets.preparation.normalization import (
     Normalization,
-    create_normalization,
+    get_normalization,
     normalize_block,
     read_normalized_blocks,
 )
@@ -237,9 +237,7 @@ def pool_features(
         dataset.floors.min_donor_count,
         dataset.neighbors[: dataset.shared_metacell_count],
     )
-    normalization = create_normalization(
-        dataset.side, dataset.value_scale, dataset.size_weights, dataset.feature_factors
-    )
+    normalization = get_normalization(dataset)
     backgrounds = np.zeros(len(dataset.feature_factors), np.float32)
     if dataset.feature_backgrounds is not None:
         backgrounds[:] = dataset.feature_backgrounds

@@ -28,8 +28,9 @@ from fedmatch.datasets.preparation.metacells import build_metacells
 from fedmatch.datasets.preparation.mixing import compute_donor_penalty, count_possible_metacells
 from fedmatch.datasets.preparation.normalization import (
     Normalization,
-    create_normalization,
+    compute_normalized_moments,
     fit_normalization,
+    get_normalization,
     read_normalized_blocks,
 )
 from fedmatch.datasets.preparation.partition import Partition, compute_centroids
@@ -103,9 +104,7 @@ def read_normalized_features(
     dataset: PreparedDataset, source: CellSource, feature_indices: Array, *, thread_count: int = 1
 ) -> Iterator[tuple[slice, Block]]:
     """Yield each range of input rows with the values of the distinct `feature_indices`, normalised as in `dataset`."""
-    normalization = create_normalization(
-        dataset.side, dataset.value_scale, dataset.size_weights, dataset.feature_factors
-    )
+    normalization = get_normalization(dataset)
     return read_normalized_blocks(source, normalization, feature_indices, Workers(thread_count))
 
 
@@ -216,7 +215,8 @@ def _write_arrays(
     del scan, keys, cell_names, name_offsets, name_bytes
     normalization = fit_normalization(sample, feature_count, options.side, value_scale)
     backgrounds = fit_backgrounds(sample, normalization)
-    projection = fit_projection(sample, normalization, value_scale == "scaled", workers)
+    moments = compute_normalized_moments(sample, normalization, workers)
+    projection = fit_projection(sample, normalization, moments, value_scale == "scaled", workers)
     del sample
 
     components = project_cells(source, cell_indices, normalization, projection, workers)
@@ -237,9 +237,9 @@ def _write_arrays(
         cell_components=components[cell_indices[stored.rows]],
         component_scales=np.full(components.shape[1], projection.scale, np.float32),
         neighbors=neighbors,
-        size_weights=normalization.size_weights,
-        feature_factors=normalization.feature_factors,
         feature_backgrounds=backgrounds,
+        linkable_deviations=np.sqrt(moments.variances[linkable_indices]).astype(np.float32),
+        **normalization.get_arrays(),
     )
     if donor_names:
         store_arrays(cell_donors=row_donors[stored.rows])

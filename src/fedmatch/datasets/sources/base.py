@@ -14,6 +14,7 @@ if TYPE_CHECKING:
     from scipy.sparse import csr_array
 
     from fedmatch.arrays import Array
+    from fedmatch.protocol.spec import Side
 
 
 ValueScale = Literal["counts", "intensities", "log", "scaled"]
@@ -83,6 +84,7 @@ class StoredNames(NamedTuple):
 class CellSource(ABC):
     """A cell-by-feature matrix with per-cell annotations. Memory use does not grow with the matrix."""
 
+    side: Side
     feature_names: tuple[str, ...]
     """Unique marker names or gene symbols."""
     cell_count: int

@@ -1,8 +1,9 @@
 """Inference of the transformation that the values of a file have already undergone."""
 
+from typing import Any
+
 import numpy as np
 
-from fedmatch.arrays import Array
 from fedmatch.datasets.sources.base import CellSource, ValueScale
 
 __all__ = ["ValueScale", "infer_value_scale"]
@@ -13,33 +14,50 @@ _MAX_LOG_VALUE = 20
 """log2 of a million: above the logarithm of any count per million or 16-bit intensity."""
 _MAX_SCALED_PERCENTILE = 100
 _MIN_SCALED_NEGATIVE_SHARE = 0.25
+_TAIL_QUANTILES = (0.02, 0.97, 0.995)
+_MAX_LOG_TAIL = 0.25
+"""Of public and simulated panels, linear ones measured at least 0.29, and their logarithms at most 0.21."""
+_MIN_TAIL_CELL_COUNT = 100
 
 
-def _sample_values(source: CellSource) -> Array:
-    """Return the finite, non-zero values of evenly spaced blocks; rows are often sorted by sample or cell type."""
+def _sample_blocks(source: CellSource) -> list[Any]:
+    """Return evenly spaced blocks; rows are often sorted by sample or cell type."""
     block_size = max(1, _MAX_SAMPLE_ENTRIES // (_SAMPLE_BLOCK_COUNT * len(source.feature_names)))
-    step = max(block_size, source.cell_count // _SAMPLE_BLOCK_COUNT)
-    starts = range(0, source.cell_count, step)
-    blocks = (source.read_rows(start, min(start + block_size, source.cell_count)) for start in starts)
-    values = np.concatenate([block.ravel() if isinstance(block, np.ndarray) else block.data for block in blocks])
-    return values[np.isfinite(values) & (values != 0)]
+    starts = range(0, source.cell_count, max(block_size, source.cell_count // _SAMPLE_BLOCK_COUNT))
+    return [source.read_rows(start, min(start + block_size, source.cell_count)) for start in starts]
+
+
+def _measure_tail(blocks: list[Any]) -> float | None:
+    """Return how far the brightest cells of a common marker exceed its other positive cells, relative to its range.
+
+    A logarithm shortens that tail, and no change of unit or offset does. Rare markers have long tails on any scale, so
+    the lower quartile of the markers decides.
+    """
+    matrix = np.nan_to_num(np.vstack([block if isinstance(block, np.ndarray) else block.toarray() for block in blocks]))
+    low, high, top = np.quantile(matrix, _TAIL_QUANTILES, axis=0)
+    if len(matrix) < _MIN_TAIL_CELL_COUNT or not (high > low).any():
+        return None
+    return float(np.quantile((top - high)[high > low] / (high - low)[high > low], 0.25))
 
 
 def infer_value_scale(source: CellSource) -> ValueScale:
-    """Return "counts" or "intensities" for linear values, and "log" or "scaled" for values not to transform again."""
-    values = _sample_values(source)
-    if len(values) == 0:
+    """Return "counts" or "intensities" for linear values, and "log" or "scaled" for logarithms."""
+    blocks = _sample_blocks(source)
+    values = np.concatenate([block.ravel() if isinstance(block, np.ndarray) else block.data for block in blocks])
+    values = values[np.isfinite(values) & (values != 0)]
+    if len(values) == 0 or (values.min() > 0 and np.array_equal(values, np.rint(values))):
         return "counts"
     minimum, maximum = values.min(), values.max()
-    if minimum > 0 and np.array_equal(values, np.rint(values)):
-        return "counts"
     # Compensation and background subtraction leave negative values in linear data too.
     if np.percentile(values, 99) > _MAX_SCALED_PERCENTILE:
         return "intensities"
+    tail = _measure_tail(blocks) if source.side == "protein" else None
+    if tail is not None and tail > _MAX_LOG_TAIL:
+        return "intensities"
     # Randomised cytometry zeros lie between -1 and 0, before and after arcsinh.
     is_centered = minimum < -1 or abs(values.mean(dtype=np.float64)) < 0.05 * values.std(dtype=np.float64)
-    if is_centered and np.mean(values < 0) > _MIN_SCALED_NEGATIVE_SHARE:
+    if (is_centered and np.mean(values < 0) > _MIN_SCALED_NEGATIVE_SHARE) or (minimum > 0 and maximum == 1):
         return "scaled"
-    if minimum > 0 and maximum == 1:
-        return "scaled"
+    if tail is not None:
+        return "log"
     return source.declared_scale or ("log" if maximum <= _MAX_LOG_VALUE else "intensities")
