@@ -12,7 +12,7 @@ import fedmatch
 from fedmatch.deploy.consortium import start_cluster
 from fedmatch.errors import InputError, UnavailableError
 from fedmatch.protocol.records import RunRequest
-from fedmatch.protocol.spec import ALGORITHM_VERSION, SIDES
+from fedmatch.protocol.spec import SIDES
 from fedmatch.site.export import load_result
 from tests.archives.archive import ARCHIVED_RESULTS, extract_archive
 from tests.archives.exports import assert_same_export
@@ -52,7 +52,7 @@ def test_result_exports_the_same_values(archive, run_name, site):
 
 def test_paused_run_ends(archive, client):
     status = client.wait_for_run(archive.run_ids["paused"], timeout_seconds=TIMEOUT_SECONDS)
-    assert status.state == ("succeeded" if ALGORITHM_VERSION == 1 else "failed")
+    assert status.state == "failed"
 
 
 def test_old_run_accepts_new_releases(archive, client):
@@ -83,9 +83,8 @@ def test_datasets_prepared_again_serve_new_runs_and_leave_the_old_results(archiv
     wait_until(lambda: all(map(is_published, SIDES)))
     status = client.wait_for_run(client.submit_run(*SIDES).run_id, timeout_seconds=TIMEOUT_SECONDS)
     assert status.state == "succeeded", status.reason
-    if ALGORITHM_VERSION > 1:
-        status = client.wait_for_run(client.submit_plan(outdated_plan).run_id, timeout_seconds=TIMEOUT_SECONDS)
-        assert (status.state, "submit the run again" in status.reason) == ("refused", True)
+    status = client.wait_for_run(client.submit_plan(outdated_plan).run_id, timeout_seconds=TIMEOUT_SECONDS)
+    assert (status.state, "submit the run again" in status.reason) == ("refused", True)
     for run_name, site in ARCHIVED_RESULTS:
         actual = load_result(archive.get_node_directory(site), archive.run_ids[run_name])
         assert_same_export(actual, archive.read_export(run_name, site))

@@ -22,6 +22,10 @@ def create_models(protein_dataset, rna_dataset, spec):
     return {"protein": SiteModel(protein_dataset, "protein", spec), "rna": SiteModel(rna_dataset, "rna", spec)}
 
 
+def compute_result(run, side):
+    return run.models[side].compute_result(run.states[side])
+
+
 def run_in_process(protein_dataset, rna_dataset, spec):
     models, sizes = create_models(protein_dataset, rna_dataset, spec), {side: [] for side in SIDES}
 

@@ -7,12 +7,12 @@ from fedmatch.datasets.options import PrepareOptions
 from fedmatch.datasets.preparation.prepare import prepare_dataset
 from fedmatch.protocol.spec import SIDES, Link, Parameters, Spec
 from fedmatch.synthetic.scoring import compute_accuracy, score_cells
-from tests.method.harness import run_in_process
+from tests.method.harness import compute_result, run_in_process
 
 
 def get_matching(run, datasets, labels):
     """Return the arguments of `score_cells`."""
-    pairs = run.models["protein"].match_cells(run.states["protein"])["pair"]
+    pairs = compute_result(run, "protein")["pair"]
     metacells = np.repeat(np.arange(datasets[1].metacell_count), np.diff(datasets[1].metacell_offsets))
     return labels[0], pairs, labels[1], metacells, run.models["rna"].get_pair_metacells(run.states["rna"])
 
@@ -37,7 +37,7 @@ def test_site_only_cells_stay_unmatched(site_only_case, site_only_run):
 
 
 def test_confident_cells_have_fewer_errors(site_only_case, site_only_run):
-    cells = site_only_run.models["protein"].match_cells(site_only_run.states["protein"])
+    cells = compute_result(site_only_run, "protein")
     is_matched = cells["pair"] >= 0
     errors = 1 - score_cells(*get_matching(site_only_run, *site_only_case))[is_matched]
     scores = cells["score"][is_matched].astype(float)

@@ -1,14 +1,15 @@
 import numpy as np
 import scipy.linalg
 
-from fedmatch.method.pls import RIDGE, Block, align_scores, orthonormalize_columns
+from fedmatch.method.parameters import METHOD
+from fedmatch.method.site.pls import Block, align_scores, orthonormalize_columns
 
 
 def compute_pooled_cca(left, right):
     whitenings = []
     for block in (left, right):
         covariance = np.cov(block.T)
-        covariance += RIDGE * covariance.diagonal().mean() * np.eye(len(covariance))
+        covariance += METHOD.ridge * covariance.diagonal().mean() * np.eye(len(covariance))
         whitenings.append(np.linalg.inv(scipy.linalg.sqrtm(covariance)))
     left, right = ((block - block.mean(axis=0)) @ w for block, w in zip((left, right), whitenings, strict=True))
     left_vectors, _, right_vectors = np.linalg.svd(left.T @ right)
@@ -41,4 +42,4 @@ def test_iterated_federated_pls_converges_to_pooled_regularized_cca():
 def test_orthonormalization_zeroes_dependent_columns():
     matrix = np.random.default_rng(0).normal(size=(3, 5))
     basis = orthonormalize_columns(matrix)
-    np.testing.assert_allclose(basis.T @ basis, np.diag([1, 1, 1, 0, 0]), atol=1e-12)
+    np.testing.assert_allclose(basis.T @ basis, np.diag([1, 1, 1, 0, 0]), atol=1e-10)

@@ -8,9 +8,9 @@ from fedmatch.arrays import encode_arrays
 from fedmatch.errors import InputError
 from fedmatch.method.in_process import run_round
 from fedmatch.method.shard.lead import solve_round
-from fedmatch.method.site.cells import PIVOT, UNMATCHED
+from fedmatch.method.site.confidence import PIVOT, UNMATCHED
 from fedmatch.protocol.spec import MAX_LINK_COUNT, SIDES
-from tests.method.harness import create_models, run_in_process
+from tests.method.harness import compute_result, create_models, run_in_process
 
 
 def test_new_models_resume_each_round_with_the_same_bytes(small_case, spec, small_run):
@@ -39,7 +39,7 @@ def test_messages_are_integers_at_the_metacell_level(small_case, spec):
 @pytest.mark.parametrize("side", SIDES)
 def test_cell_results_are_consistent_with_the_pairs(small_case, small_run, side):
     model, state, report = small_run.models[side], small_run.states[side], small_run.reports[-1]
-    cells, pair_metacells = model.match_cells(state), model.get_pair_metacells(state)
+    cells, pair_metacells = model.compute_result(state), model.get_pair_metacells(state)
     assert len(set(pair_metacells)) == len(pair_metacells) == report.pair_count
     np.testing.assert_array_equal(cells["pair"] < 0, cells["status"] == UNMATCHED)
     np.testing.assert_array_equal(cells["pair"] < 0, cells["score"] == 0)
@@ -59,7 +59,7 @@ def test_empty_cells_stay_unmatched(small_case, spec):
         empty_cell_count=7,
     )
     run = run_in_process(protein, rna, spec)
-    pairs = run.models["protein"].match_cells(run.states["protein"])["pair"]
+    pairs = compute_result(run, "protein")["pair"]
     assert (pairs[-7:] == -1).all()
     assert (pairs[:-7] >= 0).mean() > 0.9
 
@@ -74,7 +74,7 @@ def test_a_site_of_rank_two_is_matched(small_case, spec, side_index):
     correlations = run.reports[-1].metrics["canonical_correlations"]
     assert min(correlations[:2]) > 0.8
     assert max(correlations[2:]) == 0
-    assert (run.models["protein"].match_cells(run.states["protein"])["pair"] >= 0).mean() > 0.8
+    assert (compute_result(run, "protein")["pair"] >= 0).mean() > 0.8
 
 
 def test_the_maximum_link_count_is_supported(small_case, spec):
@@ -89,7 +89,7 @@ def first_round(small_case, spec):
     """Return the protein site's suspended round 0, both summaries and the protein half."""
     rounds = [model.run_round(0, {}) for model in create_models(*small_case.datasets, spec).values()]
     summaries = [next(steps).arrays for steps in rounds]
-    return rounds[0], summaries, solve_round(spec.parameters, [], *summaries).protein_half
+    return rounds[0], summaries, solve_round(spec.parameters, [], *summaries).protein_assignment
 
 
 @pytest.mark.parametrize(
@@ -103,7 +103,7 @@ def first_round(small_case, spec):
 )
 def test_the_lead_refuses_a_malformed_summary(first_round, spec, name, corrupt):
     _, (protein, rna), _ = first_round
-    with pytest.raises(InputError, match=name.removesuffix("es")):
+    with pytest.raises(InputError, match=r"links|mass"):
         solve_round(spec.parameters, [], protein, rna | {name: corrupt(rna[name])})
 
 

@@ -1,23 +1,19 @@
 from concurrent.futures import ThreadPoolExecutor
 
 from fedmatch.arrays import encode_arrays
-from fedmatch.method.site.embedding import compute_compactness
+from fedmatch.method.in_process import run_rounds
 from fedmatch.method.site.model import SiteModel
 from fedmatch.numerics import embedding
+from fedmatch.protocol.spec import SIDES
+from tests.method.harness import compute_result
 
 
-def test_cell_results_do_not_depend_on_chunks_or_threads(small_case, small_run, spec, monkeypatch):
-    dataset, state = small_case.datasets[0], small_run.states["protein"]
-
-    def compute_results(executor):
-        model = SiteModel(dataset, "protein", spec, executor)
-        compactness = compute_compactness(
-            embedding.Embedding(dataset, state["mean"], state["loadings"], executor), dataset.metacell_count
-        )
-        arrays = {"embedding": model.embed_cells(state), "compactness": compactness}
-        return encode_arrays(model.match_cells(state) | arrays)
-
-    expected = compute_results(None)
+def test_results_do_not_depend_on_chunks_or_threads(small_case, small_run, spec, monkeypatch):
+    expected = encode_arrays(compute_result(small_run, "protein"))
     monkeypatch.setattr(embedding, "_CELLS_PER_CHUNK", 70)
     with ThreadPoolExecutor(4) as executor:
-        assert compute_results(executor) == expected
+        datasets = dict(zip(SIDES, small_case.datasets, strict=True))
+        models = {side: SiteModel(dataset, side, spec, executor) for side, dataset in datasets.items()}
+        states, reports = run_rounds(models, spec.parameters)
+        assert reports == small_run.reports
+        assert encode_arrays(models["protein"].compute_result(states["protein"])) == expected

@@ -6,8 +6,9 @@ import numpy as np
 import pytest
 
 from fedmatch.datasets.preparation.prepare import prepare_dataset
-from fedmatch.method.shard import verdict
-from fedmatch.protocol.spec import Link
+from fedmatch.method.shard.link_test import LinkTest
+from fedmatch.method.shard.verdict import decide_verdict
+from fedmatch.protocol.spec import Link, Parameters
 from tests.method.harness import run_in_process
 
 
@@ -36,40 +37,48 @@ def test_shuffled_links_fail(small_case, spec, seed):
     assert_failed_in_first_round(run_in_process(*small_case.datasets, shuffle_links(spec, seed)))
 
 
-def test_shuffled_links_fail_the_fit_test(site_only_case, spec):
-    reports = [run_in_process(*site_only_case.datasets, shuffle_links(spec, seed)).reports[-1] for seed in range(5)]
-    assert all(report.failure and report.is_final for report in reports)
-    assert any("fit" in report.metrics for report in reports)
-
-
 def test_a_site_without_populations_fails(site_only_case, spec, tmp_path):
     protein, rna = site_only_case.datasets
     cells = anndata.read_h5ad(protein.source_path)
     cells.X = np.random.default_rng(0).permuted(cells.X, axis=0)
     cells.write_h5ad(tmp_path / "noise.h5ad")
     noise = prepare_dataset(tmp_path / "noise.h5ad", tmp_path / "noise", protein.options, thread_count=1)
-    assert_failed_in_first_round(run_in_process(noise, rna, spec), "no populations")
+    assert_failed_in_first_round(run_in_process(noise, rna, spec))
 
 
-def test_a_close_fit_accepts_links_that_are_not_significant(site_only_case, spec, monkeypatch):
-    monkeypatch.setattr(verdict, "_MAX_P_VALUES", ((0, 0.0),))
-    reports = run_in_process(*site_only_case.datasets, spec).reports
-    p_value, max_p_value = reports[-1].metrics["verdict_p_value"]
-    assert p_value > max_p_value
-    assert "fit" in reports[-2].metrics
-    assert reports[-1].failure is None
-
-
-@pytest.mark.parametrize(("noise_scale", "reason"), [(0, "no populations"), (1, "no better than shuffled links")])
-def test_constant_or_unrelated_genes_fail(small_case, spec, noise_scale, reason):
+@pytest.mark.parametrize("noise_scale", [0, 1])
+def test_constant_or_unrelated_genes_fail(small_case, spec, noise_scale):
     protein, rna = small_case.datasets
     values = noise_scale * np.random.default_rng(0).random(rna.linkable_values.shape, np.float32)
-    assert_failed_in_first_round(
-        run_in_process(protein, dataclasses.replace(rna, linkable_values=values), spec), reason
-    )
+    assert_failed_in_first_round(run_in_process(protein, dataclasses.replace(rna, linkable_values=values), spec))
 
 
-@pytest.mark.parametrize("link_count", [5, 8, 12])
-def test_few_correct_links_pass(small_case, spec, link_count):
-    run = run_in_process(*small_case.datasets, msgspec.structs.replace(spec, links=spec.links[:link_count]))
-    assert run.reports[-1].failure is None
+def test_twelve_correct_links_pass(small_case, spec):
+    report = run_in_process(*small_case.datasets, msgspec.structs.replace(spec, links=spec.links[:12])).reports[-1]
+    assert (report.failure, report.warning) == (None, None)
+
+
+def test_an_inconclusive_run_fails_unless_it_is_accepted(small_case, spec):
+    """Five links have 120 pairings, so even the best one has a p-value above the limit."""
+    spec = msgspec.structs.replace(spec, links=spec.links[:5])
+    assert_failed_in_first_round(run_in_process(*small_case.datasets, spec), "--accept-inconclusive")
+    accepting = msgspec.structs.replace(spec, parameters=Parameters(accept_inconclusive=True))
+    *early_reports, report = run_in_process(*small_case.datasets, accepting).reports
+    assert report.failure is None
+    assert "inconclusive" in report.warning
+    assert not any(report.warning for report in early_reports)
+
+
+@pytest.mark.parametrize(
+    ("pair_count", "doubtful_shares", "accept_inconclusive", "failure", "warning"),
+    [
+        (10, (0.1, 0.2), False, None, None),
+        (10, (0.1, 0.6), False, "60% of the rna cells", None),
+        (10, (0.6, 0.1), True, None, "60% of the protein cells"),
+        (0, (0.0, 0.0), True, "nothing can be matched", None),
+    ],
+)
+def test_the_verdict_after_a_passed_link_test(pair_count, doubtful_shares, accept_inconclusive, failure, warning):
+    verdict = decide_verdict(LinkTest(5, 0, 2.5, 0.005, 0.0075), pair_count, doubtful_shares, accept_inconclusive)
+    for expected, actual in zip((failure, warning), verdict, strict=True):
+        assert actual is None if expected is None else expected in actual

@@ -24,9 +24,10 @@ def create_reports(failure=None, p_value=0.0005):
     ]
 
 
-def create_record(state, reports, reason=None, links=LINKS, stage=OutcomeStage.SETTLED):
+def create_record(state, reports, reason=None, links=LINKS, stage=OutcomeStage.SETTLED, **spec_fields):
     """Return a record with the outcome `state`, or with no outcome if it is None."""
-    request = RunRequest("nonce", "researcher", "protein-1", "rna-1", Spec("a" * 64, "b" * 64, links, Parameters()))
+    spec = Spec("a" * 64, "b" * 64, links, Parameters(), **spec_fields)
+    request = RunRequest("nonce", "researcher", "protein-1", "rna-1", spec)
     return RunRecord(
         Signed(msgspec.msgpack.encode(request), b"", b""),
         submitted_at=1_700_000_000.0,

@@ -70,6 +70,9 @@ def test_researchers_report_has_every_plot_and_no_cells(cluster, run, open_repor
     ].info.metacell_count
     assert read_rows(page.locator("#coverage"))[1][:2] == ["rna-1", f"{metacell_count:,}"]
     assert page.locator("#embedding, #tissue, #populations").count() == 0
+    assert len(read_rows(page.locator("#support"))) == len(summary["populations"]) > 20
+    for side in ("protein", "rna"):
+        assert sum(row["share"] for row in summary["populations"] if row["side"] == side) == pytest.approx(1, abs=0.01)
 
 
 def test_sites_report_counts_own_and_transferred_labels(cluster, client, run, open_report, tmp_path):

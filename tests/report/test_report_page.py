@@ -60,8 +60,9 @@ def test_run_without_a_matching_says_so(open_report, record, status, expected_te
     assert [text for text in expected_texts if text not in verdict.inner_text()] == []
 
 
-def test_success_with_a_large_p_value_is_marked_inconclusive(open_report):
-    page = open_report(render_report(summarize_run(create_record("succeeded", create_reports(p_value=0.3)))))
+def test_success_of_algorithm_1_with_a_large_p_value_is_marked_inconclusive(open_report):
+    record = create_record("succeeded", create_reports(p_value=0.3), algorithm_version=1)
+    page = open_report(render_report(summarize_run(record)))
     assert "inconclusive" in page.locator("#verdict h2").inner_text()
     assert page.locator("#verdict").get_attribute("data-state") == "inconclusive"
 

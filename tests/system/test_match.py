@@ -111,12 +111,12 @@ def test_bad_links_give_their_cause_and_no_output(data_directory, tmp_path, modi
     assert not (tmp_path / "output").exists()
 
 
-def test_wrong_links_that_are_too_few_to_test_give_a_warning(data_directory, tmp_path):
+def test_an_accepted_inconclusive_run_warns_in_every_output(data_directory, tmp_path):
     links = pd.read_csv(data_directory / "links.csv")[:6]
     links.assign(gene=np.roll(links["gene"], 1)).to_csv(tmp_path / "links.csv", index=False)
-    result = run_match(data_directory, tmp_path / "output", links=tmp_path / "links.csv")
+    result = run_match(data_directory, tmp_path / "output", "--accept-inconclusive", links=tmp_path / "links.csv")
     warning = json.loads((tmp_path / "output" / "run.json").read_text())["warning"]
-    assert "cannot rule out wrong links" in warning
+    assert "inconclusive" in warning
     assert f"warning: {warning}" in result.stderr
     assert anndata.read_h5ad(tmp_path / "output" / "protein.h5ad").uns["match"]["warning"] == warning
 

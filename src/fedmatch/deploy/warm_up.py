@@ -1,11 +1,10 @@
 """Compiles the kernels of the serving processes into numba's cache, so that many processes do not each do so."""
 
-from fedmatch.method.self_test import check_shard_kernels, check_site_kernels
+from fedmatch.method.self_test import check_kernels
 
 
 def warm_up_kernels() -> None:
-    check_site_kernels()
-    check_shard_kernels()
+    check_kernels()
 
 
 if __name__ == "__main__":

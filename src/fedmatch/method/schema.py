@@ -4,34 +4,51 @@ from typing import NamedTuple
 
 from fedmatch.arrays import Arrays
 from fedmatch.errors import InputError
-from fedmatch.method.wire import COMPONENT_COUNT, FINAL_ROUND_INDEX
+from fedmatch.numerics.embedding import DIMENSION_COUNT
+
+FINAL_ROUND_INDEX = 8
+"""Earlier rounds match samples and only fit the model; this one matches every meta-cell."""
+GEOMETRY_DIMENSION = 16
+MAX_POPULATION_COUNT = 127
 
 
 class Field(NamedTuple):
     data_type: str
     shape: tuple[int | str, ...]
-    """A name stands for a length: "rows" is a number of meta-cells, and "links" the number of the run's links."""
+    """A name stands for a length: "rows" and "populations" of meta-cells, or the run's "links"."""
 
 
 Schema = dict[str, Field]
 
-_SCORES: Schema = {"scores": Field("int16", ("rows", COMPONENT_COUNT))}
+_SCORES: Schema = {"scores": Field("int16", ("rows", DIMENSION_COUNT))}
 _SAMPLE: Schema = {"masses": Field("uint16", ("rows",)), "links": Field("int8", ("rows", "links"))}
+_POPULATIONS: Schema = {
+    "population_shares": Field("int16", ("populations",)),
+    "population_links": Field("int8", ("populations", "links")),
+}
 _EMBEDDING: Schema = {
-    "vectors": Field("int8", ("rows", COMPONENT_COUNT)),
-    "correlations": Field("int16", (COMPONENT_COUNT,)),
+    "vectors": Field("int8", ("rows", DIMENSION_COUNT)),
+    "correlations": Field("int16", (DIMENSION_COUNT,)),
     "link_agreement": Field("int16", ("links",)),
+}
+_FIRST_SUMMARY = _SAMPLE | _POPULATIONS | {"population_geometry": Field("int8", ("populations", GEOMETRY_DIMENSION))}
+_FINAL_SUMMARY = (_EMBEDDING | _POPULATIONS) | {
+    "population_signatures": Field("int8", ("populations", "links")),
+    "population_vectors": Field("int8", ("populations", DIMENSION_COUNT)),
+    "population_selection": Field("int8", ("populations",)),
+    "populations": Field("int8", ("rows",)),
+    "compactness": Field("int8", ("rows",)),
 }
 
 
 def get_schemas(round_index: int) -> tuple[Schema, ...]:
     """Return the schema of each step of a round. The last step is the summary; the others go to the partner."""
     if round_index == 0:
-        return (_SAMPLE | {"link_reliabilities": Field("int16", ("links",))},)
+        return (_FIRST_SUMMARY,)
     if round_index < FINAL_ROUND_INDEX:
         return _SCORES, _SCORES, _SAMPLE | _EMBEDDING
     if round_index == FINAL_ROUND_INDEX:
-        return _SCORES, _SCORES, _EMBEDDING | {"compactness": Field("int8", ("rows",))}
+        return _SCORES, _SCORES, _FINAL_SUMMARY
     return ()
 
 
@@ -53,6 +70,9 @@ def check_message(
             for length, actual in zip(shape, array.shape, strict=False)
         )
         if array.dtype != data_type or array.ndim != len(shape) or array.shape != expected:
-            raise InputError(f"array {name!r} is {array.dtype}{list(array.shape)}; expected {data_type}{list(shape)}")
-    if lengths.get("rows", 0) > metacell_count:
-        raise InputError(f"the message has {lengths['rows']} rows; metacell_count is {metacell_count}")
+            raise InputError(
+                f"array {name!r} is {array.dtype}{list(array.shape)}; expected {data_type}{list(shape)} with {lengths}"
+            )
+    for dimension, limit in (("rows", metacell_count), ("populations", min(metacell_count, MAX_POPULATION_COUNT))):
+        if not 0 < lengths.get(dimension, 1) <= limit:
+            raise InputError(f"the message has {lengths[dimension]} {dimension}; expected 1 to {limit}")

@@ -1,22 +1,16 @@
-"""What the sites and the lead agree on: the round schedule, and the scales and shapes of transmitted arrays."""
+"""The integer encoding of the method's arrays, and the checks of received ones."""
 
 import numpy as np
 
 from fedmatch.arrays import Array, Arrays
 from fedmatch.errors import InputError
 
-FINAL_ROUND_INDEX = 10
-"""Earlier rounds match samples and only fit the model; this one matches every meta-cell."""
-
-COMPONENT_COUNT = 32
 UNIT_SCALE = 127
 """The int8 value of 1 in unit vectors and fractions."""
-LINK_SCALE = 12
-"""The int8 value of one standard deviation of a linked feature."""
-SUPPORT_SCALE = 1000
-"""The int16 value of a support of 1."""
-CORRELATION_SCALE = 10_000
-"""The int16 value of a correlation of 1."""
+LINK_SCALE = 80
+"""The int8 value of the range of a linked feature."""
+FRACTION_SCALE = 10_000
+"""The int16 value of a correlation, share or support of 1."""
 
 
 def encode_values(values: Array, scale: float, data_type: type[np.integer]) -> Array:
@@ -24,6 +18,10 @@ def encode_values(values: Array, scale: float, data_type: type[np.integer]) -> A
     limits, scaled = np.iinfo(data_type), values * float(scale)
     np.rint(scaled, out=scaled)
     return np.clip(scaled, max(limits.min, -limits.max), limits.max, out=scaled).astype(data_type)
+
+
+def decode_values(values: Array, scale: float) -> Array:
+    return values.astype(np.float32) / np.float32(scale)
 
 
 def get_array(arrays: Arrays, name: str, data_type: type[np.integer], *shape: int | None) -> Array:
@@ -43,9 +41,11 @@ def get_array(arrays: Arrays, name: str, data_type: type[np.integer], *shape: in
     return array
 
 
-def get_indices(arrays: Arrays, name: str, limit: int, length: int | None = None) -> Array:
-    """Return the received int32 array `name` after checking that its values are in `range(limit)`."""
-    indices = get_array(arrays, name, np.int32, length)
+def get_indices(
+    arrays: Arrays, name: str, limit: int, length: int | None = None, data_type: type[np.integer] = np.int32
+) -> Array:
+    """Return the received array `name` after checking that its values are in `range(limit)`."""
+    indices = get_array(arrays, name, data_type, length)
     if len(indices) and (indices.min() < 0 or indices.max() >= limit):
         raise InputError(f"the received array {name!r} has a value outside range({limit})")
     return indices

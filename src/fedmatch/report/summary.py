@@ -9,7 +9,7 @@ from fedmatch.protocol.spec import SIDES, RoundReport, Side, Spec
 
 
 class QualityCheck(msgspec.Struct, frozen=True):
-    """The statistics of the permutation test in `matching.verdict`."""
+    """The statistics of the permutation test in `method.shard.link_test`."""
 
     agreement: float
     null_agreement: float
@@ -30,6 +30,19 @@ class MetacellCoverage(msgspec.Struct, frozen=True):
     metacell_count: int
     pair_count: int
     pivot_count: int
+
+
+class PopulationSupport(msgspec.Struct, frozen=True):
+    side: Side
+    population: int
+    """The value of `match_population` in that site's export."""
+    share: float
+    markers: tuple[str, ...]
+    """The markers of the links that are highest in it."""
+    partner: int
+    """The most similar population of the other site."""
+    support: float
+    is_matched: bool
 
 
 class RunSummary(msgspec.Struct, frozen=True):
@@ -58,6 +71,8 @@ class RunSummary(msgspec.Struct, frozen=True):
     links: list[LinkAgreement]
     coverage: list[MetacellCoverage]
     """Empty unless the run succeeded."""
+    populations: list[PopulationSupport]
+    """By side and ascending support. Empty until the last round is committed."""
 
 
 def fetch_summary(client: Client, run_id: str) -> RunSummary:
@@ -93,6 +108,7 @@ def summarize_run(record: RunRecord, status: RunStatus | None = None) -> RunSumm
         round_reports=reports,
         links=_list_links(request.spec, final_report),
         coverage=_list_coverage(reports[-1]) if outcome and outcome.state == "succeeded" else [],
+        populations=[row for side in SIDES for row in _list_populations(request.spec, final_report, side)],
     )
 
 
@@ -107,6 +123,27 @@ def _list_links(spec: Spec, final_report: RoundReport | None) -> list[LinkAgreem
         return [LinkAgreement(link.protein, link.genes, None) for link in spec.links]
     pairs = sorted(zip(spec.links, final_report.metrics["link_agreement"], strict=True), key=lambda pair: -pair[1])
     return [LinkAgreement(link.protein, link.genes, agreement) for link, agreement in pairs]
+
+
+def _list_populations(spec: Spec, final_report: RoundReport | None, side: Side) -> list[PopulationSupport]:
+    metrics = final_report.metrics if final_report else {}
+    shares, partners, supports, matched, links = (
+        metrics.get(f"{side}_population_{name}", ()) for name in ("shares", "partners", "support", "matched", "links")
+    )
+    markers, width = [spec.links[int(index)].protein for index in links], len(links) // max(len(shares), 1)
+    populations = (
+        PopulationSupport(
+            side=side,
+            population=index,
+            share=share,
+            markers=tuple(markers[index * width : (index + 1) * width]),
+            partner=int(partners[index]),
+            support=supports[index],
+            is_matched=bool(matched[index]),
+        )
+        for index, share in enumerate(shares)
+    )
+    return sorted(populations, key=lambda population: population.support)
 
 
 def _list_coverage(report: RoundReport) -> list[MetacellCoverage]:

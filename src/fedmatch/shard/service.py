@@ -13,7 +13,7 @@ from prometheus_client import Summary
 
 from fedmatch.arrays import decode_arrays, encode_arrays
 from fedmatch.errors import InputError
-from fedmatch.method.self_test import check_shard_kernels
+from fedmatch.method.self_test import check_kernels
 from fedmatch.method.shard.lead import solve_round
 from fedmatch.protocol import messages
 from fedmatch.protocol.spec import ALGORITHM_VERSION, SIDES
@@ -135,7 +135,7 @@ def _solve(message: messages.Solve, pool: RemoteScanPool) -> messages.Solved:
     return messages.Solved(
         message.position,
         {side: compute_digest(message.summaries[side]) for side in SIDES},
-        {"protein": encode_arrays(solution.protein_half), "rna": encode_arrays(solution.rna_half)},
+        {"protein": encode_arrays(solution.protein_assignment), "rna": encode_arrays(solution.rna_assignment)},
         solution.report,
     )
 
@@ -144,5 +144,5 @@ async def serve_shard(directory: Path) -> None:
     config = load_node_config(directory)
     if not config.servers:
         raise InputError(f"the configuration in {directory} lists no servers")
-    check_shard_kernels()
+    check_kernels()
     await _Shard(directory, config).serve()

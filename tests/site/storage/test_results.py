@@ -10,7 +10,7 @@ import pytest
 from fedmatch.arrays import encode_arrays
 from fedmatch.errors import InputError, UnavailableError
 from fedmatch.site.export import load_result
-from fedmatch.site.storage import content, replays, results
+from fedmatch.site.storage import content, results
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.runs import RunStorage
 from tests.archives.crash_points import copy_at_crash_points
@@ -155,7 +155,6 @@ def test_unknown_run_exits_with_2_but_a_lost_record_is_awaited(archive, director
 
 
 def test_lost_result_of_an_earlier_algorithm_is_not_promised_or_deleted(archive, directory, storage, monkeypatch):
-    monkeypatch.setattr(replays, "ALGORITHM_VERSION", 2)
     path = directory / "data" / "results" / archive.run_ids["released"]
     damage_file(path)
     with pytest.raises(InputError, match="algorithm version 1 cannot be replayed"):

@@ -1,5 +1,6 @@
 """The assignment of an early round, in which a meta-cell can take several partners at a rising cost."""
 
+import math
 from typing import NamedTuple
 
 import numpy as np
@@ -7,9 +8,11 @@ import numpy as np
 from fedmatch.arrays import Array
 from fedmatch.assignment.solver import find_best_dots, solve_assignment
 from fedmatch.assignment.tasks import ScanPool
+from fedmatch.method.parameters import METHOD
 from fedmatch.method.sampling import draw_sample, draw_uniform
-from fedmatch.method.wire import FINAL_ROUND_INDEX, encode_values
-from fedmatch.numerics.vectors import compute_logarithm, normalize_rows
+from fedmatch.method.wire import encode_values
+from fedmatch.numerics.elementary import compute_logarithm
+from fedmatch.numerics.vectors import normalize_rows
 from fedmatch.protocol.spec import DEFAULT_SAMPLE_SIZE, Parameters
 
 _NORM = 1400
@@ -19,11 +22,7 @@ _COPIES_PER_ROW = 6
 _NOMINAL_LEVEL = 0.4
 """The fraction of a meta-cell's copies that are matched if both sites have the same composition."""
 _MIN_LEVEL = 0.02
-_FIRST_PENALTY, _LAST_PENALTY = 0.2, 0.03
-_JITTER = 0.35
-_LOCAL_THRESHOLD_WEIGHT = 0.8
 _REFERENCE_COUNT = 1000
-_THRESHOLD_MARGIN = 0.03
 
 
 class Sample(NamedTuple):
@@ -49,13 +48,10 @@ def couple_samples(samples: list[Sample], parameters: Parameters, round_index: i
     """Solve one assignment between equally many copies of the rows of both `samples`.
 
     Each further copy of a row has a lower bias, logarithmic in its level, which is the Kullback-Leibler penalty of
-    unbalanced transport. The penalty falls over the rounds: at first equal compositions guide the matching, and at last
-    a population can be many times larger at one site. Jitter keeps the next PLS from learning chance agreement.
+    unbalanced transport. A population can therefore be many times larger at one site, or have no pair at all.
     """
     row_count = max(len(sample.masses) for sample in samples)
     copy_count = max(row_count, min(_COPIES_PER_ROW * row_count, parameters.sample_size or DEFAULT_SAMPLE_SIZE))
-    remainder = 1 - round_index / (FINAL_ROUND_INDEX - 1)
-    penalty = _LAST_PENALTY + (_FIRST_PENALTY - _LAST_PENALTY) * remainder * remainder * np.sqrt(remainder)
 
     rows, vectors, biases = [], [], []
     for side_index, sample in enumerate(samples):
@@ -64,20 +60,20 @@ def couple_samples(samples: list[Sample], parameters: Parameters, round_index: i
         drawn = draw_sample(sample.masses, copy_count, float(uniform[0, 0]))
         ranks = np.arange(copy_count) - np.searchsorted(drawn, drawn)
         levels = np.maximum((ranks + uniform[:, -1]) / np.bincount(drawn)[drawn], _MIN_LEVEL)
-        jitter = (uniform[:, :-1] - 0.5) * (_JITTER * np.sqrt(12 / dimension))
+        jitter = (uniform[:, :-1] - 0.5) * (METHOD.jitter * math.sqrt(12 / dimension))
         rows.append(drawn)
         vectors.append(normalize_rows(sample.vectors[drawn] + jitter))
-        biases.append(-penalty * compute_logarithm(levels / _NOMINAL_LEVEL))
+        biases.append(-METHOD.capacity_penalty * compute_logarithm(levels / _NOMINAL_LEVEL))
 
     # The threshold is mostly local, so that populations whose best partners are less similar keep their pairs.
     step = -(-copy_count // _REFERENCE_COUNT)
     for side_index in range(2):
         best = _find_best_similarities(vectors[side_index], vectors[1 - side_index][::step])
-        local_best = _LOCAL_THRESHOLD_WEIGHT * best + (1 - _LOCAL_THRESHOLD_WEIGHT) * np.median(best)
-        biases[side_index] += (_THRESHOLD_MARGIN - local_best) / 2
+        typical = np.median(best)
+        biases[side_index] -= (typical + METHOD.local_threshold_weight * (best - typical)) / 2
     center = sum(float(np.median(values)) for values in biases) / 2
     left_bias, right_bias = (np.clip(values - center, -_MAX_BIAS, _MAX_BIAS) for values in biases)
-    ones = np.ones(copy_count)
+    ones = np.ones(copy_count, np.float32)
     left = encode_values(np.column_stack([vectors[0], left_bias, ones]), _NORM, np.int16)
     right = encode_values(np.column_stack([vectors[1], ones, right_bias]), _NORM, np.int16)
     assignment = solve_assignment(left, right, round(-2 * center * _NORM**2), pool=pool)

@@ -4,7 +4,7 @@ import numpy as np
 
 from fedmatch.arrays import Array
 from fedmatch.numerics.kernels import compile_kernel
-from fedmatch.numerics.vectors import compute_similarities, normalize_rows, transform_rows
+from fedmatch.numerics.vectors import normalize_rows, sum_groups, transform_rows
 
 CANDIDATE_COUNT = 64
 _LOCAL_COUNT = 40
@@ -25,9 +25,8 @@ def _select_exemplars(partners: Array) -> Array:
         seed_similarities = transform_rows(directions[similarities.argmin()][None], columns)[0]
         clusters[seed_similarities > similarities] = cluster
         np.maximum(similarities, seed_similarities, out=similarities)
-    sums = np.zeros((clusters.max() + 1, sample.shape[1]), np.float32)
-    np.add.at(sums, clusters, sample)
-    return (np.unique(compute_similarities(normalize_rows(sums), sample).argmax(axis=1)) * step).astype(np.int32)
+    centers = normalize_rows(sum_groups(sample, clusters, clusters.max() + 1))
+    return (np.unique(transform_rows(centers, sample.T).argmax(axis=1)) * step).astype(np.int32)
 
 
 def _rank_exemplars(dots: Array) -> Array:
@@ -66,16 +65,19 @@ def _add_local_pairs(start: int, neighbors: Array, metacell_pairs: Array, visito
 
 
 class CandidateSearch:
-    """`partners[pair]` is the partner's vector, and `metacell_pairs[metacell]` is a pair or -1."""
+    """Each pair has an own meta-cell, and a vector and a population of the partner."""
 
-    def __init__(self, neighbors: Array, metacell_pairs: Array, partners: Array) -> None:
-        self._neighbors, self._metacell_pairs = np.array(neighbors, np.int32), metacell_pairs
+    def __init__(self, neighbors: Array, pair_metacells: Array, partners: Array, pair_populations: Array) -> None:
+        self._neighbors, self._metacell_pairs = np.array(neighbors, np.int32), np.full(len(neighbors), -1, np.int32)
+        self._metacell_pairs[pair_metacells] = np.arange(len(pair_metacells))
         self._exemplars = _select_exemplars(partners)
+        self._exemplar_populations = pair_populations[self._exemplars]
         self._exemplar_columns = np.ascontiguousarray(partners[self._exemplars].T)
 
-    def find_candidates(self, start: int, vectors: Array) -> Array:
-        """Return the candidates of the meta-cells from `start` on, given their `vectors`."""
-        candidates = self._exemplars[_rank_exemplars(transform_rows(vectors, self._exemplar_columns))]
+    def find_candidates(self, start: int, vectors: Array, biases: Array) -> Array:
+        """Return the candidates of the meta-cells from `start` on, given their `vectors` and `biases` by population."""
+        dots = transform_rows(normalize_rows(vectors), self._exemplar_columns) + biases[:, self._exemplar_populations]
+        candidates = self._exemplars[_rank_exemplars(dots)]
         visitors = np.full(len(self._neighbors), -1, np.int32)
         _add_local_pairs(start, self._neighbors, self._metacell_pairs, visitors, candidates)
         return candidates

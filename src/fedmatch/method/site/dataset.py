@@ -3,6 +3,7 @@
 from typing import NamedTuple, Protocol
 
 from fedmatch.arrays import Array
+from fedmatch.protocol.spec import Side
 
 
 class Selection(NamedTuple):
@@ -16,11 +17,19 @@ class Selection(NamedTuple):
 
 class SiteDataset(Protocol):
     @property
+    def side(self) -> Side: ...
+    @property
     def secret(self) -> bytes: ...
     @property
     def linkable_features(self) -> tuple[str, ...]: ...
     @property
     def linkable_values(self) -> Array: ...
+    @property
+    def linkable_deviations(self) -> Array: ...
+    @property
+    def feature_baselines(self) -> Array: ...
+    @property
+    def feature_factors(self) -> Array: ...
     @property
     def metacell_components(self) -> Array: ...
     @property

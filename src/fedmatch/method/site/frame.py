@@ -1,69 +1,138 @@
-"""The sampling frame: the denoised meta-cells from which a site draws the sample of each early round."""
+"""The sampling frame of a run: denoised meta-cells, and links on a scale that does not depend on the composition."""
 
 import numpy as np
 
 from fedmatch.arrays import Array
-from fedmatch.method.graph import Graph
-from fedmatch.method.pls import compute_whitening
-from fedmatch.method.sampling import compute_sampling_weights, draw_sample
+from fedmatch.method.links import compute_directions, compute_first_directions
+from fedmatch.method.parameters import METHOD
+from fedmatch.method.sampling import draw_sample
 from fedmatch.method.site.dataset import SiteDataset
+from fedmatch.method.site.pls import compute_whitening
+from fedmatch.method.site.structure import get_structure
 from fedmatch.method.wire import encode_values
-from fedmatch.numerics.vectors import divide_safely, transform_rows
+from fedmatch.numerics.elementary import compute_exponential, compute_logarithm, compute_power
+from fedmatch.numerics.vectors import (
+    average_columns,
+    compute_deviations,
+    divide_safely,
+    normalize_rows,
+    transform_rows,
+)
 from fedmatch.protocol.spec import Side, Spec
 
-EMBEDDING_OWN_WEIGHT = 0.65
-"""The weight of a meta-cell itself when its embedding is smoothed on the graph."""
-_OWN_WEIGHT = 0.5
-_REGRESSION_WEIGHT = 0.4
-_REGRESSION_RIDGE = 0.1
 _FRAME_FACTOR = 4
 _LINKS_PER_CHUNK = 32
 _OUTLIER_COUNT = 2
 _METACELLS_PER_OUTLIER = 1000
 _MASS_SCALE = 64
 _GOLDEN_RATIO = 0.6180339887498949
+_MIN_NOISE_SHARE = 0.02
+_POWER_OFFSET = 0.05
+_NOMINAL_DEVIATION = 0.2
+_PROTEIN_COFACTOR, _RNA_COFACTOR = 0.6, 0.3
+"""Relative to the median link: the level at which a marker's logarithm sets in, and a gene counts as expressed."""
 
 
 class Frame:
-    """The first `4 * sample_size` slots. Row `i` of each attribute belongs to slot `i`; float16 halves their memory."""
+    """The first `4 * sample_size` slots. Row `i` of `components` and of `links` belongs to slot `i`.
+
+    A calibrated link is 0 in the population with the least of it. In the one with the most it is near 1, or less if
+    that range is small against the noise of single cells. Means would depend on the sizes of the populations.
+    """
 
     def __init__(self, dataset: SiteDataset, side: Side, spec: Spec, slot_order: Array) -> None:
+        self._dataset, self._structure = dataset, get_structure(dataset)
         self._sample_size = spec.parameters.sample_size or len(slot_order)
-        metacells = slot_order[: _FRAME_FACTOR * self._sample_size]
-        graph = Graph(dataset.metacell_components, dataset.neighbors, metacells)
-        self.components = graph.smooth_rows(dataset.metacell_components, EMBEDDING_OWN_WEIGHT).astype(np.float16)
-        self._weights = compute_sampling_weights(graph.smooth_rows(dataset.metacell_components, _OWN_WEIGHT))
+        self._metacells = metacells = slot_order[: _FRAME_FACTOR * self._sample_size]
+        self._masses = self._structure.masses[metacells]
+        components = dataset.metacell_components
+        self.components = self._structure.graph.smooth_rows(components, METHOD.own_weight, metacells).astype(np.float16)
 
-        centered = dataset.metacell_components[metacells]
-        centered -= centered.mean(axis=0, dtype=np.float64)
-        basis = transform_rows(centered, compute_whitening(centered, _REGRESSION_RIDGE))
+        centered = components[metacells] - average_columns(components[metacells])
+        basis = transform_rows(centered, compute_whitening(centered, METHOD.regression_ridge))
         feature_indices = {name: index for index, name in enumerate(dataset.linkable_features)}
         features = [[feature_indices[name] for name in link.get_features(side)] for link in spec.links]
         chunks = (features[start : start + _LINKS_PER_CHUNK] for start in range(0, len(features), _LINKS_PER_CHUNK))
-        self.links = np.hstack([_denoise_links(dataset, chunk, graph, metacells, basis) for chunk in chunks])
-        """Each linked feature after denoising, in units of its standard deviation before."""
+        links, self.population_links, means = map(
+            np.hstack, zip(*(self._calibrate_links(chunk, basis) for chunk in chunks), strict=True)
+        )
+        self.links = links.astype(np.float16)
+        levels = self._compute_levels(means, [indices[0] for indices in features])
+        self.signatures = normalize_rows(
+            compute_directions(levels, 1, 1e-6) + compute_first_directions(self.population_links)
+        )
+        """Each population's links relative to the other populations, plus its links relative to each other."""
 
     def draw_slots(self, round_index: int) -> tuple[Array, Array]:
         """Return the ascending slots of a round's sample and their uint16 masses."""
-        if len(self._weights) <= self._sample_size:
-            return np.arange(len(self._weights)), np.maximum(encode_values(self._weights, _MASS_SCALE, np.uint16), 1)
-        rows = draw_sample(self._weights, self._sample_size, (0.5 + round_index * _GOLDEN_RATIO) % 1)
+        if len(self._masses) <= self._sample_size:
+            return np.arange(len(self._masses)), np.maximum(encode_values(self._masses, _MASS_SCALE, np.uint16), 1)
+        rows = draw_sample(self._masses, self._sample_size, (0.5 + round_index * _GOLDEN_RATIO) % 1)
         slots, counts = np.unique(rows, return_counts=True)
         return slots, encode_values(counts, 1, np.uint16)
 
+    def standardize_links(self, links: Array, paired_slots: Array) -> Array:
+        """Centre and scale `links` on the pairs, whose composition is the same at both sites."""
+        reference = self.links[paired_slots].astype(np.float32)
+        deviations = np.sqrt(np.square(compute_deviations(reference)) + METHOD.deviation_floor * METHOD.deviation_floor)
+        factors = compute_power(_NOMINAL_DEVIATION / deviations, METHOD.deviation_exponent)
+        return (links - average_columns(reference)) * factors
 
-def _denoise_links(
-    dataset: SiteDataset, features: list[list[int]], graph: Graph, metacells: Array, basis: Array
-) -> Array:
-    """Mix two estimates of each link's signal: its mean on the graph, and its ridge regression on the components."""
-    values = np.array([dataset.linkable_values[indices].sum(axis=0) for indices in features], np.float32)
-    values = values[:, : dataset.shared_metacell_count]
-    # A few extreme meta-cells, such as antibody aggregates, would otherwise determine the scale.
-    outlier_count = min(_OUTLIER_COUNT + values.shape[1] // _METACELLS_PER_OUTLIER, values.shape[1] // 4)
-    limits = np.partition(values, [outlier_count, -1 - outlier_count], axis=1)[:, [outlier_count, -1 - outlier_count]]
-    np.clip(values, limits[:, :1], limits[:, 1:], out=values)
-    values -= values.mean(axis=1, keepdims=True, dtype=np.float64)
-    values = np.ascontiguousarray(divide_safely(values, values.std(axis=1, keepdims=True)).T)
-    regression = transform_rows(basis, transform_rows(basis.T, values[metacells]))
-    denoised = (1 - _REGRESSION_WEIGHT) * graph.smooth_rows(values, _OWN_WEIGHT) + _REGRESSION_WEIGHT * regression
-    return denoised.astype(np.float16)
+    def _read_links(self, features: list[list[int]]) -> tuple[Array, Array]:
+        """Return each meta-cell's sum of the `features` of each link, and the variance of that sum over the cells."""
+        dataset = self._dataset
+        values = np.zeros((len(features), len(dataset.neighbors)), np.float32)
+        variances = np.zeros(len(features), np.float32)
+        for link, indices in enumerate(features):
+            for row, deviation in zip(
+                dataset.linkable_values[indices], dataset.linkable_deviations[indices], strict=True
+            ):
+                values[link] += row
+                variances[link] += deviation * deviation
+        # A few extreme meta-cells, such as antibody aggregates, would otherwise determine the range.
+        shared = values[:, : dataset.shared_metacell_count]
+        count = min(_OUTLIER_COUNT + shared.shape[1] // _METACELLS_PER_OUTLIER, shared.shape[1] // 4)
+        limits = np.partition(shared, [count, -1 - count], axis=1)[:, [count, -1 - count]]
+        return np.ascontiguousarray(np.clip(values, limits[:, :1], limits[:, 1:], out=values).T), variances
+
+    def _calibrate_links(self, features: list[list[int]], basis: Array) -> tuple[Array, Array, Array]:
+        """Return the calibrated links of the frame and of the populations, and the populations' plain means."""
+        structure, (values, variances) = self._structure, self._read_links(features)
+        means = structure.average_populations(values)
+        shared = means[: structure.shared_population_count]
+        center = transform_rows(structure.shares[None], shared)
+        explained = transform_rows(structure.shares[None], np.square(shared - center))[0]
+        noise_factor = METHOD.protein_noise_factor if self._dataset.side == "protein" else METHOD.rna_noise_factor
+        noise = np.maximum(variances - explained, _MIN_NOISE_SHARE * variances) * (noise_factor * noise_factor)
+        backgrounds = shared.min(axis=0)
+        ranges = shared.max(axis=0) - backgrounds
+        reliabilities = divide_safely(ranges * ranges, ranges * ranges + noise)
+
+        def calibrate_rows(rows: Array) -> Array:
+            positions = np.maximum(divide_safely(rows - backgrounds, ranges), 0) + _POWER_OFFSET
+            origin = compute_power(np.array(_POWER_OFFSET), METHOD.link_exponent)
+            return (compute_power(positions, METHOD.link_exponent) - origin) * reliabilities
+
+        regression = center + transform_rows(basis, transform_rows(basis.T, values[self._metacells] - center))
+        smoothed = structure.graph.smooth_rows(values, METHOD.own_weight, self._metacells)
+        return (
+            calibrate_rows(smoothed + METHOD.regression_weight * (regression - smoothed)),
+            calibrate_rows(means),
+            means,
+        )
+
+    def _compute_levels(self, means: Array, features: list[int]) -> Array:
+        """Return each population's expression on a scale that all links share.
+
+        Unlike calibrated links, these show a marker that every population of a site has, or that none has.
+        """
+        shared = slice(self._structure.shared_population_count)
+        if self._dataset.side == "rna":
+            levels = means - np.minimum(means[shared].min(axis=0), 0)
+            maxima = levels[shared].max(axis=0)
+            return np.sqrt(np.maximum(divide_safely(levels, maxima + _RNA_COFACTOR * np.median(maxima)), 0))
+        # This inverts the normalisation. Every marker is linkable, so its index is also that of its feature.
+        baselines, factors = self._dataset.feature_baselines[features], self._dataset.feature_factors[features]
+        levels = baselines + divide_safely(compute_exponential(means) - 1, factors)
+        levels = divide_safely(levels, _PROTEIN_COFACTOR * np.median(average_columns(np.abs(levels[shared]))))
+        return np.sign(levels) * compute_logarithm(np.abs(levels) + np.sqrt(levels * levels + 1))

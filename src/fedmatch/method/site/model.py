@@ -8,32 +8,38 @@ import numpy as np
 
 from fedmatch.arrays import Array, Arrays
 from fedmatch.errors import InputError
-from fedmatch.method.graph import Graph
-from fedmatch.method.pls import SCORE_TYPE, Block, align_scores
-from fedmatch.method.sampling import draw_sample
-from fedmatch.method.site.cells import UNMATCHED, match_cells
+from fedmatch.method.parameters import METHOD
+from fedmatch.method.populations import (
+    Populations,
+    compare_links,
+    decode_populations,
+    encode_populations,
+    find_selected_partners,
+    measure_similarity,
+)
+from fedmatch.method.schema import FINAL_ROUND_INDEX
+from fedmatch.method.site.cells import choose_pairs
+from fedmatch.method.site.compactness import compute_compactness
+from fedmatch.method.site.confidence import UNMATCHED, judge_choices
 from fedmatch.method.site.dataset import Selection, SiteDataset
-from fedmatch.method.site.embedding import METACELL_WEIGHT, compute_compactness
-from fedmatch.method.site.frame import EMBEDDING_OWN_WEIGHT, Frame
+from fedmatch.method.site.frame import Frame
+from fedmatch.method.site.pls import SCORE_TYPE, Block, align_scores
 from fedmatch.method.site.slots import compute_slot_order
+from fedmatch.method.site.structure import get_structure
+from fedmatch.method.site.votes import Voter
 from fedmatch.method.wire import (
-    COMPONENT_COUNT,
-    CORRELATION_SCALE,
-    FINAL_ROUND_INDEX,
+    FRACTION_SCALE,
     LINK_SCALE,
-    SUPPORT_SCALE,
     UNIT_SCALE,
+    decode_values,
     encode_values,
     get_array,
     get_indices,
 )
-from fedmatch.numerics.embedding import Embedding, embed_cells
-from fedmatch.numerics.vectors import divide_safely, normalize_rows, standardize_columns, transform_rows
+from fedmatch.numerics.elementary import compute_power
+from fedmatch.numerics.embedding import DIMENSION_COUNT, Embedding
+from fedmatch.numerics.vectors import divide_safely, normalize_rows, transform_rows
 from fedmatch.protocol.spec import Side, Spec
-
-_INTERPOLATION_STEP_COUNT = 6
-_WEIGHT_POLE = 1.01
-"""A component of correlation r has the weight sqrt(r / (_WEIGHT_POLE - r)), a bounded signal-to-noise ratio."""
 
 
 class Message(NamedTuple):
@@ -42,6 +48,8 @@ class Message(NamedTuple):
 
 
 Steps = Generator[Message, Arrays, Arrays]
+_FAILED_STATE: Arrays = {"slots": np.zeros(0, np.int32)}
+"""After an empty assignment, by which the lead reports that the run has failed its verdict."""
 
 
 def finish_round(steps: Steps, assignment: Arrays) -> Arrays:
@@ -55,15 +63,7 @@ def finish_round(steps: Steps, assignment: Arrays) -> Arrays:
 
 def _read_partner_scores(received: Arrays, partner_pivots: Array) -> Array:
     """Return the partner's scores in pair order."""
-    return get_array(received, "scores", SCORE_TYPE, int(partner_pivots.max()) + 1, COMPONENT_COUNT)[partner_pivots]
-
-
-def _describe_embedding(model: Arrays) -> Arrays:
-    return {
-        "embedding_mean": model["mean"],
-        "embedding_loadings": model["loadings"] * model["weights"],
-        "embedding_metacell_weight": np.array([METACELL_WEIGHT], np.float32),
-    }
+    return get_array(received, "scores", SCORE_TYPE, int(partner_pivots.max()) + 1, DIMENSION_COUNT)[partner_pivots]
 
 
 class SiteModel:
@@ -91,35 +91,34 @@ class SiteModel:
     def run_round(self, round_index: int, state: Arrays) -> Steps:
         """Yield the messages of one round and return the next state.
 
-        The caller sends the partner's arrays after each step, and this site's half after the summary.
+        The caller sends the partner's arrays after each step, and this site's part of the assignment after the summary.
         """
         if round_index < FINAL_ROUND_INDEX:
             model = (yield from self._refine_model(state)) if round_index else {}
             return model | (yield from self._match_sample(round_index, state, model))
-        self._frame = None
         model = yield from self._refine_model(state)
         return model | (yield from self._match_all(state, model))
 
     def get_pair_metacells(self, final_state: Arrays) -> Array:
         return self._slot_order[final_state["slots"]].astype(np.int32)
 
-    def match_cells(self, final_state: Arrays) -> Arrays:
-        """Return each cell's pair (-1 if unmatched), status and score, in the dataset's stored cell order."""
-        embedding = self._get_embedding(final_state)
-        cells = match_cells(self._dataset, embedding, self.get_pair_metacells(final_state), final_state)
+    def compute_result(self, final_state: Arrays) -> Arrays:
+        """Return what the site stores of a succeeded run; `fedmatch.results.stored` describes the arrays."""
+        populations, pair_metacells = get_structure(self._dataset).populations, self.get_pair_metacells(final_state)
+        embedding, partner = self._get_embedding(final_state), decode_populations(final_state, len(self._spec.links))
+        voter = Voter(self._embed_metacells(embedding), populations, partner, final_state["link_similarities"])
+        choices = choose_pairs(self._dataset, embedding, voter, pair_metacells, final_state)
+        cells = judge_choices(self._dataset, choices, populations, pair_metacells, final_state)
         if self._selection is not None:
             is_excluded = ~self._selection.cells
             cells["pair"][is_excluded], cells["status"][is_excluded], cells["score"][is_excluded] = -1, UNMATCHED, 0
-        return cells
-
-    def compute_result(self, final_state: Arrays) -> Arrays:
-        """Return what the site stores of a succeeded run; `fedmatch.results.stored` describes the arrays."""
-        pair_metacells = {"pair_metacells": self.get_pair_metacells(final_state)}
-        return self.match_cells(final_state) | pair_metacells | _describe_embedding(final_state)
-
-    def embed_cells(self, final_state: Arrays) -> Array:
-        """Return each cell's coordinates in the joint embedding, in the stored order."""
-        return embed_cells(self._dataset, _describe_embedding(final_state), None, self._executor)
+        return cells | {
+            "pair_metacells": pair_metacells,
+            "metacell_population": populations,
+            "embedding_mean": final_state["mean"],
+            "embedding_loadings": final_state["loadings"] * final_state["weights"],
+            "embedding_metacell_weight": np.array([METHOD.metacell_weight], np.float32),
+        }
 
     def _get_frame(self) -> Frame:
         frame = self._frame = self._frame or Frame(self._dataset, self._side, self._spec, self._slot_order)
@@ -128,11 +127,15 @@ class SiteModel:
     def _get_embedding(self, model: Arrays) -> Embedding:
         return Embedding(self._dataset, model["mean"], model["loadings"] * model["weights"], self._executor)
 
+    def _embed_metacells(self, embedding: Embedding) -> Array:
+        vectors = embedding.embed_components(self._dataset.metacell_components)
+        return normalize_rows(get_structure(self._dataset).graph.smooth_rows(vectors, METHOD.own_weight))
+
     def _refine_model(self, state: Arrays) -> Steps:
         """Run one PLS pass on the pairs of `state`; both sites update their loadings at the same time."""
         components = self._dataset.metacell_components
         block = Block(components[self._slot_order[state["pivot_slots"]]], state["pair_pivots"])
-        loadings = state.get("loadings", np.eye(components.shape[1], COMPONENT_COUNT))
+        loadings = state.get("loadings", np.eye(components.shape[1], DIMENSION_COUNT))
         received = yield Message({"scores": block.encode_scores(loadings)}, False)
         loadings = block.fit_loadings(_read_partner_scores(received, state["partner_pivots"]))
         scores = block.encode_scores(loadings)
@@ -145,90 +148,104 @@ class SiteModel:
         else:
             _, rotation, correlations = align_scores(partner_scores, own_scores)
         loadings = transform_rows(loadings, rotation)
-        weights = divide_safely(
-            np.sqrt(correlations / (_WEIGHT_POLE - correlations)), block.compute_deviations(loadings)
-        )
+        weights = compute_power(correlations / (METHOD.weight_pole - correlations), METHOD.weight_exponent)
         return {
             "mean": block.mean,
             "loadings": loadings,
-            "weights": weights.astype(np.float32),
-            "correlations": encode_values(correlations, CORRELATION_SCALE, np.int16),
+            "weights": divide_safely(weights, block.compute_deviations(loadings)),
+            "correlations": encode_values(correlations, FRACTION_SCALE, np.int16),
         }
 
     def _summarize_sample(self, round_index: int, state: Arrays, model: Arrays) -> tuple[Arrays, Array]:
         """Return the summary of an early round, and the slot of each of its rows."""
-        frame = self._get_frame()
+        frame, structure = self._get_frame(), get_structure(self._dataset)
         slots, masses = frame.draw_slots(round_index)
-        summary = {"masses": masses}
+        links = frame.links[slots].astype(np.float32)
         if round_index == 0:
-            reference = frame.links[slots[draw_sample(masses, 2 * len(slots), 0.5)]]
-            summary["link_reliabilities"] = encode_values(
-                reference.std(axis=0, dtype=float), CORRELATION_SCALE, np.int16
-            )
+            population_links = frame.population_links[: structure.shared_population_count]
+            summary = {
+                "population_shares": encode_values(structure.shares, FRACTION_SCALE, np.int16),
+                "population_links": encode_values(population_links, LINK_SCALE, np.int8),
+                "population_geometry": encode_values(structure.geometry, UNIT_SCALE, np.int8),
+            }
         else:
-            # The pairs have the same composition at both sites, so their moments are comparable.
-            reference = frame.links[state["pivot_slots"][state["pair_pivots"]]]
-            embedding = self._get_embedding(model).embed_components(frame.components[slots])
-            summary["vectors"] = encode_values(normalize_rows(embedding), UNIT_SCALE, np.int8)
-            summary |= {"correlations": model["correlations"], "link_agreement": state["link_agreement"]}
-        summary["links"] = encode_values(standardize_columns(frame.links[slots], reference), LINK_SCALE, np.int8)
-        return summary, slots
+            links = frame.standardize_links(links, state["pivot_slots"][state["pair_pivots"]])
+            vectors = normalize_rows(self._get_embedding(model).embed_components(frame.components[slots]))
+            summary = {
+                "vectors": encode_values(vectors, UNIT_SCALE, np.int8),
+                "correlations": model["correlations"],
+                "link_agreement": state["link_agreement"],
+            }
+        return summary | {"masses": masses, "links": encode_values(links, LINK_SCALE, np.int8)}, slots
 
     def _match_sample(self, round_index: int, state: Arrays, model: Arrays) -> Steps:
         summary, slots = self._summarize_sample(round_index, state, model)
-        half = yield Message(summary, True)
-        if not half:  # The run has failed its verdict.
-            return {"slots": np.zeros(0, np.int32)}
-        pair_rows = get_indices(half, "pair_rows", len(slots))
+        assignment = yield Message(summary, True)
+        if not assignment:
+            return _FAILED_STATE
+        pair_rows = get_indices(assignment, "pair_rows", len(slots))
         if len(pair_rows) == 0:
             raise InputError("the received array 'pair_rows' is empty")
         pivot_slots, pair_pivots = np.unique(slots[pair_rows], return_inverse=True)
-        next_state = {
+        return {
             "pivot_slots": pivot_slots.astype(np.int32),
             "pair_pivots": pair_pivots.astype(np.int32),
-            "partner_pivots": get_indices(half, "partner_pivots", len(pair_pivots), len(pair_pivots)),
-            "link_agreement": get_array(half, "link_agreement", np.int16, len(self._spec.links)),
-        }
-        if round_index == FINAL_ROUND_INDEX - 1:
-            support = get_array(half, "support", np.int16, None)[: len(slots)]
-            next_state |= {"support": support, "support_slots": slots[: len(support)].astype(np.int32)}
-            next_state["min_support"] = get_array(half, "min_support", np.int16, 1)
-        return next_state
-
-    def _match_all(self, state: Arrays, model: Arrays) -> Steps:
-        summary, support = self._summarize_all(state, model)
-        half = yield Message(summary, True)
-        slots = get_indices(half, "slots", len(self._slot_order))
-        if np.bincount(slots, minlength=1).max() > 1:
-            raise InputError("the received array 'slots' repeats a slot")
-        return {
-            "slots": slots,
-            "pivot_count": get_indices(half, "pivot_count", len(slots) + 1, 1),
-            "partner_vectors": get_array(half, "partner_vectors", np.int8, len(slots), COMPONENT_COUNT),
-            "partner_compactness": get_array(half, "partner_compactness", np.int8, len(slots)),
-            "support": support,
+            "partner_pivots": get_indices(assignment, "partner_pivots", len(pair_pivots), len(pair_pivots)),
+            "link_agreement": get_array(assignment, "link_agreement", np.int16, len(self._spec.links)),
         }
 
-    def _summarize_all(self, state: Arrays, model: Arrays) -> tuple[Arrays, Array]:
-        """Return the final summary, and each meta-cell's support, which is 0 if the partner lacks its population."""
-        dataset, embedding = self._dataset, self._get_embedding(model)
-        # First, because it may wait for the passes of other runs.
-        compactness = compute_compactness(embedding, len(dataset.neighbors))
-        graph = Graph(dataset.metacell_components, dataset.neighbors, np.arange(len(dataset.neighbors)))
-        sampled_metacells = self._slot_order[state["support_slots"]]
-        support = graph.interpolate_values(
-            sampled_metacells, state["support"] / SUPPORT_SCALE, 1.0, _INTERPOLATION_STEP_COUNT
-        )
-        support[support < state["min_support"][0] / SUPPORT_SCALE] = 0
-        support[dataset.shared_metacell_count :] = 1
-        vectors = graph.smooth_rows(embedding.embed_components(self._dataset.metacell_components), EMBEDDING_OWN_WEIGHT)
-        vectors[support == 0] = 0
+    def _summarize_all(self, state: Arrays, model: Arrays) -> tuple[Arrays, Populations]:
+        """Return the final summary, and all populations, of which it holds the shared ones."""
+        frame, structure, embedding = self._get_frame(), get_structure(self._dataset), self._get_embedding(model)
+        self._frame = None
+        links = frame.standardize_links(frame.population_links, state["pivot_slots"][state["pair_pivots"]])
+        signatures = frame.signatures
+        del frame  # The pass over the cells may wait for those of other runs.
+        compactness = compute_compactness(embedding, len(structure.populations))
+        vectors = self._embed_metacells(embedding)
+        is_selected = np.ones((len(vectors), 1), bool)
         if self._selection is not None:
-            vectors[~self._selection.metacells] = 0
+            is_selected[: len(self._selection.metacells), 0] = self._selection.metacells
+        populations = Populations(
+            shares=(np.bincount(structure.populations) / len(self._slot_order)).astype(np.float32),
+            links=links,
+            signatures=signatures,
+            vectors=normalize_rows(structure.average_populations(vectors)),
+            selection=structure.average_populations(is_selected)[:, 0],
+        )
         summary = {
-            "vectors": encode_values(normalize_rows(vectors), UNIT_SCALE, np.int8)[self._slot_order],
+            "vectors": encode_values(vectors * is_selected, UNIT_SCALE, np.int8)[self._slot_order],
             "compactness": encode_values(compactness, UNIT_SCALE, np.int8)[self._slot_order],
+            "populations": structure.populations[self._slot_order].astype(np.int8),
             "correlations": model["correlations"],
             "link_agreement": state["link_agreement"],
         }
-        return summary, support.astype(np.float16)
+        shared = populations.select_rows(slice(structure.shared_population_count))
+        return summary | encode_populations(shared), populations
+
+    def _match_all(self, state: Arrays, model: Arrays) -> Steps:
+        summary, populations = self._summarize_all(state, model)
+        assignment = yield Message(summary, True)
+        if not assignment:
+            return _FAILED_STATE
+        slots = get_indices(assignment, "slots", len(self._slot_order))
+        if len(slots) == 0 or np.bincount(slots).max() > 1:
+            raise InputError("the received array 'slots' is empty or repeats a slot")
+        partner = decode_populations(assignment, len(self._spec.links))
+        agreement = decode_values(state["link_agreement"], FRACTION_SCALE)
+        shared_support = get_array(assignment, "support", np.int16, len(summary["population_shares"]))
+        # The lead knows no local population, so the site judges those by their similarity alone.
+        support = np.minimum(measure_similarity(populations, partner, agreement), 1)
+        support *= (support >= METHOD.min_support) & find_selected_partners(populations, partner, agreement)
+        support[: len(shared_support)] = decode_values(shared_support, FRACTION_SCALE)
+        return encode_populations(partner) | {
+            "slots": slots,
+            "pivot_count": get_indices(assignment, "pivot_count", len(slots) + 1, 1),
+            "partner_vectors": get_array(assignment, "partner_vectors", np.int8, len(slots), DIMENSION_COUNT),
+            "partner_compactness": get_array(assignment, "partner_compactness", np.int8, len(slots)),
+            "partner_populations": get_indices(
+                assignment, "partner_populations", len(partner.shares), len(slots), np.int8
+            ),
+            "support": support,
+            "link_similarities": compare_links(populations, partner, agreement),
+        }

@@ -3,16 +3,21 @@
 import hashlib
 import hmac
 
+import msgspec
 import numpy as np
 
 from fedmatch.arrays import Array
 from fedmatch.method.site.dataset import SiteDataset
 from fedmatch.protocol.spec import Spec
-from fedmatch.protocol.versions import compute_spec_digest
 
 
 def compute_slot_order(dataset: SiteDataset, spec: Spec) -> Array:
-    """Return the shared meta-cell at each slot: an order that depends on `spec` and only the site can compute."""
-    key = hmac.digest(dataset.secret, b"slot order " + compute_spec_digest(spec).encode(), "sha256")
+    """Return the shared meta-cell at each slot: an order that only the site can compute.
+
+    The datasets' digests are not in the key, because they cover row order and cell names, which must change no result.
+    """
+    key = hmac.digest(
+        dataset.secret, b"slot order " + msgspec.msgpack.encode([spec.parameters.seed, spec.links]), "sha256"
+    )
     sort_keys = np.frombuffer(hashlib.shake_256(key).digest(8 * dataset.shared_metacell_count), "<u8")
     return np.argsort(sort_keys, kind="stable").astype(np.int32)

@@ -12,7 +12,7 @@ from typing import Any, TypeVar
 from msgspec.structs import replace
 
 from fedmatch.errors import InputError
-from fedmatch.method.self_test import check_site_kernels
+from fedmatch.method.self_test import check_kernels
 from fedmatch.pki.signatures import read_identity
 from fedmatch.protocol import messages
 from fedmatch.protocol.records import RunRecord
@@ -101,7 +101,7 @@ class _Site:
     async def serve(self) -> None:
         ErasureWorker(self._layout, self._host).start_thread()
         self._host.registry.start_threads(lambda: self._call_on_loop(self._are_files_changed.set))
-        check_site_kernels()
+        check_kernels()
         try:
             self._audit_log.restore_segments()
         except OSError as error:

@@ -89,7 +89,7 @@ def simulate_run(
         registry.read_policy().get_rules(dataset_name).select_linkable_features(info.side, info.linkable_features)
     )
     links = _create_links(info.side, features)
-    spec = Spec(info.digest, info.digest, links[:MAX_LINK_COUNT], Parameters())
+    spec = Spec(info.digest, info.digest, links[:MAX_LINK_COUNT], Parameters(accept_inconclusive=True))
     sites = (site, partner) if info.side == "protein" else (partner, site)
     record = RunRecord(_wrap_statement(RunRequest("dry run", researcher, *sites, spec)), submitted_at=0.0)
     requests = [create_release_request(record.run_id, _VERSION, info.side, kind, names) for kind, names in releases]

@@ -1,4 +1,4 @@
-"""Measures of a site's meta-cells in the joint embedding."""
+"""The compactness of a site's meta-cells in the joint embedding."""
 
 import numpy as np
 
@@ -6,9 +6,6 @@ from fedmatch.arrays import Array
 from fedmatch.numerics.embedding import DIMENSION_COUNT, Chunk, Embedding
 from fedmatch.numerics.kernels import compile_borrowing
 from fedmatch.numerics.vectors import compute_norms
-
-METACELL_WEIGHT = 0.5
-"""The weight of its meta-cell's scores in a cell's coordinates."""
 
 
 @compile_borrowing

@@ -10,9 +10,9 @@ _FULL_WEIGHT_COUNT = 3
 
 
 @compile_kernel
-def _weigh_edges(components: Array, metacells: Array, neighbors: Array, weights: Array) -> None:
-    for row in range(len(metacells)):
-        origin = components[metacells[row]]
+def _weigh_edges(components: Array, neighbors: Array, weights: Array) -> None:
+    for row in range(len(neighbors)):
+        origin = components[row]
         for edge in range(neighbors.shape[1]):
             neighbor, square_sum = components[neighbors[row, edge]], np.float32(0)
             for component in range(len(origin)):
@@ -40,30 +40,21 @@ def _add_neighbors(values: Array, neighbors: Array, weights: Array, sums: Array)
 
 
 class Graph:
-    """The edges that leave `metacells`.
+    """The weighted edges from each meta-cell to its `neighbors`.
 
     Beyond the nearest three, an edge's weight falls with the sixth power of its length. A population of fewer
     meta-cells than there are neighbours is therefore not averaged with the populations around it.
     """
 
-    def __init__(self, components: Array, neighbors: Array, metacells: Array) -> None:
-        self._metacells = np.array(metacells, np.int32)
-        self.neighbors = neighbors[metacells].astype(np.uint32)
-        self._weights = np.zeros(self.neighbors.shape, np.float32)
-        _weigh_edges(freeze_array(components, np.float32), self._metacells, self.neighbors, self._weights)
+    def __init__(self, components: Array, neighbors: Array) -> None:
+        self._neighbors = neighbors.astype(np.uint32)
+        self._weights = np.zeros(neighbors.shape, np.float32)
+        _weigh_edges(freeze_array(components, np.float32), self._neighbors, self._weights)
 
-    def smooth_rows(self, values: Array, own_weight: float) -> Array:
+    def smooth_rows(self, values: Array, own_weight: float, metacells: Array | slice = slice(None)) -> Array:
         """Return, for each of `metacells`, its row of `values` mixed with the weighted mean of its neighbours' rows."""
         values = freeze_array(values, np.float32)
-        smoothed = values[self._metacells]
-        smoothed *= own_weight
-        _add_neighbors(values, self.neighbors, self._weights * (1 - own_weight), smoothed)
+        smoothed = values[metacells] * np.float32(own_weight)
+        weights = self._weights[metacells] * np.float32(1 - own_weight)
+        _add_neighbors(values, self._neighbors[metacells], weights, smoothed)
         return smoothed
-
-    def interpolate_values(self, metacells: Array, values: Array, default: float, step_count: int) -> Array:
-        """Spread the `values` of some `metacells` over a graph that has every meta-cell, in order."""
-        weighted_values = np.zeros((len(self.neighbors), 2), np.float32)
-        for _ in range(step_count):
-            weighted_values = self.smooth_rows(weighted_values, 0.25)
-            weighted_values[metacells, 0], weighted_values[metacells, 1] = values, 1
-        return (weighted_values[:, 0] + 1e-6 * default) / (weighted_values[:, 1] + 1e-6)

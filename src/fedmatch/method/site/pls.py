@@ -3,28 +3,50 @@
 import numpy as np
 
 from fedmatch.arrays import Array
+from fedmatch.method.parameters import METHOD
 from fedmatch.method.wire import encode_values
-from fedmatch.numerics.linear_algebra import decompose_symmetric
-from fedmatch.numerics.vectors import correlate_columns, divide_safely, transform_rows
+from fedmatch.numerics.blas import limit_blas_threads
+from fedmatch.numerics.kernels import compile_kernel
+from fedmatch.numerics.linear_algebra import decompose_symmetric, sum_rows
+from fedmatch.numerics.vectors import (
+    average_columns,
+    compute_deviations,
+    compute_mean,
+    correlate_columns,
+    divide_safely,
+    transform_rows,
+)
 
-RIDGE = 0.08
 SCORE_TYPE = np.int16
 
 
 def compute_whitening(centered: Array, ridge: float) -> Array:
     """Return the matrix that whitens `centered.T @ centered` after adding `ridge` times its mean eigenvalue."""
     variances, axes = decompose_symmetric(transform_rows(centered.T, centered))
-    return divide_safely(axes, np.sqrt(np.maximum(variances, 0) + ridge * variances.mean()))
+    return divide_safely(axes, np.sqrt(np.maximum(variances, 0) + ridge * compute_mean(variances)))
+
+
+@compile_kernel
+def _orthonormalize_rows(basis: Array, tolerance: float) -> None:
+    for index in range(len(basis)):
+        vector, square_sum = basis[index], 0.0
+        for value in vector:
+            square_sum += value * value
+        factor = 1 / np.sqrt(square_sum) if np.sqrt(square_sum) > tolerance else 0.0
+        for column in range(len(vector)):
+            vector[column] *= factor
+        for other in basis[index + 1 :]:
+            dot = 0.0
+            for column in range(len(vector)):
+                dot += other[column] * vector[column]
+            for column in range(len(vector)):
+                other[column] -= dot * vector[column]
 
 
 def orthonormalize_columns(matrix: Array) -> Array:
     """Return the Gram-Schmidt basis of the columns; a linearly dependent column becomes zero."""
     basis = np.array(matrix.T, np.float64, order="C")
-    tolerance = 1e-5 * np.sqrt((basis * basis).sum(axis=1).max())
-    for index, vector in enumerate(basis):
-        norm = np.sqrt((vector * vector).sum())
-        vector *= 1 / norm if norm > tolerance else 0.0
-        basis[index + 1 :] -= (basis[index + 1 :] * vector).sum(axis=1, keepdims=True) * vector
+    _orthonormalize_rows(basis, 1e-5 * float(np.sqrt(sum_rows(basis * basis).max())))
     return basis.T
 
 
@@ -32,10 +54,10 @@ class Block:
     """The `features` of a site's pivots. `pair_pivots[pair]` is the pivot of each pair; a pivot may be in several."""
 
     def __init__(self, features: Array, pair_pivots: Array) -> None:
-        self.mean = features[pair_pivots].mean(axis=0, dtype=np.float64).astype(np.float32)
+        self.mean = average_columns(features[pair_pivots])
         self._centered = features - self.mean
         self._paired = self._centered[pair_pivots]
-        self._whitening = compute_whitening(self._paired, RIDGE)
+        self._whitening = compute_whitening(self._paired, METHOD.ridge)
 
     def fit_loadings(self, partner_scores: Array) -> Array:
         """Return the loadings, orthonormal after whitening, that covary most with `partner_scores` in pair order."""
@@ -44,7 +66,7 @@ class Block:
 
     def compute_deviations(self, loadings: Array) -> Array:
         """Return the standard deviation of each score over the pairs."""
-        return transform_rows(self._paired, loadings).std(axis=0, dtype=np.float64)
+        return compute_deviations(transform_rows(self._paired, loadings))
 
     def encode_scores(self, loadings: Array) -> Array:
         """Return the pivots' scores as integers, with one scale for the whole block."""
@@ -52,6 +74,7 @@ class Block:
         return encode_values(divide_safely(scores, np.abs(scores).max()), np.iinfo(SCORE_TYPE).max, SCORE_TYPE)
 
 
+@limit_blas_threads()
 def align_scores(protein_scores: Array, rna_scores: Array) -> tuple[Array, Array, Array]:
     """Return the rotations of two blocks in pair order that diagonalise their covariance, and the correlations."""
     covariance = protein_scores.T.astype(np.float64) @ rna_scores.astype(np.float64)  # Exact: below 2**30 a term.

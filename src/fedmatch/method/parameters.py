@@ -1,0 +1,107 @@
+"""Every tuned value of the method, with its reason. journal/method-tuning.md has the measurements."""
+
+from dataclasses import dataclass
+
+
+@dataclass(frozen=True)
+class MethodParameters:
+    """A change of any value changes results, and so needs a new `ALGORITHM_VERSION`."""
+
+    # Populations and samples
+    population_count: int = 64
+    """Finer than cell types, so that a population is rarely mixed; 40 lost rare types."""
+    min_population_size: int = 3
+    """The mean number of meta-cells in a population of a small dataset."""
+    mass_exponent: float = 0.74
+    """At 1 all populations would weigh the same. Less keeps similar compositions as evidence for a matching."""
+    own_weight: float = 0.9
+    """Of a meta-cell itself when it is smoothed on the graph. More smoothing merges subtypes."""
+    regression_weight: float = 0.48
+    """Of a link's regression on the components, which removes noise that the graph keeps."""
+    regression_ridge: float = 0.1
+    """Relative to the mean variance; it bounds the gain of components that are noise."""
+
+    # Links
+    protein_noise_factor: float = 1.6
+    rna_noise_factor: float = 0.72
+    """A link whose range over the populations is this many standard deviations of its cells has half the weight."""
+    link_exponent: float = 0.6
+    """Below 1, so that intermediate expression counts as present; the modalities saturate differently."""
+    centering: float = 0.92
+    """The share of a row's mean over the links that is removed. That mean is mostly cell size and background."""
+    first_norm_floor: float = 0.16
+    norm_floor: float = 0.03
+    """Keeps a row that expresses nothing from becoming a unit vector of noise."""
+    deviation_floor: float = 0.05
+    deviation_exponent: float = 0.8
+    """Links are divided by this power of their deviation over the pairs; 1 would amplify flat links."""
+    agreement_offset: float = 0.09
+    agreement_exponent: float = 1.35
+    """A link weighs `(agreement + offset) ** exponent`. The offset lets a link recover from a poor start."""
+    max_link_count: int = 128
+    """The best links that enter a vector; it bounds the solver's dimension."""
+
+    # Early assignments
+    first_link_share: float = 0.82
+    last_link_share: float = 0.41
+    """Of a dot product. Links stay in every round, because an embedding fitted to its own matchings drifts."""
+    capacity_penalty: float = 0.04
+    """The cost of using a row e times as often. At 0.2, a large population takes over a small neighbour."""
+    jitter: float = 0.32
+    """Keeps the next PLS from learning the chance agreement of single pairs."""
+    local_threshold_weight: float = 0.7
+    """Of a row's best similarity in its threshold, so that populations with weak links keep their pairs."""
+
+    # PLS
+    ridge: float = 0.08
+    """Relative to the mean variance; it bounds the gain of directions that few pivots determine."""
+    weight_pole: float = 1.02
+    weight_exponent: float = 0.66
+    """A component of correlation r weighs `(r / (pole - r)) ** exponent`, a bounded signal-to-noise ratio."""
+
+    # Cells
+    metacell_weight: float = 0.3
+    """Of its meta-cell's scores in a cell's coordinates; it averages out part of the cell's noise."""
+    compactness_exponent: float = 2.2
+    """A partner's similarity is scaled by this power of its compactness, so that cells avoid mixed meta-cells."""
+    vote_sharpness: float = 1.2
+    """Divided by the site's mean distance to the partner's populations: the noisier, the more abundance counts."""
+    vote_link_weight: float = 0.24
+    """Of the populations' link similarity in a vote; the embedding is arbitrary for populations without pivots."""
+    lineage_similarity: float = 0.62
+    lineage_width: float = 0.12
+    """Populations above this cosine share their votes. Between subtypes, abundance misleads under a shift."""
+    vote_weight: float = 0.26
+    vote_floor: float = 0.12
+    """A pair gains `weight * log(vote + floor)`. The floor lets a cell differ from the rest of its meta-cell."""
+    lineage_size_exponent: float = 0.4
+    """Of the number of populations that share a vote, by which it is divided; it protects rare lineages."""
+    link_weight: float = 0.16
+    """Of the populations' link similarity in a cell's choice."""
+    score_intercept: float = -3.8
+    score_similarity_slope: float = 3.0
+    score_neighbor_slope: float = 1.55
+    score_link_slope: float = 1.5
+    score_support_slope: float = 0.4
+    """The logistic regression that gives `match_score`; see journal/method-confidence.md."""
+
+    # Support and verdict
+    max_p_value: float = 0.0075
+    """Also the chance that unrelated links pass. It is below 1 in 100 by more than the error of its estimate."""
+    typical_similarity: float = 0.7
+    """Of the signatures of good partners. Support is relative to the geometric mean of this and the run's own level."""
+    signature_width: float = 0.25
+    """Populations with signatures this close share their evidence, so that a lineage is judged as a whole."""
+    abundance_weight: float = 0.23
+    """Support falls by this if a lineage is e times rarer at the partner: a few stray cells are no counterpart."""
+    max_subtype_deficit: float = 3.0
+    subtype_deficit_weight: float = 0.35
+    """Support falls by this for each deviation beyond the maximum by which one population is rarer at the partner."""
+    min_support: float = 0.1
+    """A population with less stays unmatched. Shared populations of the real datasets have more."""
+    doubtful_support: float = 0.29
+    max_doubtful_share: float = 0.25
+    """A run is inconclusive if more of a site's cells are matched with less support. Real datasets have under 0.1."""
+
+
+METHOD = MethodParameters()

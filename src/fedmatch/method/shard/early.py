@@ -1,0 +1,62 @@
+"""An early round at the lead: the assignment of two samples, and the agreement of each link over its pairs."""
+
+import math
+
+import numpy as np
+
+from fedmatch.arrays import Array, Arrays
+from fedmatch.assignment.tasks import ScanPool
+from fedmatch.method.links import compute_first_directions, compute_weighted_directions, select_links
+from fedmatch.method.parameters import METHOD
+from fedmatch.method.schema import FINAL_ROUND_INDEX
+from fedmatch.method.shard.coupling import Sample, couple_samples
+from fedmatch.method.shard.matching import Matching, Metrics, decode_both
+from fedmatch.method.wire import FRACTION_SCALE, LINK_SCALE, UNIT_SCALE, decode_values, encode_values
+from fedmatch.numerics.vectors import compute_mean, compute_row_dots, correlate_columns, normalize_rows
+from fedmatch.protocol.spec import Parameters
+
+
+def _compute_vectors(summaries: list[Arrays], links: list[Array], round_index: int) -> list[Array]:
+    """Return each side's vectors: the links and, after round 0, the joint embedding beside them."""
+    if round_index == 0:
+        selected = select_links(links[0].max(axis=0) * links[1].max(axis=0), METHOD.max_link_count)
+        return [compute_first_directions(values[:, selected]) for values in links]
+    agreement = decode_values(summaries[0]["link_agreement"], FRACTION_SCALE)
+    progress = round_index / FINAL_ROUND_INDEX
+    link_share = METHOD.first_link_share + (METHOD.last_link_share - METHOD.first_link_share) * progress
+    return [
+        np.hstack(
+            [
+                math.sqrt(1 - link_share) * normalize_rows(embedding),
+                math.sqrt(link_share) * compute_weighted_directions(values, agreement),
+            ]
+        )
+        for embedding, values in zip(decode_both(summaries, "vectors", UNIT_SCALE), links, strict=True)
+    ]
+
+
+def match_samples(summaries: list[Arrays], parameters: Parameters, round_index: int, pool: ScanPool | None) -> Matching:
+    links = decode_both(summaries, "links", LINK_SCALE)
+    vectors = _compute_vectors(summaries, links, round_index)
+    samples = [Sample(values, summary["masses"]) for values, summary in zip(vectors, summaries, strict=True)]
+    rows, mean_gap = couple_samples(samples, parameters, round_index, pool)
+    agreement = correlate_columns(links[0][rows[0]], links[1][rows[1]])
+    metrics: Metrics = {
+        "metacell_counts": [len(values) for values in links],
+        "certified_gap": [mean_gap],
+        "mean_correlation": [compute_mean(compute_row_dots(vectors[0][rows[0]], vectors[1][rows[1]]))],
+        "mean_link_agreement": [compute_mean(agreement)],
+        "link_agreement": agreement,
+    }
+    # A site's pivots are its distinct paired rows, in ascending order; its scores are sent in that order.
+    pair_pivots = [np.unique(side_rows, return_inverse=True)[1].astype(np.int32) for side_rows in rows]
+    pivot_count = min(int(pivots.max(initial=-1)) + 1 for pivots in pair_pivots)
+    assignments = [
+        {
+            "link_agreement": encode_values(agreement, FRACTION_SCALE, np.int16),
+            "pair_rows": rows[own].astype(np.int32),
+            "partner_pivots": pair_pivots[1 - own],
+        }
+        for own in range(2)
+    ]
+    return Matching(assignments, pivot_count, pivot_count, metrics)

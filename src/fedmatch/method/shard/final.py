@@ -1,0 +1,105 @@
+"""The final round at the lead: the support of each population, and a one-to-one assignment of all meta-cells."""
+
+import numpy as np
+
+from fedmatch.arrays import Array, Arrays
+from fedmatch.assignment.solver import UNIT, VECTOR_NORM, Assignment, find_best_dots, solve_assignment
+from fedmatch.assignment.tasks import ScanPool
+from fedmatch.errors import InputError
+from fedmatch.method.parameters import METHOD
+from fedmatch.method.populations import (
+    Populations,
+    choose_partners,
+    decode_populations,
+    encode_populations,
+    estimate_support,
+    find_selected_partners,
+)
+from fedmatch.method.shard.matching import Matching, Metrics
+from fedmatch.method.wire import FRACTION_SCALE, decode_values, encode_values
+from fedmatch.numerics.elementary import compute_sigmoid
+from fedmatch.numerics.vectors import compute_mean, normalize_rows
+from fedmatch.protocol.spec import SIDES
+
+_DIMENSION = 16
+"""Cells choose among the pairs with all components, so the assignment needs only the leading ones."""
+_THRESHOLD_SAMPLE_SIZE = 1000
+_THRESHOLD_FACTOR = 15
+"""A pair may be this many times as distant as the median best pair. Only paired meta-cells can be chosen by cells."""
+_PIVOT_FRACTION = 0.7
+_REPORTED_LINK_COUNT = 3
+_DOUBT_WIDTH = 0.04
+
+
+def _assign_rows(protein: Array, rna: Array, pool: ScanPool | None) -> Assignment:
+    """Pair the nonzero rows of two int8 embeddings."""
+    protein, rna = (
+        encode_values(normalize_rows(values.astype(np.float32)), VECTOR_NORM, np.int16) for values in (protein, rna)
+    )
+    best_dots = find_best_dots(protein[protein.any(axis=1)][:_THRESHOLD_SAMPLE_SIZE], rna)
+    median_dot = float(np.median(best_dots)) if len(best_dots) else 0.0
+    threshold = round(max(0.0, UNIT - _THRESHOLD_FACTOR * max(UNIT - median_dot, 0.01 * UNIT)))
+    return solve_assignment(protein, rna, threshold, pool=pool)
+
+
+def _measure_doubt(populations: Populations, support: Array, is_matched: Array) -> float:
+    """Return the share of the selected meta-cells that are matched with doubtful support."""
+    selected = populations.shares * populations.selection
+    doubts = is_matched * compute_sigmoid((METHOD.doubtful_support - support) / _DOUBT_WIDTH)
+    return compute_mean(selected * doubts) / max(compute_mean(selected), 1e-9)
+
+
+def _describe_populations(own: Populations, partner: Populations, agreement: Array) -> Metrics:
+    """Return what identifies each population in a report: its size, its best partner and its highest links."""
+    return {
+        "shares": own.shares,
+        "partners": choose_partners(own, partner, agreement).argmax(axis=1),
+        "links": np.argsort(-own.links, axis=1, kind="stable")[:, :_REPORTED_LINK_COUNT].ravel(),
+    }
+
+
+def match_all_metacells(summaries: list[Arrays], pool: ScanPool | None) -> Matching:
+    agreement = decode_values(summaries[0]["link_agreement"], FRACTION_SCALE)
+    populations = [decode_populations(summary, len(agreement)) for summary in summaries]
+    metrics: Metrics = {
+        "metacell_counts": [len(summary["vectors"]) for summary in summaries],
+        "link_agreement": agreement,
+    }
+    supports, is_matched, vectors = [], [], []
+    for side, summary, own, partner in zip(SIDES, summaries, populations, populations[::-1], strict=True):
+        if not 0 <= summary["populations"].min() <= summary["populations"].max() < len(own.shares):
+            raise InputError(f"the received array 'populations' has a value outside range({len(own.shares)})")
+        supports.append(estimate_support(own, partner, agreement))
+        is_matched.append((supports[-1] >= METHOD.min_support) & find_selected_partners(own, partner, agreement))
+        vectors.append(summary["vectors"][:, :_DIMENSION] * is_matched[-1][summary["populations"], None])
+        description = _describe_populations(own, partner, agreement) | {
+            "support": supports[-1],
+            "matched": is_matched[-1],
+        }
+        metrics |= {f"{side}_population_{name}": values for name, values in description.items()}
+
+    assignment = _assign_rows(vectors[0], vectors[1], pool)
+    order = np.lexsort((assignment.rows, -assignment.dots))
+    slots = assignment.rows[order].astype(np.int32), assignment.columns[order].astype(np.int32)
+    pivot_count = round(_PIVOT_FRACTION * len(order))
+    assignments = []
+    for own_index, partner_index in ((0, 1), (1, 0)):
+        arrays = {
+            "slots": slots[own_index],
+            "pivot_count": np.array([pivot_count], np.int32),
+            "support": encode_values(supports[own_index] * is_matched[own_index], FRACTION_SCALE, np.int16),
+        }
+        for name in ("vectors", "compactness", "populations"):
+            arrays[f"partner_{name}"] = summaries[partner_index][name][slots[partner_index]]
+        # The site learns nothing about the partner's populations that have no counterpart.
+        is_known = supports[partner_index] >= METHOD.min_support
+        known = Populations(*((values.T * is_known).T for values in populations[partner_index]))
+        assignments.append(arrays | encode_populations(known))
+
+    protein_doubt, rna_doubt = map(_measure_doubt, populations, supports, is_matched)
+    metrics |= {
+        "doubtful_shares": [protein_doubt, rna_doubt],
+        "certified_gap": [assignment.mean_gap],
+        "mean_correlation": [int(assignment.dots.sum(dtype=np.int64)) / UNIT / max(len(order), 1)],
+    }
+    return Matching(assignments, len(order), pivot_count, metrics, (protein_doubt, rna_doubt))
