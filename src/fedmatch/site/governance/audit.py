@@ -7,9 +7,11 @@ import os
 import threading
 import uuid
 from collections.abc import Iterable, Iterator, Mapping
+from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import ExitStack
 from datetime import UTC, datetime
 from pathlib import Path
-from typing import Any, Literal
+from typing import Any, BinaryIO, Literal
 
 import msgspec
 
@@ -67,13 +69,14 @@ def _read_lines(paths: list[Path]) -> list[bytes]:
 
 
 class AuditLog:
-    """Appends to a new segment after each start and each failed write, so a torn line is always a segment's last."""
+    """Appends to a new segment after each start and each failed write, so no entry continues a torn line."""
 
     def __init__(self, layout: SiteLayout) -> None:
         self._layout = layout
         self._lock = threading.Lock()
         self._segment_paths: list[Path] = []
         self._segment_bytes = 0
+        self._flush_executor = ThreadPoolExecutor()
 
     def restore_segments(self) -> None:
         """Copy to each directory what only the other one holds."""
@@ -85,18 +88,32 @@ class AuditLog:
                     write_file(path, content)
 
     def append_entry(self, entry: AuditEntry) -> None:
-        line = msgspec.json.encode(entry) + b"\n"
+        """Return once both copies are durable. The flushes of both, and those of other threads' entries, overlap."""
+        with ExitStack() as stack:
+            data_file, mirror_file = self._write_line(msgspec.json.encode(entry) + b"\n", stack)
+            mirror_flush = self._flush_executor.submit(os.fdatasync, mirror_file.fileno())
+            stack.callback(wait, [mirror_flush])
+            try:
+                os.fdatasync(data_file.fileno())
+                mirror_flush.result()
+            except OSError:
+                with self._lock:
+                    self._segment_paths = []
+                raise
+
+    def _write_line(self, line: bytes, stack: ExitStack) -> list[BinaryIO]:
+        """Append `line` to both copies, and return the files, which `stack` closes."""
         with self._lock:
             paths, self._segment_paths = self._segment_paths, []
             if not paths or self._segment_bytes > _MAX_SEGMENT_BYTES:
                 paths, self._segment_bytes = self._create_segment(), 0
-            for path in paths:
-                with path.open("ab") as file:
-                    file.write(line)
-                    file.flush()
-                    os.fdatasync(file.fileno())
+            files: list[BinaryIO] = [stack.enter_context(path.open("ab")) for path in paths]
+            for file in files:
+                file.write(line)
+                file.flush()
             self._segment_paths = paths
             self._segment_bytes += len(line)
+        return files
 
     def _create_segment(self) -> list[Path]:
         name = f"{datetime.now(UTC):{_TIME_FORMAT}}-{uuid.uuid4().hex[:8]}.jsonl"
