@@ -29,7 +29,34 @@ adopts A. No extra message is needed, and any path that carries a record (a driv
 The third stage, *settled*, exists for users: without it, `run wait` could return before the protein site knows of the
 copy, and an immediate `site export` there would fail. It costs one round trip per run.
 
-## Limit
+## Two settled outcomes
 
 An outcome can be lost only if both sites lose their disks before the first has caught up and no server that knows it is
-reachable.
+reachable. The first design stopped there, and the simulator skipped its liveness check for such runs. That hid a
+permanent split: on a tie the stored outcome won, so two servers said `cancelled` and one `succeeded` for ever.
+
+| Option | Result |
+|---|---|
+| A site that has started decides nothing until a majority of the servers has answered | A site cannot tell a restored backup from a restart, so every restart beside one surviving server would stall. A cancellation is on one server only, so a majority would not suffice either |
+| A copy of each outcome in the mirror | Two more flushes for each run, and a backup restores the mirror too |
+| `cancelled` always wins, or `succeeded` always does | Converges, but in half of the cases on the outcome that was reported second |
+| The smaller `run_seconds` wins | Chosen. It restores the first outcome, up to the skew of the servers' clocks, and needs no new field that an older node would drop |
+
+The order alone would have been a regression. The protein site advanced a received *copied* outcome to *settled* before
+the merge, so a stale outcome could have tied with the reported one and won. A site now merges first and advances then.
+Without the order, seed 49 of the simulator ends with different records.
+
+## A cancellation while sites are down
+
+It showed as `paused` until the site returned, and with both sites down it was refused, so the run later succeeded.
+
+| Option | Result |
+|---|---|
+| A server reports `cancelled` as soon as it holds the request | A server that is cut off would report it for a run that another one has completed |
+| A state `cancelling` | Earlier clients cannot decode it, and `run wait` still would not return |
+| The remaining site settles alone | No help when both are down, and one lost disk can change the outcome |
+| All servers confirm that they have neither the final commit nor an outcome, and then settle | Chosen. The client coordinates, because only it reaches all servers |
+
+I expected the remaining race to be negligible: the protein site has decided on a failure that no server has stored, and
+returns between the client's two phases. The simulator hit it in 3 of 12,000 seeds, without any lost disk. The RNA site now
+copies a failure or refusal as `cancelled` if the record has a cancellation, which every path to it then adds.

@@ -19,10 +19,10 @@ from fedmatch.protocol.records import (
     merge_records,
     propose_outcome,
 )
-from tests.simulator.method import compute_twin
+from tests.simulator.method import compute_reference
 from tests.simulator.simulation import create_record
 
-RECORD, COMMITS = create_record(2), compute_twin(2)
+RECORD, COMMITS = create_record(2), compute_reference(2)
 SUCCEEDED, CANCELLED = Outcome("succeeded", None, 1.0), Outcome("cancelled", "by request", 2.0)
 SETTLED = replace(RECORD, commits=COMMITS, outcome=SUCCEEDED, outcome_stage=OutcomeStage.SETTLED)
 

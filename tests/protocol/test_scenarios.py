@@ -26,13 +26,13 @@ def list_requests(simulation, site, request_type):
     return [item for target, _, item in simulation.sent_requests if target is site and isinstance(item, request_type)]
 
 
-def assert_twin_result(simulation, checker):
+def assert_reference_result(simulation, checker):
     simulation.recover_runs()
     for node in simulation.nodes:
         assert get_record(node).outcome.state == "succeeded"
-        assert get_record(node).commits == checker.twin
+        assert get_record(node).commits == checker.reference
     protein, rna = (site.export_result(checker.record.run_id) for site in checker.sites)
-    assert protein.round_index == rna.round_index == len(checker.twin) - 1
+    assert protein.round_index == rna.round_index == len(checker.reference) - 1
     assert protein.matching == rna.matching
 
 
@@ -54,7 +54,7 @@ def test_site_rejoins_with_stale_scores():
         assert rna.handle_message(link, messages.Step(round_2, b""), run_id).kind == "out_of_sync"
 
         simulation.sent_requests.clear()
-        assert_twin_result(simulation, checker)
+        assert_reference_result(simulation, checker)
         assert [request.position.round_index for request in list_requests(simulation, rna, messages.Accept)] == [1, 2]
 
 
@@ -79,7 +79,7 @@ def test_server_discards_stale_scores_of_a_rejoined_site():
         assert len(get_record(server).commits) == 2
 
         del rna.handle_message
-        assert_twin_result(simulation, checker)
+        assert_reference_result(simulation, checker)
 
 
 def test_two_sites_hold_different_pivot_sets():
@@ -96,14 +96,14 @@ def test_two_sites_hold_different_pivot_sets():
         rna.handle_message = alter_pivots_of_round_1
         attempt = drive_until(server)
         assert "the rna site acknowledged version" in str(attempt.error)
-        assert get_record(server).commits == checker.twin[:1]
+        assert get_record(server).commits == checker.reference[:1]
         protein_versions, rna_versions = (set(site.host.storage.list_checkpoints(run_id)) for site in (protein, rna))
         assert len(protein_versions) == len(rna_versions) == 2
-        assert protein_versions & rna_versions == {checker.twin[0].version}
+        assert protein_versions & rna_versions == {checker.reference[0].version}
         assert protein.export_result(run_id) is rna.export_result(run_id) is None
 
         del rna.handle_message
-        assert_twin_result(simulation, checker)
+        assert_reference_result(simulation, checker)
 
 
 def test_run_waits_for_an_unreachable_site_and_resumes_from_the_last_commit():
@@ -119,7 +119,7 @@ def test_run_waits_for_an_unreachable_site_and_resumes_from_the_last_commit():
 
         cut_all_power(simulation)
         simulation.sent_requests.clear()
-        assert_twin_result(simulation, checker)
+        assert_reference_result(simulation, checker)
         assert {request.position.round_index for request in list_requests(simulation, rna, messages.Step)} == {2}
 
 
@@ -128,7 +128,7 @@ def test_two_servers_drive_one_run():
         attempts = [server.start_attempt(checker.record.run_id) for server in simulation.servers]
         simulation.execute_events()
         assert any(attempt.error is None for attempt in attempts)
-        assert_twin_result(simulation, checker)
+        assert_reference_result(simulation, checker)
 
 
 def test_two_committed_versions_of_one_round_fail_the_run():
@@ -154,7 +154,7 @@ def test_cancellation_after_the_decision_does_not_change_the_outcome():
         drive_until(first_server, lambda: get_record(protein).outcome_stage == OutcomeStage.DECIDED)
         first_server.stop_process()
         second_server.handle_request(checker, "cancellation")
-        assert_twin_result(simulation, checker)
+        assert_reference_result(simulation, checker)
         assert get_record(protein).cancellation is not None
 
 
@@ -181,7 +181,7 @@ def test_arbiter_with_an_empty_disk_keeps_the_copied_outcome():
         simulation.restart_nodes()
         reply = protein.handle_message(server.links[protein.name], messages.Merge(checker.record, proposal), run_id)
         assert reply.record.outcome.state == "cancelled"
-        assert_twin_result(simulation, checker)
+        assert_reference_result(simulation, checker)
 
 
 def test_site_with_an_empty_disk_restores_its_result_from_the_mirror_without_a_round():
@@ -189,7 +189,7 @@ def test_site_with_an_empty_disk_restores_its_result_from_the_mirror_without_a_r
         simulation.recover_runs()
         checker.sites[1].restore_backup(None)
         simulation.sent_requests.clear()
-        assert_twin_result(simulation, checker)
+        assert_reference_result(simulation, checker)
         assert not list_requests(simulation, checker.sites[1], messages.Step)
 
 
@@ -204,7 +204,7 @@ def test_checkpoint_with_a_damaged_format_version_and_body_reads_as_missing():
         content[15] ^= 1
         protein.corrupt_file(path, inode, bytes(content))
         assert protein.host.storage.list_checkpoints(checker.record.run_id) == ()
-        assert_twin_result(simulation, checker)
+        assert_reference_result(simulation, checker)
 
 
 def test_policy_veto_refuses_the_run_before_any_array_leaves():
@@ -222,7 +222,7 @@ def test_policy_veto_after_round_0_pauses_the_run():
         simulation.execute_events()
         assert (attempt.error.kind, attempt.error.site) == ("unavailable", rna.name)
         rna.rejection_kind = None
-        assert_twin_result(simulation, checker)
+        assert_reference_result(simulation, checker)
 
 
 def test_failed_verdict_leaves_no_result():
@@ -282,7 +282,7 @@ def test_servers_do_not_settle_the_cancellation_of_a_run_that_may_have_succeeded
         simulation.events.clear()
         protein.stop_process()
         server.cancel_without_sites(checker, set())
-        assert_twin_result(simulation, checker)
+        assert_reference_result(simulation, checker)
 
 
 def test_replays_that_cannot_proceed_do_not_block_the_others():

@@ -16,7 +16,7 @@ from fedmatch.arrays import decode_arrays
 from fedmatch.protocol import messages
 from fedmatch.protocol.records import OutcomeStage
 from fedmatch.protocol.versions import compute_digest
-from tests.simulator.method import PRIVATE_BYTES, State, compute_twin, require, unpack_values
+from tests.simulator.method import PRIVATE_BYTES, State, compute_reference, require, unpack_values
 from tests.simulator.server import Server
 from tests.simulator.site import FORBIDDEN_RESEARCHER
 
@@ -24,7 +24,7 @@ from tests.simulator.site import FORBIDDEN_RESEARCHER
 class RunChecker:
     def __init__(self, record, sites, nodes):
         self.record, self.sites, self._nodes = record, sites, nodes
-        self.twin = compute_twin(record.request.spec.parameters.seed)
+        self.reference = compute_reference(record.request.spec.parameters.seed)
         self.has_refusal = self.has_faulty_output = self.has_stale_reply = self.has_file_loss = False
         self.has_second_outcome = self.has_notice = self.is_cancelled_without_sites = False
         self.audited_digests = set()
@@ -142,8 +142,10 @@ class RunChecker:
             require(commit.version in states, "promise 1: %s did not acknowledge committed round %d", site, round_index)
         states = {states[commit.version][:2] for states in self._acknowledged_states.values() if states[commit.version]}
         require(len(states) <= 1, "promise 1: the sites hold different pivots in committed round %d", round_index)
-        is_twin = self.twin[round_index : round_index + 1] == (commit,)
-        require(is_twin or self.has_faulty_output, "promise 3: round %d differs from the twin's", round_index)
+        is_reference = self.reference[round_index : round_index + 1] == (commit,)
+        require(
+            is_reference or self.has_faulty_output, "promise 3: round %d differs from the reference run's", round_index
+        )
         self.commits[commit.version] = commit
 
     def _check_outcome(self, node, record):
@@ -154,7 +156,7 @@ class RunChecker:
             require(is_finished, "promise 4: the run succeeded before both sites had stored their results")
             require(not self._is_cancelled_in_time, "the run succeeded although it was cancelled before its finish")
         elif state == "failed":
-            is_explained = self.has_faulty_output or self.has_notice or self.twin[-1].report.failure
+            is_explained = self.has_faulty_output or self.has_notice or self.reference[-1].report.failure
             require(is_explained, "the run failed: %s", record.outcome.reason)
         elif state == "refused":
             require(self.has_refusal, "the run was refused, but no site refused it")
@@ -214,7 +216,7 @@ class RunChecker:
                 if paths := [path for path, _ in site.files.list_files("") if run_id in path and "replay" not in path]:
                     return f"{site} keeps a file of a run without a result: {paths[0].partition(run_id)[0]}"
             # A version that a faulty node produced cannot be replayed, and a run with a notice must not be.
-            elif (records[0].commits == self.twin and not records[0].signed_notices) and not (
+            elif (records[0].commits == self.reference and not records[0].signed_notices) and not (
                 site.export_result(run_id) and site.host.storage.has_result(run_id)
             ):
                 return f"{site} has not restored its result"

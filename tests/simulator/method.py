@@ -106,7 +106,7 @@ def alter_assignment(assignment):
 
 
 @cache
-def compute_twin(seed):
+def compute_reference(seed):
     """Return the commits of an uninterrupted run, computed without the protocol's state machines."""
     spec, commits, states = create_spec(seed), [], {side: {} for side in SIDES}
     while not (commits and commits[-1].report.is_final):

@@ -31,5 +31,5 @@ def test_crash_at_every_write(node_name, is_removal, is_power_lost):
             cut_all_power(simulation)  # What the killed process left unsynced must have been synced since.
             simulation.recover_runs()
             assert get_record(server).outcome.state == "succeeded"
-            assert get_record(server).commits == checker.twin
+            assert get_record(server).commits == checker.reference
     assert crash_point >= (2 if is_removal else 12)

@@ -16,10 +16,10 @@ from fedmatch.protocol.messages import PAGE_RECORD_COUNT, Catalog, Cursor, Datas
 from fedmatch.protocol.records import Outcome, OutcomeStage
 from fedmatch.storage.ledger import LEDGER_FILE_NAME, Ledger, LedgerError
 from fedmatch.storage.ledger_format import FORMAT_VERSION
-from tests.simulator.method import compute_twin
+from tests.simulator.method import compute_reference
 from tests.simulator.simulation import create_record
 
-COMMITS = compute_twin(2)
+COMMITS = compute_reference(2)
 SITE = "protein-1"
 
 
