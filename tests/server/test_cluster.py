@@ -112,11 +112,8 @@ def test_runs_without_a_shard_wait_and_say_what_for(cluster):
 
 
 def test_queued_run_names_the_site_that_it_waits_for_and_its_position(cluster):
-    cluster.nodes["shard-1"].stop_process()  # The server queues runs until it notices that the shard is gone.
-    try:
-        run_ids = [submit_run(cluster) for _ in range(6)]
-    finally:
-        cluster.nodes["shard-1"].continue_process()
+    wait_until(lambda: all(status.is_terminal for status in cluster.client.list_runs()))
+    run_ids = [submit_run(cluster) for _ in range(20)]
     wait_for_reason(cluster, run_ids[-1], "queued", "waiting for capacity at site protein-1, at position")
     for run_id in run_ids:
         cluster.client.cancel_run(run_id)
@@ -126,7 +123,7 @@ def test_queued_run_names_the_site_that_it_waits_for_and_its_position(cluster):
 def test_cancellation_holds_and_shows_while_sites_are_down(cluster, absent_sites):
     cluster.nodes["rna-1"].kill_process()
     run_id = submit_run(cluster)
-    wait_until(lambda: all(cluster.client.list_runs(1)[0].run_id == run_id for _ in range(16)))
+    wait_until(lambda: all([s.run_id for s in cluster.client.list_runs(1)] == [run_id] for _ in range(16)))
     for site in absent_sites:
         cluster.nodes[site].kill_process()
     assert cluster.client.cancel_run(run_id).state == "cancelled"
