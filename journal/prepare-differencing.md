@@ -48,3 +48,5 @@ has no successor: any three of its donors, subtracted from the whole, describe a
 - Two partitions of nearly the same cells share some meta-cells up to one or two cells: 1% to 4% after removing one cell, or with
   another size or count, and none after a withdrawal. The observer does not know which they are.
 - Added donors are balanced over the whole dataset, not in each population, because the comparison precedes the partition.
+- The guard compares the cells that may be shared. Mixing then keeps a dominating donor's surplus local, and that surplus can differ a
+  little between two preparations with other options.

@@ -3,7 +3,7 @@ import pytest
 from scipy.sparse import csr_matrix
 
 from fedmatch.datasets.options import PrepareOptions
-from fedmatch.datasets.preparation.prepare import prepare_dataset, read_normalized_features, verify_source
+from fedmatch.datasets.preparation.prepare import prepare_dataset, verify_source
 from fedmatch.datasets.sources.formats import open_source
 from fedmatch.errors import InputError
 from tests.datasets.preparation.fixtures import (
@@ -75,16 +75,6 @@ def test_rna_without_linkable_genes_is_prepared(tmp_path, monkeypatch):
     assert prepare_matrix(tmp_path, generate_counts(400, 200)[0], "rna").linkable_values.shape == (0, 40)
 
 
-def test_reread_features_reproduce_the_linkable_values(tmp_path):
-    path = write_matrix(tmp_path, generate_counts(400, 200)[0])
-    dataset = prepare_file(path, "rna")
-    with open_source(path, "rna") as source:
-        [(rows, block)] = read_normalized_features(dataset, source, np.array([2, 0]))
-    values = csr_matrix((block.values, block.features, block.offsets), (rows.stop, 2)).toarray()
-    expected = [values[members, 0].mean() for members in get_members(dataset)]
-    assert np.isclose(dataset.linkable_values[2], expected, atol=1e-5).mean() > 0.9
-
-
 def test_empty_cells_count_towards_no_floor_and_no_mean(tmp_path):
     counts, _ = generate_counts(2000)
     is_empty = np.arange(2000) % 10 < 7
@@ -150,7 +140,7 @@ def test_donor_correction_mixes_donors_within_types(tmp_path):
     values = np.log1p(counts) + generator.uniform(0, 3, (4, 30))[donors]
     path = write_matrix(tmp_path, values, donor=donors.astype(str))
     assert compute_purity(prepare_file(path, "rna", donor_column="donor", correct_donors=False), donors) > 0.95
-    for options in ({"correct_donors": True}, {"min_metacell_donors": 3}):
+    for options in ({}, {"min_metacell_donors": 3}):
         dataset = prepare_file(path, "rna", donor_column="donor", **options)
         assert compute_purity(dataset, donors) < 0.7
         assert compute_purity(dataset, labels) > 0.95

@@ -21,11 +21,7 @@ _MIN_MIXING = 0.1
 """A donor is isolated if its cells share their clusters with less than this fraction of the expected other cells."""
 
 
-def read_donors(source: CellSource, donor_column: str) -> Array:
-    return read_named_donors(source, donor_column)[0]
-
-
-def read_named_donors(source: CellSource, donor_column: str) -> tuple[Array, tuple[str, ...]]:
+def read_donors(source: CellSource, donor_column: str) -> tuple[Array, tuple[str, ...]]:
     """Return each cell's donor as an int32 index into the sorted donor names, and those names."""
     if donor_column not in source.column_names:
         raise InputError(f"donor column {donor_column!r} does not exist; the columns are {list(source.column_names)}")

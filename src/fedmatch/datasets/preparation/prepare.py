@@ -4,9 +4,10 @@ import hashlib
 import hmac
 import shutil
 import tempfile
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Sequence
 from functools import partial
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -15,13 +16,13 @@ from fedmatch.arrays import Array
 from fedmatch.datasets.floors import Floors
 from fedmatch.datasets.options import MIN_METACELL_COUNT, PrepareOptions
 from fedmatch.datasets.preparation.blocks import Block
-from fedmatch.datasets.preparation.cells import find_distinct_cells
+from fedmatch.datasets.preparation.cells import DistinctCells, find_distinct_cells
 from fedmatch.datasets.preparation.components import Projection, fit_projection, project_cells
 from fedmatch.datasets.preparation.denoising import denoise_cells
 from fedmatch.datasets.preparation.differencing import CellKeys, find_withheld_cells
 from fedmatch.datasets.preparation.donors import (
     count_donors,
-    read_named_donors,
+    read_donors,
     remove_donor_offsets,
 )
 from fedmatch.datasets.preparation.metacells import build_metacells
@@ -30,7 +31,6 @@ from fedmatch.datasets.preparation.normalization import (
     Normalization,
     compute_normalized_moments,
     fit_normalization,
-    get_normalization,
     read_normalized_blocks,
 )
 from fedmatch.datasets.preparation.partition import Partition, compute_centroids
@@ -39,7 +39,7 @@ from fedmatch.datasets.preparation.scan import encode_cell_names, scan_source
 from fedmatch.datasets.preparation.workers import Workers
 from fedmatch.datasets.prepared import Description, PreparedDataset, load_dataset, write_array, write_manifest
 from fedmatch.datasets.sharing import SharingRecord, hash_cell_names, hash_donor_names
-from fedmatch.datasets.sources.base import CellSource
+from fedmatch.datasets.sources.base import CellSource, ValueScale
 from fedmatch.datasets.sources.formats import open_source
 from fedmatch.datasets.sources.scale import infer_value_scale
 from fedmatch.errors import InputError
@@ -100,14 +100,6 @@ def verify_source(
         raise InputError(f"the source differs from the content that dataset {dataset.digest} was prepared from")
 
 
-def read_normalized_features(
-    dataset: PreparedDataset, source: CellSource, feature_indices: Array, *, thread_count: int = 1
-) -> Iterator[tuple[slice, Block]]:
-    """Yield each range of input rows with the values of the distinct `feature_indices`, normalised as in `dataset`."""
-    normalization = get_normalization(dataset)
-    return read_normalized_blocks(source, normalization, feature_indices, Workers(thread_count))
-
-
 def _check_cell_count(cell_count: int, kind: str, options: PrepareOptions) -> None:
     required_count = MIN_METACELL_COUNT * options.min_metacell_size
     if cell_count < required_count:
@@ -135,10 +127,10 @@ def _get_linkable_indices(source: CellSource, options: PrepareOptions, names: tu
     return np.flatnonzero([name in linkable for name in source.feature_names])
 
 
-def _read_donors(source: CellSource, options: PrepareOptions) -> tuple[Array, tuple[str, ...]]:
+def _read_optional_donors(source: CellSource, options: PrepareOptions) -> tuple[Array, tuple[str, ...]]:
     if options.donor_column is None:
         return np.zeros(source.cell_count, np.int32), ()
-    donors, names = read_named_donors(source, options.donor_column)
+    donors, names = read_donors(source, options.donor_column)
     if len(names) < options.min_metacell_donors:
         raise InputError(
             f"too few donors: column {options.donor_column!r} has {len(names)}, "
@@ -172,6 +164,75 @@ def _average_features(
     )
 
 
+class _Cells(NamedTuple):
+    """The result of the first pass. Arrays have an element for each distinct cell, unless they are named after rows."""
+
+    distinct: DistinctCells
+    row_indices: Array
+    """The distinct cell of each input row, or -1."""
+    row_hashes: Array
+    row_donors: Array
+    donor_names: tuple[str, ...]
+    is_shareable: Array
+    value_scale: ValueScale
+    source_hash: bytes
+
+
+def _scan_cells(
+    source: CellSource,
+    options: PrepareOptions,
+    floors: Floors,
+    history: Sequence[SharingRecord],
+    store_arrays: Callable[..., None],
+    workers: Workers,
+) -> tuple[_Cells, list[Block]]:
+    """Validate `source`, store its names and coordinates, and return its cells and a sample of the shareable ones."""
+    if source.cell_count == 0 or not source.feature_names:
+        raise InputError(
+            f"the matrix is empty: it has {source.cell_count} cells and {len(source.feature_names)} features"
+        )
+    _check_cell_count(source.cell_count, "cells", options)
+    row_donors, donor_names = _read_optional_donors(source, options)
+    cell_names = source.read_cell_names()
+    name_offsets, name_bytes = encode_cell_names(cell_names)
+    store_arrays(cell_name_offsets=name_offsets, cell_name_bytes=name_bytes)
+    if (coordinates := source.read_coordinates()) is not None:
+        store_arrays(coordinates=coordinates)
+
+    value_scale = options.value_scale or infer_value_scale(source)
+    scan = scan_source(source, cell_names, value_scale, workers)
+    distinct = find_distinct_cells(scan.cell_hashes, row_donors)
+    if distinct.empty_count == source.cell_count:
+        raise InputError("the matrix is empty: every value is zero")
+    hashes, donors, row_indices = scan.cell_hashes[distinct.rows], row_donors[distinct.rows], distinct.get_indices()
+    _check_cell_count(len(hashes), "distinct cells with a nonzero value", options)
+    donor_hashes = hash_donor_names(donor_names)[donors] if donor_names else np.zeros(0, np.uint32)
+    keys = CellKeys(hashes, donor_hashes, hash_cell_names(name_offsets, name_bytes), row_indices)
+    is_shareable = ~find_withheld_cells(keys, donors, history, floors)
+    _check_shareable_cells(donors, is_shareable, floors)
+    cells = _Cells(
+        distinct, row_indices, scan.cell_hashes, row_donors, donor_names, is_shareable, value_scale, scan.source_hash
+    )
+    return cells, scan.select_sample(hashes[is_shareable])
+
+
+def _store_cells(cells: _Cells, components: Array, partition: Partition, store_arrays: Callable[..., None]) -> Array:
+    """Store the arrays that have a row for each cell in stored order; return the input row of each stored cell."""
+    rows, metacell_offsets, is_duplicate = cells.distinct.expand_partition(partition)
+    store_arrays(
+        cell_order=rows,
+        metacell_offsets=metacell_offsets,
+        is_duplicate=is_duplicate,
+        cell_hashes=cells.row_hashes[rows],
+        cell_components=components[cells.row_indices[rows]],
+    )
+    if cells.donor_names:
+        store_arrays(cell_donors=cells.row_donors[rows])
+    if not cells.is_shareable.all():
+        store_arrays(is_withheld=np.append(~cells.is_shareable, False)[cells.row_indices[rows]])
+    return rows
+
+
 def _write_arrays(
     source: CellSource,
     directory: Path,
@@ -186,69 +247,39 @@ def _write_arrays(
     def store_arrays(**arrays: Array) -> None:
         checksums.update({name: write_array(directory, name, array) for name, array in arrays.items()})
 
-    feature_count = len(source.feature_names)
-    if source.cell_count == 0 or feature_count == 0:
-        raise InputError(f"the matrix is empty: it has {source.cell_count} cells and {feature_count} features")
-    _check_cell_count(source.cell_count, "cells", options)
     floors = Floors(options.min_metacell_size, options.min_metacell_donors)
-    row_donors, donor_names = _read_donors(source, options)
-    cell_names = source.read_cell_names()
-    name_offsets, name_bytes = encode_cell_names(cell_names)
-    store_arrays(cell_name_offsets=name_offsets, cell_name_bytes=name_bytes)
-    if (coordinates := source.read_coordinates()) is not None:
-        store_arrays(coordinates=coordinates)
-
-    value_scale = options.value_scale or infer_value_scale(source)
-    scan = scan_source(source, cell_names, value_scale, workers)
-    source_hash, row_hashes = scan.source_hash, scan.cell_hashes
-    cells = find_distinct_cells(row_hashes, row_donors)
-    if cells.empty_count == source.cell_count:
-        raise InputError("the matrix is empty: every value is zero")
-    hashes, donors = row_hashes[cells.rows], row_donors[cells.rows]
-    _check_cell_count(len(hashes), "distinct cells with a nonzero value", options)
-    cell_indices = cells.get_indices()
-    donor_hashes = hash_donor_names(donor_names)[donors] if donor_names else np.zeros(0, np.uint32)
-    keys = CellKeys(hashes, donor_hashes, hash_cell_names(name_offsets, name_bytes), cell_indices)
-    is_shareable = ~find_withheld_cells(keys, donors, history, floors)
-    _check_shareable_cells(donors, is_shareable, floors)
-    sample = scan.select_sample(hashes[is_shareable])
-    del scan, keys, cell_names, name_offsets, name_bytes
-    normalization = fit_normalization(sample, feature_count, options.side, value_scale)
+    cells, sample = _scan_cells(source, options, floors, history, store_arrays, workers)
+    rows, value_scale = cells.distinct.rows, cells.value_scale
+    donors = cells.row_donors[rows]
+    normalization = fit_normalization(sample, len(source.feature_names), options.side, value_scale)
     backgrounds = fit_backgrounds(sample, normalization)
     moments = compute_normalized_moments(sample, normalization, workers)
     projection = fit_projection(sample, normalization, moments, value_scale == "scaled", workers)
     del sample
 
-    components = project_cells(source, cell_indices, normalization, projection, workers)
-    if options.correct_donors or floors.min_donor_count > 1:
+    components = project_cells(source, cells.row_indices, normalization, projection, workers)
+    if options.removes_donor_offsets:
         remove_donor_offsets(components[:-1], donors)
     points = denoise_cells(components[:-1], compute_donor_penalty(donors, floors.min_donor_count), workers)
     partition, neighbors, shared_count = build_metacells(
-        points, donors, is_shareable, options.metacell_count, floors, workers
+        points, donors, cells.is_shareable, options.metacell_count, floors, workers
     )
     del points
     centroids = compute_centroids(components, partition) * projection.scale
-    stored = cells.expand_partition(partition)
+    cell_order = _store_cells(cells, components, partition, store_arrays)
     store_arrays(
-        cell_order=stored.rows,
-        metacell_offsets=stored.metacell_offsets,
-        is_duplicate=stored.is_duplicate,
-        cell_hashes=row_hashes[stored.rows],
-        cell_components=components[cell_indices[stored.rows]],
         component_scales=np.full(components.shape[1], projection.scale, np.float32),
         neighbors=neighbors,
         feature_backgrounds=backgrounds,
         linkable_deviations=np.sqrt(moments.variances[linkable_indices]).astype(np.float32),
         **normalization.get_arrays(),
     )
-    if donor_names:
-        store_arrays(cell_donors=row_donors[stored.rows])
-    if not is_shareable.all():
-        store_arrays(is_withheld=np.append(~is_shareable, False)[cell_indices[stored.rows]])
     del components
 
-    metacells = Partition(cells.rows[partition.order], partition.offsets).get_metacells(source.cell_count)
-    membership = create_membership(metacells, stored.rows, row_donors, floors.min_donor_count, neighbors[:shared_count])
+    metacells = Partition(rows[partition.order], partition.offsets).get_metacells(source.cell_count)
+    membership = create_membership(
+        metacells, cell_order, cells.row_donors, floors.min_donor_count, neighbors[:shared_count]
+    )
     linkable_values, shifts = _average_features(
         source, normalization, projection, backgrounds, linkable_indices, membership, workers
     )
@@ -256,15 +287,16 @@ def _write_arrays(
     description = Description(
         side=options.side,
         value_scale=value_scale,
-        empty_cell_count=cells.empty_count,
+        empty_cell_count=cells.distinct.empty_count,
         min_metacell_size=int(np.diff(partition.offsets)[:shared_count].min()),
-        min_metacell_donors=int(count_donors(partition, donors)[:shared_count].min()) if donor_names else 0,
+        min_metacell_donors=int(count_donors(partition, donors)[:shared_count].min()) if cells.donor_names else 0,
         linkable_features=tuple(source.feature_names[index] for index in linkable_indices),
         checksums=checksums,
         floors=floors,
         shared_metacell_count=shared_count,
-        source_hash=source_hash,
+        source_hash=cells.source_hash,
         feature_names=source.feature_names,
-        donor_names=donor_names,
+        donor_names=cells.donor_names,
     )
-    return description, hashlib.sha256(msgspec.json.encode(source.feature_names) + hashes.tobytes()).digest()
+    content = msgspec.json.encode(source.feature_names) + cells.row_hashes[rows].tobytes()
+    return description, hashlib.sha256(content).digest()

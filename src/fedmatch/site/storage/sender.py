@@ -85,7 +85,7 @@ class DatasetSender:
                 if frozen[1] != floor:
                     raise UnavailableError("the donor floor changed while a release was being computed")
                 return frozen[0]
-            donors = read_donors(source, column)[dataset.cell_order[:]]
+            donors = read_donors(source, column)[0][dataset.cell_order[:]]
             if donors.max() + 1 < floor:
                 raise PolicyError(f"the policy requires {floor} donors, and the dataset has fewer")
             if not self._is_dry_run:
