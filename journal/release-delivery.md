@@ -24,6 +24,7 @@ and 274 s for a small release behind 20 large ones, with 2 million cells on 4 co
 |---|---|---|---|---|
 | File fingerprints in place of hashing, frozen columns, a queue for each size | 5.0-5.2 s | 0.8-1.3 s | 9.2-15.1 s | 9.3-12.9 s |
 | No plausibility checks on a prepared source, which read every cell name | 2.1-2.6 s | 0.6-0.8 s | 7.5-8.6 s | 5.7-6.8 s |
+| The dataset is read while the readers are imported; the machine was less busy | 2.1-2.5 s | 0.6-0.7 s | 5.7-6.3 s | 5.9-7.3 s |
 
 The fingerprint holds the inode, size, modification time and change time; a program can restore the third but not the
 fourth. `site prepare` records it, so the first release needs no hash either.

@@ -42,6 +42,28 @@ Without that condition an unrelated column, such as a niche, would overwrite lab
 keeps protecting one cell type while another is relabelled. With several earlier columns no answer can agree with all;
 the most similar one decides.
 
+## A vote at the receiver
+
+`experiments/label_vote.py` compares the pair's label with votes among nearby cells. These are means over the real
+datasets with seed 0, for protein cells and then RNA cells. The last column ranks the errors of the pair's label by
+`match_score` times that label's share of the vote.
+
+| Label | Accuracy | Macro recall | AUROC |
+|---|---|---|---|
+| **The pair's** | 0.788, 0.815 | 0.707, 0.724 | 0.714, 0.779 |
+| 15 nearest cells in the embedding | 0.790, 0.819 | 0.710, 0.726 | 0.744, 0.812 |
+| 50 nearest cells | 0.791, 0.822 | 0.699, 0.712 | 0.754, 0.819 |
+| The own meta-cell | 0.787, 0.813 | 0.703, 0.718 | 0.734, 0.800 |
+| It and its 15 neighbours | 0.787, 0.808 | 0.649, 0.646 | **0.756, 0.809** |
+| The same, weighted by the cosine to the power 16 | 0.791, 0.820 | 0.705, 0.722 | 0.754, 0.813 |
+| 256 landmarks, power 16, a quarter from the pair | 0.791, 0.818 | 0.703, 0.723 | 0.763, 0.821 |
+
+With the first method, the best votes gained 0.01. The present one already chooses a pair by its neighbourhood. Only the
+15 nearest cells gain on both measures: 0.002 to 0.006 in accuracy over three seeds, and with seed 0 it loses on three datasets
+of nine. That does not pay for a neighbour search over millions of cells in every export, so a cell keeps its pair's
+label. The neighbourhood does tell which labels are wrong, so its share replaces the sender's in `match_label_score`. The
+variant chosen for that needs no embedding and only integer counts.
+
 ## Filters
 
 A filter offers the meta-cells whose label it lists, so it reveals nothing beyond a label transfer. Offering those in

@@ -1,5 +1,7 @@
 """Compares ways to label a cell from the pairs' labels, on the real datasets in both directions.
 
+"pair auroc" ranks the errors of the pair's label by `match_score` times that label's share of the vote.
+
 Usage: python -m journal.experiments.label_vote DATA_DIRECTORY CACHE_DIRECTORY [SEED]
 """
 
@@ -37,16 +39,17 @@ def generate_votes(own, scores, embedding, metacells, neighbors):
     """Yield each variant's name and votes. `own` has a one-hot row for each cell's pair label."""
     directions, weighted = normalize_rows(embedding), own * scores[:, None]
     yield "pair", own
+    nearest = cKDTree(directions).query(directions, 50, workers=4)[1]
     for count in (15, 50):
-        nearest = cKDTree(directions).query(directions, count)[1]
-        yield f"{count} nearest cells", own[nearest].sum(1)
-        yield f"{count} nearest cells by score", weighted[nearest].sum(1)
+        yield f"{count} nearest cells", own[nearest[:, :count]].sum(1)
     totals = sum_groups(metacells, weighted, len(neighbors))
     yield "own meta-cell", totals[metacells]
     for count in (4, 15):
         shares = convert_to_shares(totals + totals[neighbors[:, :count]].sum(1))[metacells]
         yield f"{count} graph neighbours", shares
         yield f"{count} graph neighbours, own 0.25", 0.75 * shares + 0.25 * own
+    counts = sum_groups(metacells, own, len(neighbors))
+    yield "15 graph neighbours, unweighted", (counts + counts[neighbors].sum(1))[metacells]
     centres = normalize_rows(sum_groups(metacells, directions, len(neighbors)))
     candidates = np.column_stack([np.arange(len(neighbors)), neighbors])[metacells]
     cosines = np.maximum(np.einsum("cd,cnd->cn", directions, centres[candidates]), 0)
@@ -71,7 +74,10 @@ def score_dataset(name, cache, seed):
     links = resolve_links(protein.linkable_features, rna.linkable_features, inputs["rna"].links).links
     spec = Spec(protein.digest, rna.digest, links, Parameters(seed=seed))
     models = {side: SiteModel(inputs[side].dataset, side, spec) for side in SIDES}
-    states, _ = run_rounds(models, spec.parameters)
+    states, reports = run_rounds(models, spec.parameters)
+    if reports[-1].failure:
+        print(f"{name} is left out: {reports[-1].failure}")
+        return
     results = {side: models[side].compute_result(states[side]) for side in SIDES}
     for side in REAL_DATASETS[name].scored_sides:
         sender, (dataset, truth, _), result = inputs[PARTNER_SIDES[side]], inputs[side], results[side]
@@ -86,21 +92,23 @@ def score_dataset(name, cache, seed):
         embedding, is_labelled = embed_cells(dataset, result, None, None), own.any(1)
         for variant, votes in generate_votes(own, scores, embedding, metacells, np.array(dataset.neighbors)):
             is_correct, is_ranked = is_labelled & (np.array(values)[votes.argmax(1)] == truth), is_shared & is_labelled
-            shares = convert_to_shares(votes).max(1)
+            agreements, is_pair_correct = (
+                (convert_to_shares(votes) * own).sum(1),
+                np.array(values)[own.argmax(1)] == truth,
+            )
             yield {
                 "dataset": name,
                 "side": side,
                 "variant": variant,
                 "accuracy": is_correct[is_shared].mean(),
                 "recall": pd.Series(is_correct[is_shared]).groupby(truth[is_shared]).mean().mean(),
-                "auroc of share": compute_auroc(shares[is_ranked], is_correct[is_ranked]),
-                "auroc of product": compute_auroc((shares * scores)[is_ranked], is_correct[is_ranked]),
+                "pair auroc": compute_auroc((agreements * scores)[is_ranked], is_pair_correct[is_ranked]),
             }
 
 
 if __name__ == "__main__":
     cache, seed = InputCache(Path(sys.argv[1]), Path(sys.argv[2])), int((sys.argv[3:] or [0])[0])
     table = pd.DataFrame(row for name in REAL_DATASETS for row in score_dataset(name, cache, seed))
-    metrics = ["accuracy", "recall", "auroc of share", "auroc of product"]
+    metrics = ["accuracy", "recall", "pair auroc"]
     print(table.pivot_table(metrics, "variant", "side", sort=False).round(3).to_string())
     print(table[table.side == "protein"].pivot_table("accuracy", "variant", "dataset", sort=False).round(3).to_string())

@@ -184,7 +184,9 @@ def test_withdrawal_stops_runs_and_releases_and_survives_an_old_backup(
 
     actual = assert_donor_is_not_exported(first_run.run_id)
     np.testing.assert_array_equal(actual.obsm["X_match"], expected.obsm["X_match"])
-    assert actual.obs.astype(str).equals(expected.obs.astype(str))
+    label_scores = list(actual.obs.filter(regex="match_label.*_score"))  # The withdrawn cells no longer vote on them.
+    assert actual.obs.drop(columns=label_scores).astype(str).equals(expected.obs.drop(columns=label_scores).astype(str))
+    assert (actual.obs[label_scores] - expected.obs[label_scores]).abs().mean().max() < 0.02
     report = ("--site-directory", layout.directory, "--label-column", "label", "--output", tmp_path / "report.html")
     run_command("run", "report", first_run.run_id, *report)
     assert "withdrawn" in (tmp_path / "report.html").read_text()

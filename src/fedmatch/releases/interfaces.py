@@ -53,6 +53,8 @@ class ReceiverCells(NamedTuple):
     pairs: Array
     scores: Array
     metacells: Array
+    neighbors: Array
+    """int32[meta-cell, rank]"""
     get_embedding: Callable[[], Array]
 
 

@@ -54,16 +54,31 @@ def is_valid_content(request: ReleaseRequest, content: ReleaseContent, pair_coun
     )
 
 
+def _compute_agreement(codes: Array, cells: ReceiverCells) -> Array:
+    """Return the share of each cell's label among the labelled cells of its meta-cell and that one's neighbours."""
+    from scipy.sparse import csr_array  # A sender does not need it.
+
+    metacell_count, is_labelled = len(cells.neighbors), codes >= 0
+    metacells, agreement = cells.metacells[is_labelled], np.zeros(len(codes), np.float32)
+    entries = np.ones(len(metacells), np.int32), (metacells, codes[is_labelled])
+    counts = csr_array(entries, shape=(metacell_count, codes.max(initial=0) + 1))
+    totals = sum((counts[column] for column in cells.neighbors.T), start=counts)
+    if len(metacells):
+        agreement[is_labelled] = totals[metacells, codes[is_labelled]] / totals.sum(axis=1)[metacells]
+    return agreement
+
+
 def _assign_labels(release: ReceivedRelease, cells: ReceiverCells) -> LabelField:
+    """A cell takes its pair's label; the neighbourhood sets only the score. See journal/release-labels.md."""
     content = release.read_content()
     arrays = decode_arrays(content.arrays)
     codes = np.append(arrays["labels"], np.int32(-1))[cells.pairs]
-    shares: Array = np.ones(len(codes), np.float32)
-    if "shares" in arrays:  # Version 1 also sent the label's share of its pool, in percent.
+    if is_version_1 := "shares" in arrays:  # It also sent the label's share of the sender's pool, in percent.
         shares = np.append(arrays["shares"], np.uint8(0)).astype(np.float32)[cells.pairs] / 100
-    return LabelField(
-        content.label_names, codes, np.where(codes >= 0, shares * cells.scores, np.float32("nan")), "shares" in arrays
-    )
+    else:
+        shares = _compute_agreement(codes, cells)
+    scores = np.where(codes >= 0, shares * cells.scores, np.float32("nan"))
+    return LabelField(content.label_names, codes, scores, is_version_1)
 
 
 def apply_releases(releases: Sequence[ReceivedRelease], cells: ReceiverCells, fields: ReleasedFields) -> None:

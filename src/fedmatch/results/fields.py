@@ -67,7 +67,9 @@ class ResultFields:
             self.description["warning"] = record.warning
         if record.notice_text:
             self.description["notice"] = record.notice_text
-        receiver = ReceiverCells(pairs, scores, self.columns["match_metacell"], lambda: self.embedding)
+        receiver = ReceiverCells(
+            pairs, scores, self.columns["match_metacell"], dataset.neighbors, lambda: self.embedding
+        )
         self._released = apply_releases(releases, receiver)
         self.imputed_names = self._released.imputed_names
         self._add_labels(label_column)

@@ -3,6 +3,7 @@
 from collections.abc import Callable, Sequence
 
 import msgspec
+import numpy as np
 from msgspec.structs import replace
 
 from fedmatch.arrays import Array, encode_arrays
@@ -62,6 +63,9 @@ def _run_rounds(
             send(messages.StepOutput(position, encode_arrays(message.arrays), message.is_summary))
 
     states, reports = run_rounds(models, spec.parameters, send_message)
+    if reports[-1].failure:  # A real run may succeed, and then pair any shared meta-cell.
+        pair_count = dataset.shared_metacell_count
+        return [*reports[:-1], replace(reports[-1], pair_count=pair_count)], np.arange(pair_count)
     return reports, models[dataset.side].get_pair_metacells(states[dataset.side])
 
 

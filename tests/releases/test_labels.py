@@ -1,0 +1,24 @@
+import numpy as np
+
+from fedmatch.arrays import encode_arrays
+from fedmatch.protocol.releases import ReleaseContent, ReleaseRequest
+from fedmatch.releases.interfaces import ReceivedRelease, ReceiverCells
+from fedmatch.releases.kinds import apply_releases
+
+
+def assign_labels(pairs):
+    content = ReleaseContent(encode_arrays({"labels": np.array([0, 1, -1], np.int32)}), ("B", "T"))
+    release = ReceivedRelease(ReleaseRequest("0" * 24, "0" * 64, "rna", "labels", ("type",)), lambda: content)
+    scores, metacells = np.full(9, 0.5, np.float32), np.repeat(np.arange(3), 3)
+    cells = ReceiverCells(np.array(pairs), scores, metacells, np.array([[1], [0], [1]]), None)
+    return apply_releases([release], cells).labels["type"]
+
+
+def test_score_falls_where_the_neighbourhood_has_another_label():
+    field = assign_labels([0, 0, 1, 0, 2, -1, 1, 1, 1])
+    assert field.codes.tolist() == [0, 0, 1, 0, -1, -1, 1, 1, 1]
+    np.testing.assert_allclose(2 * field.scores, [0.75, 0.75, 0.25, 0.75, np.nan, np.nan, 0.75, 0.75, 0.75])
+
+
+def test_cells_without_any_label_have_no_score():
+    assert np.isnan(assign_labels([2, -1, 2] * 3).scores).all()
