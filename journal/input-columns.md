@@ -67,3 +67,57 @@ absolute limit of 300 counts. The thresholds were checked only on simulated drop
 
 300 CSV files of 10,000 cells and 46 markers (965 MiB) prepared in 84 s on 4 threads of a busy machine, with a peak RSS of
 1.54 GiB. All files share one temporary file, and a reader keeps no rows of its header sample.
+
+## The first blind check
+
+A writer who had not seen the rules, the tests or the docs made 40 files, with the expected
+features, values, coordinates and links (`tests/datasets/sources/vendor_files.py`). The headers of QuPath, HALO, inForm, the
+CODEX processor, ark, CellProfiler, AbSeq and FlowJo follow names found in public repositories; the others, among them MACSima,
+COMET, CosMx and Visiopharm, are from memory. All values are simulated. `inspect` does not print values, so those were compared
+after reading the code, but before changing it. The target was no silent misread and 32 files
+without a panel file. **It was missed.**
+
+| Result | Blind | After the fixes, no longer blind |
+|---|---|---|
+| Right | 17 | 34 |
+| Stopped with a panel file | 5 | 2 |
+| Refused with a message: bad or transposed data | 2 | 4 |
+| Refused with a message: Windows-1252 text | 1 | 0 |
+| Misread in silence | 15 | 0 |
+
+No link was wrong. Two of the five panel files also proposed a non-marker as a marker. I relaxed two expectations afterwards:
+isotype controls may be unlinked markers, and log-normalised `X` may be read although `raw.X` has the same genes as counts.
+Neither changes the blind count, because those files also failed otherwise. Two transposed files are now expected to be refused.
+
+| Files | Misreading | Cause, and the change |
+|---|---|---|
+| 4 | 379 genes were taken for markers by `inspect`, and antibodies among them for genes | Only the number of columns distinguished the sides. Now the spelling does too: `MS4A1` or `CD20` |
+| 4 | `131XeXe131Di`, `208Pb_Conta`, `127I_IdU` and `Violet610-A` became markers | Any isotope counted as a label, and only listed dyes as detectors. Some elements label no antibody, and beside scatter any name with a pulse suffix is a detector's |
+| 2 | A secondary antibody and hashtags named by product number became markers | Vocabulary; no general rule was found |
+| 1 | `pBtk`, `pAkt` and three more vanished | A stain name counted only beside a recognised detector. The file had isotopes that do not exist, but unlisted dyes do the same |
+| 1 | `CD20 Cytoplasmic Cell Exp` gave three features | Of two compartments the least preferred won; now the last does |
+| 1 | 400 barcodes became markers of 13 cells | The orientation check knew only exact marker names. It now parses them, and recognises barcodes |
+| 1 | Uncompensated values were read | `inspect` mentioned the spillover matrix, but `prepare` did not. It is now applied |
+| 1 | The rows of `DataFrame.describe()` were cells | Only the last row was checked |
+
+A further probe, not blind, put about 150 unusual marker names and 150 other names beside six known markers. It showed three
+causes. An annotation word beat the file's convention (`Cell: HBV core: Mean`), and `Total ERK` was parsed as a sum; the known
+markers' template now decides. FCS files counted as pure matrices, so over 100 of the other names became markers; they now count as
+tables. In tables 27 did, mostly for a digit in the name; beside skewed markers such a column must now be skewed too. Two remain
+in both (`Iso`, `FMO`), and 86 stop with a panel file. The probe drew these columns uniformly, so a skewed score with a
+protein-like name directly beside the markers still becomes one. In a plain table, a marker after the last known one still becomes an
+annotation if its name has an annotation word (`Surface IgM`).
+
+## Spillover
+
+The standard stores uncompensated values with the matrix, but software that compensates may save the matrix too. Always applying
+it would compensate such files twice, and refusing every file with a matrix would refuse most flow cytometry. So the data
+decide: a second compensation makes a dye's brightest events negative in the detectors that it spills into. The thresholds
+were checked only on simulated events, because none of the public files here has a matrix.
+
+## Rereading a source
+
+Releases reread the source. With the installed rules, a new name in the marker table could change the features and so break
+every release of a stored dataset. Freezing each version's rules, as `version_1.py` must, would add a module for every change.
+Storing a complete panel file among the options would break a later preparation from fewer files, and would not cover the
+choice of an AnnData matrix. The manifest therefore stores the outcome, an `Interpretation`, and rereading runs no classification.

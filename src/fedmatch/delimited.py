@@ -1,5 +1,6 @@
 """Layout of CSV and TSV files, shared by cell tables, links files, panels and sample sheets. Standard library only."""
 
+import codecs
 import csv
 import gzip
 import io
@@ -16,6 +17,7 @@ from fedmatch.errors import InputError
 
 _DELIMITERS = ",\t;|"
 _SAMPLE_ROW_COUNT = 200
+_ENCODING_SAMPLE_BYTES = 2**16
 _NUMBER = re.compile(r"[-+]?(\d+[.,]?\d*|[.,]\d+)([eE][-+]?\d+)?")
 
 
@@ -37,10 +39,21 @@ def open_binary(path: Path) -> IO[bytes]:
     return cast(IO[bytes], gzip.open(path)) if path.suffix.lower() == ".gz" else path.open("rb")
 
 
+def detect_encoding(path: Path) -> str:
+    """Return the encoding of the start of `path`: UTF-8, or one of the two that Windows programs write."""
+    with open_binary(path) as file:
+        content = file.read(_ENCODING_SAMPLE_BYTES)
+    if content.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)):
+        return "utf-16"
+    # Western text has single bytes above 127, as in "µm²"; UTF-8 and other scripts have runs of them.
+    runs = [] if content.isascii() else re.findall(rb"[\x80-\xff]++(?!\Z)", content)
+    return "cp1252" if runs and max(map(len, runs)) == 1 else "utf-8-sig"
+
+
 def read_rows(path: Path, delimiter: str) -> Generator[Row]:
-    """Yield the non-empty rows of the UTF-8 file `path`, which may be gzipped, with whitespace stripped from fields."""
+    """Yield the non-empty rows of the text file `path`, which may be gzipped, with whitespace stripped from fields."""
     try:
-        with io.TextIOWrapper(open_binary(path), encoding="utf-8-sig", newline="") as file:
+        with io.TextIOWrapper(open_binary(path), encoding=detect_encoding(path), newline="") as file:
             reader = csv.reader(file, delimiter=delimiter, skipinitialspace=True)
             for record in reader:
                 fields = [field.strip() for field in record]

@@ -32,7 +32,7 @@ def test_links_file_is_read_however_it_was_saved(tmp_path, text):
         (b"protein,gene\n", "no links"),
         (b"protein,gene\nCD3,CD3E\nCD4,\n", "line 3: the gene field is empty"),
         (b"protein,gene\nCD3,CD3D,CD3E\n", "line 2: 3 fields"),
-        ("protein,gene\nCD3,CD3E\n".encode("utf-16"), "not UTF-8"),
+        ("protein,gene\nCD3 抗体,CD3E\n".encode("gbk"), "not UTF-8"),
     ],
 )
 def test_invalid_links_file_names_the_cause(tmp_path, content, message):

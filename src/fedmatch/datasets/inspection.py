@@ -55,11 +55,14 @@ def read_source_names(path: Path, options: PrepareOptions, label_columns: Sequen
 
 
 def _list_links(markers: Sequence[str], marker_genes: dict[str, tuple[str, ...]]) -> dict[str, tuple[str, ...]]:
-    """Return the human genes of each marker, or its mouse genes if it has no others."""
+    """Return the genes of each marker: the mouse's if more of the markers exist only in mice than only in humans."""
+    known = {name: item.marker for name, item in zip(markers, identify_channels(markers), strict=True) if item.marker}
+    is_mouse = sum(bool(marker.mouse_genes) - bool(marker.genes) for marker in known.values()) > 0
     links = {
-        name: marker_genes.get(name, marker.genes or marker.mouse_genes if marker else ())
-        for name, (marker, _, _) in zip(markers, identify_channels(markers), strict=True)
+        name: marker.get_genes("mouse" if is_mouse else "human") or marker.genes or marker.mouse_genes
+        for name, marker in known.items()
     }
+    links |= {name: marker_genes[name] for name in markers if name in marker_genes}
     return {name: tuple(sorted(links[name])) for name in sorted(links) if links[name]}
 
 

@@ -13,6 +13,7 @@ import numpy as np
 from fedmatch.arrays import Array
 from fedmatch.datasets.floors import Floors
 from fedmatch.datasets.options import PrepareOptions
+from fedmatch.datasets.sources.base import Interpretation
 from fedmatch.datasets.sources.scale import ValueScale
 from fedmatch.errors import InputError
 from fedmatch.protocol.spec import Side
@@ -56,6 +57,7 @@ class _Manifest(_Header, frozen=True):
     description: Description
     source_path: str
     options: PrepareOptions
+    interpretation: Interpretation | None = None
 
 
 def _create_empty_array() -> Array:
@@ -72,6 +74,8 @@ class PreparedDataset:
     secret: bytes
     source_path: Path
     options: PrepareOptions
+    interpretation: Interpretation | None
+    """None in format version 1."""
     side: Side
     value_scale: ValueScale
     empty_cell_count: int
@@ -167,10 +171,17 @@ def write_array(directory: Path, name: str, array: Array) -> str:
 
 
 def write_manifest(
-    directory: Path, description: Description, secret: bytes, source_path: Path, options: PrepareOptions
+    directory: Path,
+    description: Description,
+    secret: bytes,
+    source_path: Path,
+    options: PrepareOptions,
+    interpretation: Interpretation,
 ) -> None:
     digest = description.compute_digest(secret)
-    manifest = _Manifest(FORMAT_VERSION, digest, secret, description, str(source_path.absolute()), options)
+    manifest = _Manifest(
+        FORMAT_VERSION, digest, secret, description, str(source_path.absolute()), options, interpretation
+    )
     write_file(directory / MANIFEST_NAME, msgspec.json.format(msgspec.json.encode(manifest)))
 
 
@@ -213,7 +224,14 @@ def load_dataset(directory: Path, open_array: Callable[[str, str], Any] | None =
         }
     source_path = Path(manifest.source_path)
     return PreparedDataset(
-        directory, format_version, manifest.digest, manifest.secret, source_path, manifest.options, **fields
+        directory,
+        format_version,
+        manifest.digest,
+        manifest.secret,
+        source_path,
+        manifest.options,
+        manifest.interpretation,
+        **fields,
     )
 
 

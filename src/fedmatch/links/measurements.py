@@ -1,8 +1,11 @@
 """The grammar of measurement names: a channel, with qualifiers for compartment, statistic and transformation."""
 
 import re
+from collections import defaultdict
+from collections.abc import Sequence
 from typing import NamedTuple
 
+from fedmatch.links.channels import MIN_FAMILY_SIZE, find_marker
 from fedmatch.links.table import get_marker
 
 # In each table, the qualifiers are in order of preference. A space stands for an optional separator.
@@ -64,17 +67,43 @@ class Measurement(NamedTuple):
 
 def parse_measurement(name: str) -> Measurement:
     """Split names such as "CD3: Cell: Mean", "Nucleus CD3 Mean (Normalized Counts)" and "CD3_cellMask"."""
-    channel, found = _CODEX_CYCLE.sub("", _UNIT.sub("", name)), set()
+    channel = _CODEX_CYCLE.sub("", _UNIT.sub("", name))
+    found: dict[str, int] = {}  # The position of each qualifier in the name.
     while not get_marker(channel) and (match := next(filter(None, (a.fullmatch(channel) for a in _AFFIXES)), None)):
+        qualifier = next(qualifier for qualifier, pattern in _QUALIFIERS.items() if pattern.fullmatch(match["word"]))
+        found.setdefault(qualifier, name.find(channel) + match.start("word"))
         channel = match["rest"]
-        found.add(next(qualifier for qualifier, pattern in _QUALIFIERS.items() if pattern.fullmatch(match["word"])))
     if found and (match := _ENCLOSED.fullmatch(channel)):
         channel = match[1]
     # "Intensity Mean" is a mean, and "Mean Max" no usable statistic.
     statistics = [statistic for statistic in reversed(STATISTICS) if statistic in found]
     return Measurement(
         channel,
-        next((compartment for compartment in reversed(COMPARTMENTS) if compartment in found), None),
+        # Of two compartments, the first is the object's or the antibody's: "CD20 Cytoplasmic Cell Exp".
+        max(found.keys() & COMPARTMENTS, key=found.__getitem__, default=None),
         min(statistics, key=lambda statistic: statistic == "intensity", default=None),
         next((transformation for transformation in reversed(TRANSFORMATIONS) if transformation in found), None),
     )
+
+
+def parse_header(names: Sequence[str]) -> list[Measurement]:
+    """Parse `names`, using the known markers' templates for the rest: "Cell: Total ERK: Mean" is no sum of ERK."""
+    measurements = list(map(parse_measurement, names))
+    examples: dict[tuple[str, str], list[Measurement]] = defaultdict(list)
+    for name, measurement in zip(names, measurements, strict=True):
+        if measurement.qualifiers and find_marker(measurement.channel):
+            prefix, _, suffix = name.partition(measurement.channel)
+            examples[prefix, suffix].append(measurement)
+    templates = [template for template, members in examples.items() if len(members) >= MIN_FAMILY_SIZE]
+    templates.sort(key=lambda template: -len("".join(template)))
+
+    def apply_template(name: str, measurement: Measurement) -> Measurement:
+        for prefix, suffix in () if find_marker(measurement.channel) else templates:
+            channel = name[len(prefix) : len(name) - len(suffix)]
+            if channel and name == prefix + channel + suffix:
+                # A separator in the remainder means a further qualifier, as in "Cell: Foo: Max: Mean".
+                is_name = re.fullmatch(r"[^:_]+", channel) is not None
+                return examples[prefix, suffix][0]._replace(channel=channel) if is_name else measurement
+        return measurement
+
+    return list(map(apply_template, names, measurements))

@@ -41,15 +41,19 @@ _ISOTOPE_MASSES = {
     "Pb": "20[4678]",
     "Bi": "209",
 }
+_UNCONJUGATED_ELEMENTS = ("ArAr", "Ru", "I", "Xe", "Cs", "Ba", "Os", "Ir", "Pb")
+"""Contaminants and stains of nucleic acids, with which no antibody is labelled."""
 _CADMIUM_MASSES = "10[68]|11[0-46]"
-_ISOTOPE = "|".join(
-    [
-        *(f"{element}[ _.-]?(?:{mass})|(?:{mass})[ _.-]?{element}" for element, mass in _ISOTOPE_MASSES.items()),
-        # CD111 is a marker, and Cd111 an isotope.
-        f"(?-i:Cd)[ _.-]?(?:{_CADMIUM_MASSES})|(?:{_CADMIUM_MASSES})[ _.-]?Cd",
-    ]
+_ISOTOPES = {
+    **{element: f"{element}[ _.-]?(?:{mass})|(?:{mass})[ _.-]?{element}" for element, mass in _ISOTOPE_MASSES.items()},
+    # CD111 is a marker, and Cd111 an isotope.
+    "Cd": f"(?-i:Cd)[ _.-]?(?:{_CADMIUM_MASSES})|(?:{_CADMIUM_MASSES})[ _.-]?Cd",
+    "ArAr": "ArAr[ _.-]?80|80[ _.-]?ArAr",
+}
+_METAL, _UNCONJUGATED_METAL = (
+    re.compile(rf"(?:{isotope})\)?D[id](?![a-z])|(?<![a-z0-9])(?:{isotope})(?![a-z0-9])", re.IGNORECASE)
+    for isotope in ("|".join(_ISOTOPES.values()), "|".join(map(_ISOTOPES.__getitem__, _UNCONJUGATED_ELEMENTS)))
 )
-_METAL = re.compile(rf"(?:{_ISOTOPE})\)?D[id](?![a-z])|(?<![a-z0-9])(?:{_ISOTOPE})(?![a-z0-9])", re.IGNORECASE)
 _NUMBERED_DYES = (
     r"alexa(?:[\W_]?fluor)?|af|ax|a(?=[4-7]\d\d)|bv|buv|bb|ry|rb(?=[5-7]\d\d)|sb|super[\W_]?bright|e[\W_]?fluor|ef|"
     r"c[\W_]?fluor[\W_]?[a-z]{0,3}|brilliant[\W_]?(?:violet|ultra[\W_]?violet|blue)|opal(?:[\W_]?polaris)?|atto|"
@@ -67,7 +71,7 @@ _FLUOROPHORE = re.compile(
 _PRODUCT = re.compile(
     r"(?<![a-z0-9])(?:total[\W_]?seq(?:[\W_]?[a-d](?:[\W_]?\d{4})?)?|adt|cite|prot|protein(?=$)|(?<!tcr.)ab|abseq|pabo|"
     r"antibody|a[hm][sm]\d{4}|[a-d]\d{4}(?=[\W_])|(?-i:[ACGT]{10,})|recombinant|anti|human|hu|mouse|ms|hums(?:rt)?|rat|rabbit|"
-    r"goat|cyc(?:le)?[\W_]?\d+(?:[\W_]?ch[\W_]?\d+)?|ch(?:annel)?[\W_]?\d+|(?:fj)?comp|(?:barcode|bx|rx)\d{3}|"
+    r"goat|cyc(?:le)?[\W_]?\d+(?:[\W_]?ch[\W_]?\d+)?|ch(?:annel)?[\W_]?\d+|^channel|(?:fj)?comp|(?:barcode|bx|rx)\d{3}|"
     r"\d{3}[\W_]?nm)(?![a-z0-9])",
     re.IGNORECASE,
 )
@@ -86,6 +90,10 @@ def is_isotype_control(name: str) -> bool:
 def is_metal(name: str) -> bool:
     """Whether `name` consists of isotopes alone, as the name of an unused mass channel does."""
     return _METAL.search(name) is not None and not re.search(r"[^\W_]", _METAL.sub("", name))
+
+
+def has_unconjugated_metal(name: str) -> bool:
+    return _UNCONJUGATED_METAL.search(name) is not None
 
 
 def has_reporter(name: str) -> bool:

@@ -91,7 +91,7 @@ def test_rows_of_many_batches_stay_aligned(tmp_path, monkeypatch):
         (TABLE.replace("3.125", "NaN"), "'CD3' of cell 2 .* NaN"),
         (TABLE.replace("3.125", "#DIV/0!"), "column 'CD3'.*#DIV/0!"),
         (TABLE + "10,1,2\n", "line 5 has 3 fields"),
-        (TABLE + "Total,1,2,3,4,5,6,\n", "'Total', is a summary"),
+        (TABLE + "Total,1,2,3,4,5,6,\n", "'Total' is a summary"),
         (TABLE.replace("\n8,", "\n,"), "cell 2 .* no id"),
         ("id;CD3;CD4\na;1,5;2.5\n", "both points and commas"),
         ("id;CD3;CD4\na;1,234;17\n", "thousands separator"),
@@ -194,3 +194,15 @@ def test_index_of_a_parquet_data_frame_names_the_cells(tmp_path):
     frame.drop(columns="CellID").set_axis(pd.RangeIndex(7, 10)).to_parquet(tmp_path / "range.parquet")
     for path in tmp_path.iterdir():
         assert read_contents(path) == EXPECTED
+
+
+@pytest.mark.parametrize("encoding", ["utf-16", "cp1252"])
+def test_windows_encodings_are_read(tmp_path, encoding):
+    (tmp_path / "cells.txt").write_text("Cell ID\tArea µm²\tCD3\tCD4\nZürich\t9\t1\t2\nBern\t8\t3\t4\n", encoding)
+    contents = read_contents(tmp_path / "cells.txt")
+    assert (contents["names"], contents["values"]) == (["Zürich", "Bern"], [[1, 2], [3, 4]])
+
+
+def test_group_names_distinguish_repeated_columns(tmp_path):
+    (tmp_path / "cells.csv").write_text("Nuclei,Nuclei,Cells,Cells\nCD3,CD4,CD3,CD4\n1,2,3,4\n5,6,7,8\n")
+    assert read_contents(tmp_path / "cells.csv")["values"] == [[3, 4], [7, 8]]

@@ -54,3 +54,14 @@ def test_two_spellings_of_a_donor_are_refused(values):
 
 def test_similar_donors_are_accepted():
     assert check_spellings("donor", ["P1", "P10", "P1a", "1-11", "11-1", "1.1", "1.10", "HIV+", "HIV-"]) is None
+
+
+@pytest.mark.parametrize("has_barcodes", [False, True])
+def test_transposed_antibody_table_is_refused(tmp_path, has_barcodes):
+    barcodes = list(map("".join, GENERATOR.choice(list("ACGT"), (99, 16))))
+    names = ["ITLN1", "Foo", "Bar"] if has_barcodes else ["Hu.CD3_UCHT1", "Hu.CD19", "Hu.CD14_M5E2"]
+    pd.DataFrame(1.0, names, barcodes if has_barcodes else [f"c{index}" for index in range(99)]).to_csv(
+        tmp_path / "a.csv"
+    )
+    with pytest.raises(InputError, match="transpose"):
+        read_contents(tmp_path / "a.csv", "protein")

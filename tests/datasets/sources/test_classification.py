@@ -197,3 +197,30 @@ def test_gene_table_loses_only_controls_and_metadata(tmp_path):
     others = ["fov", "NegPrb3", "SystemControl7", "BLANK_0006", "nCount_RNA", "percent.mt", "S.Score", "UMAP1"]
     with open_source(write_table(tmp_path, draw_columns([*genes, *others], 5, int)), "rna") as source:
         assert list(source.feature_names) == genes
+
+
+@pytest.mark.parametrize("name", ["Total ERK", "Nuclear Lamin", "Surface IgM", "HBV core", "Phospho-Histone H3"])
+@pytest.mark.parametrize("template", ["Cell: {}: Mean", "{} Cell Exp", "{}_Nd144", "{} FITC-A"])
+def test_naming_convention_overrides_the_words_of_a_name(tmp_path, template, name):
+    expected = draw_intensities(map(template.format, [*MARKERS, name]))
+    assert_panel_is_read(write_table(tmp_path, expected), expected)
+
+
+@pytest.mark.parametrize(
+    ("write_file", "markers", "name"),
+    [
+        (write_table, ["Opal 520", "Opal 570", "ITLN1"], "wobble"),
+        (write_table, ["CD3", "m_1", "m_2", "m_3"], "PFS"),
+        (write_table, MARKERS, "ECOG"),
+        (write_fcs, MARKERS, "Gain"),
+    ],
+)
+def test_unknown_column_does_not_become_a_marker(tmp_path, write_file, markers, name):
+    with pytest.raises(PanelRequiredError) as error:
+        open_source(write_file(tmp_path, draw_intensities(markers), draw_columns([name])), "protein")
+    assert [report.role for report in error.value.columns] == ["feature"] * len(markers) + ["unknown"]
+
+
+def test_annotation_word_between_markers_requires_a_panel(tmp_path):
+    with pytest.raises(PanelRequiredError, match="'HBV core'"):
+        open_source(write_table(tmp_path, draw_intensities(["CD3", "CD4", "HBV core", "CD19"])), "protein")

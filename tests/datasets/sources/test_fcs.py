@@ -1,3 +1,4 @@
+import flowio
 import numpy as np
 import pytest
 
@@ -92,3 +93,34 @@ def test_pulse_area_is_preferred_to_height(tmp_path):
 def test_markers_as_detector_names(tmp_path):
     path = write_fcs(tmp_path, draw_intensities([*MARKERS, "Time"]), stains=[""] * len(MARKERS) + ["Time"])
     assert read_contents(path)["features"] == MARKERS
+
+
+def write_spillover(directory, values, spillover, names=MARKERS):
+    matrix = ",".join(map(str, [len(names), *names, *spillover.ravel()]))
+    with (directory / "cells.fcs").open("wb") as file:
+        flowio.create_fcs(file, values.ravel().tolist(), MARKERS, metadata_dict={"spillover": matrix})
+    return directory / "cells.fcs"
+
+
+@pytest.mark.parametrize("names", [MARKERS, range(1, 7)])
+@pytest.mark.parametrize("is_compensated", [False, True])
+@pytest.mark.parametrize("coefficient", [0.08, 0.6])
+def test_spillover_is_compensated_exactly_once(tmp_path, names, is_compensated, coefficient):
+    generator = np.random.default_rng(0)
+    is_positive = (generator.random((5, 6)) < 0.4)[generator.integers(0, 5, 2000)]
+    signals = is_positive * generator.lognormal(9, 0.5, (2000, 6)) + generator.normal(50, 80, (2000, 6))
+    spillover = np.eye(6) + coefficient * (np.eye(6, k=1) + np.eye(6, k=-2) / 2)
+    path = write_spillover(tmp_path, signals if is_compensated else signals @ spillover, spillover, names)
+    np.testing.assert_allclose(read_contents(path)["values"], signals, atol=0.05)
+
+
+def test_spillover_between_absent_parameters_is_ignored(tmp_path):
+    values = draw_intensities(MARKERS).to_numpy()
+    path = write_spillover(tmp_path, values, np.array([[1, 0.3], [0, 1]]), ["FITC-A", "PE-A"])
+    np.testing.assert_allclose(read_contents(path)["values"], values, rtol=1e-6)
+
+
+@pytest.mark.parametrize(("spillover", "message"), [(np.ones((6, 6)), "singular"), (np.eye(5), "has the size '6'")])
+def test_invalid_spillover_matrix_is_refused(tmp_path, spillover, message):
+    with pytest.raises(InputError, match=message):
+        read_contents(write_spillover(tmp_path, draw_intensities(MARKERS).to_numpy(), spillover))

@@ -112,3 +112,13 @@ def test_corrected_panel_states_roles_names_and_genes(tmp_path):
         assert source.details["coordinates"] == "'east', 'north'"
     with pytest.raises(InputError, match="the panel has unknown columns: '=wobble"):
         open_source(write_table(tmp_path, VALUES), "protein", options)
+
+
+def test_stored_interpretation_survives_a_new_column(tmp_path):
+    values = draw_intensities(MARKERS)
+    with open_source(write_table(tmp_path, values), "protein") as source:
+        stored = source.get_interpretation()
+    with open_source(write_table(tmp_path, draw_intensities(["CD20"]), values), "protein", stored=stored) as source:
+        assert (source.feature_names, source.column_names) == (tuple(MARKERS), ("CD20",))
+    with pytest.raises(InputError, match=r"differs.*lacks 'CD3'"):
+        open_source(write_table(tmp_path, values.iloc[:, 1:]), "protein", stored=stored)

@@ -76,7 +76,7 @@ def prepare_dataset(
             linkable_indices = _get_linkable_indices(source, options, linkable_features)
             workers = Workers(thread_count, report_progress)
             description, secret = _write_arrays(source, directory, options, linkable_indices, history, workers)
-            write_manifest(directory, description, secret, source_path, options)
+            write_manifest(directory, description, secret, source_path, options, source.get_interpretation())
             directory.rename(output_directory)
         finally:
             shutil.rmtree(directory, ignore_errors=True)

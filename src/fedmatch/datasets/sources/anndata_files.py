@@ -14,7 +14,7 @@ import zarr
 from anndata.io import read_elem
 
 from fedmatch.arrays import Array
-from fedmatch.datasets.sources.cell_file import Column, MatrixFile, ReadContext
+from fedmatch.datasets.sources.cell_file import Column, MatrixFile, ReadContext, list_names
 from fedmatch.datasets.sources.columns import MAX_USUAL_PANEL_SIZE, get_feature_side
 from fedmatch.datasets.sources.matrices import CsrMatrix, DenseMatrix, Matrix, transpose_matrix
 from fedmatch.datasets.sources.vocabulary import find_coordinate_columns
@@ -108,10 +108,6 @@ def _get_shape(element: Any) -> tuple[int, ...]:
     )
 
 
-def _list_names(names: Any) -> str:
-    return ", ".join(map(repr, names)) or "none"
-
-
 class AnnDataFile(MatrixFile):
     format_name = "h5ad"
 
@@ -127,7 +123,7 @@ class AnnDataFile(MatrixFile):
         if "obs" not in self._group or "var" not in self._group:
             raise InputError("it is not an AnnData file: it has no obs and var")
         self._variables = self._read_frames()
-        self._matrix_key = self._select_matrix(layer)
+        self._matrix_key = self._choose("matrix", lambda: self._select_matrix(layer))
         self.details["matrix"] = self._matrix_key
         if self._matrix_key.startswith("obsm/"):
             self.columns = [Column(name) for name in self._read_obsm_names()]
@@ -146,15 +142,18 @@ class AnnDataFile(MatrixFile):
         names = sorted(self._root[container])
         name, _, rest = (layer or "").partition("/")
         if name not in names:
-            matches = [name for name in names if _SIDE_KEYS[self.context.side or "rna"].match(name)]
-            if len(names) > 1 and len(matches) != 1:
-                raise InputError(f"it holds several tables; select one with --layer NAME: {_list_names(names)}")
-            name, rest = (matches or names)[0], layer or ""
+            name, rest = self._choose("table", lambda: self._select_table(names)), layer or ""
         self._group = self._root[container][name]
         self.details["table"] = f"{container}/{name}"
         if container == "mod" and "obs" in self._root:
             self.format_name, self._shared_obs = "MuData", _Frame(self._root["obs"])
         return rest or None
+
+    def _select_table(self, names: list[str]) -> str:
+        matches = [name for name in names if _SIDE_KEYS[self.context.side or "rna"].match(name)]
+        if len(names) > 1 and len(matches) != 1:
+            raise InputError(f"it holds several tables; select one with --layer NAME: {list_names(names)}")
+        return (matches or names)[0]
 
     def _read_frames(self) -> dict[str, _Frame]:
         """Open obs, and return the variables of X and of raw.X."""
@@ -191,7 +190,7 @@ class AnnDataFile(MatrixFile):
             ):
                 matches = list(filter(_UNPROCESSED_KEY.fullmatch, protein_keys)) or protein_keys
                 if len(matches) > 1:
-                    names = _list_names(f"obsm/{key}" for key in matches)
+                    names = list_names(f"obsm/{key}" for key in matches)
                     raise InputError(f"X holds genes; select the proteins with --layer NAME: {names}")
                 return f"obsm/{matches[0]}"
         if (layer or "").removeprefix("obsm/") in set(self._list_elements("obsm")) - keys.keys():
@@ -199,7 +198,7 @@ class AnnDataFile(MatrixFile):
         if (layer or "X") not in keys:
             layers = [name for name in keys if name != "X"] + [f"obsm/{key}" for key in protein_keys]
             missing = "matrix X" if layer is None else f"layer {layer!r}"
-            raise InputError(f"it has no {missing}; available layers: {_list_names(layers)}")
+            raise InputError(f"it has no {missing}; available layers: {list_names(layers)}")
         return keys[layer or "X"]
 
     def _get_obsm_frame(self, key: str) -> _Frame | None:
@@ -220,31 +219,32 @@ class AnnDataFile(MatrixFile):
                 return types
         return [""] * variables.count_rows()
 
-    def _describe_variables(self, variables: _Frame) -> list[Column]:
-        """Name the columns by the index of `variables`, unless that holds ids, numbers or detectors."""
+    def _select_name_column(self, variables: _Frame, is_panel: bool) -> str:
+        """Return the column with the features' names if the index holds ids, numbers or detectors, and else ""."""
         index = _read_strings(variables)
         columns = {column.lower().replace(" ", "_"): column for column in variables.names}
-        column = next((columns[name] for name in _SYMBOL_COLUMNS if name in columns), None)
-        if sum(name.isdigit() or is_ensembl_id(name) for name in index) < 0.9 * len(index):
-            column = None
-        is_panel = self.context.side != "rna" and len(index) <= MAX_USUAL_PANEL_SIZE and not self.context.is_version_1
-        if is_panel and column is None:
-            counts = {
-                name: sum(bool(find_marker(value)) for value in _read_strings(variables, name))
-                for name in [None, *(name for key, name in columns.items() if _MARKER_COLUMN.fullmatch(key))]
-            }
-            column = max(counts, key=lambda name: counts[name] * (2 if name is None else 1))
-        if column is not None:
-            self.details["feature names"] = f"var[{column!r}]"
+        symbol_column = next((columns[name] for name in _SYMBOL_COLUMNS if name in columns), "")
+        if symbol_column and sum(name.isdigit() or is_ensembl_id(name) for name in index) >= 0.9 * len(index):
+            return symbol_column
+        if not is_panel:
+            return ""
+        return max(
+            ["", *(name for key, name in columns.items() if _MARKER_COLUMN.fullmatch(key))],
+            key=lambda name: (
+                (1 if name else 2) * sum(map(bool, map(find_marker, _read_strings(variables, name or None))))
+            ),
+        )
+
+    def _describe_variables(self, variables: _Frame) -> list[Column]:
+        keys, types = _read_strings(variables), self._read_types(variables)
+        is_panel = self.context.side != "rna" and len(keys) <= MAX_USUAL_PANEL_SIZE and not self.context.is_version_1
+        column = self._choose("names", lambda: self._select_name_column(variables, is_panel))
+        if not column:
+            return [Column(key, feature_type=feature_type) for key, feature_type in zip(keys, types, strict=True)]
+        self.details["feature names"] = f"var[{column!r}]"
         return [
-            Column(
-                name.strip() or key if column else key,
-                detector=key if column and is_panel else "",
-                feature_type=feature_type,
-            )
-            for key, name, feature_type in zip(
-                index, _read_strings(variables, column), self._read_types(variables), strict=True
-            )
+            Column(name.strip() or key, detector=key if is_panel else "", feature_type=feature_type)
+            for key, name, feature_type in zip(keys, _read_strings(variables, column), types, strict=True)
         ]
 
     def _open_matrix(self) -> Matrix:
@@ -278,7 +278,7 @@ class AnnDataFile(MatrixFile):
         columns = [[np.asarray(frame.read_column(name)) for name in axis] for axis in axes]
         if not axes or any(values.dtype.kind not in "iuf" for axis in columns for values in axis):
             return None
-        self.details["coordinates"] = _list_names(name for axis in axes for name in axis)
+        self.details["coordinates"] = list_names(name for axis in axes for name in axis)
         return np.column_stack([sum(values.astype(float) for values in axis) / len(axis) for axis in columns])
 
     def read_coordinates(self) -> Array | None:

@@ -74,6 +74,22 @@ class SourceOptions(msgspec.Struct, frozen=True):
         return {row.marker: row.genes for row in self.panel if row.genes is not None}
 
 
+class Interpretation(msgspec.Struct, frozen=True):
+    """Every decision of the rules and the marker table, so that a later change of either cannot affect a rereading.
+
+    Columns are identified by their names, with the numbers of `number_duplicates`.
+    """
+
+    features: dict[str, str]
+    """The name of the feature in each of the columns that hold one."""
+    roles: dict[str, Role]
+    """The roles of the other columns. One that is not listed is an annotation in a table, and otherwise ignored."""
+    field_columns: tuple[str, ...]
+    """The columns that prefix cell ids which restart in each image."""
+    file_choices: tuple[dict[str, str], ...]
+    """For each file, the `choices` of its reader."""
+
+
 class StoredNames(NamedTuple):
     """The names in a dataset of format version 1, whose source was read by other rules."""
 

@@ -2,7 +2,7 @@
 
 from abc import ABC, abstractmethod
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import ExitStack
 from functools import cached_property
 from pathlib import Path
@@ -25,6 +25,7 @@ from fedmatch.datasets.sources.matrices import (
 from fedmatch.protocol.spec import Side
 
 _SAMPLE_BLOCK_SIZE = 256
+_MAX_LISTED_NAMES = 10
 
 
 class Column(NamedTuple):
@@ -40,6 +41,11 @@ class Column(NamedTuple):
     def label(self) -> str:
         return self.alias or self.name
 
+    @property
+    def has_stain(self) -> bool:
+        """Whether the file names what the detector measures."""
+        return self.detector not in ("", self.label)
+
 
 class ReadContext(NamedTuple):
     side: Side | None
@@ -48,6 +54,14 @@ class ReadContext(NamedTuple):
     """Select the matrix and its names as for datasets of format version 1."""
     resources: ExitStack
     temporary_arrays: TemporaryArrays
+    choices: dict[str, str]
+    """The decisions of `CellFile._choose` for one file; those of a stored dataset are present from the start."""
+
+
+def list_names(names: Iterable[object]) -> str:
+    names = list(names)
+    omitted = f" and {len(names) - _MAX_LISTED_NAMES:,} more" if len(names) > _MAX_LISTED_NAMES else ""
+    return ", ".join(map(repr, names[:_MAX_LISTED_NAMES])) + omitted or "none"
 
 
 def number_duplicates(names: Sequence[str]) -> tuple[str, ...]:
@@ -77,6 +91,12 @@ class CellFile(ABC):
         self.path, self.context = path, context
         self.details: dict[str, str] = {}
         """How the file was interpreted, for display."""
+
+    def _choose(self, key: str, infer_choice: Callable[[], str]) -> str:
+        """Return the stored choice `key`, or else infer and record it. This is for what the format does not specify."""
+        if key not in self.context.choices:
+            self.context.choices[key] = infer_choice()
+        return self.context.choices[key]
 
     @abstractmethod
     def sample_columns(self, indices: list[int]) -> Array:

@@ -2,6 +2,7 @@
 
 import re
 from abc import abstractmethod
+from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 
@@ -15,7 +16,7 @@ import pyarrow.parquet
 from fedmatch.arrays import Array
 from fedmatch.datasets.sources.cell_file import CellFile, Column, ReadContext
 from fedmatch.datasets.sources.matrices import Matrix, TemporaryDenseMatrix
-from fedmatch.delimited import Layout, detect_layout, is_number
+from fedmatch.delimited import Layout, Row, detect_encoding, detect_layout, is_number
 from fedmatch.errors import InputError
 
 _MISSING_VALUES = ("", "NA", "N/A", "n/a", "#N/A", "NaN", "nan", "NULL", "null")
@@ -26,7 +27,7 @@ _MAX_SCANNED_ENTRIES = 2**23
 _SAMPLE_ROW_COUNT = 2**11
 _HALO_SETTINGS_COLUMN = "analysis inputs"
 _UNNAMED_INDEX = "__index_level_"
-_SUMMARY_ROW_NAMES = ("total", "totals", "grand total", "sum", "mean", "average")
+_SUMMARY_ROW_NAMES = ("total", "totals", "grand total", "sum", "mean", "average", "median", "std", "sd")
 
 
 class CellTable(CellFile):
@@ -119,8 +120,9 @@ class CellTable(CellFile):
 def _check_ids(ids: pa.Array) -> None:
     if ids.null_count:
         raise InputError(f"cell {pc.index(ids.is_null(), True).as_py() + 1} (counting from 1) has values but no id")
-    if (last_id := ids[-1].as_py()).lower().rstrip(":") in _SUMMARY_ROW_NAMES:
-        raise InputError(f"its last row, {last_id!r}, is a summary and not a cell; remove it")
+    is_summary = pc.is_in(pc.utf8_rtrim(pc.utf8_lower(ids), ":"), pa.array(_SUMMARY_ROW_NAMES))
+    if summary_ids := ids.filter(is_summary).to_pylist():
+        raise InputError(f"its row {summary_ids[0]!r} is a summary and not a cell; remove it")
 
 
 def _describe_text_column(name: str, values: Sequence[str]) -> Column:
@@ -190,6 +192,19 @@ def _is_nested_or_binary(data_type: pa.DataType) -> bool:
     return pa.types.is_nested(data_type) or pa.types.is_binary(data_type) or pa.types.is_large_binary(data_type)
 
 
+def _merge_header_rows(layout: Layout) -> Layout:
+    """Handle a row that names groups of columns above the header, as CellProfiler writes for its objects."""
+    groups = layout.header.fields
+    if not layout.sample or len(set(groups)) > len(groups) / 2:
+        return layout
+    line_number, names = layout.sample[0]
+    if len(names) != len(groups) or any(map(is_number, names)):
+        return layout
+    counts = Counter(names)
+    names = [f"{group}_{name}" if counts[name] > 1 else name for group, name in zip(groups, names, strict=True)]
+    return Layout(layout.delimiter, Row(line_number, names), layout.sample[1:])
+
+
 def _align_header(layout: Layout) -> list[str]:
     """Return the header, extended if every row has a leading row name (R's write.table) or a trailing delimiter."""
     names, rows = layout.header.fields, [row.fields for row in layout.sample]
@@ -235,7 +250,7 @@ def _detect_decimal_mark(values: list[str], delimiter: str) -> str:
 class TextTable(CellTable):
     def __init__(self, path: Path, context: ReadContext) -> None:
         super().__init__(path, context)
-        layout = detect_layout(path)
+        layout = _merge_header_rows(detect_layout(path))
         self._delimiter, self._header_line = layout.delimiter, layout.header.line_number
         self._decimal_mark: str | None = context.options.decimal_mark
         names = _align_header(layout)
@@ -271,6 +286,7 @@ class TextTable(CellTable):
             column_names=[str(index) for index in range(len(self.columns))],
             block_size=_TEXT_BLOCK_BYTES,
             use_threads=False,
+            encoding=detect_encoding(self.path).removesuffix("-sig"),
         )
         parse_options = pyarrow.csv.ParseOptions(
             delimiter=self._delimiter,

@@ -12,12 +12,16 @@ from fedmatch.arrays import Array
 from fedmatch.datasets.sources.cell_file import CellFile
 from fedmatch.datasets.sources.matrices import Matrix, sample_blocks
 from fedmatch.errors import InputError
+from fedmatch.links.channels import identify_channels
 from fedmatch.links.table import get_marker, is_ensembl_id, load_markers
 from fedmatch.numerics.kernels import compile_kernel
 
 _MAX_ROW_LABEL_COUNT = 70_000
 """More than any genome annotation has genes."""
 _MIN_KNOWN_ROW_COUNT = 3
+_MAX_PANEL_ROW_COUNT = 1000
+_MIN_BARCODE_COLUMN_COUNT = 50
+_BARCODE = re.compile(r"[ACGT]{12}")
 _FEATURE_HEADER = re.compile(
     r"(gene|marker|feature|protein|antibody)s?([\W_]?(id|name|symbol)s?)?|symbol", re.IGNORECASE
 )
@@ -33,17 +37,33 @@ def _count_known_rows(labels: pa.Array) -> int:
     return ensembl_count + (pc.sum(pc.is_in(names, pa.array(list(load_markers())))).as_py() or 0)
 
 
-def check_orientation(file: CellFile) -> None:
-    """Raise InputError if more of the rows than of the columns are named after markers or genes."""
-    labels = file.read_row_labels(_MAX_ROW_LABEL_COUNT)
-    if labels is None:
-        return
+def _count_markers(names: Sequence[str]) -> int:
+    return len({channel.marker for channel in identify_channels(names)} - {None})
+
+
+def _is_transposed(file: CellFile, labels: pa.Array) -> bool:
+    names = [column.name for column in file.columns]
+    # Antibodies have barcodes too, but then so have the rows.
+    if sum(map(bool, map(_BARCODE.search, names))) > max(_MIN_BARCODE_COLUMN_COUNT, len(names) / 2) and not (
+        pc.any(pc.match_substring_regex(labels, _BARCODE.pattern)).as_py() or len(labels) > 10 * len(names)
+    ):
+        return not _count_markers(names[:_MAX_PANEL_ROW_COUNT])
+    if len(labels) <= _MAX_PANEL_ROW_COUNT:
+        marker_count = _count_markers(labels.drop_null().to_pylist())
+        if marker_count >= max(_MIN_KNOWN_ROW_COUNT, len(labels) / 3):
+            return marker_count > _count_markers(names[:_MAX_PANEL_ROW_COUNT])
     known_row_count = _count_known_rows(labels)
-    if file.is_table and _FEATURE_HEADER.fullmatch(file.columns[0].name):
+    if file.is_table and _FEATURE_HEADER.fullmatch(names[0]):
         known_row_count = max(known_row_count, _MIN_KNOWN_ROW_COUNT)
     elif known_row_count < max(_MIN_KNOWN_ROW_COUNT, len(labels) / 1000):
-        return
-    if known_row_count > sum(bool(get_marker(column.name)) or is_ensembl_id(column.name) for column in file.columns):
+        return False
+    return known_row_count > sum(bool(get_marker(name)) or is_ensembl_id(name) for name in names)
+
+
+def check_orientation(file: CellFile) -> None:
+    """Raise InputError if the rows rather than the columns are named after features, or the columns after barcodes."""
+    labels = file.read_row_labels(_MAX_ROW_LABEL_COUNT)
+    if labels is not None and _is_transposed(file, labels):
         raise InputError("its rows are markers or genes; transpose it so that each row is a cell")
 
 

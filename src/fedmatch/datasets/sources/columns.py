@@ -20,11 +20,12 @@ from fedmatch.datasets.sources.vocabulary import (
 )
 from fedmatch.errors import InputError
 from fedmatch.links.resolve import describe_unknown_names
-from fedmatch.links.table import get_marker
+from fedmatch.links.table import get_marker, index_genes, normalize_gene_name, normalize_marker_name
 from fedmatch.protocol.spec import Side
 
 AXES: tuple[Role, Role] = ("x", "y")
 MAX_USUAL_PANEL_SIZE = 400
+_MIN_GENE_PANEL_SIZE = 50
 _MAX_PANEL_SIZE = 1000
 """More markers than any antibody panel has."""
 _FEATURE_TYPES: dict[Side, tuple[str, ...]] = {
@@ -52,6 +53,20 @@ def _is_numeric(column: Column) -> bool:
     return column.content in ("numbers", "missing")
 
 
+def _are_genes(columns: Sequence[Column]) -> bool:
+    """Whether `columns` are too many for antibodies or, as in a targeted panel, say MS4A1 rather than CD20."""
+    if len(columns) > MAX_USUAL_PANEL_SIZE:
+        return _count_compound_names(columns) <= len(columns) / 2
+    symbols = index_genes("human").keys() | index_genes("mouse").keys()
+    is_symbol = [
+        normalize_gene_name(column.name) in symbols
+        for column in columns
+        if (marker := get_marker(column.name))
+        and (normalize_marker_name(column.name) != normalize_marker_name(marker.name) or marker.name not in symbols)
+    ]
+    return len(columns) >= _MIN_GENE_PANEL_SIZE and sum(is_symbol) > max(1, 0.9 * len(is_symbol))
+
+
 def _find_column_sides(columns: Sequence[Column]) -> list[Side | None] | None:
     """Return the side of each column, if feature types or names distinguish antibodies from genes."""
     sides = [get_feature_side(column.feature_type) for column in columns]
@@ -60,10 +75,10 @@ def _find_column_sides(columns: Sequence[Column]) -> list[Side | None] | None:
     is_antibody = [
         bool(_ANTIBODY_NAME.search(column.name)) and not is_annotation_name(column.name) for column in columns
     ]
-    has_genes = len(columns) - sum(is_antibody) > MAX_USUAL_PANEL_SIZE or any(
-        column.name.endswith("|pAbO") or column.name.lower().startswith("rna_") for column in columns
-    )
-    if has_genes and sum(is_antibody) > 1:
+    if sum(is_antibody) > 1 and (
+        _are_genes([column for column, value in zip(columns, is_antibody, strict=True) if not value])
+        or any(column.name.endswith("|pAbO") or column.name.lower().startswith("rna_") for column in columns)
+    ):
         return ["protein" if value else "rna" for value in is_antibody]
     return None
 
@@ -75,9 +90,7 @@ def _count_compound_names(columns: Sequence[Column]) -> int:
 
 def _select_side(columns: Sequence[Column], column_sides: list[Side | None] | None, side: Side | None) -> Side:
     if column_sides is None:
-        if side or sum(map(_is_numeric, columns)) <= MAX_USUAL_PANEL_SIZE:
-            return side or "protein"
-        return "protein" if _count_compound_names(columns) > len(columns) / 2 else "rna"
+        return side or ("rna" if _are_genes(list(filter(_is_numeric, columns))) else "protein")
     side = side or ("rna" if "rna" in column_sides else "protein")
     if side not in column_sides:
         feature_types = sorted({column.feature_type for column in columns})
@@ -191,7 +204,8 @@ def classify_columns(
         assigned |= zip(indices, _classify_genes(candidates, is_table), strict=True)
     elif indices:
         _check_panel_size(len(candidates) - _count_compound_names(candidates))
-        is_table = is_table or any(assignment.role in AXES for assignment in assigned.values())
+        # Cytometry files, like tables, hold instrument parameters and results beside the markers.
+        is_table = is_table or any(item.role in AXES for item in assigned.values()) or bool(columns[0].detector)
         assignments, measurement = classify_markers(candidates, sample_columns(indices), is_table, options.compartment)
         assigned |= zip(indices, assignments, strict=True)
         _check_panel_size(sum(assignment.role in ("feature", "unknown") for assignment in assignments))

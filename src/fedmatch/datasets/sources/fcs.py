@@ -16,10 +16,13 @@ from flowio.exceptions import FlowIOException, MultipleDataSetsError
 
 from fedmatch.arrays import Array
 from fedmatch.datasets.sources.cell_file import Column, MatrixFile, ReadContext
-from fedmatch.datasets.sources.matrices import Matrix
+from fedmatch.datasets.sources.compensation import Compensation, read_compensation
+from fedmatch.datasets.sources.matrices import Matrix, densify, sample_blocks
 from fedmatch.errors import InputError
 
 _FLOAT_BITS = {"F": "32", "D": "64"}
+_SAMPLE_BLOCK_SIZE = 1024
+_PRECOMPENSATED = "not applied to compensated values"
 
 
 class _Parameter(NamedTuple):
@@ -89,6 +92,7 @@ class _EventMatrix:
         if sorted(self._byte_order) != list(range(1, len(self._byte_order) + 1)):
             raise InputError(f"$BYTEORD {keywords['byteord']!r} is no permutation")
         self._delimited_values = None
+        self.compensation: Compensation | None = None
         end = data.header["data_stop"] or int(keywords["enddata"])
         if self._offsets[-1] == 0:
             text = _read_bytes(path, self._start, end - self._start + 1).tobytes()
@@ -123,7 +127,8 @@ class _EventMatrix:
             columns = list(map(self._decode_values, contents, self._parameters))
         else:
             columns = list(self._delimited_values[start:stop].T)
-        return np.stack(list(map(_convert_to_linear, columns, self._parameters)), axis=1, dtype=np.float32)
+        events = np.stack(list(map(_convert_to_linear, columns, self._parameters)), axis=1, dtype=np.float32)
+        return self.compensation.compensate_events(events) if self.compensation else events
 
 
 class FcsFile(MatrixFile):
@@ -150,8 +155,13 @@ class FcsFile(MatrixFile):
             # FCS 3.2 has a keyword for the target of the antibody.
             analyte = keywords.get(f"p{number}analyte", "").strip()
             self.columns.append(Column(stain or detector, alias=analyte, detector=detector))
-        if {"spill", "spillover"} & keywords.keys():
-            self.details["spillover matrix"] = "present but not applied; export compensated values"
+        if not context.is_version_1 and (compensation := read_compensation(keywords, data.pnn_labels)):
+            blocks = map(densify, sample_blocks(self._events, _SAMPLE_BLOCK_SIZE))
+            state = self._choose(
+                "spillover matrix", lambda: _PRECOMPENSATED if compensation.is_applied(blocks) else "applied"
+            )
+            self.details["spillover matrix"] = state
+            self._events.compensation = None if state == _PRECOMPENSATED else compensation
 
     def _open_matrix(self) -> Matrix:
         return self._events

@@ -3,7 +3,7 @@
 import re
 import tempfile
 import zlib
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import NamedTuple, TypeVar
@@ -17,8 +17,16 @@ from pandas.api.types import union_categoricals
 from scipy.sparse import csr_array
 
 from fedmatch.arrays import Array
-from fedmatch.datasets.sources.base import CellSource, Exclusion, Role, Sample, SourceOptions, StoredNames
-from fedmatch.datasets.sources.cell_file import CellFile, Column, ReadContext, number_duplicates
+from fedmatch.datasets.sources.base import (
+    CellSource,
+    Exclusion,
+    Interpretation,
+    Role,
+    Sample,
+    SourceOptions,
+    StoredNames,
+)
+from fedmatch.datasets.sources.cell_file import CellFile, Column, ReadContext, list_names, number_duplicates
 from fedmatch.datasets.sources.checks import check_droplets, check_orientation, compute_row_totals
 from fedmatch.datasets.sources.columns import AXES, Classification, classify_columns
 from fedmatch.datasets.sources.markers import Assignment
@@ -31,7 +39,6 @@ from fedmatch.errors import InputError
 from fedmatch.protocol.spec import Side
 
 _MAX_SAMPLED_FILE_COUNT = 8
-_MAX_LISTED_NAMES = 10
 
 _Result = TypeVar("_Result")
 OpenFile = Callable[[Path, ReadContext], CellFile]
@@ -49,11 +56,6 @@ def _report_errors(path: Path) -> Iterator[None]:
 
 def _has_duplicates(names: pa.Array) -> bool:
     return bool(pc.count_distinct(names).as_py() < len(names))
-
-
-def _list_names(names: Sequence[object]) -> str:
-    omitted = f" and {len(names) - _MAX_LISTED_NAMES:,} more" if len(names) > _MAX_LISTED_NAMES else ""
-    return ", ".join(map(repr, names[:_MAX_LISTED_NAMES])) + omitted or "none"
 
 
 def _encode_text(values: pa.Array) -> pd.Categorical:
@@ -81,16 +83,17 @@ class FileSource(CellSource):
         side: Side | None,
         options: SourceOptions,
         open_file: OpenFile,
-        stored: StoredNames | None,
-        is_prepared: bool,
+        stored: Interpretation | StoredNames | None,
     ) -> None:
         super().__init__()
-        self.path, self._stored, self._is_prepared = path, stored, is_prepared or stored is not None
+        self.path, self._stored = path, stored
         self._rows: Array | None = None
         """The rows that remain after exclusions; None for all."""
         try:
             arrays = TemporaryArrays(self.resources.enter_context(tempfile.TemporaryFile()))  # noqa: SIM115
-            self._open_files(open_file, ReadContext(side, options, stored is not None, self.resources, arrays))
+            self._open_files(
+                open_file, ReadContext(side, options, isinstance(stored, StoredNames), self.resources, arrays, {})
+            )
             self._classify(side, options)
             self._load_matrices()
             self._exclude_cells(options)
@@ -102,10 +105,11 @@ class FileSource(CellSource):
         self._parts: list[_Part] = []
         self._columns: list[Column] = []
         self._column_indices: dict[str, int] = {}
-        for sample in context.options.samples or (Sample("", ""),):
+        for file_index, sample in enumerate(context.options.samples or (Sample("", ""),)):
+            choices = self._stored.file_choices[file_index] if isinstance(self._stored, Interpretation) else {}
             with _report_errors(self.path / sample.path):
-                file = open_file(self.path / sample.path, context)
-                if not self._parts and not self._is_prepared and file.columns:
+                file = open_file(self.path / sample.path, context._replace(choices=dict(choices)))
+                if not self._parts and self._stored is None and file.columns:
                     check_orientation(file)
             keys = number_duplicates([column.name for column in file.columns])
             for key, column in zip(keys, file.columns, strict=True):
@@ -116,6 +120,7 @@ class FileSource(CellSource):
                     self._columns[index] = column
             self._parts.append(_Part(file, sample, np.array([self._column_indices[key] for key in keys], np.int32)))
         self.format_name = ", ".join(dict.fromkeys(part.file.format_name for part in self._parts))
+        self._is_table = any(part.file.is_table for part in self._parts)
         self._details = {"files": str(len(self._parts))} if context.options.samples else {}
 
     @property
@@ -135,22 +140,50 @@ class FileSource(CellSource):
                 blocks[-1][:, positions[part.source_indices[file_indices]]] = values
         return np.concatenate([np.empty((0, len(indices)), np.float32), *blocks])
 
+    @property
+    def _default_role(self) -> Role:
+        return "annotation" if self._is_table else "ignore"
+
+    def get_interpretation(self) -> Interpretation:
+        """Return what `open_source` needs to read the same features, cells and annotations again."""
+        columns = dict(zip(self._column_indices, self._assignments, strict=True))
+        return Interpretation(
+            {key: item.name for key, item in columns.items() if item.role == "feature"},
+            {key: item.role for key, item in columns.items() if item.role not in ("feature", self._default_role)},
+            self._field_columns,
+            tuple(part.file.context.choices for part in self._parts),
+        )
+
+    def _restore_assignments(self, side: Side, stored: Interpretation | StoredNames) -> list[Assignment]:
+        if isinstance(stored, StoredNames):
+            return classify_stored_columns(self._parts[0].file, side, stored.linkable_features)
+        if missing_names := [key for key in stored.features if key not in self._column_indices]:
+            raise InputError(f"the source differs from the one that was prepared: it lacks {list_names(missing_names)}")
+        return [
+            Assignment("feature", stored.features[key])
+            if key in stored.features
+            else Assignment(stored.roles.get(key, self._default_role), key)
+            for key in self._column_indices
+        ]
+
     def _classify(self, side: Side | None, options: SourceOptions) -> None:
-        first_file = self._parts[0].file
         with _report_errors(self.path):
             if not self._columns:
                 raise InputError("the matrix is empty: it has no marker or gene columns")
             if self._stored is None:
-                is_table = any(part.file.is_table for part in self._parts)
-                result = classify_columns(self._columns, side, options, is_table, self._sample_columns)
+                result = classify_columns(self._columns, side, options, self._is_table, self._sample_columns)
             else:
                 assert side is not None
-                result = Classification(side, classify_stored_columns(first_file, side, self._stored.linkable_features))
+                result = Classification(side, self._restore_assignments(side, self._stored))
         self.side, self._assignments = result.side, result.assignments
+        if isinstance(self._stored, Interpretation):
+            self._field_columns = self._stored.field_columns
+        else:
+            self._field_columns = tuple(filter(is_field_name, self._column_indices if self._is_table else ()))
         self.dropped_features = {name: reason for role, name, reason in self._assignments if role == "ignore"}
         if unknown_names := self._get_column_names("unknown"):
             raise PanelRequiredError(
-                f"cannot tell whether these columns of {self.path} are markers: {_list_names(unknown_names)}",
+                f"cannot tell whether these columns of {self.path} are markers: {list_names(unknown_names)}",
                 self.describe_columns(),
             )
         if not self._get_column_names("feature"):
@@ -166,7 +199,7 @@ class FileSource(CellSource):
             self.declared_scale = "intensities"
         for key, roles in {"cell ids": ("id",), "coordinates": AXES}.items():
             if role_names := self._get_column_names(*roles):
-                self._details[key] = _list_names(role_names)
+                self._details[key] = list_names(role_names)
 
     def _get_column_names(self, *roles: str) -> list[str]:
         return [name for name, index in self._column_indices.items() if self._assignments[index].role in roles]
@@ -193,7 +226,7 @@ class FileSource(CellSource):
             elif differences := sorted(indices.keys() ^ set(self.feature_names)):
                 raise InputError(
                     f"{part.file.path} and {self._parts[0].file.path} have different features; only one of them has "
-                    f"{_list_names(differences)}. Pass --drop-feature, or give the columns one marker with --panel"
+                    f"{list_names(differences)}. Pass --drop-feature, or give the columns one marker with --panel"
                 )
             with _report_errors(part.file.path):
                 matrix = part.file.load_matrix(
@@ -207,7 +240,7 @@ class FileSource(CellSource):
                 if (
                     has_droplets
                     and matrix.row_count
-                    and not self._is_prepared
+                    and self._stored is None
                     and part.file.context.options.min_counts is None
                 ):
                     check_droplets(matrix, len(indices))
@@ -221,8 +254,8 @@ class FileSource(CellSource):
         unknown_values = [value for value in exclusion.values if _normalize_value(value) not in categories]
         if unknown_values and not exclusion.is_withdrawal:
             raise InputError(
-                f"--exclude: column {exclusion.column!r} has no value {_list_names(unknown_values)}; "
-                f"its values are {_list_names(column.categories.tolist())}"
+                f"--exclude: column {exclusion.column!r} has no value {list_names(unknown_values)}; "
+                f"its values are {list_names(column.categories.tolist())}"
             )
         return np.isin(column.codes, np.flatnonzero(np.isin(categories, list(map(_normalize_value, exclusion.values)))))
 
@@ -261,7 +294,7 @@ class FileSource(CellSource):
         for index, column in enumerate(part.file.columns):
             if (
                 index != id_index
-                and (column.content == "index" or is_field_name(column.name))
+                and (column.content == "index" or column.name in self._field_columns)
                 and _has_duplicates(names)
             ):
                 values = part.file.read_text(index).fill_null("")
@@ -281,7 +314,7 @@ class FileSource(CellSource):
 
     def read_cell_names(self) -> pa.Array:
         """Return unique names; repeated ones get the suffixes that `AnnData.obs_names_make_unique` gives."""
-        if self._stored is not None:
+        if isinstance(self._stored, StoredNames):
             return self._stored.cell_names
         parts = self._read_parts(self._read_part_names)
         names = parts[0] if len(parts) == 1 else pa.concat_arrays(parts)

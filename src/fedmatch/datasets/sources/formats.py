@@ -3,7 +3,7 @@
 from pathlib import Path
 
 from fedmatch.datasets.sources.anndata_files import AnnDataFile
-from fedmatch.datasets.sources.base import SourceOptions, StoredNames
+from fedmatch.datasets.sources.base import Interpretation, SourceOptions, StoredNames
 from fedmatch.datasets.sources.cell_file import CellFile, ReadContext
 from fedmatch.datasets.sources.cell_tables import ParquetTable, TextTable
 from fedmatch.datasets.sources.fcs import FcsFile
@@ -59,12 +59,10 @@ def open_source(
     side: Side | None,
     options: SourceOptions = _DEFAULT_OPTIONS,
     *,
-    stored: StoredNames | None = None,
-    is_prepared: bool = False,
+    stored: Interpretation | StoredNames | None = None,
 ) -> FileSource:
     """Open `path` as a context manager. If `side` is None, it is inferred from the features.
 
-    With `stored`, the source is read as it was for that dataset of format version 1. `is_prepared` skips the slow
-    checks that its rows are cells, for a caller that compares the content with a dataset.
+    With `stored`, it is read as it was for that dataset, and without the checks that its rows are cells.
     """
-    return FileSource(path, side, options, _open_file, stored, is_prepared)
+    return FileSource(path, side, options, _open_file, stored)

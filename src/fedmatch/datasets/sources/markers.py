@@ -16,21 +16,23 @@ import numpy as np
 from fedmatch.arrays import Array
 from fedmatch.datasets.sources.base import Compartment, Role
 from fedmatch.datasets.sources.cell_file import Column
-from fedmatch.datasets.sources.vocabulary import find_control_reason, is_annotation_name, split_words
+from fedmatch.datasets.sources.vocabulary import find_control_reason, has_unknown_word, is_annotation_name, split_words
 from fedmatch.errors import InputError
 from fedmatch.links.channels import MIN_FAMILY_SIZE, Channel, find_marker, identify_channels, names_state
-from fedmatch.links.measurements import COMPARTMENTS, Measurement, parse_measurement
+from fedmatch.links.measurements import COMPARTMENTS, Measurement, parse_header
 from fedmatch.links.table import get_marker
-from fedmatch.links.tags import has_reporter, is_metal, remove_tags
+from fedmatch.links.tags import has_reporter, has_unconjugated_metal, is_metal, remove_tags
 
 _MIN_SAMPLE_SIZE = 30
 _MIN_KNOWN_MARKER_COUNT = 2
 """With fewer known markers, there is nothing to compare an unknown column with."""
 _MAX_GATE_LEVEL_COUNT = 4
+_MAX_NAME_WORD_COUNT = 4
 _GATE_NAME = re.compile(r"[^\W_]\s?\+|[^\W_]\s?-$|(?<![a-z])(pos|neg|hi|lo|high|low|gated?)(itive|ative)?\W*$", re.I)
 _PULSE_SHAPE = re.compile(r"[-._ ]([HW]|Height|Width)(?=$|\s*::)")
+_SCATTER = re.compile(r"[FS]SC")
 _SYMBOL = re.compile(
-    r"[A-Za-z]*[A-Z][A-Za-z]*[-._ ]?\d.*|[a-z]{1,6}\d[a-z\d]*|"
+    r"[A-Za-z]*[A-Z][A-Za-z]*[-._ ]?\d.*|[a-z]{1,6}\d[a-z\d]*|p[-._]?[A-Z][A-Za-z]{1,4}|"
     r"[a-z]?[-._]?(?![A-Za-z]{9})[A-Z]{2}[A-Za-z\d._/-]*( \S{1,3})*|"
     r"(?i:.*[a-z]{3}(in|ins|ase|gen|kine|can|globulin|receptor|factor)([-._ ]\w{1,4})?)"
 )
@@ -81,6 +83,10 @@ def _summarize_values(values: Array) -> _Profile:
     )
 
 
+def _remove_number(name: str) -> str:
+    return re.sub(r"[\W_]?\d+$", "", name)
+
+
 @dataclass
 class _Candidate:
     column: Column
@@ -109,18 +115,23 @@ class _Panel:
         if not self._has_reference:
             counts = Counter(item.measurement.qualifiers for item in candidates if item.measurement.statistic)
             self.qualifiers |= {qualifiers for qualifiers, count in counts.items() if count > 1}
-        self._affixes = {item.channel.affix for item in known} - {""}
+        # A number alone, as in CD4-1, also ends the names of most results.
+        self._affixes = {item.channel.affix for item in known if re.search("[A-Z]", item.channel.affix)}
         varying = [item for item in reference if item.values.distinct_count > 2]
         qualified = {item.measurement.channel for item in reference if item.measurement.qualifiers in self.qualifiers}
         plain = [item for item in known if not item.measurement.qualifiers and item.values.distinct_count > 2]
         self._is_qualified = len(qualified) >= MIN_FAMILY_SIZE and not plain
         self._is_affixed = bool(known) and all(item.channel.affix for item in known)
         self._is_tagged = bool(known) and all(remove_tags(item.column.label) != item.column.label for item in known)
+        self._has_stains = sum(item.column.has_stain for item in known) > len(known) / 2
+        self._has_scatter = any(_SCATTER.match(item.column.label) for item in candidates)
         self._has_detectors = sum(has_reporter(item.column.detector) for item in known) > len(known) / 2
         self._is_fractional = sum(not item.values.is_integral for item in varying) > len(varying) * 2 / 3
         self._is_continuous = sum(item.values.distinct_count > item.values.nonzero_count / 2 for item in varying) > (
             len(varying) * 2 / 3
         )
+        self._is_skewed = sum(item.values.is_skewed for item in varying) > len(varying) * 2 / 3
+        self._channels = {item.measurement.channel.lower() for item in candidates}
         self._minimum = min((item.values.minimum for item in reference), default=0)
         self._maximum = max((item.values.maximum for item in reference), default=0)
         # A matrix that holds areas or coordinates was converted from a table without selecting its columns.
@@ -132,8 +143,10 @@ class _Panel:
             and not find_control_reason(item.column.label)
         ]
         self._is_table = is_table or bool(self._annotation_positions)
-        stems = (re.fullmatch(r"(.*?)[\W_]?([012])", item.column.label) for item in candidates if not item.is_known)
-        self._series = {stem for stem, count in Counter(match[1] for match in stems if match).items() if count > 1}
+        labels = [item.column.label for item in candidates if not item.is_known]
+        self._stems = Counter(map(_remove_number, labels))
+        stems = Counter(_remove_number(label) for label in labels if re.search(r"\D[012]$", label))
+        self._series = {stem for stem, count in stems.items() if count > 1}
 
     def _is_gate(self, item: _Candidate) -> bool:
         values = item.values
@@ -167,7 +180,8 @@ class _Panel:
             return "named as a marker"
         if item.column.feature_type:
             return f"feature type {item.column.feature_type}"
-        if has_reporter(item.column.detector) or has_reporter(item.column.label):
+        is_stained = self._has_stains and item.column.has_stain
+        if is_stained or has_reporter(item.column.detector) or has_reporter(item.column.label):
             return "labelled channel"
         return "modified protein or isotype control" if names_state(item.column.label) else None
 
@@ -177,6 +191,9 @@ class _Panel:
             return False
         if is_metal(name):
             return True
+        # In flow cytometry, any name with the suffix of a pulse shape is a detector's, whatever the laser or dye.
+        if self._has_scatter and re.search(r"-[AHW]$", name) and not has_reporter(name):
+            return item.channel.affix not in self._affixes
         is_dye = has_reporter(name) and not re.search(r"[^\W\d_][^\W_]", remove_tags(name)) and not item.channel.marker
         if name == item.column.detector and self._has_detectors:
             return is_dye
@@ -186,6 +203,14 @@ class _Panel:
         """Whether `name` joins a marker that has its own column to an ordinary word, as CD4_high does."""
         has_marker = any(get_marker(word) in self._markers for word in split_words(name))
         return has_marker and re.search(r"(?<![A-Za-z])[a-z]+$|^[a-z]+(?![A-Za-z])", name) is not None
+
+    def _may_name_protein(self, item: _Candidate, name: str) -> bool:
+        """Whether `name`, although it has a word for annotations, may be a protein's, as "Surface IgM" is."""
+        words = split_words(name)
+        is_derived = any(word in self._channels or get_marker(word) in self._markers for word in words)
+        return (
+            len(words) <= _MAX_NAME_WORD_COUNT and has_unknown_word(name) and not is_derived and item.values.is_skewed
+        )
 
     def assign_role(self, position: int, item: _Candidate) -> Assignment:
         label = item.column.label
@@ -201,12 +226,19 @@ class _Panel:
             return Assignment("feature", name, "known marker")
         if reason := find_control_reason(name):
             return Assignment("ignore", name, reason)
+        if has_unconjugated_metal(f"{name} {item.column.detector}"):
+            return Assignment("ignore", name, "element channel")
         if self._is_empty_channel(item, name):
             return Assignment("ignore", name, "channel without a marker")
         # Only the text before a description counts: "Foo - T cell subsets".
-        is_declared = item.column.feature_type or (has_reporter(item.column.detector) and name != item.column.detector)
+        is_declared = item.column.feature_type or (has_reporter(item.column.detector) and item.column.has_stain)
         is_numbered = name.isdigit() and (is_qualified or not self._is_table or not self._has_reference)
         if is_annotation_name(name.partition(" - ")[0]) and not is_declared and not is_numbered:
+            if self._may_name_protein(item, name):
+                if (is_qualified and item.measurement.compartment) or (self._is_tagged and has_reporter(label)):
+                    return Assignment("feature", name, "named like the known markers")
+                if {position - 1, position + 1} <= set(self._positions) and not self._describe_codes(item.values):
+                    return Assignment("unknown", name, "named like an annotation, but between known markers")
             return Assignment("annotation", label, "named like an annotation")
         is_placeholder = _PLACEHOLDER_NAME.fullmatch(label)
         if self._is_gate(item) and not is_placeholder and (self._is_table or _GATE_NAME.search(label)):
@@ -217,24 +249,32 @@ class _Panel:
 
     def _compare_with_markers(self, position: int, item: _Candidate, name: str) -> Assignment:
         values, is_symbol = item.values, _SYMBOL.fullmatch(name) is not None
-        if self._is_qualified or ((self._is_affixed or self._has_detectors) and not is_symbol):
+        is_between = self._has_reference and self._positions[0] < position < self._positions[-1]
+        if self._is_qualified or ((self._is_affixed or self._has_detectors) and not is_symbol and not is_between):
             return Assignment("annotation", item.column.label, "not named like the known markers")
         if (self._is_table or (self._has_reference and not is_symbol)) and (reason := self._describe_codes(values)):
             is_doubtful = is_symbol and values.distinct_count > 50 and not values.is_increasing
             return Assignment("unknown" if is_doubtful else "annotation", name, reason)
-        if not (self._is_table and self._has_reference):
+        if not self._is_table:
             return Assignment("feature", name, "numeric column")
         if self._is_derived(name):
             return Assignment("unknown", name, "may be derived from a marker")
-        if re.sub(r"[\W_]?\d+$", "", name) in self._series and values.minimum < 0:
+        if _remove_number(name) in self._series and values.minimum < 0 and self._has_reference:
             return Assignment("unknown", name, "may be an axis of an embedding")
+        if not self._has_reference:
+            if (is_symbol and (len(name) > 3 or values.is_skewed)) or self._stems[
+                _remove_number(name)
+            ] >= MIN_FAMILY_SIZE:
+                return Assignment("feature", name, "named like a protein, or numbered like other columns")
+            return Assignment("unknown", name, "unknown name, and too few known markers to compare it with")
         if values.minimum < 0 <= self._minimum:
             return Assignment("unknown", name, "negative values, unlike the known markers")
-        is_between = self._positions[0] < position < self._positions[-1]
         start, stop = min(position, self._positions[-1]), max(position, self._positions[0])
         is_adjacent = not any(start < other < stop for other in self._annotation_positions)
-        # Short abbreviations, and names among the annotations, are as likely to be covariates.
-        if is_symbol and (is_between or (is_adjacent and (len(name) > 3 or values.is_skewed))):
+        # Covariates and scores have such names too, but seldom the long upper tail of linear intensities.
+        if is_symbol and (
+            is_between or (is_adjacent and (values.is_skewed or (len(name) > 3 and not self._is_skewed)))
+        ):
             return Assignment("feature", name, "named like a protein")
         is_count_like = values.is_integral and values.distinct_count <= 50
         if is_between and values.maximum <= 3 * self._maximum and not is_count_like:
@@ -309,7 +349,7 @@ def classify_markers(
     columns: Sequence[Column], sample: Array, is_table: bool, compartment: Compartment | None
 ) -> tuple[list[Assignment], str]:
     """Return the assignment of each of the numeric `columns`, and the qualifiers of the selected measurements."""
-    measurements = [parse_measurement(column.label) for column in columns]
+    measurements = parse_header([column.label for column in columns])
     channels = identify_channels([measurement.channel for measurement in measurements])
     candidates = [
         _Candidate(

@@ -28,7 +28,8 @@ _ANNOTATION_WORD = re.compile(
     r"neg|scores?|confidence|probability|prob|likelihood|pvalue|pval|threshold|pct|percent|percentage|fraction|frac|"
     r"ratio|proportion|count|counts|ncount|nfeature|ngenes?|numi|umis?|reads|genes|features|transcripts?|probes?|"
     r"codewords?|detected|mito|ribo|doublets?|qc|quality|outlier|flag|phase|pseudotime|dpt|entropy|embedding|"
-    r"latent|component|umap|tsne|visne|optsne|pca|phate|trimap|pacmap|diffmap|harmony|scvi|mds|nmf|dim|sizefactor"
+    r"latent|component|umap|tsne|visne|optsne|pca|phate|trimap|pacmap|diffmap|harmony|scvi|mds|nmf|dim|sizefactor|"
+    r"signature|topic|module|embedsom|aucell|cytotrace|wanderlust|glcm|gabor"
 )
 # A name that consists of these words alone is that of an annotation.
 _GENERIC_WORD = re.compile(
@@ -42,23 +43,35 @@ _GENERIC_WORD = re.compile(
 _ANY_WORDS = f"(?:{_ANNOTATION_WORD.pattern}|{_GENERIC_WORD.pattern})*"
 _JOINED_WORDS = re.compile(rf"(?=[a-z]{{8}}){_ANY_WORDS}(?:{_ANNOTATION_WORD.pattern}){_ANY_WORDS}(?<!in)")
 _EMBEDDING_AXIS = re.compile(
-    r"(x[\W_])?(pc|dc|ic|lv|ld|fa|fdl|umap|t-?sne|pca|dim|som|comp|diffusion[\W_]?map)[\W_]?\d+", re.IGNORECASE
+    r"(x[\W_])?(pc|dc|ica?|lsi|lv|ld|fa|fdl|.*umap|.*t-?sne|pca|dim|som|comp|diffusion[\W_]?map)[\W_]?\d+",
+    re.IGNORECASE,
 )
+# Results are named after the parameters that produced them: pANN_0.25_0.09, wsnn_res.1.2.
+_PARAMETER_VALUE = re.compile(r"[_.]0\.\d+_|[_.]res[_.]\d")
 _CONTROL_CHANNELS = {
     reason: re.compile(rf"(?<![a-z])({pattern})(?![a-z])", re.IGNORECASE)
     for reason, pattern in {
         "nuclear stain": (
             r"dapi|hoechst|hoeschst|(ds)?dna(?![\W_]*(pk|lig|pol))|draq[57]?|syto|sytox|iridium|intercalator|nuclei|"
-            r"icsk|"
-            r"(total[\W_]*)?histone[\W_]*h?3(?![\W_]*(k\d|s\d|p|\(p))|^hh3|^h3$|ha?ematoxylin|eosin|ruthenium"
+            r"icsk|nuclear[\W_]?stain|(?<!phospho.)(?<!\bp.)histone[\W_]*h?3(?![\W_]*(k\d|s\d|p|\(p))|^hh3|^h3$|ha?ematoxylin|eosin|ruthenium"
         ),
         "blank channel": (
             r"blank|empty|background|bckg|bkg|bg(\d[a-z]?)?|autofluorescence|autofluo|auto[\W_]?fl|af(?![\W_]?\d{3})|"
             r"environ(ment(al)?)?|"
-            r"unused|^(control|ctrl)[\W_]*\d*$|noodle|noise|^none$|^na$|^chan[\W_]?\d+$|\d+ar[\W_]?ar|arar\d+"
+            r"unused|^(control|ctrl)[\W_]*\d*$|noodle|noise|^none$|^na$|^chan[\W_]?\d+$"
         ),
-        "viability stain": r"live|dead|livedead|l/d|^ld$|viability|viab|cisplatin|cispt|zombie|7[\W_]?aad|fv[sd]|^pi$",
-        "sample barcode": r"mcb|bc(?=[\W_]?\d)|barcodes?|hash(tag|ing)?|hto|cmo|sample[\W_]?tag|stabo|debarcode",
+        "viability stain": (
+            r"live|dead|livedead|l/d|^ld$|viability|viab|cisplatin|cispt|zombie|7[\W_]?aad|fv[sd]|^pi$|ghost|aqua|"
+            r"viakrome|calcein"
+        ),
+        "proliferation dye": r"cfse|ctv|cell[\W_]?trace|(br|e|i)du",
+        "dump channel": r"dump",
+        "sample barcode": (
+            r"mcb|bc(?=[\W_]?\d)|barcodes?|hash(tag|ing)?|hto|cmo|sample[\W_]?tag|stabo|debarcode|"
+            # The product numbers of TotalSeq's human and mouse hashtags.
+            r"^(total[\W_]?seq[\W_]?)?[a-c][\W_]?0(25[1-9]|26[0-5]|30[1-9]|31[0-5])$"
+        ),
+        "secondary antibody": r"^anti[\W_]?(rabbit|mouse|rat|goat|chicken|sheep)[\W_\d]*$|secondary",
         "acquisition parameter": (
             r"time|(event|cell)[\W_]?length|(eq\d?[\W_]?)?beads?|beaddist|^eq\d?$|^center$|^offset$|^width$|^residual$|"
             r"[vb]?(fsc|ssc)|^(fs|ss)(?=[\W_]|$)|scatter|light[\W_]?loss|(start|end)[\W_]push|pushes"
@@ -107,18 +120,24 @@ def split_words(name: str) -> list[str]:
 
 
 def _has_annotation_word(name: str) -> bool:
-    words = split_words(name)
+    # FlowSOM is one word, although it is in camel case.
+    words = [*split_words(name), *split_words(name.lower())]
     # ID2 is a gene, but cluster2 an annotation.
     words += [match[1] for word in words if (match := re.fullmatch(r"([a-z]{4,}|fov|roi|day)\d+", word))]
     has_word = any(
         _ANNOTATION_WORD.fullmatch(word) or (word.isalpha() and _JOINED_WORDS.fullmatch(word)) for word in words
     )
-    return has_word or _EMBEDDING_AXIS.fullmatch(name) is not None
+    return bool(has_word or _EMBEDDING_AXIS.fullmatch(name) or _PARAMETER_VALUE.search(name))
 
 
 def is_annotation_name(name: str) -> bool:
     words = split_words(name)
     return _has_annotation_word(name) or all(map(_GENERIC_WORD.fullmatch, words)) or words[-1] == "cells"
+
+
+def has_unknown_word(name: str) -> bool:
+    """Whether a word of `name` is outside the vocabulary of annotations, as "HBV" in "HBV core"."""
+    return any(not is_annotation_name(word) for word in split_words(name))
 
 
 def is_annotation_among_genes(name: str, is_table: bool = True) -> bool:

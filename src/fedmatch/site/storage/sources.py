@@ -55,11 +55,11 @@ def open_verified_source(
     from fedmatch.datasets.sources.formats import open_source
 
     options = dataset.options.source
-    stored = StoredNames(dataset.linkable_features, dataset.read_cell_names()) if dataset.format_version == 1 else None
+    stored = dataset.interpretation or StoredNames(dataset.linkable_features, dataset.read_cell_names())
     with create_scratch_directory(layout) as scratch_directory:
         path = materialize_source(_find_source(layout, dataset), scratch_directory, get_source_thread_count())
         fingerprint = compute_fingerprint(path, options)
-        with open_source(path, dataset.side, options, stored=stored, is_prepared=True) as source:
+        with open_source(path, dataset.side, options, stored=stored) as source:
             if not is_verified(layout, dataset.digest, fingerprint):
                 _verify_source(dataset, source, report_progress)
                 mark_verified(layout, dataset.digest, fingerprint)
