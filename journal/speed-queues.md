@@ -23,9 +23,16 @@ is a tie and a solve waited for all that were queued.
 I expected to need a fair queue for a site's worker threads too. Its admission limit bounds the sharing enough for a
 median below 3, so it was not built. It is the next step for the slowest runs, which reach 2.9 times the idle median.
 
+## A run beside two slow partners
+
+One pair of sites gets two thirds of a site's capacity, so two slow partners filled it. With two partners behind links of
+2 Mbit/s, five runs each, and sites of 100,000 cells, a third partner's run took 35.2 s instead of 2.0 s, although the pairs
+already took turns: it waited for a slow run to end. With one run of the reserve open to a pair that has none, it took 1.8,
+2.5 and 2.3 s. The second run of the reserve stays for a new researcher, because a burst over many pairs uses the first.
+
 ## Flushes
 
-A run has 110 sequential flushes, 60 of them for the audit log: two copies, one after the other, under one lock for all
+A run of version 1 has 110 sequential flushes, 60 of them for the audit log: two copies, one after the other, under one lock for all
 runs. With 10 ms added to every flush, as on a hard disk, and two sites of 5,000 cells and 8 threads, in three alternating
 repeats:
 

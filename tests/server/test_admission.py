@@ -28,3 +28,13 @@ def test_only_a_researcher_without_a_run_exceeds_a_limit_and_only_by_the_reserve
             admitted.append(researcher)
     assert "".join(admitted) == "aaaabc"
     assert admission.find_limit(request, 1, MAX_OPEN_RUNS) == "site protein-1"
+
+
+def test_third_partner_starts_while_two_others_fill_a_site():
+    admission, admitted = Admission("server-1"), []
+    for rna_site in ["rna-1"] * 5 + ["rna-2"] * 5 + ["rna-3"] * 2:
+        request = create_run(0, rna_site=rna_site).record.request
+        if admission.find_limit(request, 8, dict.fromkeys(request.sites, 6)) is None:
+            admission.count_run(request, 1)
+            admitted.append(rna_site)
+    assert admitted == ["rna-1"] * 4 + ["rna-2"] * 2 + ["rna-3"]

@@ -156,7 +156,12 @@ def test_removed_run_leaves_the_list_and_the_sites(cluster, client):
     client.remove_run(run_id)
     assert run_id not in [status.run_id for status in client.list_runs()]
     for site in SITES:
-        wait_until(lambda site=site: not list(get_directory(cluster, site).rglob(run_id)))
+        # Only the three copies of the empty tombstone remain.
+        wait_until(
+            lambda site=site: (
+                [p.parent.name for p in get_directory(cluster, site).rglob(run_id)] == ["removed-runs"] * 3
+            )
+        )
         with pytest.raises(InputError, match="removed"):
             load_result(get_directory(cluster, site), run_id)
 

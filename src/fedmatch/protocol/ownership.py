@@ -5,9 +5,6 @@ from functools import lru_cache
 
 from fedmatch.protocol.versions import compute_digest
 
-RESERVED_RUN_COUNT = 2
-"""How far a node may exceed its limits of open runs for researchers who have none open there."""
-
 
 def rank_servers(run_id: str, servers: Iterable[str]) -> list[str]:
     """Return `servers` in the rendezvous order of `run_id`."""
@@ -21,6 +18,11 @@ _rank_server_set = lru_cache(maxsize=1 << 14)(rank_servers)
 def get_fair_share(capacity: int) -> int:
     """Return how much of a capacity for runs one site may take, so that a slow site cannot block the others."""
     return max(2 * capacity // 3, 1)
+
+
+def get_reserve(has_researcher_run: bool, has_pair_run: bool) -> int:
+    """Return by how many runs a node may exceed its limits, if a run's researcher or pair of sites has none open."""
+    return 2 if not has_researcher_run else int(not has_pair_run)
 
 
 def select_owner(

@@ -3,7 +3,7 @@
 from collections import Counter
 from collections.abc import Callable, Hashable, Iterable
 
-from fedmatch.protocol.ownership import RESERVED_RUN_COUNT, get_fair_share
+from fedmatch.protocol.ownership import get_fair_share, get_reserve
 from fedmatch.protocol.records import RunRequest
 from fedmatch.server.runs import ActiveRun
 
@@ -42,7 +42,7 @@ class Admission:
 
     def find_limit(self, request: RunRequest, shard_count: int, max_open_runs: dict[str, int]) -> str | None:
         """Return the node whose capacity the run waits for, or None if it may start."""
-        reserve = 0 if self._counts[_get_researcher_key(request)] else RESERVED_RUN_COUNT
+        reserve = get_reserve(self._counts[_get_researcher_key(request)] > 0, self._counts[request.sites] > 0)
         max_driver_count = min(_MAX_DRIVER_COUNT, _RUNS_PER_SHARD * max(shard_count, 1))
         for site, max_count in max_open_runs.items():
             is_site_full = self._counts[site] >= min(max_count, get_fair_share(max_driver_count)) + reserve

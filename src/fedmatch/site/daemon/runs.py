@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 from prometheus_client import Gauge, Summary
 
 from fedmatch.protocol import messages
-from fedmatch.protocol.ownership import RESERVED_RUN_COUNT, get_fair_share
+from fedmatch.protocol.ownership import get_fair_share, get_reserve
 from fedmatch.protocol.participant import Participant
 from fedmatch.site.daemon.host import RunContext, SiteHost
 from fedmatch.transport.connection import Connection
@@ -91,8 +91,9 @@ class RunQueue:
         needs_lease = isinstance(message, messages.Open) and not record.is_stopped and not connection.is_closed
         if needs_lease and not (run and run.leases):
             requests = [other.context.participant.record.request for other in self._runs.values() if other.leases]
-            reserve = RESERVED_RUN_COUNT * all(other.researcher != record.request.researcher for other in requests)
             pair_count = sum(set(other.sites) == set(record.request.sites) for other in requests)
+            has_researcher_run = any(other.researcher == record.request.researcher for other in requests)
+            reserve = get_reserve(has_researcher_run, pair_count > 0)
             is_full = len(requests) >= self.max_open_runs + reserve
             if is_full or pair_count >= get_fair_share(self.max_open_runs) + reserve:
                 return messages.Rejected("busy", f"{len(requests)} other runs are open")
