@@ -42,6 +42,11 @@ Without that condition an unrelated column, such as a niche, would overwrite lab
 keeps protecting one cell type while another is relabelled. With several earlier columns no answer can agree with all;
 the most similar one decides.
 
+The first version compared only the columns of one digest. Preparing the same cells again with one more linkable gene
+gives another digest, and 26 of 29 edits of tied meta-cells then showed. Columns of other datasets are now mapped by cell
+content, and voted on again if the meta-cells differ. Keeping them after their dataset's removal was rejected: they are
+annotations of single cells, and a removal promises to erase those.
+
 ## A vote at the receiver
 
 `experiments/label_vote.py` compares the pair's label with votes among nearby cells. These are means over the real

@@ -4,6 +4,7 @@ import shutil
 import time
 
 import anndata
+import msgspec
 import numpy as np
 import pytest
 
@@ -18,7 +19,7 @@ from fedmatch.releases.kinds import KINDS
 from fedmatch.site.storage import sources
 from fedmatch.site.storage.catalog import list_registrations, register_dataset
 from fedmatch.site.storage.columns import ColumnStore
-from fedmatch.site.storage.datasets import open_dataset
+from fedmatch.site.storage.datasets import delete_columns, open_dataset
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.sender import DatasetSender, apply_donor_floor
 
@@ -122,6 +123,35 @@ def test_small_edit_stays_hidden_after_the_loss_of_either_copy(site):
     for root in site.layout.column_directories:
         shutil.rmtree(root)
     assert site.compute_release("labels", "infected") != expected
+
+
+@pytest.mark.parametrize("is_reordered", [False, True])
+def test_small_edit_stays_hidden_in_a_new_preparation_of_the_same_cells(site, is_reordered):
+    cells = np.random.default_rng(1).choice(["no", "yes"], CELL_COUNT)
+    site.write_columns(infected=cells)
+    expected = site.sender.label_column("infected").metacell_codes
+    site.write_columns(infected=np.where(site.cells.obs["donor"] == "0", "yes", cells))
+    if is_reordered:
+        site.cells = site.cells[::-1].copy()
+        site.write_columns()
+    options = msgspec.structs.replace(site.dataset.options, extra_genes=(*GENES, "background0"))
+    digest = register_dataset(site.layout, "again", str(site.path), options, thread_count=1).info.digest
+    sender = DatasetSender(site.layout, open_dataset(site.layout, digest), is_dry_run=True)
+    np.testing.assert_array_equal(sender.label_column("infected").metacell_codes, expected)
+    delete_columns(site.layout, site.dataset.digest)
+    assert (sender.label_column("infected").metacell_codes != expected).any()
+
+
+def test_edit_stays_hidden_in_a_preparation_with_other_metacells(site):
+    cells = np.random.default_rng(1).choice(["no", "yes"], CELL_COUNT)
+    site.write_columns(infected=cells)
+    site.sender.label_column("infected")
+    options = msgspec.structs.replace(site.dataset.options, metacell_count=100)
+    digest = register_dataset(site.layout, "coarse", str(site.path), options, thread_count=1).info.digest
+    sender = DatasetSender(site.layout, open_dataset(site.layout, digest), is_dry_run=True)
+    expected = sender.label_column("infected").metacell_codes
+    site.write_columns(infected=np.where(site.cells.obs["donor"] == "0", "yes", cells))
+    np.testing.assert_array_equal(sender.label_column("infected").metacell_codes, expected)
 
 
 def test_filter_keeps_its_cells_while_a_transfer_follows_a_correction(site):

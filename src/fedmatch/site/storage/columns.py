@@ -4,6 +4,7 @@ They cannot be recomputed once the source has been edited, so each file is mirro
 the revision that a column name refers to follows the source.
 """
 
+import time
 from pathlib import Path
 from typing import TypeVar
 
@@ -22,6 +23,10 @@ _Content = TypeVar("_Content", bound=msgspec.Struct)
 class _Revision(msgspec.Struct, frozen=True):
     values: tuple[str, ...]
     arrays: bytes
+    created_at: float
+
+    def decode_column(self) -> LabelledColumn:
+        return LabelledColumn(self.values, **decode_arrays(self.arrays))
 
 
 class _Reference(msgspec.Struct, frozen=True):
@@ -74,15 +79,16 @@ class ColumnStore:
 
     def read_revision(self, revision_id: str) -> LabelledColumn | None:
         revision = self._read_file(f"revision-{revision_id}", _Revision)
-        return None if revision is None else LabelledColumn(revision.values, **decode_arrays(revision.arrays))
+        return None if revision is None else revision.decode_column()
 
     def list_revisions(self) -> list[LabelledColumn]:
-        revision_ids = (name.removeprefix("revision-") for name in self._list_names("revision-*"))
-        return list(filter(None, map(self.read_revision, revision_ids)))
+        """Return the revisions, oldest first."""
+        revisions = filter(None, (self._read_file(name, _Revision) for name in self._list_names("revision-*")))
+        return [revision.decode_column() for revision in sorted(revisions, key=lambda revision: revision.created_at)]
 
     def write_revision(self, revision_id: str, column: LabelledColumn) -> None:
         arrays = column._asdict()
-        self._write_file(f"revision-{revision_id}", _Revision(arrays.pop("values"), encode_arrays(arrays)))
+        self._write_file(f"revision-{revision_id}", _Revision(arrays.pop("values"), encode_arrays(arrays), time.time()))
 
     def read_current_column(self, name: str, source_fingerprint: str | None) -> LabelledColumn | None:
         """Return the column `name` if it has been read from a source with `source_fingerprint`."""

@@ -21,6 +21,7 @@ from fedmatch.releases.filters import select_cells
 from fedmatch.releases.genes import find_gene_indices
 from fedmatch.releases.interfaces import LabelledColumn, ReleaseError
 from fedmatch.site.storage.catalog import list_all_registrations
+from fedmatch.site.storage.column_history import list_earlier_columns
 from fedmatch.site.storage.columns import ColumnStore, compute_revision_id
 from fedmatch.site.storage.datasets import lock_datasets
 from fedmatch.site.storage.layout import SiteLayout
@@ -141,7 +142,7 @@ class DatasetSender:
         revision_id = compute_revision_id(values, codes)
         with self._lock_store():
             if (labelled := store.read_revision(revision_id)) is None:
-                labelled = label_metacells(voters, values, codes, store.list_revisions())
+                labelled = label_metacells(voters, values, codes, list_earlier_columns(self._layout, dataset, voters))
                 if values and not self._is_dry_run:
                     store.write_revision(revision_id, labelled)
             if values and not self._is_dry_run:
