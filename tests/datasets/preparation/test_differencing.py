@@ -84,6 +84,28 @@ def test_added_donors_stay_local_until_there_are_three(site):
     assert site.prepare(DONORS < 9)[1][(DONORS >= 6) & (DONORS < 9)].mean() > 0.9
 
 
+def test_donor_outside_two_earlier_batches_stays_local(site):
+    site.prepare(DONORS < 3)
+    site.prepare((DONORS >= 3) & (DONORS < 6))
+    _, is_shared = site.prepare(DONORS < 7)
+    assert not is_shared[DONORS == 6].any()
+    assert is_shared[DONORS < 6].mean() > 0.9
+
+
+def test_donor_in_both_of_two_batches_is_shared_once(site):
+    site.prepare(DONORS <= 4)
+    _, is_shared = site.prepare(DONORS >= 4)
+    assert not is_shared[DONORS == 4].any()
+    assert is_shared[DONORS > 4].mean() > 0.9
+
+
+def test_donor_removed_along_with_an_earlier_batch_is_covered(site):
+    _, was_shared = site.prepare(DONORS >= 0)
+    site.prepare(DONORS < 3)
+    _, is_shared = site.prepare(DONORS > 3)
+    assert compute_largest_share(was_shared & ~is_shared & (DONORS >= 3)) < 0.45
+
+
 def test_no_pair_of_successive_withdrawals_isolates_a_donor(site):
     shared = [site.prepare(first <= DONORS)[1] for first in range(3)]
     for old, new in ((0, 1), (0, 2), (1, 2)):

@@ -90,3 +90,25 @@ def test_extra_genes_change_no_other_value(tmp_path):
     plain, extended = (prepare_values(tmp_path, values, "rna", extra_genes=genes) for genes in ((), ("FEATURE9",)))
     assert plain.checksums["metacell_components"] == extended.checksums["metacell_components"]
     np.testing.assert_array_equal(plain.linkable_values, extended.linkable_values[:4])
+
+
+def test_deviations_rest_only_on_the_valid_pools_of_shared_cells(tmp_path):
+    values = generate_values(300)
+    dataset = prepare_values(tmp_path, values, "rna", min_metacell_donors=3, extra_genes=("FEATURE9",))
+    assert dataset.linkable_deviations[[SINGLE, PRIVATE]].tolist() == [0, 0]
+    assert dataset.linkable_deviations[-1] == pytest.approx(values[:, 13].std(), rel=0.05)
+
+
+@pytest.mark.parametrize("side", ["protein", "rna"])
+def test_local_population_changes_no_scale_of_a_feature(tmp_path, side):
+    counts = generate_counts(CELL_COUNT)[0]
+    is_clone = (DONORS == 0) & (np.arange(CELL_COUNT) % 2 == 0)
+    with_clone = np.where(is_clone[:, None] & (np.arange(30) % 2 == 0), 50 * counts + 200, counts)
+    scale = "counts" if side == "protein" else "log"
+    transform = np.asarray if side == "protein" else np.log1p
+    expected, actual = (
+        prepare_values(tmp_path, transform(values), side, value_scale=scale, min_metacell_donors=3)
+        for values in (counts, with_clone)
+    )
+    np.testing.assert_allclose(actual.feature_factors, expected.feature_factors, rtol=0.08)
+    np.testing.assert_allclose(actual.linkable_deviations, expected.linkable_deviations, rtol=0.08)

@@ -24,6 +24,7 @@ from fedmatch.datasets.preparation.workers import Workers
 from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.datasets.sources.base import CellSource
 from fedmatch.numerics.kernels import compile_kernel
+from fedmatch.numerics.linear_algebra import sum_rows
 
 _BACKGROUND_CELL_COUNT = 1000
 _MIN_GROUP_COUNT = 8
@@ -51,12 +52,15 @@ class FeatureMeans(NamedTuple):
     """float32[feature, meta-cell]"""
     shifts: Array
     """float32[feature, meta-cell]: what pooling adds to the mean of the clipped values. Empty without limits."""
+    deviations: Array
+    """float32[feature]: the standard deviation over the shared cells, with the background for suppressed ones."""
 
 
 class _Totals(NamedTuple):
     """Indexed by meta-cell and feature."""
 
     sums: Array
+    square_sums: Array
     clipped_sums: Array
     contributor_counts: Array
     signals: Array
@@ -89,6 +93,7 @@ def _add_block(
         for entry in range(block.offsets[row], block.offsets[row + 1]):
             feature, value = np.uint32(block.features[entry]), block.values[entry]
             totals.sums[metacell, feature] += value
+            totals.square_sums[metacell, feature] += np.float64(value) * value
             if len(limits):
                 totals.clipped_sums[metacell, feature] += min(max(value, limits[feature, 0]), limits[feature, 1])
             signal = np.float32(max(value - backgrounds[feature], np.float32(0)))
@@ -186,6 +191,7 @@ def average_features(
     sizes, group_count = np.bincount(metacells[metacells >= 0]), int(groups.max()) + 1
     values = np.empty((len(feature_indices), len(sizes)), np.float32)
     shifts = np.empty((0 if limits is None else len(feature_indices), len(sizes)), np.float32)
+    deviations = np.empty(len(feature_indices), np.float32)
 
     def average_batch(batch: slice) -> None:
         features, shape = feature_indices[batch], (len(sizes), batch.stop - batch.start)
@@ -193,25 +199,34 @@ def average_features(
             backgrounds[features],
             np.zeros((0, 2)) if limits is None else limits[features],
         )
+        sums, square_sums, clipped_sums = np.zeros(shape), np.zeros(shape), np.zeros(shape)
         totals = _Totals(
-            np.zeros(shape), np.zeros(shape), np.zeros(shape, np.int32), np.zeros((*shape, group_count), np.float32)
+            sums, square_sums, clipped_sums, np.zeros(shape, np.int32), np.zeros((*shape, group_count), np.float32)
         )
         for rows, block in read_blocks(features):
             _add_block(block, metacells[rows], groups[rows], batch_backgrounds, batch_limits, totals)
 
         def average_column(column: int) -> None:
-            counts, signals = (array[: len(neighbors), column].copy() for array in totals[2:])
-            pools, background = _build_pools(neighbors, counts, signals, min_group_count), batch_backgrounds[column]
-            values[batch][column] = _average_pools(pools, totals.sums[:, column].copy(), sizes, background)
+            counts, signals = (
+                array[: len(neighbors), column].copy() for array in (totals.contributor_counts, totals.signals)
+            )
+            pools, background = (
+                _build_pools(neighbors, counts, signals, min_group_count),
+                float(batch_backgrounds[column]),
+            )
+            values[batch][column] = means = _average_pools(pools, sums[:, column].copy(), sizes, background)
+            squares = _average_pools(pools, square_sums[:, column].copy(), sizes, background * background)
+            moments = sum_rows((np.stack([means, squares]) * sizes)[:, : len(pools)]) / sizes[: len(pools)].sum()
+            deviations[batch][column] = np.sqrt(max(moments[1] - moments[0] * moments[0], 0))
             if limits is not None:
-                sums = totals.clipped_sums[:, column].copy()
-                shifts[batch][column] = _average_pools(pools, sums, sizes, background) - sums / sizes
+                clipped = clipped_sums[:, column].copy()
+                shifts[batch][column] = _average_pools(pools, clipped, sizes, background) - clipped / sizes
 
         workers.run_items(average_column, range(len(features)))
 
-    for batch in split_range(len(feature_indices), max(1, _MAX_TOTALS_BYTES // (len(sizes) * (12 + 4 * group_count)))):
+    for batch in split_range(len(feature_indices), max(1, _MAX_TOTALS_BYTES // (len(sizes) * (28 + 4 * group_count)))):
         average_batch(batch)
-    return FeatureMeans(values, shifts)
+    return FeatureMeans(values, shifts, deviations)
 
 
 def pool_features(

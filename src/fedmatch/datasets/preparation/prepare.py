@@ -19,7 +19,7 @@ from fedmatch.datasets.preparation.blocks import Block
 from fedmatch.datasets.preparation.cells import DistinctCells, find_distinct_cells
 from fedmatch.datasets.preparation.components import Projection, fit_projection, project_cells
 from fedmatch.datasets.preparation.denoising import denoise_cells
-from fedmatch.datasets.preparation.differencing import CellKeys, find_withheld_cells
+from fedmatch.datasets.preparation.differencing import find_withheld_cells
 from fedmatch.datasets.preparation.donors import (
     count_donors,
     read_donors,
@@ -34,8 +34,14 @@ from fedmatch.datasets.preparation.normalization import (
     read_normalized_blocks,
 )
 from fedmatch.datasets.preparation.partition import Partition, compute_centroids
-from fedmatch.datasets.preparation.pooling import Membership, average_features, create_membership, fit_backgrounds
-from fedmatch.datasets.preparation.scan import encode_cell_names, scan_source
+from fedmatch.datasets.preparation.pooling import (
+    FeatureMeans,
+    Membership,
+    average_features,
+    create_membership,
+    fit_backgrounds,
+)
+from fedmatch.datasets.preparation.scan import SourceScan, encode_cell_names, scan_source
 from fedmatch.datasets.preparation.workers import Workers
 from fedmatch.datasets.prepared import Description, PreparedDataset, load_dataset, write_array, write_manifest
 from fedmatch.datasets.sharing import SharingRecord, hash_cell_names, hash_donor_names
@@ -45,6 +51,7 @@ from fedmatch.datasets.sources.scale import infer_value_scale
 from fedmatch.errors import InputError
 from fedmatch.links.resolve import select_linkable_genes
 from fedmatch.numerics.linear_algebra import multiply_matrices
+from fedmatch.protocol.spec import Side
 from fedmatch.storage.files import create_directory, sync_path
 
 _MAX_PANEL_SIZE = 256
@@ -139,29 +146,43 @@ def _read_optional_donors(source: CellSource, options: PrepareOptions) -> tuple[
     return donors, names
 
 
-def _average_features(
-    source: CellSource,
-    normalization: Normalization,
-    projection: Projection,
-    backgrounds: Array,
-    linkable_indices: Array,
-    membership: Membership,
+class _Model(NamedTuple):
+    """What is fitted on the sample."""
+
+    normalization: Normalization
+    backgrounds: Array
+    projection: Projection
+
+
+def _fit_model(
+    sample: list[Block],
+    scale_sample: list[Block],
+    feature_count: int,
+    side: Side,
+    value_scale: ValueScale,
     workers: Workers,
-) -> tuple[Array, Array | float]:
+) -> _Model:
+    """Fit the normalisation and the backgrounds on `scale_sample`, and the projection on `sample`."""
+    normalization = fit_normalization(scale_sample, feature_count, side, value_scale)
+    moments = compute_normalized_moments(sample, normalization, workers)
+    projection = fit_projection(sample, normalization, moments, value_scale == "scaled", workers)
+    return _Model(normalization, fit_backgrounds(scale_sample, normalization), projection)
+
+
+def _average_features(
+    source: CellSource, model: _Model, linkable_indices: Array, membership: Membership, workers: Workers
+) -> tuple[FeatureMeans, Array | float]:
     """Return the pooled means of the linkable features, and what pooling adds to the meta-cells' components."""
-    read_blocks = partial(read_normalized_blocks, source, normalization, workers=workers)
-    projected, _, deviations = projection.standardization
+    read_blocks = partial(read_normalized_blocks, source, model.normalization, workers=workers)
+    standardization, loadings = model.projection.standardization, model.projection.loadings
+    projected = standardization.feature_indices
     if len(projected) > _MAX_PANEL_SIZE:
-        return average_features(read_blocks, linkable_indices, backgrounds, membership, workers).values, 0.0
-    features, limits = (
-        np.union1d(linkable_indices, projected),
-        projection.standardization.compute_limits(len(backgrounds)),
-    )
-    values, shifts = average_features(read_blocks, features, backgrounds, membership, workers, limits)
-    return (
-        values[np.searchsorted(features, linkable_indices)],
-        multiply_matrices(shifts[np.searchsorted(features, projected)].T, projection.loadings / deviations[:, None]),
-    )
+        return average_features(read_blocks, linkable_indices, model.backgrounds, membership, workers), 0.0
+    features, limits = np.union1d(linkable_indices, projected), standardization.compute_limits(len(model.backgrounds))
+    means = average_features(read_blocks, features, model.backgrounds, membership, workers, limits)
+    shifts = means.shifts[np.searchsorted(features, projected)].T
+    linkable_means = FeatureMeans(*(array[np.searchsorted(features, linkable_indices)] for array in means))
+    return linkable_means, multiply_matrices(shifts, loadings / standardization.deviations[:, None])
 
 
 class _Cells(NamedTuple):
@@ -185,8 +206,8 @@ def _scan_cells(
     history: Sequence[SharingRecord],
     store_arrays: Callable[..., None],
     workers: Workers,
-) -> tuple[_Cells, list[Block]]:
-    """Validate `source`, store its names and coordinates, and return its cells and a sample of the shareable ones."""
+) -> tuple[_Cells, SourceScan]:
+    """Validate `source`, store its names and coordinates, and return its cells and the scan with their sample."""
     if source.cell_count == 0 or not source.feature_names:
         raise InputError(
             f"the matrix is empty: it has {source.cell_count} cells and {len(source.feature_names)} features"
@@ -207,13 +228,14 @@ def _scan_cells(
     hashes, donors, row_indices = scan.cell_hashes[distinct.rows], row_donors[distinct.rows], distinct.get_indices()
     _check_cell_count(len(hashes), "distinct cells with a nonzero value", options)
     donor_hashes = hash_donor_names(donor_names)[donors] if donor_names else np.zeros(0, np.uint32)
-    keys = CellKeys(hashes, donor_hashes, hash_cell_names(name_offsets, name_bytes), row_indices)
-    is_shareable = ~find_withheld_cells(keys, donors, history, floors)
+    name_hashes = hash_cell_names(name_offsets, name_bytes)[distinct.rows]
+    record = SharingRecord(hashes, name_hashes, donor_hashes, np.zeros(len(hashes), np.int16))
+    is_shareable = ~find_withheld_cells(record, donors, history, floors)
     _check_shareable_cells(donors, is_shareable, floors)
     cells = _Cells(
         distinct, row_indices, scan.cell_hashes, row_donors, donor_names, is_shareable, value_scale, scan.source_hash
     )
-    return cells, scan.select_sample(hashes[is_shareable])
+    return cells, scan
 
 
 def _store_cells(cells: _Cells, components: Array, partition: Partition, store_arrays: Callable[..., None]) -> Array:
@@ -248,42 +270,51 @@ def _write_arrays(
         checksums.update({name: write_array(directory, name, array) for name, array in arrays.items()})
 
     floors = Floors(options.min_metacell_size, options.min_metacell_donors)
-    cells, sample = _scan_cells(source, options, floors, history, store_arrays, workers)
+    cells, scan = _scan_cells(source, options, floors, history, store_arrays, workers)
     rows, value_scale = cells.distinct.rows, cells.value_scale
-    donors = cells.row_donors[rows]
-    normalization = fit_normalization(sample, len(source.feature_names), options.side, value_scale)
-    backgrounds = fit_backgrounds(sample, normalization)
-    moments = compute_normalized_moments(sample, normalization, workers)
-    projection = fit_projection(sample, normalization, moments, value_scale == "scaled", workers)
-    del sample
+    hashes, donors = cells.row_hashes[rows], cells.row_donors[rows]
+    sample = scan.select_sample(hashes[cells.is_shareable])
 
-    components = project_cells(source, cells.row_indices, normalization, projection, workers)
-    if options.removes_donor_offsets:
-        remove_donor_offsets(components[:-1], donors)
+    def compute_components(scale_sample: list[Block]) -> tuple[_Model, Array]:
+        model = _fit_model(sample, scale_sample, len(source.feature_names), options.side, value_scale, workers)
+        components = project_cells(source, cells.row_indices, model.normalization, model.projection, workers)
+        if options.removes_donor_offsets:
+            remove_donor_offsets(components[:-1], donors)
+        return model, components
+
+    # A marker's scale shows in the shared values, so it is fitted again without the local cells. Genes have none.
+    marker_scan = scan if options.side == "protein" else None
+    del scan
+    model, components = compute_components(sample)
     points = denoise_cells(components[:-1], compute_donor_penalty(donors, floors.min_donor_count), workers)
     partition, neighbors, shared_count = build_metacells(
         points, donors, cells.is_shareable, options.metacell_count, floors, workers
     )
     del points
-    centroids = compute_centroids(components, partition) * projection.scale
+    if marker_scan is not None and shared_count < len(neighbors):
+        shared_hashes = hashes[np.sort(partition.order[: partition.offsets[shared_count]])]
+        model, components = compute_components(marker_scan.select_sample(shared_hashes))
+    centroids = compute_centroids(components, partition) * model.projection.scale
     cell_order = _store_cells(cells, components, partition, store_arrays)
     store_arrays(
-        component_scales=np.full(components.shape[1], projection.scale, np.float32),
+        component_scales=np.full(components.shape[1], model.projection.scale, np.float32),
         neighbors=neighbors,
-        feature_backgrounds=backgrounds,
-        linkable_deviations=np.sqrt(moments.variances[linkable_indices]).astype(np.float32),
-        **normalization.get_arrays(),
+        feature_backgrounds=model.backgrounds,
+        **model.normalization.get_arrays(),
     )
-    del components
+    sample.clear()
+    del components, marker_scan
 
     metacells = Partition(rows[partition.order], partition.offsets).get_metacells(source.cell_count)
     membership = create_membership(
         metacells, cell_order, cells.row_donors, floors.min_donor_count, neighbors[:shared_count]
     )
-    linkable_values, shifts = _average_features(
-        source, normalization, projection, backgrounds, linkable_indices, membership, workers
+    means, shifts = _average_features(source, model, linkable_indices, membership, workers)
+    store_arrays(
+        linkable_values=means.values,
+        linkable_deviations=means.deviations,
+        metacell_components=(centroids + shifts).astype(np.float32),
     )
-    store_arrays(linkable_values=linkable_values, metacell_components=(centroids + shifts).astype(np.float32))
     description = Description(
         side=options.side,
         value_scale=value_scale,
@@ -298,5 +329,5 @@ def _write_arrays(
         feature_names=source.feature_names,
         donor_names=cells.donor_names,
     )
-    content = msgspec.json.encode(source.feature_names) + cells.row_hashes[rows].tobytes()
+    content = msgspec.json.encode(source.feature_names) + hashes.tobytes()
     return description, hashlib.sha256(content).digest()
