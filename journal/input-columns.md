@@ -92,7 +92,7 @@ Neither changes the blind count, because those files also failed otherwise. Two 
 | Files | Misreading | Cause, and the change |
 |---|---|---|
 | 4 | 379 genes were taken for markers by `inspect`, and antibodies among them for genes | Only the number of columns distinguished the sides. Now the spelling does too: `MS4A1` or `CD20` |
-| 4 | `131XeXe131Di`, `208Pb_Conta`, `127I_IdU` and `Violet610-A` became markers | Any isotope counted as a label, and only listed dyes as detectors. Some elements label no antibody, and beside scatter any name with a pulse suffix is a detector's |
+| 4 | `131XeXe131Di`, `208Pb_Conta`, `127I_IdU` and `Violet610-A` became markers | Any isotope counted as a label, and only listed dyes as detectors. Some elements label no antibody, and a single word with a pulse suffix is a detector's if the markers have that suffix too |
 | 2 | A secondary antibody and hashtags named by product number became markers | Vocabulary; no general rule was found |
 | 1 | `pBtk`, `pAkt` and three more vanished | A stain name counted only beside a recognised detector. The file had isotopes that do not exist, but unlisted dyes do the same |
 | 1 | `CD20 Cytoplasmic Cell Exp` gave three features | Of two compartments the least preferred won; now the last does |
@@ -107,6 +107,10 @@ tables. In tables 27 did, mostly for a digit in the name; beside skewed markers 
 in both (`Iso`, `FMO`), and 86 stop with a panel file. The probe drew these columns uniformly, so a skewed score with a
 protein-like name directly beside the markers still becomes one. In a plain table, a marker after the last known one still becomes an
 annotation if its name has an annotation word (`Surface IgM`).
+
+My first rule for unlisted detectors, any name with a pulse suffix in a file with scatter, dropped `CENP-A` and a marker with an
+unlisted dye. A second probe found that, two wrong links (`CD19 CAR FMC63`, `CD1d-PBS57`), and `Age` and `Tissue` as genes. It also
+found two faults that remain: mouse `CD16.2` is taken for a second CD16, and `inspect` accepts a table of transcripts as cells.
 
 ## Spillover
 

@@ -130,3 +130,7 @@ def test_built_in_table_links_the_markers_that_public_links_files_do(shared_data
     )
     built_in = {(link.protein, gene) for link in resolve_links(markers, genes, None).links for gene in link.genes}
     assert set(read_links(shared_data / dataset / "links.csv")) - built_in <= {("TCR", "Trbc1")}
+
+
+def test_reagent_named_after_a_ligand_is_not_linked_to_it():
+    assert resolve_links(["CD19 CAR FMC63", "CD1d-PBS57"], ["CD19", "CD1D"], None).links == ()

@@ -20,7 +20,11 @@ _FIELD_SEPARATOR = re.compile(r"\s+-+\s+|_-_|\.{3}|::|[|()\[\]<>;]")
 _WORD = re.compile(r"([^A-Z0-9]*)([A-Z0-9]+)")
 _CD_NAME = re.compile(r"CD\d+[A-Z]{0,2}\d?")
 # A state of the protein that RNA does not show, or no binding at all.
-_STATE = re.compile(r"PHOSPHO\w*|PHOS|CLEAVED|ACTIVE|ACETYL|TETRAMER|CONTROL|CTRL|FMO|P[STY]\d+|P?(SER|THR|TYR)\d*")
+_STATE = re.compile(
+    r"PHOSPHO\w*|PHOS|CLEAVED|ACTIVE|ACETYL|P[STY]\d+|P?(SER|THR|TYR)\d*|CONTROL|CTRL|FMO|"
+    # Reagents that are named after the ligand of the receptor which they detect.
+    r"(TETRA|DEXTRA|PENTA|MULTI)MER|PBS57|CAR"
+)
 _SITE = re.compile(r"[STY]\d{2,4}")
 # Directly beside a name, these words make it the name of another protein.
 _RELATIVE = re.compile(r"RECEPTOR|LIGAND|LIKE|BINDING|BP\d?|[RL][ABG]?\d?|P|PRO|I{2,3}|IV")

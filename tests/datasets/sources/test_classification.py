@@ -195,6 +195,7 @@ def test_gene_table_loses_only_controls_and_metadata(tmp_path):
         "HLA-Z",
     ]
     others = ["fov", "NegPrb3", "SystemControl7", "BLANK_0006", "nCount_RNA", "percent.mt", "S.Score", "UMAP1"]
+    others += ["Age", "SEX", "Time", "Tissue", "__not_aligned", "N_noFeature"]
     with open_source(write_table(tmp_path, draw_columns([*genes, *others], 5, int)), "rna") as source:
         assert list(source.feature_names) == genes
 
@@ -224,3 +225,12 @@ def test_unknown_column_does_not_become_a_marker(tmp_path, write_file, markers, 
 def test_annotation_word_between_markers_requires_a_panel(tmp_path):
     with pytest.raises(PanelRequiredError, match="'HBV core'"):
         open_source(write_table(tmp_path, draw_intensities(["CD3", "CD4", "HBV core", "CD19"])), "protein")
+
+
+@pytest.mark.parametrize(
+    ("template", "marker", "detectors"),
+    [("{} KO525-A", "ITLN1 PB450-A", ["Violet610-A", "YG 586/15-A"]), ("{}", "CENP-A", []), ("{}-A", "ITLN1-A", [])],
+)
+def test_unlisted_detectors_are_told_from_unlisted_markers(tmp_path, template, marker, detectors):
+    expected = draw_intensities([*map(template.format, MARKERS), marker])
+    assert_panel_is_read(write_table(tmp_path, expected, draw_intensities([*detectors, "FSC-A"])), expected)

@@ -14,7 +14,7 @@ import zarr
 from anndata.io import read_elem
 
 from fedmatch.arrays import Array
-from fedmatch.datasets.sources.cell_file import Column, MatrixFile, ReadContext, list_names
+from fedmatch.datasets.sources.cell_file import Column, MatrixFile, ReadContext, combine_coordinates, list_names
 from fedmatch.datasets.sources.columns import MAX_USUAL_PANEL_SIZE, get_feature_side
 from fedmatch.datasets.sources.matrices import CsrMatrix, DenseMatrix, Matrix, transpose_matrix
 from fedmatch.datasets.sources.vocabulary import find_coordinate_columns
@@ -279,7 +279,7 @@ class AnnDataFile(MatrixFile):
         if not axes or any(values.dtype.kind not in "iuf" for axis in columns for values in axis):
             return None
         self.details["coordinates"] = list_names(name for axis in axes for name in axis)
-        return np.column_stack([sum(values.astype(float) for values in axis) / len(axis) for axis in columns])
+        return combine_coordinates(columns)
 
     def read_coordinates(self) -> Array | None:
         if self._spatial is not None:

@@ -64,6 +64,11 @@ def list_names(names: Iterable[object]) -> str:
     return ", ".join(map(repr, names[:_MAX_LISTED_NAMES])) + omitted or "none"
 
 
+def combine_coordinates(axes: Sequence[Sequence[Array]]) -> Array:
+    """Return x and y, each the mean of its columns: a centroid, or the two sides of a bounding box."""
+    return np.column_stack([sum(values.astype(float) for values in axis) / len(axis) for axis in axes])
+
+
 def number_duplicates(names: Sequence[str]) -> tuple[str, ...]:
     """Append " (2)", " (3)" and so on to repeated names. Links to such a name cover all its columns."""
     unique_names: dict[str, None] = {}

@@ -122,14 +122,17 @@ def _find_id_column(columns: Sequence[Column], id_column: str | None, sample_col
 def _classify_genes(columns: Sequence[Column], is_table: bool) -> list[Assignment]:
     is_cased = sum(not column.name.islower() for column in columns) > 0.9 * len(columns)
 
+    def is_phrase(name: str) -> bool:
+        """Whether `name` is spelled as text, unlike the symbols around it. Short words such as Max are mouse genes."""
+        is_word = (is_cased and name.islower()) or (len(name) > 3 and name.istitle() and is_annotation_name(name))
+        return (name.isalpha() and is_word) or re.search(r"[a-z]{2} [A-Za-z]", name) is not None
+
     def assign_role(column: Column) -> Assignment:
         name = column.name
         if is_control_probe(name):
             return Assignment("ignore", name, "control probe")
-        is_symbol = not (
-            is_table and ((is_cased and name.isalpha() and name.islower()) or re.search(r"[a-z]{2} [A-Za-z]", name))
-        )
-        if column.feature_type or (is_symbol and not is_annotation_among_genes(name, is_table)) or get_marker(name):
+        is_annotation = (is_table and is_phrase(name)) or is_annotation_among_genes(name, is_table)
+        if column.feature_type or not is_annotation or get_marker(name):
             return Assignment("feature", name, "gene")
         return Assignment("annotation", name, "named like an annotation")
 

@@ -26,7 +26,14 @@ from fedmatch.datasets.sources.base import (
     SourceOptions,
     StoredNames,
 )
-from fedmatch.datasets.sources.cell_file import CellFile, Column, ReadContext, list_names, number_duplicates
+from fedmatch.datasets.sources.cell_file import (
+    CellFile,
+    Column,
+    ReadContext,
+    combine_coordinates,
+    list_names,
+    number_duplicates,
+)
 from fedmatch.datasets.sources.checks import check_droplets, check_orientation, compute_row_totals
 from fedmatch.datasets.sources.columns import AXES, Classification, classify_columns
 from fedmatch.datasets.sources.markers import Assignment
@@ -348,7 +355,7 @@ class FileSource(CellSource):
             axes = [[part.file.read_numbers(index) for index in self._find_columns(part, axis)] for axis in AXES]
             if not all(axes):
                 return part.file.read_coordinates(), row_count
-            return np.column_stack([sum(columns) / len(columns) for columns in axes]), row_count
+            return combine_coordinates(axes), row_count
 
         parts = self._read_parts(read_part)
         if all(values is None for values, _ in parts):

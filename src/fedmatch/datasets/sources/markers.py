@@ -30,7 +30,7 @@ _MAX_GATE_LEVEL_COUNT = 4
 _MAX_NAME_WORD_COUNT = 4
 _GATE_NAME = re.compile(r"[^\W_]\s?\+|[^\W_]\s?-$|(?<![a-z])(pos|neg|hi|lo|high|low|gated?)(itive|ative)?\W*$", re.I)
 _PULSE_SHAPE = re.compile(r"[-._ ]([HW]|Height|Width)(?=$|\s*::)")
-_SCATTER = re.compile(r"[FS]SC")
+_PULSE_SUFFIX = re.compile(r"-[AHW](?=$|\s*::)")
 _SYMBOL = re.compile(
     r"[A-Za-z]*[A-Z][A-Za-z]*[-._ ]?\d.*|[a-z]{1,6}\d[a-z\d]*|p[-._]?[A-Z][A-Za-z]{1,4}|"
     r"[a-z]?[-._]?(?![A-Za-z]{9})[A-Z]{2}[A-Za-z\d._/-]*( \S{1,3})*|"
@@ -124,7 +124,7 @@ class _Panel:
         self._is_affixed = bool(known) and all(item.channel.affix for item in known)
         self._is_tagged = bool(known) and all(remove_tags(item.column.label) != item.column.label for item in known)
         self._has_stains = sum(item.column.has_stain for item in known) > len(known) / 2
-        self._has_scatter = any(_SCATTER.match(item.column.label) for item in candidates)
+        self._has_pulses = sum(bool(_PULSE_SUFFIX.search(item.column.label)) for item in known) > len(known) / 2
         self._has_detectors = sum(has_reporter(item.column.detector) for item in known) > len(known) / 2
         self._is_fractional = sum(not item.values.is_integral for item in varying) > len(varying) * 2 / 3
         self._is_continuous = sum(item.values.distinct_count > item.values.nonzero_count / 2 for item in varying) > (
@@ -191,9 +191,11 @@ class _Panel:
             return False
         if is_metal(name):
             return True
-        # In flow cytometry, any name with the suffix of a pulse shape is a detector's, whatever the laser or dye.
-        if self._has_scatter and re.search(r"-[AHW]$", name) and not has_reporter(name):
-            return item.channel.affix not in self._affixes
+        if self._has_stains and item.column.detector == name and _PULSE_SUFFIX.search(name):
+            return True
+        # Beside "CD3 PB450-A", a single word with the suffix of a pulse shape is a detector, whatever its laser or dye.
+        if self._has_pulses and _PULSE_SUFFIX.search(name) and not has_reporter(name):
+            return len(re.findall(r"[^\W\d_]{2,}", name)) < 2 and item.channel.affix not in self._affixes
         is_dye = has_reporter(name) and not re.search(r"[^\W\d_][^\W_]", remove_tags(name)) and not item.channel.marker
         if name == item.column.detector and self._has_detectors:
             return is_dye

@@ -20,7 +20,7 @@ _ANNOTATION_WORD = re.compile(
     r"ids?|idx|index|number|num|uuid|cellid|imageid|objectid|sampleid|unnamed|parent|children|metadata|ident|"
     r"samples?|patients?|donors?|subjects?|individual|participant|animal|specimen|biopsy|case|cohort|batch|slide|"
     r"image|region|roi|fov|tile|core|spot|spots|tma|well|plate|lane|pool|library|replicate|experiment|acquisition|file|"
-    r"filename|section|slice|group|groups|condition|treatment|stim|stimulation|dose|timepoint|visit|day|days|week|"
+    r"filename|section|slice|group|groups|condition|treatment|stim|stimulation|dose|time(point)?|visit|day|days|week|"
     r"weeks|month|months|year|years|date|age|sex|gender|bmi|weight|stage|grade|survival|status|response|diagnosis|"
     # Results of an analysis
     r"labels?|classification|classifier|(meta|sub)?clusters?|clustering|leiden|louvain|phenograph|kmeans|flowsom|snn|"
@@ -82,7 +82,7 @@ _CONTROL_CHANNELS = {
 _ELEMENT = re.compile(r"(\d+[\W_]?)?(Au|Ba|C|Ca|Cl|Fe|K|Mg|Na|P|Si|Ta|Xe|Pb)([\W_]?\d\d\d?)?")
 _CONTROL_PROBE = re.compile(
     r"(neg(ative)?[\W_]?(prb|probe|control\w*|\d)|system[\W_]?control|false[\W_]?code|blank[\W_]|"
-    r"(unassigned|deprecated)[\W_]?codeword|ERCC-\d{5}|__(no_feature|ambiguous)).*",
+    r"(unassigned|deprecated)[\W_]?codeword|ERCC-\d{5}|__[a-z]|N_(unmapped|multimapping|noFeature|ambiguous)).*",
     re.IGNORECASE,
 )
 _ID_COLUMNS = (
@@ -142,7 +142,9 @@ def has_unknown_word(name: str) -> bool:
 
 def is_annotation_among_genes(name: str, is_table: bool = True) -> bool:
     """Stricter than `is_annotation_name`, because many gene symbols are short words."""
-    if re.fullmatch(r"[A-Z][A-Za-z]*\d[A-Za-z\d.-]*|[A-Z][A-Za-z]{1,2}(?<!FOV)(?<!ROI)(?<!ID)", name):
+    if re.fullmatch(
+        r"[A-Z][A-Za-z]*\d[A-Za-z\d.-]*|[A-Z][A-Za-z]{1,2}(?<!FOV)(?<!ROI)(?<!ID)(?i:(?<!age)(?<!sex)(?<!day))", name
+    ):
         return _EMBEDDING_AXIS.fullmatch(name) is not None
     words = split_words(name)
     if not is_table and not all(_ANNOTATION_WORD.fullmatch(word) or _GENERIC_WORD.fullmatch(word) for word in words):
