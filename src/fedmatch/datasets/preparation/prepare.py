@@ -155,18 +155,12 @@ class _Model(NamedTuple):
 
 
 def _fit_model(
-    sample: list[Block],
-    scale_sample: list[Block],
-    feature_count: int,
-    side: Side,
-    value_scale: ValueScale,
-    workers: Workers,
+    sample: list[Block], feature_count: int, side: Side, value_scale: ValueScale, workers: Workers
 ) -> _Model:
-    """Fit the normalisation and the backgrounds on `scale_sample`, and the projection on `sample`."""
-    normalization = fit_normalization(scale_sample, feature_count, side, value_scale)
+    normalization = fit_normalization(sample, feature_count, side, value_scale)
     moments = compute_normalized_moments(sample, normalization, workers)
     projection = fit_projection(sample, normalization, moments, value_scale == "scaled", workers)
-    return _Model(normalization, fit_backgrounds(scale_sample, normalization), projection)
+    return _Model(normalization, fit_backgrounds(sample, normalization), projection)
 
 
 def _average_features(
@@ -273,27 +267,26 @@ def _write_arrays(
     cells, scan = _scan_cells(source, options, floors, history, store_arrays, workers)
     rows, value_scale = cells.distinct.rows, cells.value_scale
     hashes, donors = cells.row_hashes[rows], cells.row_donors[rows]
-    sample = scan.select_sample(hashes[cells.is_shareable])
 
-    def compute_components(scale_sample: list[Block]) -> tuple[_Model, Array]:
-        model = _fit_model(sample, scale_sample, len(source.feature_names), options.side, value_scale, workers)
+    def compute_components(fitted_hashes: Array) -> tuple[_Model, Array]:
+        model = _fit_model(
+            scan.select_sample(fitted_hashes), len(source.feature_names), options.side, value_scale, workers
+        )
         components = project_cells(source, cells.row_indices, model.normalization, model.projection, workers)
         if options.removes_donor_offsets:
             remove_donor_offsets(components[:-1], donors)
         return model, components
 
-    # A marker's scale shows in the shared values, so it is fitted again without the local cells. Genes have none.
-    marker_scan = scan if options.side == "protein" else None
-    del scan
-    model, components = compute_components(sample)
+    model, components = compute_components(hashes[cells.is_shareable])
     points = denoise_cells(components[:-1], compute_donor_penalty(donors, floors.min_donor_count), workers)
     partition, neighbors, shared_count = build_metacells(
         points, donors, cells.is_shareable, options.metacell_count, floors, workers
     )
     del points
-    if marker_scan is not None and shared_count < len(neighbors):
-        shared_hashes = hashes[np.sort(partition.order[: partition.offsets[shared_count]])]
-        model, components = compute_components(marker_scan.select_sample(shared_hashes))
+    shared_cells = np.sort(partition.order[: partition.offsets[shared_count]])
+    if len(shared_cells) < np.count_nonzero(cells.is_shareable):
+        # The scales and the axes show in the shared values, so a local population must not shape them.
+        model, components = compute_components(hashes[shared_cells])
     centroids = compute_centroids(components, partition) * model.projection.scale
     cell_order = _store_cells(cells, components, partition, store_arrays)
     store_arrays(
@@ -302,8 +295,7 @@ def _write_arrays(
         feature_backgrounds=model.backgrounds,
         **model.normalization.get_arrays(),
     )
-    sample.clear()
-    del components, marker_scan
+    del components
 
     metacells = Partition(rows[partition.order], partition.offsets).get_metacells(source.cell_count)
     membership = create_membership(
