@@ -16,6 +16,6 @@ here date from the decision; the current ones are in [benchmarks](../docs/benchm
 | Scale | [From one machine to 1,000](scale.md) |
 | Custody | [Damaged and lost datasets](dataset-integrity.md), [removal, withdrawal and backup](erasure.md) |
 | Transport | [Framing](transport-framing.md), [certificates](transport-certificates.md), [DNS, the pool and other Python builds](transport-environments.md) |
-| Fault tests | [The simulator](simulator.md), [the checker](faults-checker.md), [bugs found](faults-bugs.md) |
+| Fault tests | [The simulator](simulator.md), [the checker](faults-checker.md), [requests, removals and stalls](faults-requests-and-stalls.md), [bugs found](faults-bugs.md) |
 | Upgrades | [Stored results and upgrades](upgrades.md) |
 | Results | [Pooling](release-pooling.md), [labels](release-labels.md), [delivery](release-delivery.md), [imputation](release-imputation.md), [export](release-export.md), [report and dashboard](pages.md) |

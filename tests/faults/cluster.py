@@ -58,7 +58,9 @@ class RecordedNode:
                 self._launcher, *options, *arguments, stdout=self._record_copier.stdin, stderr=log
             )
 
-    def kill_process(self):
+    def kill_process(self, *, includes_children=False):
+        if includes_children and self.process.returncode is None:
+            os.killpg(self.process.pid, signal.SIGKILL)
         self.process.kill()
         self.process.wait()
 

@@ -51,7 +51,7 @@ class Fault:
         """Kill the node, let the block change its disks, and start it after an outage."""
         with self.record_period():
             end_time = time.time() + self.draw_outage_seconds()
-            self.node.kill_process()
+            self.node.kill_process(includes_children=self.kind != "kill")  # A worker must not outlive its disk.
             with self.steward.disk_locks[self.node.name]:
                 yield
             time.sleep(max(end_time - time.time(), 0))

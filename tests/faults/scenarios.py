@@ -36,7 +36,7 @@ def restore_backups_after_cancellation(protein, rna, server, job, researcher):
         if run_id:
             researcher.wait_for_end(run_id)
         for site in sites:
-            site.node.kill_process()
+            site.node.kill_process(includes_children=True)
             collect_audit_log(site.node.directory, site.writer)
             disks.replace_disks(site.node, includes_mirror=True, from_backup=True)
         other_servers = [node for node in servers if node is not server.node]
