@@ -2,7 +2,7 @@
 
 import math
 import re
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 CLOCK_TOLERANCE_SECONDS = 0.2
 TERMINAL_STATES = ("succeeded", "failed", "refused", "cancelled")
@@ -62,6 +62,7 @@ class History:
         self.audit_entries = self._list_collected_events("audit")
         self.inventories = {event["site"]: event for event in self._list_collected_events("inventory")}
         self.deadline_seconds = max(process.start["deadline_seconds"] for process in self.list_processes("server"))
+        self.shard_names = {process.node for process in self.list_processes("shard")}
         self._node_names = {process.node for process in self.list_processes("site", "server", "shard")}
         self._node_faults = defaultdict(list)
         for fault in self.faults:
@@ -120,6 +121,17 @@ class History:
                     start_time = event["time"]
                 if link_count == 0:
                     yield process.node, site, start_time, process.events[-1]["time"]
+
+    def list_connected_peers(self, server, time):
+        """Return the nodes that had been connected to `server` for at least a second at `time`."""
+        start_time = max(
+            (p.start["time"] for p in self.processes if p.node == server and p.start["time"] < time), default=0
+        )
+        counts = Counter()
+        for event, sign, end_time in (("connect", 1, time - 1.0), ("disconnect", -1, time)):
+            for link in self.list_events("server", event):
+                counts[link["peer"]] += sign * (link["node"] == server and start_time < link["time"] < end_time)
+        return set(+counts)
 
     def list_named_nodes(self, text):
         return self._node_names.intersection(re.findall("[a-z0-9-]+", text or ""))

@@ -203,10 +203,13 @@ def wait_for_hung_solve(editor):
 
 def repeat_solve_on_failing_shard(editor):
     request = editor.find_event("server", "send", "Solve")
+    template = editor.history.list_processes("server")[-1].events[0]
+    request = template | {name: request[name] for name in ("event", "type", "peer", "run", "round")}
+    (other_shard,) = editor.history.shard_names - {request["peer"]}
     editor.append_fault("out-of-memory", "shard", request["peer"])
-    editor.append_event(request, event="receive", type="Solved", peer="other", time=LATE_TIME + 1)
+    editor.append_event(template, event="connect", peer=other_shard, time=LATE_TIME - 5)
     for _ in range(3):
-        editor.append_event(request, time=LATE_TIME + 1, call=0)
+        editor.append_event(template, **request | {"time": LATE_TIME + 1, "call": 0})
 
 
 def send_array(data_type, shape):

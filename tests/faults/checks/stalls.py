@@ -124,13 +124,17 @@ def check_hung_solves_move(history):
 
 
 def check_failing_shards_are_avoided(history):
+    """An attempt counts if a healthy shard was attached to the server at that time."""
     counts = Counter()
-    for fault, request in _list_solves(history, "out-of-memory"):
-        if _has_working_shard(history, request["node"], fault["start_time"], fault["end_time"]):
+    for _, request in _list_solves(history, "out-of-memory"):
+        shards = history.list_connected_peers(request["node"], request["time"]) & history.shard_names
+        if any(
+            history.was_undisturbed(shard, request["time"], request["time"]) for shard in shards - {request["peer"]}
+        ):
             counts[request["node"], request["peer"], request["run"], request["round"]] += 1
     for key, count in counts.items():
         if count > MAX_ATTEMPTS_ON_FAILING_SHARD:
-            yield f"{key} got {count} attempts at one solve while it was out of memory and another shard worked"
+            yield f"{key} got {count} attempts at one solve while it was out of memory beside a healthy shard"
 
 
 def check_pauses_name_a_node(history):
