@@ -32,6 +32,11 @@ the fixes under test extended it.
 Errors of the checker, each traced in the record: it took the audit entry of a removal for a leftover file, read a
 restarted ledger through a list that omits removed runs, and expected no round index in a release's audit entry.
 
+The first run of 300 faults gave 14 reports of three attempts on a shard without memory. In the episode that was traced,
+the server's only other shard was partitioned during the attempts, and the healthy ones attached 7 s later; the check had
+accepted a shard that worked at any time of the fault. It now asks for one that was attached at the attempt. The limit of
+two attempts is unchanged, the same record has no violation, and the code before the fix still gives 15.
+
 ## Can the checks fail?
 
 | Code | Faults | Violations |
