@@ -39,8 +39,13 @@ makes a repetition harmless.
 | **Zero the rows, and omit them on export** | Chosen. Every file can be redacted alone, in any order and repeatedly |
 
 The redacted dataset has a directory name that depends on its withdrawals. An original that returns from a backup is
-therefore never opened, and its mere existence marks the work as incomplete. The means of mixed meta-cells stay, since
-the other cells' embedding includes them.
+therefore never opened, and its mere existence marks the work as incomplete.
+
+The means of mixed meta-cells stayed at first, so that the other cells' embedding kept its bytes. But a mean minus the
+remaining cells is the erased cell: with 358 genes and eight donors, 138 of a donor's 400 cells were alone in their meta-cell
+and came back at r = 1.00 (0.69 on a panel whose components are pooled). Any storage that reproduces the old embedding holds
+that information, so those means are now recomputed from the remaining cells (r = -0.01). That moves the embedding of the
+archived run by 2.6% of its norm, and changes no match.
 
 The first plan derived the successor from the stored dataset. That is not possible: it has no feature values of single
 cells, and dropping the donor's meta-cells would show which they were. The successor is a preparation of the source.

@@ -183,7 +183,8 @@ def test_withdrawal_stops_runs_and_releases_and_survives_an_old_backup(
         return actual
 
     actual = assert_donor_is_not_exported(first_run.run_id)
-    np.testing.assert_array_equal(actual.obsm["X_match"], expected.obsm["X_match"])
+    embedding = expected.obsm["X_match"]
+    assert np.linalg.norm(actual.obsm["X_match"] - embedding) < 0.05 * np.linalg.norm(embedding)
     label_scores = list(actual.obs.filter(regex="match_label.*_score"))  # The withdrawn cells no longer vote on them.
     assert actual.obs.drop(columns=label_scores).astype(str).equals(expected.obs.drop(columns=label_scores).astype(str))
     assert (actual.obs[label_scores] - expected.obs[label_scores]).abs().mean().max() < 0.02

@@ -16,6 +16,21 @@ from fedmatch.datasets.prepared import (
 from fedmatch.storage.files import create_directory, sync_path
 
 
+def _average_remaining_cells(dataset: PreparedDataset, is_erased: Array, means: Array) -> None:
+    """Overwrite the `means` of the meta-cells with an erased cell, from which their other cells could be subtracted.
+
+    `is_erased` is in stored order. The sums are of integers, and therefore exact.
+    """
+    metacells = np.repeat(np.arange(len(means)), np.diff(dataset.metacell_offsets))
+    is_changed, is_counted = np.bincount(metacells[is_erased], minlength=len(means)) > 0, ~is_erased
+    is_counted[dataset.cell_count - dataset.empty_cell_count :] = False
+    metacells, components = metacells[is_counted], np.asarray(dataset.cell_components)[is_counted]
+    counts = np.maximum(np.bincount(metacells, minlength=len(means)), 1)
+    for column, scale in enumerate(dataset.component_scales[:]):
+        sums = np.bincount(metacells, components[:, column], len(means))
+        means[is_changed, column] = (sums / counts * float(scale))[is_changed]
+
+
 def _redact_array(dataset: PreparedDataset, name: str, is_erased: Array) -> Array:
     """`is_erased` has an element for each input row."""
     array = np.array(getattr(dataset, name))
@@ -28,7 +43,7 @@ def _redact_array(dataset: PreparedDataset, name: str, is_erased: Array) -> Arra
     elif name == "cell_name_offsets":
         array[1:] = np.cumsum(np.where(is_erased, 0, np.diff(array)))
     elif name == "metacell_components":  # The embedding of the remaining cells includes their meta-cell's mean.
-        array[np.logical_and.reduceat(is_erased[dataset.cell_order], dataset.metacell_offsets[:-1])] = 0
+        _average_remaining_cells(dataset, is_erased[dataset.cell_order], array)
     elif name == "linkable_values":  # Only runs read it.
         array[:] = 0
     return array

@@ -42,12 +42,18 @@ def donors(archive):
 
 
 def assert_donors_are_erased(archive, layout, is_withdrawn):
-    """The files hold nothing of the cells `is_withdrawn`, and the other cells export as before."""
+    """The files hold nothing of the cells `is_withdrawn`, and the other cells keep their matches."""
     digest = find_registration(layout, "cells").info.digest
     dataset = open_dataset(layout, digest)
     assert {path.name for path in list_stored_directories(layout)[digest]} == {dataset.directory.name}
     is_erased = is_withdrawn[dataset.cell_order]
     assert not np.asarray(dataset.cell_components)[is_erased].any()
+    # Subtracting the other cells from a mean that still included an erased cell would restore that cell.
+    starts, components = dataset.metacell_offsets[:-1], dataset.cell_components[:] * dataset.component_scales[:]
+    counts = np.add.reduceat(components.any(axis=1), starts, dtype=int)
+    means = np.add.reduceat(components, starts) / np.maximum(counts, 1)[:, None]
+    is_changed = np.logical_or.reduceat(is_erased, starts)
+    np.testing.assert_allclose(dataset.metacell_components[:][is_changed], means[is_changed], atol=1e-4)
     assert ((np.diff(dataset.cell_name_offsets) == 0) == is_withdrawn).all()
     for run_name in ("released", "succeeded"):
         run_id = archive.run_ids[run_name]
@@ -57,7 +63,10 @@ def assert_donors_are_erased(archive, layout, is_withdrawn):
         assert copies[0] == copies[1]
     expected = archive.read_export("released", "rna")
     actual = load_result(layout.directory, archive.run_ids["released"])
-    assert_same_export(actual, anndata.AnnData(**select_rows(expected, ~is_withdrawn)))
+    expected = anndata.AnnData(**select_rows(expected, ~is_withdrawn))
+    embedding = expected.obsm.pop("X_match")
+    assert np.linalg.norm(actual.obsm["X_match"] - embedding) < 0.05 * np.linalg.norm(embedding)
+    assert_same_export(actual, expected)
 
 
 def select_rows(data, rows):
