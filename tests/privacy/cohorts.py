@@ -1,0 +1,59 @@
+"""Synthetic cohorts, into which the tests plant facts about single cells and single donors."""
+
+import anndata
+import numpy as np
+import pandas as pd
+
+TYPE_COUNT, MARKER_COUNT, PROBE_COUNT = 6, 40, 30
+MARKER_GENES = [f"MARKER{index}G" for index in range(MARKER_COUNT)]
+COMMON_GENES = [f"COMMON{index}G" for index in range(260)]
+"""Every type expresses them alike. With them a cohort has over 256 genes, like a real one."""
+PROBES = [f"Probe{index}x" for index in range(PROBE_COUNT)]
+"""Further channels that measure the first marker, so that a run can link each to genes of the researcher's choice."""
+LINKS = [(f"Marker{index}x", gene) for index, gene in enumerate(MARKER_GENES)]
+DONOR_DEVIATION = 0.6
+
+_RANDOM = np.random.default_rng(0)
+_IS_POSITIVE = _RANDOM.permuted(np.tile(np.arange(TYPE_COUNT) < 2, (MARKER_COUNT, 1)), axis=1).T
+
+
+def _create_cells(random, means, features, seed, types, donors):
+    counts = random.poisson(means * random.lognormal(0, 0.2, (len(means), 1))).astype(np.float32)
+    annotations = pd.DataFrame(
+        {"donor": [f"record-{seed}-{donor}" for donor in donors], "label": [f"lineage-{kind}" for kind in types]},
+        index=pd.Index([f"cell-{seed}-{index}" for index in range(len(means))], dtype=object),
+        dtype="category",
+    )
+    return anndata.AnnData(counts, annotations, pd.DataFrame(index=pd.Index(features, dtype=object)))
+
+
+def create_protein_cells(cell_count):
+    random = np.random.default_rng(1)
+    types, donors = random.integers(TYPE_COUNT, size=cell_count), np.arange(cell_count) % 8
+    means = np.where(_IS_POSITIVE, 100, 10)[types][:, [*range(MARKER_COUNT), *[0] * PROBE_COUNT]]
+    markers = [marker for marker, _ in LINKS] + PROBES
+    return _create_cells(random, means * random.lognormal(0, 0.3, means.shape), markers, 1, types, donors)
+
+
+def create_rna_cells(seed, donor_count=8, cells_per_donor=400, extra_genes=()):
+    """Return cells with a log-normal factor for each donor and gene. No cell expresses `extra_genes` yet."""
+    random, cell_count = np.random.default_rng(seed), donor_count * cells_per_donor
+    types, donors = random.integers(TYPE_COUNT, size=cell_count), np.arange(cell_count) % donor_count
+    means = np.hstack([np.where(_IS_POSITIVE, 8, 0.3), np.full((TYPE_COUNT, len(COMMON_GENES)), 2)])
+    means = means[types] * random.lognormal(0, DONOR_DEVIATION, (donor_count, means.shape[1]))[donors]
+    means = np.pad(means, ((0, 0), (0, len(extra_genes))))
+    return _create_cells(random, means, [*MARKER_GENES, *COMMON_GENES, *extra_genes], seed, types, donors)
+
+
+def get_donors(cells):
+    return cells.obs["donor"].cat.codes.to_numpy()
+
+
+def set_counts(cells, rows, gene, counts):
+    cells.X[rows, cells.var_names.get_loc(gene)] = counts
+
+
+def get_expression(cells, genes):
+    """Return float[cell, gene]: the logarithm of size-normalised counts."""
+    totals = cells.X.sum(axis=1, keepdims=True)
+    return np.log1p(2 * cells.X[:, cells.var_names.get_indexer(genes)] * totals.mean() / totals).astype(float)

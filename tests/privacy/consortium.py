@@ -1,0 +1,206 @@
+"""The tutorial's consortium, and what its server and its partner site receive.
+
+It uses only commands, `Client` methods and stored formats that release 0.1.0 has too, so the same measurements run
+against any checkout that is first on `PYTHONPATH`.
+"""
+
+import random
+import socket
+import subprocess
+import sys
+import tomllib
+from contextlib import ExitStack, contextmanager, suppress
+from dataclasses import dataclass
+from inspect import signature
+from pathlib import Path
+
+import anndata
+import msgspec
+import numpy as np
+from typer.testing import CliRunner
+
+from fedmatch.arrays import decode_arrays
+from fedmatch.cli.main import app
+from fedmatch.client import Client
+from fedmatch.errors import UnavailableError
+from tests.system.commands import wait_until
+
+PARTNER, SENDER = "north", "south"
+"""The protein site, and the RNA site whose cells the tests plant."""
+RUN_OPTIONS = signature(Client.plan_run).parameters
+_ROLES = {"hub": "server", "solver": "shard", PARTNER: "site", SENDER: "site"}
+_ROLES |= dict.fromkeys(("analyst", "visitor"), "researcher")
+_OPEN_LISTS = ("partners", "datasets", "linkable_features", "released_labels", "released_genes")
+_STORED_HEADER_SIZE = 12
+
+
+def run_command(*arguments):
+    """Run a `fedmatch` command in this process, which saves its imports. Return its output or raise its error."""
+    result = CliRunner().invoke(app, list(map(str, arguments)), catch_exceptions=False)
+    assert result.exit_code == 0, result.output
+    return result.stdout
+
+
+@dataclass(frozen=True)
+class Run:
+    run_id: str
+    markers: list[str]
+    """The marker of each link, in the order of the arrays."""
+    sent: list[dict]
+    """The arrays of each message of the sender, in order."""
+    slots: np.ndarray
+    """The sender's slot of each pair."""
+    pair_metacells: np.ndarray
+    cell_metacells: np.ndarray
+    """Like `pair_metacells`, it comes from the sender's own export and only scores an observer's estimates."""
+
+    def get_pair_links(self):
+        """Return the links that the server received in round 0, for each pair, by marker."""
+        return dict(zip(self.markers, self.sent[0]["links"][self.slots].T.astype(float), strict=True))
+
+    def sum_pair_cells(self, values):
+        """Return the sum of the cells' `values` in each pair's meta-cell."""
+        return np.bincount(self.cell_metacells, values)[self.pair_metacells]
+
+
+class Consortium:
+    def __init__(self, directory, links):
+        self.directory, self.links = directory, links
+        self._calls, self._recorded_size = [], 0
+        port = _find_free_port()
+        run_command("certs", "init", "--authority", directory / "ca")
+        for name, role in _ROLES.items():
+            node, bundle, identity = directory / name, directory / f"{name}.pem", ("--name", name, "--role", role)
+            address = ("--port", port) if role == "server" else ("--server", f"hub=https://127.0.0.1:{port}")
+            run_command("init", role, "--directory", node, "--name", name, *address)
+            authority = ("--authority", directory / "ca")
+            run_command("certs", "sign", node / "request.pem", *authority, *identity, "--output", bundle)
+            run_command("certs", "install", bundle, "--directory", node)
+        for site in (PARTNER, SENDER):
+            self._update_policy(site, researchers=["analyst"], **{key: ["*"] for key in _OPEN_LISTS})
+        self.client = Client(directory / "analyst")
+
+    def _update_policy(self, site, **fields):
+        """Change lists of the policy that `init` wrote. Its floors keep their defaults."""
+        path = self.directory / site / "policy.toml"
+        path.with_suffix(".new").write_bytes(msgspec.toml.encode(tomllib.loads(path.read_text()) | fields))
+        path.with_suffix(".new").replace(path)
+
+    @contextmanager
+    def restrict_policy(self, **fields):
+        previous = tomllib.loads((self.directory / SENDER / "policy.toml").read_text())
+        self._update_policy(SENDER, **fields)
+        try:
+            yield
+        finally:
+            self._update_policy(SENDER, **previous)
+
+    @contextmanager
+    def serve(self):
+        commands = {
+            "hub": ["tests.privacy.recorder", self.directory / "calls", "server"],
+            "solver": ["fedmatch", "shard"],
+            **{site: ["fedmatch", "site", "serve"] for site in (PARTNER, SENDER)},
+        }
+        with ExitStack() as stack:
+            for name, command in commands.items():
+                log = stack.enter_context((self.directory / f"{name}.log").open("ab"))
+                arguments = [sys.executable, "-m", *command, "--directory", self.directory / name]
+                process = subprocess.Popen(arguments, cwd=Path(__file__).parents[2], stdout=log, stderr=log)
+                stack.callback(stack.enter_context(process).kill)
+            yield self
+
+    def write_source(self, name, cells):
+        cells.copy().write_h5ad(self.directory / f"{name}.h5ad")
+
+    def prepare_dataset(self, name, cells, site=SENDER, links=None):
+        """Prepare `cells` and wait until the site publishes them. Their genes of `links` become linkable."""
+        self.write_source(name, cells)
+        arguments = ["--directory", self.directory / site, "--name", name, "--donor-column", "donor", "--threads", 1]
+        if site == SENDER:
+            rows = [("protein", "gene"), *(links or self.links)]
+            (self.directory / "links.csv").write_text("".join(f"{marker},{gene}\n" for marker, gene in rows))
+            arguments += ["--links", self.directory / "links.csv"]
+        side = "rna" if site == SENDER else "protein"
+        run_command("site", "prepare", self.directory / f"{name}.h5ad", "--side", side, *arguments)
+        wait_until(lambda: self.find_dataset(name))
+
+    def find_dataset(self, name):
+        """Return the catalog entry of the dataset `name`, or None."""
+        with suppress(UnavailableError):
+            datasets = (dataset for site in self.client.get_overviews()[0].sites for dataset in site.datasets)
+            return next((dataset for dataset in datasets if dataset.name == name), None)
+        return None
+
+    def plan_run(self, dataset, links=None, **options):
+        links = links or self.links
+        if "accept_inconclusive" in RUN_OPTIONS:  # Links that are chosen to probe the data lower the run's quality.
+            options["accept_inconclusive"] = True
+        return self.client.plan_run(PARTNER, SENDER, rna_dataset=dataset, links=links, sample_size="all", **options)
+
+    def finish_plan(self, plan):
+        return self.client.wait_for_run(self.client.submit_plan(plan).run_id, timeout_seconds=300)
+
+    def complete_run(self, dataset, links=None, **options):
+        plan = self.plan_run(dataset, links, **options)
+        status = self.finish_plan(plan)
+        assert status.state == "succeeded", status.reason
+        result = anndata.read_h5ad(self.export_result(plan.run_id, SENDER))
+        return Run(
+            plan.run_id,
+            [link.protein for link in plan.links.links],
+            self.list_sent_arrays(plan.run_id),
+            self.get_final_assignment(plan.run_id, SENDER)["slots"],
+            np.asarray(result.uns["match"]["pair_metacells"]),
+            result.obs["match_metacell"].to_numpy(),
+        )
+
+    def export_result(self, run_id, site, suffix="h5ad"):
+        path = self.directory / f"{run_id}-{site}.{suffix}"
+        run_command("site", "export", run_id, "--directory", self.directory / site, "--output", path)
+        return path
+
+    def read_server_traffic(self):
+        return (self.directory / "calls").read_bytes()
+
+    def _list_calls(self, run_id, site):
+        """Return the request and the reply of each of the server's calls to `site` in the rounds of a run."""
+        data = memoryview(self.read_server_traffic())[self._recorded_size :]
+        while len(data) >= (size := 4 + int.from_bytes(data[:4], "little")):
+            self._calls.append(msgspec.msgpack.decode(data[4:size]))
+            data, self._recorded_size = data[size:], self._recorded_size + size
+        calls = (call for peer, *call in self._calls if peer == site)
+        return [call for call in calls if call[0].get("position", {}).get("run_id") == run_id]
+
+    def list_sent_arrays(self, run_id, site=SENDER):
+        outputs = (reply.get("next_output") or reply for _, reply in self._list_calls(run_id, site))
+        return [decode_arrays(output["arrays"]) for output in outputs if output["type"] == "StepOutput"]
+
+    def get_final_assignment(self, run_id, site):
+        accept = [request for request, _ in self._list_calls(run_id, site) if request["type"] == "Accept"][-1]
+        return decode_arrays(accept["assignment"] if "assignment" in accept else accept["half"])
+
+    def _read_newest_release(self, run):
+        paths = (self.directory / PARTNER / "data" / "releases" / run.run_id).iterdir()
+        releases = [msgspec.msgpack.decode(path.read_bytes()[_STORED_HEADER_SIZE:]) for path in paths]
+        return max(releases, key=lambda release: release["received_at"])["content"]
+
+    def receive_genes(self, run, genes):
+        """Request `genes` and return the float[pair, gene] that the partner stores."""
+        self.client.impute_genes(run.run_id, genes)
+        return decode_arrays(self._read_newest_release(run)["arrays"])["values"].astype(float)
+
+    def receive_labels(self, run, column):
+        """Request `column`. Return the label that the partner stores for each pair, and any other arrays."""
+        self.client.transfer_labels(run.run_id, column)
+        content = self._read_newest_release(run)
+        arrays = decode_arrays(content["arrays"])
+        return np.array([*content["label_names"], ""])[arrays.pop("labels")], arrays
+
+
+def _find_free_port():
+    """Return a port below the ephemeral range, which no outgoing connection takes before the server starts."""
+    while True:
+        port = random.SystemRandom().randrange(20_000, 32_000)
+        with suppress(OSError), socket.create_server(("127.0.0.1", port)):
+            return port
