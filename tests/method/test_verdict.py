@@ -59,8 +59,7 @@ def test_twelve_correct_links_pass(small_case, spec):
 
 
 def test_an_inconclusive_run_fails_unless_it_is_accepted(small_case, spec):
-    """Five links have 120 pairings, so even the best one has a p-value above the limit."""
-    spec = msgspec.structs.replace(spec, links=spec.links[:5])
+    spec = shuffle_links(spec, 0)
     assert_failed_in_first_round(run_in_process(*small_case.datasets, spec), "--accept-inconclusive")
     accepting = msgspec.structs.replace(spec, parameters=Parameters(accept_inconclusive=True))
     *early_reports, report = run_in_process(*small_case.datasets, accepting).reports

@@ -43,7 +43,7 @@ class MethodParameters:
 
     # Early assignments
     first_link_share: float = 0.82
-    last_link_share: float = 0.41
+    last_link_share: float = 0.33
     """Of a dot product. Links stay in every round, because an embedding fitted to its own matchings drifts."""
     capacity_penalty: float = 0.04
     """The cost of using a row e times as often. At 0.2, a large population takes over a small neighbour."""
@@ -56,7 +56,7 @@ class MethodParameters:
     ridge: float = 0.08
     """Relative to the mean variance; it bounds the gain of directions that few pivots determine."""
     weight_pole: float = 1.02
-    weight_exponent: float = 0.66
+    weight_exponent: float = 0.63
     """A component of correlation r weighs `(r / (pole - r)) ** exponent`, a bounded signal-to-noise ratio."""
 
     # Cells
@@ -89,19 +89,21 @@ class MethodParameters:
     max_p_value: float = 0.0075
     """Also the chance that unrelated links pass. It is below 1 in 100 by more than the error of its estimate."""
     typical_similarity: float = 0.7
-    """Of the signatures of good partners. Support is relative to the geometric mean of this and the run's own level."""
+    """Of the signatures of good partners. Support is relative to a mean of this and the run's own level."""
+    level_weight: float = 0.75
+    """Of the run's level in that geometric mean. At 1, two sites without any common lineage would have full support."""
     signature_width: float = 0.25
     """Populations with signatures this close share their evidence, so that a lineage is judged as a whole."""
-    abundance_weight: float = 0.23
+    abundance_weight: float = 0.2
     """Support falls by this if a lineage is e times rarer at the partner: a few stray cells are no counterpart."""
-    max_subtype_deficit: float = 3.0
-    subtype_deficit_weight: float = 0.35
+    max_subtype_deficit: float = 3.2
+    subtype_deficit_weight: float = 0.6
     """Support falls by this for each deviation beyond the maximum by which one population is rarer at the partner."""
-    min_support: float = 0.1
+    min_support: float = 0.13
     """A population with less stays unmatched. Shared populations of the real datasets have more."""
-    doubtful_support: float = 0.29
-    max_doubtful_share: float = 0.25
-    """A run is inconclusive if more of a site's cells are matched with less support. Real datasets have under 0.1."""
+    doubtful_support: float = 0.37
+    max_doubtful_share: float = 0.35
+    """A run is inconclusive if more of a site's cells are matched with less support. Real datasets have under 0.2."""
 
 
 METHOD = MethodParameters()

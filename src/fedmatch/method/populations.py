@@ -9,15 +9,15 @@ from fedmatch.arrays import Array, Arrays
 from fedmatch.method.links import compute_weighted_directions
 from fedmatch.method.parameters import METHOD
 from fedmatch.method.wire import FRACTION_SCALE, LINK_SCALE, UNIT_SCALE, decode_values, encode_values, get_array
-from fedmatch.numerics.elementary import compute_exponential, compute_logarithm, compute_sigmoid
+from fedmatch.numerics.elementary import compute_exponential, compute_logarithm, compute_power, compute_sigmoid
 from fedmatch.numerics.embedding import DIMENSION_COUNT
-from fedmatch.numerics.vectors import compute_row_dots, divide_safely, transform_rows
+from fedmatch.numerics.vectors import compute_mean, compute_row_dots, divide_safely, transform_rows
 
 _CHOICE_SHARPNESS = 25
-_MIN_SHARE = 0.003
+_MIN_LINEAGE_SHARE, _MIN_SUBTYPE_SHARE = 0.003, 0.005
 _LEVEL_QUANTILE, _MIN_LEVEL = 0.8, 0.1
-_SUBTYPE_LINK_SHARE, _SUBTYPE_SHARPNESS, _SUBTYPE_ITERATION_COUNT = 0.3, 20, 4
-_DIFFERENCE_QUANTILE, _MIN_DIFFERENCE = 0.6, 0.12
+_SUBTYPE_LINK_SHARE, _SUBTYPE_SHARPNESS, _SUBTYPE_ITERATION_COUNT = 0.4, 20, 4
+_DIFFERENCE_QUANTILE, _DISTANCE_FACTOR, _MIN_DISTANCE = 0.6, 3.0, 0.02
 
 
 class Populations(NamedTuple):
@@ -93,10 +93,10 @@ def _find_quantile(values: Array, weights: Array, fraction: float) -> float:
     return float(values[order][np.searchsorted(ends, fraction * ends[-1])])
 
 
-def _compare_shares(kernel: Array, votes: Array, shares: Array) -> Array:
-    """Return the ratio of the partner's `votes` to the own `shares` around each population."""
+def _compare_shares(kernel: Array, votes: Array, shares: Array, min_share: float) -> Array:
+    """Return the ratio of the partner's `votes` to the own `shares` around each population, each plus `min_share`."""
     vote_sums, share_sums = transform_rows(np.vstack([votes, shares]), kernel)
-    return (vote_sums + _MIN_SHARE) / (share_sums + _MIN_SHARE)
+    return (vote_sums + min_share) / (share_sums + min_share)
 
 
 def _share_evidence(own: Populations, values: Array) -> Array:
@@ -119,13 +119,16 @@ def measure_similarity(own: Populations, partner: Populations, agreement: Array)
         _find_quantile(similarities.max(axis=0), np.sqrt(partner.shares), _LEVEL_QUANTILE),
         _MIN_LEVEL,
     )
-    return _share_evidence(own, chosen) / math.sqrt(level * METHOD.typical_similarity)
+    scale = METHOD.typical_similarity * compute_power(
+        np.array([level / METHOD.typical_similarity]), METHOD.level_weight
+    )
+    return _share_evidence(own, chosen) / scale
 
 
 def _measure_lineage_deficit(own: Populations, partner: Populations, agreement: Array) -> Array:
     """Return by how much, as a logarithm, each own population's lineage is rarer at the partner."""
     votes = transform_rows(partner.shares[None], choose_partners(partner, own, agreement))
-    ratios = _compare_shares(compute_lineage_kernel(own), votes, own.shares)
+    ratios = _compare_shares(compute_lineage_kernel(own), votes, own.shares, _MIN_LINEAGE_SHARE)
     return _share_evidence(own, np.maximum(-compute_logarithm(ratios), 0))
 
 
@@ -133,7 +136,8 @@ def _measure_subtype_deficit(own: Populations, partner: Populations, agreement: 
     """Return by how much each own population is rarer at the partner, in units of the run's typical difference.
 
     A missing subtype resembles its relatives, but no cell of the partner prefers it. An EM algorithm fits the partner
-    as a mixture of the own populations. That is evidence only if the two compositions agree elsewhere.
+    as a mixture of the own populations. That is evidence only if the two compositions agree elsewhere, and
+    the looser the joint embedding is, the larger is the error of that fit.
     """
     left, right = (
         np.hstack(
@@ -149,9 +153,11 @@ def _measure_subtype_deficit(own: Populations, partner: Populations, agreement: 
     log_shares, log_ratios = compute_logarithm(own.shares + 1 / FRACTION_SCALE), np.zeros(len(left), np.float32)
     for _ in range(_SUBTYPE_ITERATION_COUNT):
         votes = transform_rows(partner.shares[None], compute_softmax(logits + log_shares + log_ratios))
-        log_ratios = compute_logarithm(_compare_shares(kernel, votes, own.shares))
+        log_ratios = compute_logarithm(_compare_shares(kernel, votes, own.shares, _MIN_SUBTYPE_SHARE))
     typical = _find_quantile(np.abs(log_ratios), own.shares, _DIFFERENCE_QUANTILE)
-    return -log_ratios / math.sqrt(typical * typical + _MIN_DIFFERENCE * _MIN_DIFFERENCE)
+    distance = 1 - compute_mean(transform_rows(own.vectors, partner.vectors.T).max(axis=1))
+    error = _DISTANCE_FACTOR * max(distance, _MIN_DISTANCE)
+    return -log_ratios / math.sqrt(typical * typical + error * error)
 
 
 def estimate_support(own: Populations, partner: Populations, agreement: Array) -> Array:

@@ -8,7 +8,6 @@ from fedmatch.numerics.embedding import DIMENSION_COUNT
 
 FINAL_ROUND_INDEX = 8
 """Earlier rounds match samples and only fit the model; this one matches every meta-cell."""
-GEOMETRY_DIMENSION = 16
 MAX_POPULATION_COUNT = 127
 
 
@@ -31,7 +30,6 @@ _EMBEDDING: Schema = {
     "correlations": Field("int16", (DIMENSION_COUNT,)),
     "link_agreement": Field("int16", ("links",)),
 }
-_FIRST_SUMMARY = _SAMPLE | _POPULATIONS | {"population_geometry": Field("int8", ("populations", GEOMETRY_DIMENSION))}
 _FINAL_SUMMARY = (_EMBEDDING | _POPULATIONS) | {
     "population_signatures": Field("int8", ("populations", "links")),
     "population_vectors": Field("int8", ("populations", DIMENSION_COUNT)),
@@ -44,7 +42,7 @@ _FINAL_SUMMARY = (_EMBEDDING | _POPULATIONS) | {
 def get_schemas(round_index: int) -> tuple[Schema, ...]:
     """Return the schema of each step of a round. The last step is the summary; the others go to the partner."""
     if round_index == 0:
-        return (_FIRST_SUMMARY,)
+        return (_SAMPLE | _POPULATIONS,)
     if round_index < FINAL_ROUND_INDEX:
         return _SCORES, _SCORES, _SAMPLE | _EMBEDDING
     if round_index == FINAL_ROUND_INDEX:

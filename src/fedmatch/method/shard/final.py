@@ -28,7 +28,7 @@ _THRESHOLD_FACTOR = 15
 """A pair may be this many times as distant as the median best pair. Only paired meta-cells can be chosen by cells."""
 _PIVOT_FRACTION = 0.7
 _REPORTED_LINK_COUNT = 3
-_DOUBT_WIDTH = 0.04
+_DOUBT_WIDTH = 0.05
 
 
 def _assign_rows(protein: Array, rna: Array, pool: ScanPool | None) -> Assignment:

@@ -15,7 +15,7 @@ from fedmatch.method.shard.final import match_all_metacells
 from fedmatch.method.shard.link_test import LinkTest, run_link_test
 from fedmatch.method.shard.matching import decode_both
 from fedmatch.method.shard.verdict import decide_verdict
-from fedmatch.method.wire import FRACTION_SCALE, LINK_SCALE, UNIT_SCALE, decode_values, get_array
+from fedmatch.method.wire import FRACTION_SCALE, LINK_SCALE, decode_values, get_array
 from fedmatch.protocol.spec import Parameters, RoundReport
 
 
@@ -39,8 +39,6 @@ def solve_round(
         link_test = run_link_test(
             decode_both(summaries, "population_shares", FRACTION_SCALE),
             decode_both(summaries, "population_links", LINK_SCALE),
-            decode_both(summaries, "population_geometry", UNIT_SCALE),
-            parameters.seed,
         )
     else:
         link_test = LinkTest(*previous_reports[0].metrics["verdict"], *previous_reports[0].metrics["verdict_p_value"])

@@ -5,10 +5,10 @@ from typing import NamedTuple
 import numpy as np
 
 from fedmatch.arrays import Array
-from fedmatch.method.links import compute_directions, compute_first_directions, select_links
+from fedmatch.method.links import compute_directions, select_links
 from fedmatch.method.parameters import METHOD
 from fedmatch.method.sampling import draw_uniform
-from fedmatch.numerics.elementary import compute_scalar_exponential, compute_scalar_logarithm
+from fedmatch.numerics.elementary import compute_power, compute_scalar_exponential, compute_scalar_logarithm
 from fedmatch.numerics.kernels import compile_kernel
 from fedmatch.numerics.vectors import (
     add_product,
@@ -23,10 +23,12 @@ _MAX_LINK_COUNT = 48
 _FIRST_PERMUTATION_COUNT, _PERMUTATION_COUNT = 199, 1999
 _DECISIVE_MARGIN = 1.0
 """The test ends early if the given links beat all first permutations by this many standard deviations."""
-_STATISTIC_WEIGHTS = (1.0, 0.7, 0.3, 0.2)
+_STATISTIC_WEIGHTS = (1.4, 0.7, 1.2, 1.5)
+_ITERATION_COUNT = 4
 _SHARPNESS, _SIMILARITY_WEIGHT = 1 / 0.15, 3.0
 _CENTERING, _NORM_FLOOR = 0.3, 0.1
 _VARIANCE_FLOOR = 1e-3
+_AGREEMENT_OFFSET = 0.1
 _MAX_CORRELATION = 0.99
 
 
@@ -42,34 +44,22 @@ class LinkTest(NamedTuple):
 
 
 class _Side(NamedTuple):
-    """The float32 arrays of one site. They have a row for each link and a column for each population."""
+    """The float32 arrays of one site. Matrices have a row for each link and a column for each population."""
 
     links: Array
-    directions: Array
-    centered_directions: Array
     weights: Array
-    """[population]"""
-    geometry: Array
-    """[population, component]"""
-    correlations: Array
-    """[link, link]"""
+    directions: Array
+    """Of the links after centring."""
+    standard_directions: Array
+    """Of the links after centring and partial scaling."""
 
 
-def _describe_side(shares: Array, links: Array, geometry: Array) -> _Side:
+def _describe_side(shares: Array, links: Array) -> _Side:
     weights = np.sqrt(shares) / (compute_mean(np.sqrt(shares)) * len(shares))
     centered = links - transform_rows(weights[None], links)
-    scaled = centered * np.sqrt(weights)[:, None]
-    covariances = transform_rows(scaled.T, scaled)
-    deviations = np.sqrt(covariances.diagonal() + _VARIANCE_FLOOR)
-    arrays = (
-        links.T,
-        compute_first_directions(links).T,
-        compute_directions(centered, _CENTERING, _NORM_FLOOR).T,
-        weights,
-        geometry - transform_rows(weights[None], geometry),
-        covariances / deviations / deviations[:, None],
-    )
-    return _Side(*(np.array(values, np.float32, order="C") for values in arrays))
+    standardized = centered * compute_power(transform_rows(weights[None], np.square(centered)) + 1e-6, -0.35)
+    directions = (compute_directions(values, _CENTERING, _NORM_FLOOR).T for values in (centered, standardized))
+    return _Side(*(np.array(values, np.float32, order="C") for values in (links.T, weights, *directions)))
 
 
 @compile_kernel
@@ -117,66 +107,100 @@ def _couple_populations(similarities: Array, left_weights: Array, right_weights:
 
 
 @compile_kernel
-def _measure_information(left: Array, right: Array, coupling: Array, left_mass: Array, right_mass: Array) -> float:
-    """Return the links' mutual information under `coupling`, as if they were Gaussian; disagreement counts as none."""
-    transported, total = _multiply(left, coupling), 0.0
-    for link in range(len(left)):
-        left_mean, right_mean = _dot(left[link], left_mass), _dot(right[link], right_mass)
-        left_variance = _dot(left[link] * left[link], left_mass) - left_mean * left_mean + _VARIANCE_FLOOR
-        right_variance = _dot(right[link] * right[link], right_mass) - right_mean * right_mean + _VARIANCE_FLOOR
-        covariance = _dot(transported[link], right[link]) - left_mean * right_mean
-        correlation = min(max(covariance / np.sqrt(left_variance * right_variance), 0.0), _MAX_CORRELATION)
-        total -= float(compute_scalar_logarithm(np.float32(1 - correlation * correlation)))
-    return total
+def _center_links(links: Array, masses: Array) -> tuple[Array, Array]:
+    """Return `links` without their means under `masses`, and their standard deviations."""
+    centered, deviations = np.empty_like(links), np.empty(len(links), np.float32)
+    for link in range(len(links)):
+        mean, variance = np.float32(_dot(links[link], masses)), _VARIANCE_FLOOR
+        for column in range(len(masses)):
+            centered[link, column] = links[link, column] - mean
+            variance += masses[column] * centered[link, column] * centered[link, column]
+        deviations[link] = np.sqrt(variance)
+    return centered, deviations
 
 
 @compile_kernel
-def _measure_geometry(left: Array, right: Array, coupling: Array, left_mass: Array, right_mass: Array) -> float:
-    """Return the RV coefficient of the two geometries under `coupling`: whether neighbours have similar partners."""
-    left_axes, right_axes = np.ascontiguousarray(left.T), np.ascontiguousarray(right.T)
-    cross = _multiply(_multiply(left_axes, coupling), right).ravel()
-    own, other = _multiply(left_axes * left_mass, left).ravel(), _multiply(right_axes * right_mass, right).ravel()
-    return _dot(cross, cross) / (np.sqrt(_dot(own, own) * _dot(other, other)) + 1e-12)
+def _weigh_links(centered: Array, deviations: Array, correlations: Array) -> None:
+    """Scale the rows of `centered` by their agreement, and then make its columns directions."""
+    means, squares = np.zeros(centered.shape[1], np.float32), np.full(centered.shape[1], _NORM_FLOOR**2, np.float32)
+    for link in range(len(centered)):
+        weight = correlations[link] + np.float32(_AGREEMENT_OFFSET)
+        factor = weight * np.sqrt(weight / (deviations[link] * np.sqrt(np.sqrt(deviations[link]))))
+        for column in range(len(means)):
+            centered[link, column] *= factor
+            means[column] += centered[link, column]
+    means *= np.float32(_CENTERING / len(centered))
+    for values in centered:
+        for column in range(len(means)):
+            values[column] -= means[column]
+            squares[column] += values[column] * values[column]
+    factors = np.float32(1) / np.sqrt(squares)
+    for values in centered:
+        for column in range(len(means)):
+            values[column] *= factors[column]
 
 
 @compile_kernel
-def _score_permutations(protein: _Side, rna: _Side, permutations: Array, statistics: Array) -> None:
-    directions = np.ascontiguousarray(protein.directions.T)
-    centered_directions = np.ascontiguousarray(protein.centered_directions.T)
-    for index in range(len(permutations)):
-        order = permutations[index]
-        coupling = _multiply(centered_directions, rna.centered_directions[order])
-        masses = _couple_populations(coupling, protein.weights, rna.weights)
-        row_maxima, column_maxima = _find_maxima(_multiply(directions, rna.directions[order]))
-        statistics[index, 0] = _measure_information(protein.links, rna.links[order], coupling, *masses)
-        statistics[index, 1] = _dot(row_maxima, protein.weights) + _dot(column_maxima, rna.weights)
-        statistics[index, 2] = _measure_geometry(protein.geometry, rna.geometry, coupling, *masses)
-        total = 0.0
-        for first in range(len(order)):
-            for second in range(first):
-                total += protein.correlations[first, second] * rna.correlations[order[first], order[second]]
-        statistics[index, 3] = total
+def _compare_columns(left: Array, right: Array) -> Array:
+    return _multiply(np.ascontiguousarray(left.T), right)
+
+
+@compile_kernel
+def _measure_proximity(similarities: Array, left_weights: Array, right_weights: Array) -> float:
+    row_maxima, column_maxima = _find_maxima(similarities)
+    return _dot(row_maxima, left_weights) + _dot(column_maxima, right_weights)
+
+
+@compile_kernel
+def _score_permutation(protein: _Side, rna: _Side, order: Array, statistics: Array) -> None:
+    """Alternate between coupling the populations and weighting the links, as the rounds of a run do."""
+    similarities = _compare_columns(protein.standard_directions, rna.standard_directions[order])
+    statistics[0] = _measure_proximity(similarities, protein.weights, rna.weights)
+    coupling, rna_links = _compare_columns(protein.directions, rna.directions[order]), rna.links[order]
+    correlations = np.empty(len(order), np.float32)
+    for iteration in range(_ITERATION_COUNT):
+        left_masses, right_masses = _couple_populations(coupling, protein.weights, rna.weights)
+        left, left_deviations = _center_links(protein.links, left_masses)
+        right, right_deviations = _center_links(rna_links, right_masses)
+        transported = _multiply(left, coupling)
+        for link in range(len(order)):
+            correlation = _dot(transported[link], right[link]) / (left_deviations[link] * right_deviations[link])
+            correlations[link] = min(max(correlation, 0.0), _MAX_CORRELATION)
+        if iteration == 0:
+            statistics[1] = _dot(np.sqrt(left_masses), np.sqrt(protein.weights))
+            statistics[1] += _dot(np.sqrt(right_masses), np.sqrt(rna.weights))
+        if iteration < _ITERATION_COUNT - 1:
+            _weigh_links(left, left_deviations, correlations)
+            _weigh_links(right, right_deviations, correlations)
+            coupling = _compare_columns(left, right)
+        if iteration == 1:
+            statistics[2] = _measure_proximity(coupling, protein.weights, rna.weights)
+    statistics[3] = 0
+    for value in correlations:
+        statistics[3] -= compute_scalar_logarithm(np.float32(1) - value * value)
 
 
 def _standardize(values: Array) -> Array:
     return divide_safely(values - average_columns(values), compute_deviations(values))
 
 
-def run_link_test(shares: list[Array], links: list[Array], geometries: list[Array], seed: int) -> LinkTest:
+def run_link_test(shares: list[Array], links: list[Array]) -> LinkTest:
     """Compare the given pairing of markers and genes with random ones. Each argument has an entry for each side.
 
     For each pairing the populations are coupled anew. Four statistics are added, each in units of its deviation over
-    the pairings: the links' agreement under the coupling, the similarity of the nearest populations, the agreement of
-    the two geometries, and that of the links' correlations. The p-value is exact if the genes are exchangeable.
+    the pairings: the similarity of the nearest populations before and after weighting the links, the share of the
+    populations that take part in the coupling, and the links' mutual information under it. The p-value is exact if the
+    genes are exchangeable. It does not depend on the run's seed, so trying other seeds cannot make wrong links pass.
     """
     # Selecting by one side alone keeps the genes exchangeable.
     selected = select_links(links[0].max(axis=0), _MAX_LINK_COUNT)
-    protein, rna = (_describe_side(shares[side], links[side][:, selected], geometries[side]) for side in range(2))
-    permutations = np.argsort(draw_uniform([seed], _PERMUTATION_COUNT + 1, len(selected)), axis=1, kind="stable")
+    protein, rna = (_describe_side(shares[side], links[side][:, selected]) for side in range(2))
+    permutations = np.argsort(draw_uniform([0], _PERMUTATION_COUNT + 1, len(selected)), axis=1, kind="stable")
     permutations[0] = np.arange(len(selected))
     statistics, start = np.empty((len(permutations), len(_STATISTIC_WEIGHTS)), np.float32), 0
     for stop in (_FIRST_PERMUTATION_COUNT + 1, len(permutations)):
-        _score_permutations(protein, rna, permutations[start:stop], statistics[start:stop])
+        for index in range(start, stop):
+            _score_permutation(protein, rna, permutations[index], statistics[index])
         scores = _standardize(transform_rows(_standardize(statistics[:stop]), np.array(_STATISTIC_WEIGHTS)[:, None]))
         observed, ranked, start = float(scores[0, 0]), np.sort(scores[1:, 0])[::-1], stop
         if observed > ranked[0] + _DECISIVE_MARGIN:

@@ -166,7 +166,6 @@ class SiteModel:
             summary = {
                 "population_shares": encode_values(structure.shares, FRACTION_SCALE, np.int16),
                 "population_links": encode_values(population_links, LINK_SCALE, np.int8),
-                "population_geometry": encode_values(structure.geometry, UNIT_SCALE, np.int8),
             }
         else:
             links = frame.standardize_links(links, state["pivot_slots"][state["pair_pivots"]])

@@ -7,18 +7,15 @@ import numpy as np
 
 from fedmatch.arrays import Array
 from fedmatch.method.parameters import METHOD
-from fedmatch.method.schema import GEOMETRY_DIMENSION
 from fedmatch.method.site.clustering import cluster_rows
 from fedmatch.method.site.dataset import SiteDataset
 from fedmatch.method.site.graph import Graph
 from fedmatch.method.site.pls import compute_whitening
 from fedmatch.numerics.elementary import compute_power
 from fedmatch.numerics.vectors import (
-    average_columns,
     average_groups,
     compute_mean,
     compute_row_dots,
-    normalize_rows,
     transform_rows,
 )
 
@@ -67,10 +64,6 @@ class Structure:
         populations = _find_populations(shared, self.masses)
         self.shared_population_count = count = int(populations.max()) + 1
         self.shares = (np.bincount(populations) / len(shared)).astype(np.float32)
-        centroids = average_groups(shared[:, :GEOMETRY_DIMENSION], populations, count)
-        directions = normalize_rows(centroids - average_columns(centroids))
-        self.geometry = np.pad(directions, ((0, 0), (0, GEOMETRY_DIMENSION - directions.shape[1])))
-        """The direction of each shared population on the leading components."""
         if len(local):
             populations = np.append(populations, count + _find_populations(local, np.ones(len(local))))
         self.populations = populations.astype(np.uint8)
