@@ -38,7 +38,11 @@ The cover acts on the set of shared cells, so it protects every output alike, an
 additions. It is chosen within groups of 32 similar meta-cells, because a cover donor may lack a population. Withheld cells are
 still matched at the site. The normalisation is fitted without them, or its factors would be a second difference.
 
-A second withdrawal leaves 30%, 49% and 76% shared, and was refused in one of the four cohorts of six. A cohort of four or five
+My first version compared datasets in pairs. An independent test prepared two batches of three donors and then the whole cohort of
+seven: every pair passed, and the third minus the other two was the seventh donor. The guard now checks the atoms of the Venn diagram of
+all the site's datasets.
+
+A second withdrawal leaves 34%, 48% and 74% shared, and was refused in two of the four cohorts of six. A cohort of four or five
 has no successor: any three of its donors, subtracted from the whole, describe at most two.
 
 ## What remains
@@ -47,6 +51,7 @@ has no successor: any three of its donors, subtracted from the whole, describe a
   alike, because a cover donor may have fewer cells in a population.
 - Two partitions of nearly the same cells share some meta-cells up to one or two cells: 1% to 4% after removing one cell, or with
   another size or count, and none after a withdrawal. The observer does not know which they are.
+- An atom that makes up most of the new dataset is not balanced, only mixed, so that a cohort with one large donor stays usable.
 - Added donors are balanced over the whole dataset, not in each population, because the comparison precedes the partition.
 - The guard compares the cells that may be shared. Mixing then keeps a dominating donor's surplus local, and that surplus can differ a
   little between two preparations with other options.

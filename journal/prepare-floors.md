@@ -42,6 +42,19 @@ Over five draws of the partition with two run seeds each: 0.709 / 0.751 without 
 Attaching every leftover is the one variant that costs: a large pool of non-expressing meta-cells dilutes the small
 expressing pool that it joins. Such leftovers get the background.
 
+With the population method, over at least four draws of the partition and three seeds: 0.769 / 0.768 without pooling and
+0.770 / 0.765 with it, on succeeded runs. A single draw first suggested a cost of 0.03, which was one inconclusive run on
+`codex_pancreas`; that happens in 2 of 36 runs without pooling and 1 of 36 with it.
+
+## Local cells and fitted quantities
+
+I had assumed that scales and loadings could be fitted on all cells, because they stay at the site. An independent test refuted
+that: from the populations' links, the partner told which genes a local clone raises with an AUC of 0.93, and a link `A+gene`
+differed from `A` for every gene of one cell or one donor. Taking each feature's deviation from the valid pools fixed the second
+leak only. The clone also defined a principal axis, along which the shared populations were then cut. With the normalisation and the
+projection fitted again on the shared cells, the AUC is 0.62, within the test's range of chance, and accuracy on the `donors`
+benchmark moved by at most 0.02.
+
 ## Rare genes in the components
 
 Scores are linear in the components, and the components of a small panel have full rank. The measure is R² of an oracle

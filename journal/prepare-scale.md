@@ -85,3 +85,8 @@ it is also a better estimate than a neighbour. Protein purity (and its mean over
 RNA purity changed by at most 0.002, and accuracy stayed within its noise of 0.02. Denoising fell to 27 CPU-seconds. Searching 64 tiles
 of meta-cells instead of all 235 finds 99% of the neighbours in 4 CPU-seconds. In total, protein fell from 94 to 57 CPU-seconds and RNA
 from 133 to 98, on 4 threads of a fully loaded machine, one run each. The remaining profile is flat.
+
+`fedmatch match` on those two files, on 4 cores of a shared machine, took 79 and 84 s. Preparing both sides at once and reading only the
+first cell names for the orientation check gave 71 s at a load average of 10 to 20, and 93 s at 42. It uses about 190 CPU-seconds, so the
+target of 60 s needs idle cores and was not shown. Smaller products (32 x 512) make the neighbour search's BLAS calls 1.4 times faster, but
+they multiply the calls from Python by 32; I did not adopt them.
