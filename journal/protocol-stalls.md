@@ -46,6 +46,10 @@ A failing shard is ranked last, not excluded: a solve that fails everywhere woul
 For the same reason a quick failure does not make the server unready. One oversized run would move the ownership of all
 runs every few seconds. The server declines only that run, and the protein site relays this to the other servers.
 
+The first version ranked only the responsive shards. While the working shard was silent for two seconds, the failing one
+got all three attempts of a solve within 0.1 s, which the fault check reported. Silent shards now count in the ranking, and a
+solve ends once every shard has replied with an error.
+
 ## Replays
 
 Listing every lost result makes the status grow with their number, and it is sent after each replay. Rotating the list by

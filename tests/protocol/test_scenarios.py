@@ -338,3 +338,18 @@ def test_unfinished_run_of_an_older_algorithm_fails_and_says_to_submit_it_again(
         simulation.recover_runs()
         assert checker.outcome[0].state == "failed"
         assert "submit it again" in checker.outcome[0].reason
+
+
+def test_server_that_loses_its_ledger_during_a_replay_stores_every_commit_again():
+    """A succeeded record with only the replayed rounds would give the run another final version."""
+    with submit_run() as (simulation, checker):
+        (server,), (_, rna) = simulation.servers, checker.sites
+        simulation.recover_runs()
+        rna.restore_backup(None)
+        rna.replace_directory("mirror", Inode({}))
+        simulation.restart_nodes()
+        simulation.execute_events()
+        drive_until(server, lambda: simulation.events[0][0].__name__ == "_store_record")
+        server.replace_ledger({})
+        simulation.execute_step(*simulation.events.pop(0))
+        assert get_record(server).commits == checker.reference

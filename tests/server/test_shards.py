@@ -163,3 +163,21 @@ def test_researchers_take_turns_on_one_shard():
         assert [solve.done() for solve in solves] == [True, False, False, False, True]
 
     run_scenario(scenario)
+
+
+def test_failed_solve_waits_for_a_silent_shard_and_is_not_repeated_on_the_same_one():
+    async def scenario():
+        pool = create_pool()
+        failing = await attach_shard(pool, "failing", RemoteError("MemoryError"))
+        with pytest.raises(SolveError, match="shard failing: MemoryError"):
+            await start_solve(pool)
+        silent = await attach_shard(pool, "silent", SOLVED)
+        silent.silence_seconds = 2.0
+        solve = start_solve(pool)
+        await asyncio.sleep(0.05)
+        silent.silence_seconds = 0.0
+        pool.dispatch_waiters()
+        assert await solve is SOLVED
+        assert len(failing.requests) == 1
+
+    run_scenario(scenario)

@@ -41,8 +41,8 @@ class RunChecker:
         self._acknowledged_states = {site: {} for site in sites}
         self._finished_versions = {site: set() for site in sites}
         self._requested_fields = set()
-        self._copied_versions = []
-        """The final version, or None, of each outcome that a ledger has stored at the stage COPIED or later."""
+        self._copied_outcomes = set()
+        """Each outcome that a ledger has stored at the stage COPIED or later, and whether it was settled."""
         self._ledger_loss_count = 0
         self._sites_with_lost_outcome = set()
         self._held_outcomes = {site: set() for site in sites}
@@ -169,24 +169,26 @@ class RunChecker:
         if node in self.sites:
             self._held_outcomes[node].add(outcome)
         if record.outcome_stage >= OutcomeStage.COPIED:
-            self._check_uniqueness(self._copied_versions, version)
-            # Until it is settled, a cancellation may replace another outcome without a result.
-            if record.is_settled or state == "succeeded" or "cancellation" not in self._requested_fields:
-                self.outcome = self.outcome or outcome
-                self._check_uniqueness([self.outcome], outcome)
+            self._check_uniqueness(outcome, record.is_settled)
             if node in self.sites:
                 is_retained = record.has_result and self._retained_versions.get(node, version) == version
                 self._retained_versions[node] = version if is_retained else None
         if record.is_settled and not (state == "cancelled" and self.is_cancelled_without_sites):
             require(all(outcome in held for held in self._held_outcomes.values()), "a site never held the outcome")
 
-    def _check_uniqueness(self, earlier_outcomes, outcome):
-        earlier_outcomes.append(outcome)
-        if outcome != earlier_outcomes[0]:
-            is_beyond_model = len(self._sites_with_lost_outcome) == 2
-            is_beyond_model |= self.is_cancelled_without_sites and self._ledger_loss_count > 0
-            require(is_beyond_model, "the outcome changed from %s", earlier_outcomes[0])
-            self.has_second_outcome = True
+    def _check_uniqueness(self, outcome, is_settled):
+        may_be_copied_again = self.is_cancelled_without_sites or self.sites[1] in self._sites_with_lost_outcome
+        for earlier, was_settled in self._copied_outcomes:
+            states = {earlier[0].state, outcome[0].state}
+            # Until it is settled, and so reported, an outcome without a result may give way to a cancellation.
+            is_replaceable = "cancelled" in states and "succeeded" not in states and not (is_settled and was_settled)
+            if earlier != outcome and not (is_replaceable and may_be_copied_again):
+                is_beyond_model = len(self._sites_with_lost_outcome) == 2
+                is_beyond_model |= self.is_cancelled_without_sites and self._ledger_loss_count > 0
+                require(is_beyond_model, "the outcome changed from %s", earlier)
+                self.has_second_outcome = True
+        self._copied_outcomes.add((outcome, is_settled))
+        self.outcome = self.outcome or outcome
 
     def check_result_source(self, site, state):
         """`site` is about to compute its cell-level result from `state`."""

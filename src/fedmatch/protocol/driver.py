@@ -153,7 +153,9 @@ def _compute_round(
     }
     acknowledgements = yield from _call_sites(record, requests, messages.Accepted)
     _check_acknowledgements(commit.version, acknowledgements)
-    record = yield StoreRecord(replace(record, commits=(*record.commits[:round_index], commit)))
+    # A replay keeps the later commits: a ledger that was lost meanwhile must not get the outcome without them.
+    commits = (*record.commits[:round_index], commit, *record.commits[round_index + 1 :])
+    record = yield StoreRecord(replace(record, commits=commits))
     return record, {side: reply.next_output for side, reply in acknowledgements.items() if reply.next_output}
 
 

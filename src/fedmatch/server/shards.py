@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from fedmatch.errors import UnavailableError
 from fedmatch.protocol import messages
 from fedmatch.protocol.instructions import RejectionError
-from fedmatch.transport.connection import Connection
+from fedmatch.transport.connection import Connection, RemoteError
 
 _LOGGER = logging.getLogger(__name__)
 _MAX_FAILURES = 3
@@ -167,10 +167,12 @@ class ShardPool:
         ranks = {
             shard: (shard.address.name in failed_shards, shard.health.is_suspended)
             for shard in self.shards.values()
-            if shard.is_responsive
+            if shard.overdue_solve is None
         }
         best_rank = min(ranks.values(), default=None)
-        return [shard for shard, rank in ranks.items() if rank == best_rank and not shard.is_busy]
+        return [
+            shard for shard, rank in ranks.items() if rank == best_rank and shard.is_responsive and not shard.is_busy
+        ]
 
     def dispatch_waiters(self) -> None:
         """Give each idle shard to the first waiting solve of the researcher who occupies the fewest shards.
@@ -227,8 +229,9 @@ class ShardPool:
         """
         attempts: dict[asyncio.Task[messages.Solved | UnavailableError], _Attempt] = {}
         failed_shards, causes = set[str](), list[str]()
+        is_exhausted = False
         try:
-            while len(causes) < _MAX_FAILURES:
+            while len(causes) < _MAX_FAILURES and not is_exhausted:
                 if all(attempt.lead and not attempt.lead.is_responsive for attempt in attempts.values()):
                     attempt = _Attempt(context, failed_shards, asyncio.get_running_loop().create_future())
                     attempts[asyncio.create_task(self._attempt_solve(message, attempt, run_count))] = attempt
@@ -240,11 +243,15 @@ class ShardPool:
                     failed_shards.add(name)
                     causes.append(f"shard {name}: {result}")
                     _LOGGER.warning("a solve failed on %s", causes[-1], extra={"run_id": message.position.run_id})
+                    # A shard that has disconnected may return repaired, but one that replies with an error would again.
+                    is_exhausted = isinstance(result, RemoteError) and all(
+                        shard.address.name in failed_shards for shard in self.shards.values()
+                    )
         finally:
             for task in attempts:
                 task.cancel()
         round_index = message.position.round_index
-        raise SolveError("unavailable", f"{len(causes)} solves of round {round_index} failed, last on {causes[-1]}")
+        raise SolveError("unavailable", f"every solve of round {round_index} has failed, the last on {causes[-1]}")
 
     async def _attempt_solve(
         self, message: messages.Solve, attempt: _Attempt, run_count: int
