@@ -192,7 +192,9 @@ class Client:
             protein.digest, rna.digest, resolved.links, parameters, protein_where=protein_filter, rna_where=rna_filter
         )
         researcher = read_identity(self._directory).name
-        request = _validate_fields(RunRequest(secrets.token_hex(16), researcher, protein_site, rna_site, spec))
+        request = _validate_fields(
+            RunRequest(secrets.token_hex(16), researcher, protein_site, rna_site, spec, (protein.name, rna.name))
+        )
         signed_request = self._sign_statement(self._balance_request(request))
         return RunPlan(compute_run_id(signed_request.body), signed_request, resolved)
 

@@ -63,3 +63,11 @@ def read_rows(locator):
     """Return the texts of the cells of each table row below `locator`, without empty cells."""
     script = "rows => rows.map(row => [...row.cells].map(cell => cell.textContent.trim()).filter(Boolean))"
     return locator.locator("tbody tr").evaluate_all(script)
+
+
+def list_clipped_elements(page):
+    """Return the start of the text of each element that needs horizontal scrolling."""
+    script = (
+        "items => items.filter(item => item.scrollWidth > item.clientWidth).map(item => item.innerText.slice(0, 60))"
+    )
+    return page.locator("html, section, .scroll").evaluate_all(script)

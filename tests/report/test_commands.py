@@ -7,6 +7,8 @@ import subprocess
 import sys
 from collections import Counter
 
+import anndata
+import pandas as pd
 import pytest
 from playwright.sync_api import expect
 
@@ -15,7 +17,7 @@ from fedmatch.cli.report import write_report
 from fedmatch.deploy.local import LocalCluster
 from fedmatch.deploy.nodes import get_node_directory
 from fedmatch.errors import InputError
-from fedmatch.site.export import load_result
+from fedmatch.site.export import export_result, load_result
 from fedmatch.site.storage.catalog import list_registrations
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.synthetic.truth import TYPE_NAMES, generate_labels, get_links
@@ -44,13 +46,18 @@ def run(client):
 
 
 @pytest.fixture
-def dashboard_url(cluster):
+def dashboard(cluster):
     command = [sys.executable, "-m", "fedmatch", "dashboard", "--cluster", cluster.directory]
     with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as process:
-        yield process.stdout.readline().split()[-1]
+        yield process, process.stdout.readline().split()[-1]
         process.terminate()
         assert process.communicate()[1] == ""
     assert process.returncode == 128 + signal.SIGTERM
+
+
+@pytest.fixture
+def dashboard_url(dashboard):
+    return dashboard[1]
 
 
 def test_researchers_report_has_every_plot_and_no_cells(cluster, run, open_report, tmp_path):
@@ -90,13 +97,47 @@ def test_sites_report_counts_own_and_transferred_labels(cluster, client, run, op
     counts = {row[0]: int(row[1].replace(",", "")) for row in read_rows(page.locator("#transferred-populations"))}
     assert counts == Counter(annotations["match_label"].astype(object).fillna("no label"))
     assert page.locator("#tissue figcaption").first.inner_text() == "Transferred label"
-    assert (page.locator("#tissue .columns img").count(), page.locator("#embedding img").count()) == (2, 2)
+    assert (page.locator("#tissue > div img").count(), page.locator("#embedding img").count()) == (2, 2)
+
+
+def shuffle_links():
+    markers, genes = zip(*get_links(), strict=True)
+    return list(zip(markers, random.Random(1).sample(genes, len(genes)), strict=True))
+
+
+def test_every_output_of_an_accepted_inconclusive_run_says_so(cluster, client, run, page, dashboard_url, tmp_path):
+    run_id = client.submit_run("protein-1", "rna-1", links=shuffle_links(), seed=7, accept_inconclusive=True).run_id
+    site_directory, cluster_option = get_node_directory(cluster.directory, "rna-1"), ("--cluster", cluster.directory)
+    status_text = run_command("run", "wait", run_id, *cluster_option).stdout
+    assert "warning: The quality check is inconclusive" in status_text
+    dataset_name = list_registrations(load_layout(site_directory))[0].info.name
+    assert f" x rna-1/{dataset_name}\nseed: 7\nresearcher: researcher\n" in status_text
+    for arguments in (("run", "list", *cluster_option), ("site", "runs", "--directory", site_directory)):
+        lines = {line.split()[0]: line for line in run_command(*arguments).stdout.splitlines()}
+        assert ["inconclusive" in lines[key] for key in (run_id, run.run_id)] == [True, False]
+
+    report = run_command("run", "report", run_id, *cluster_option, "--output", tmp_path / "report.html")
+    assert "inconclusive" in report.stderr
+    assert "<h2>Succeeded, but the quality check is inconclusive" in (tmp_path / "report.html").read_text()
+    page.goto(dashboard_url)
+    expect(page.locator(f'#runs [data-id="{run_id}"]')).to_contain_text("succeeded inconclusive")
+
+    export = run_command("site", "export", run_id, "--directory", site_directory, "--output", tmp_path / "r.h5ad")
+    assert "inconclusive" in export.stderr
+    assert "inconclusive" in anndata.read_h5ad(tmp_path / "r.h5ad").uns["match"]["warning"]
+    for name, read_table in (("r.csv", pd.read_csv), ("r.parquet", pd.read_parquet)):
+        export_result(site_directory, run_id, tmp_path / name)
+        assert set(read_table(tmp_path / name)["match_warning"]) == {"inconclusive quality check"}
+        export_result(site_directory, run.run_id, tmp_path / name)
+        assert "match_warning" not in read_table(tmp_path / name)
+
+    run_command("site", "remove-run", run_id, "--directory", site_directory)
+    write_report(run_id, site_directory=site_directory, output_path=tmp_path / "report.html")
+    assert "<h2>Removed at site rna-1" in (tmp_path / "report.html").read_text()
 
 
 def test_run_with_wrong_links_has_a_report_without_cells(cluster, client, open_report, tmp_path):
-    markers, genes = zip(*get_links(), strict=True)
-    links = zip(markers, random.Random(1).sample(genes, len(genes)), strict=True)
-    status = client.wait_for_run(client.submit_run("protein-1", "rna-1", links=links).run_id)
+    status = client.wait_for_run(client.submit_run("protein-1", "rna-1", links=shuffle_links()).run_id)
     options = ("--site-directory", get_node_directory(cluster.directory, "protein-1"), "--output", tmp_path / "r.html")
     summary = run_json_command("run", "report", status.run_id, *options)
     assert (summary["state"], summary["reason"], summary["cells"]) == ("failed", status.reason, None)
@@ -156,6 +197,48 @@ def test_dashboard_submits_a_run_and_opens_its_report(page, dashboard_url, clien
     expect(popup.value.locator("#verdict h2")).to_have_text(re.compile("^Succeeded"))
 
 
+def test_double_click_submits_one_run_and_invalid_fields_are_named(page, dashboard_url, client):
+    page.goto(dashboard_url)
+    expect(page.locator("#site-count")).to_have_text("2 of 2")
+    button, message = page.get_by_role("button", name="Submit"), page.locator("#message")
+    for value in ("50", "9" * 23):
+        page.fill("[name=sample_size]", value)
+        button.click()
+        expect(message).to_contain_text(re.compile(f"^the sample size must be .* got {value}"))
+    page.fill("[name=sample_size]", "100")
+    page.set_input_files("[name=links]", {"name": "my links.csv", "mimeType": "text/csv", "buffer": b"a,b\n1,2\n"})
+    button.click()
+    expect(message).to_contain_text("my links.csv")
+    assert "fedmatch-" not in message.inner_text()
+
+    page.set_input_files("[name=links]", [])
+    page.fill("[name=seed]", "12345")
+    # The second click follows the first reply at once, as it does when the servers are faster than the user's finger.
+    script = """async button => {
+        for (const _ of [1, 2]) {
+            button.click();
+            while (button.disabled) await new Promise(resolve => setTimeout(resolve, 5));
+        }
+    }"""
+    button.evaluate(script)
+    expect(message).to_contain_text("Submitted run")
+    assert [status.seed for status in client.list_runs()].count(12345) == 1
+
+
+def test_suspended_dashboard_shows_that_its_data_is_old(page, dashboard):
+    process, url = dashboard
+    page.goto(url)
+    expect(page.locator("#server-count")).to_have_text("1 of 1")
+    process.send_signal(signal.SIGSTOP)
+    try:
+        expect(page.locator("#connection")).to_contain_text(re.compile("does not answer.* s old"))
+        expect(page.locator("#server-count")).to_have_text("\N{EN DASH}")
+    finally:
+        process.send_signal(signal.SIGCONT)
+    expect(page.locator("#connection")).to_be_hidden()
+    expect(page.locator("#server-count")).to_have_text("1 of 1")
+
+
 def test_dashboard_names_the_absent_site_resumes_cancels_and_outlasts_the_server(page, dashboard_url, cluster, client):
     page.goto(dashboard_url)
     expect(page.locator("#site-count")).to_have_text("2 of 2")
@@ -174,6 +257,9 @@ def test_dashboard_names_the_absent_site_resumes_cancels_and_outlasts_the_server
 
     cluster.stop_processes(["server-1"])
     expect(page.locator("#connection")).to_contain_text("server-1")
+    with page.expect_popup() as popup:
+        row.get_by_role("link", name="Report").click()
+    expect(popup.value.locator("body")).to_contain_text(f"No server can provide run {run_id} now")
     cluster.start_processes()
     expect(row.locator(".badge")).to_have_text("cancelled")
     expect(page.locator("#connection")).to_be_hidden()

@@ -2,6 +2,8 @@
 
 import asyncio
 import http.client
+import json
+import secrets
 import threading
 from contextlib import closing
 from urllib.parse import urlsplit
@@ -10,6 +12,7 @@ import psutil
 import pytest
 from playwright.sync_api import expect
 
+from fedmatch.client import RunPlan
 from fedmatch.deploy.local import LocalCluster
 from fedmatch.errors import UnavailableError
 from fedmatch.protocol.api import Overview, ShardInfo, SiteInfo
@@ -17,7 +20,7 @@ from fedmatch.protocol.messages import DatasetInfo
 from fedmatch.report import dashboard
 from fedmatch.report.monitor import Server, merge_overviews
 from fedmatch.transport.config import NodeConfig
-from tests.report.samples import MARKUP, create_status, read_rows
+from tests.report.samples import MARKUP, create_status, list_clipped_elements, read_rows
 
 RUN_ID = create_status("running").run_id
 
@@ -192,3 +195,63 @@ def test_state_is_served_while_the_servers_hang(url, client):
         assert (response.status, '"value":null' in text) == (200, True)
     client.cancel_run = lambda run_id: create_status("cancelled")
     assert send_request(f"{url}runs/{RUN_ID}/cancel", "POST")[0].status == 200
+
+
+def test_filter_by_a_sites_name_excludes_longer_names(page, url, client):
+    names = ["rna-1", "rna-10", "rna-1-b"]
+    client.overviews = [Overview("server-1", tuple(map(create_site, names)), ())]
+    client.runs = [create_status("succeeded", i, rna_site=name, rna_dataset="pbmc") for i, name in enumerate(names)]
+    page.goto(url)
+    for text, count in (("rna-", 3), ("RNA-1", 1), ("rna-10", 1), ("rna-1 rna-10", 0)):
+        page.fill("#filter", text)
+        expect(page.locator("#sites tr")).to_have_count(count)
+        expect(page.locator("#runs tr")).to_have_count(count)
+
+
+@pytest.mark.parametrize("width", [390, 800, 900, 1024, 1440])
+def test_runs_and_their_buttons_fit_the_width(page, url, client, width):
+    fields = {"protein_site": "university-hospital-north-pathology", "rna_site": "institute-of-immunology-south"}
+    fields |= {"protein_dataset": "tonsil-codex-second-panel", "rna_dataset": "tonsil-atlas", "seed": 2**63 - 1}
+    client.runs = [
+        create_status("paused", 0, waiting_for=(fields["rna_site"],), reason="unreachable " * 9, **fields),
+        create_status("succeeded", 1, warning="The quality check is inconclusive", notice="removed by north", **fields),
+    ]
+    page.set_viewport_size({"width": width, "height": 800})
+    page.goto(url)
+    paused, inconclusive = page.locator("#runs tr").first, page.locator("#runs tr").last
+    expect(paused.get_by_role("button")).to_have_text(["Resume", "Cancel"])
+    for text in ("institute-of-immunology-south/tonsil-atlas", f"seed {2**63 - 1}", "is inconclusive", "by north"):
+        expect(inconclusive).to_contain_text(text)
+    expect(inconclusive.locator(".badge")).to_have_attribute("data-state", "inconclusive")
+    assert list_clipped_elements(page) == []
+
+
+def test_refused_command_is_shown_inside_the_viewport(page, url, client):
+    def refuse_cancellation(run_id):
+        raise UnavailableError("neither site is connected")
+
+    client.runs, client.cancel_run = [create_status("running")], refuse_cancellation
+    page.set_viewport_size({"width": 1024, "height": 300})
+    page.goto(url)
+    page.once("dialog", lambda dialog: dialog.accept())
+    page.get_by_role("button", name="Cancel").click()
+    expect(page.locator("#message")).to_contain_text("neither site is connected")
+    for offset in (0, 400, 10_000):
+        page.evaluate("offset => scrollTo(0, offset)", offset)
+        expect(page.locator("#message")).to_be_in_viewport(ratio=1)
+    page.get_by_role("button", name="Close").click()
+    expect(page.locator("#message")).to_be_hidden()
+
+
+def test_repeating_an_unconfirmed_submission_sends_the_same_plan(url, client):
+    submitted_ids = []
+
+    def fail_submission(plan):
+        submitted_ids.append(plan.run_id)
+        raise UnavailableError("not confirmed")
+
+    client.plan_run, client.submit_plan = lambda *_, **__: RunPlan(secrets.token_hex(12), None, None), fail_submission
+    fields = dict.fromkeys(("protein_site", "protein_dataset", "rna_site", "rna_dataset", "sample_size"), "all")
+    for seed in "001":
+        assert send_request(f"{url}runs", "POST", json.dumps(fields | {"seed": seed}))[0].status == 503
+    assert submitted_ids[0] == submitted_ids[1] != submitted_ids[2]

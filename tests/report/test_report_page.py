@@ -2,15 +2,25 @@
 
 import numpy as np
 import pytest
+from msgspec import msgpack
 from msgspec.structs import replace
 
-from fedmatch.protocol.records import OutcomeStage, Signed
+from fedmatch.protocol.records import OutcomeStage, Signed, SiteNotice
 from fedmatch.protocol.spec import Link
 from fedmatch.report.cells import summarize_cells
 from fedmatch.report.maps import draw_maps
 from fedmatch.report.page import render_report
 from fedmatch.report.summary import summarize_run
-from tests.report.samples import LINKS, MARKUP, create_cells, create_record, create_reports, create_status, read_rows
+from tests.report.samples import (
+    LINKS,
+    MARKUP,
+    create_cells,
+    create_record,
+    create_reports,
+    create_status,
+    list_clipped_elements,
+    read_rows,
+)
 
 SUCCEEDED = create_record("succeeded", create_reports())
 STATEMENT = Signed(b"", b"", b"")
@@ -94,3 +104,44 @@ def test_site_without_labels_or_coordinates_fits_a_narrow_screen(open_report, pa
     assert page.locator("#tissue").count() == 0
     assert page.locator("#embedding .legend li").all_inner_texts() == ["pivot", "propagated", "unmatched"]
     assert read_rows(page.locator("#total")) == [["all cells of protein-1", "4", "1", "1", "2", "50.0%", "0.75"]]
+
+
+@pytest.mark.parametrize("width", [390, 600, 870, 1001])
+def test_every_table_fits_the_width_and_breaks_no_name(open_report, page, width):
+    links = (Link("CD163", ("CD163",)), Link("Granzyme B", ("GZMB",)), Link("Pan-Keratin", ("KRT8", "KRT18", "KRT19")))
+    reports = create_reports()
+    values = {
+        "shares": (0.9, 0.1),
+        "partners": (1, 0),
+        "support": (0.9, 0.05),
+        "matched": (1, 0),
+        "links": (0, 1, 2) * 2,
+    }
+    metrics = {f"{side}_population_{name}": value for side in ("protein", "rna") for name, value in values.items()}
+    reports[-1] = replace(reports[-1], metrics=reports[-1].metrics | metrics)
+    labels = ["Plasmacytoid dendritic cells"] * 100_000
+    cells = create_cells(["pivot"] * len(labels), [1] * len(labels), labels, labels)
+    page.set_viewport_size({"width": width, "height": 800})
+    run = summarize_run(create_record("succeeded", reports, links=links))
+    open_report(render_report(run, summarize_cells(cells), draw_maps(cells)))
+    page.locator("details").evaluate_all("items => items.forEach(item => item.open = true)")
+    assert len(read_rows(page.locator("#support"))) == 4
+    assert list_clipped_elements(page) == []
+    count_lines = """cell => {
+        const range = document.createRange();
+        range.selectNodeContents(cell);
+        return range.getClientRects().length;
+    }"""
+    assert page.locator("#links th", has_text="CD163").evaluate(count_lines) == 1
+
+
+@pytest.mark.parametrize(
+    ("sites", "heading"), [(["rna-1"], "Removed at site rna-1"), (["rna-1", "protein-1"], "Removed")]
+)
+def test_run_that_stewards_removed_is_not_said_to_exist(open_report, sites, heading):
+    record = SUCCEEDED
+    for site in sites:
+        record = record.add_notice(Signed(msgpack.encode(SiteNotice(record.run_id, site, "removed")), b"", b""))
+    verdict = open_report(render_report(summarize_run(record))).locator("#verdict")
+    assert verdict.locator("h2").inner_text() == heading
+    assert "Both sites hold" not in verdict.inner_text()

@@ -33,6 +33,7 @@ def create_fields(cell_names, gene_count, tile_shape=(7, 100)):
         columns={"match_label_type": pd.Categorical.from_codes(np.arange(cell_count) % 3 - 1, ["=T", "B"])},
         coordinates=-np.ones((cell_count, 2), np.float32),
         description={"run_id": "0" * 24},
+        warning=None,
         embedding=np.arange(2 * cell_count, dtype=np.float32).reshape(-1, 2),
         imputed_names=[f"G{index}" for index in range(gene_count)],
         generate_imputed_tiles=generate_tiles,

@@ -1,6 +1,6 @@
 """The `fedmatch site` commands that show what leaves a site, and that list and remove what it stores."""
 
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator
 from datetime import datetime
 from itertools import groupby
 from typing import TYPE_CHECKING, Annotated
@@ -8,7 +8,15 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from fedmatch.cli import withdraw
-from fedmatch.cli.options import GeneList, JsonFlag, LabelColumn, NodeDirectory, parse_genes, print_json
+from fedmatch.cli.options import (
+    INCONCLUSIVE_SUFFIX,
+    GeneList,
+    JsonFlag,
+    LabelColumn,
+    NodeDirectory,
+    parse_genes,
+    print_json,
+)
 from fedmatch.cli.progress import show_progress
 from fedmatch.pki.identity import validate_name
 from fedmatch.protocol.releases import ReleaseKind
@@ -164,19 +172,19 @@ def list_site_runs(directory: NodeDirectory, as_json: JsonFlag = False) -> None:
             "protein_site": record.request.protein_site,
             "rna_site": record.request.rna_site,
             "researcher": record.request.researcher,
+            "seed": record.request.spec.parameters.seed,
+            "warning": record.warning,
         }
         for record in list_runs(load_layout(directory))
     ]
-    template = "{run_id}  {submitted_at:%Y-%m-%d %H:%M}  {state:<10}  {protein_site} x {rna_site}  {researcher}"
-    _print_rows(rows, template, as_json)
-
-
-def _print_rows(rows: Sequence[Mapping[str, object]], template: str, as_json: bool) -> None:
     if as_json:
         print_json(rows)
-    else:
-        for row in rows:
-            print(template.format(**row))
+        return
+    template = (
+        "{run_id}  {submitted_at:%Y-%m-%d %H:%M}  {state:<10}  {protein_site} x {rna_site}  seed {seed}  {researcher}"
+    )
+    for row in rows:
+        print(template.format(**row) + (INCONCLUSIVE_SUFFIX if row["warning"] else ""))
 
 
 @app.command("remove-run", epilog="Example: fedmatch site remove-run RUN_ID --directory site")
@@ -184,7 +192,7 @@ def remove_site_runs(
     run_ids: Annotated[list[str], typer.Argument(metavar="RUN_ID...", help="Ids from `site runs`.")],
     directory: NodeDirectory,
 ) -> None:
-    """Delete this site's half of runs and the releases it received, for good. The audit log stays."""
+    """Delete this site's results of runs and the releases it received, for good. The audit log stays."""
     from fedmatch.site.governance.erasure import complete_erasures
     from fedmatch.site.governance.removal import remove_runs
     from fedmatch.site.storage.layout import load_layout

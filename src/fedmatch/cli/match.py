@@ -18,6 +18,7 @@ from fedmatch.cli.options import (
     parse_sample_size,
     print_json,
     print_links,
+    print_warning,
 )
 from fedmatch.cli.progress import show_progress
 from fedmatch.cli.run_options import AcceptInconclusive, ProteinWhere, RnaWhere
@@ -113,8 +114,7 @@ def match_datasets(
     for side, value_scale in value_scales.items():
         typer.echo(f"The {side} values were read as {value_scale}; --{side}-scale overrides that.", err=True)
     print_links(plan.links)
-    if status.warning:
-        typer.echo(f"warning: {status.warning}", err=True)
+    print_warning(status.warning)
     if as_json:
         print_json(status)
     else:

@@ -37,6 +37,8 @@ GeneList = Annotated[
     str | None, typer.Option("--impute-genes", metavar="A,B", help="Genes to impute onto the protein cells.")
 ]
 DEFAULT_METACELL_COUNT = 60_000
+INCONCLUSIVE_SUFFIX = "  warning: inconclusive quality check"
+"""Ends the line of a run with a warning in a list."""
 
 
 def parse_sample_size(text: str) -> int | Literal["all"]:
@@ -56,6 +58,11 @@ def parse_genes(text: str) -> tuple[str, ...]:
 
 def print_json(value: object) -> None:
     print(msgspec.json.encode(value).decode())
+
+
+def print_warning(warning: str | None) -> None:
+    if warning:
+        print(f"warning: {warning}", file=sys.stderr)
 
 
 def print_links(resolved: "ResolvedLinks") -> None:

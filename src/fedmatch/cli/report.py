@@ -1,16 +1,16 @@
 """`fedmatch run report`."""
 
-import sys
+from collections.abc import Iterable
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import msgspec
 import typer
 
-from fedmatch.cli.options import JsonFlag, RunIdArgument, print_json
+from fedmatch.cli.options import JsonFlag, RunIdArgument, print_json, print_warning
 from fedmatch.cli.progress import show_progress
 from fedmatch.client import Client
-from fedmatch.errors import InputError
+from fedmatch.errors import FedmatchError, InputError
 from fedmatch.report.summary import RunSummary, fetch_summary, summarize_run
 from fedmatch.storage.files import write_file
 
@@ -32,6 +32,12 @@ def write_report(
     label_column: Annotated[
         str | None, typer.Option(help="A column of the site's source file that names each cell's population.")
     ] = None,
+    field_columns: Annotated[
+        list[str] | None,
+        typer.Option(
+            "--field-column", help="A column that identifies a field of view; repeatable. Default: found by its name."
+        ),
+    ] = None,
     output_path: Annotated[Path | None, typer.Option("--output", help="Default: report-RUN_ID.html.")] = None,
     as_json: JsonFlag = False,
 ) -> None:
@@ -40,21 +46,26 @@ def write_report(
 
     if output_path is not None:
         _check_output_path(output_path)
-    run = _load_summary(run_id, cluster, site_directory, label_column)
+    if site_directory is None and (label_column is not None or field_columns):
+        option = "--field-column" if label_column is None else "--label-column"
+        raise InputError(f"{option} needs --site-directory, because annotations stay at their site")
+    run, is_removed_here = _load_summary(run_id, cluster, site_directory)
+    is_removed = run.is_removed or is_removed_here
     cell_summary = maps = None
-    if site_directory is not None and run.state == "succeeded" and not run.is_removed:
+    if site_directory is not None and run.state == "succeeded" and not is_removed:
         from fedmatch.report.cells import summarize_cells
         from fedmatch.report.maps import draw_maps
 
-        cells = _load_cells(site_directory, run_id, label_column)
+        cells = _load_cells(site_directory, run.run_id, label_column, field_columns or [])
         cell_summary, maps = summarize_cells(cells), draw_maps(cells)
     output_path = output_path or Path(f"report-{run.run_id}.html")
     mode = 0o666 if site_directory is None else 0o600
     write_file(output_path, render_report(run, cell_summary, maps).encode(), mode=mode)
+    print_warning(run.warning)
     if as_json:
         print_json(msgspec.structs.asdict(run) | {"cells": cell_summary, "output": str(output_path)})
     else:
-        print(f"Wrote {output_path}. Run state: {'removed' if run.is_removed else run.state or 'unfinished'}.")
+        print(f"Wrote {output_path}. Run state: {'removed' if is_removed else run.state or 'unfinished'}.")
 
 
 def _check_output_path(path: Path) -> None:
@@ -64,39 +75,58 @@ def _check_output_path(path: Path) -> None:
         raise InputError(f"--output {path} exists and is not an .html file")
 
 
-def _load_summary(
-    run_id: str, cluster: Path | None, site_directory: Path | None, label_column: str | None
-) -> RunSummary:
+def _load_summary(run_id: str, cluster: Path | None, site_directory: Path | None) -> tuple[RunSummary, bool]:
+    """Return the summary, and whether the site in `site_directory` has removed the run."""
     if site_directory is not None:
+        from fedmatch.pki.signatures import read_identity
         from fedmatch.site.storage.layout import load_layout
         from fedmatch.site.storage.results import read_record
 
-        return summarize_run(read_record(load_layout(site_directory), run_id))
-    if label_column is not None:
-        raise InputError("--label-column needs --site-directory, because labels stay at their site")
+        layout = load_layout(site_directory)
+        record = read_record(layout, run_id)
+        removed_site = read_identity(site_directory).name if layout.is_run_removed(record.run_id) else None
+        return summarize_run(record, removed_site=removed_site), removed_site is not None
     if cluster is None:
         raise InputError("--cluster or --site-directory is required")
-    return fetch_summary(Client(cluster), run_id)
+    return fetch_summary(Client(cluster), run_id), False
 
 
-def _load_cells(directory: Path, run_id: str, label_column: str | None) -> "SiteCells":
+def _load_cells(directory: Path, run_id: str, label_column: str | None, field_columns: list[str]) -> "SiteCells":
+    from fedmatch.datasets.sources.vocabulary import is_acquisition_name
     from fedmatch.pki.signatures import read_identity
     from fedmatch.report.cells import SiteCells
     from fedmatch.site.export import load_result
-    from fedmatch.site.storage.sources import read_source_column
+    from fedmatch.site.storage.results import load_stored_result
+    from fedmatch.site.storage.sources import read_source_columns
 
-    source_labels = None
-    if label_column is not None:
-        with show_progress() as report_progress:
-            source_labels = read_source_column(directory, run_id, label_column, report_progress)
     result = load_result(directory, run_id, accept_lost_releases=True)
-    if loss := result.uns["match"].get("lost_releases"):
-        print(f"warning: {loss}", file=sys.stderr)
+    print_warning(result.uns["match"].get("lost_releases"))
+    label_columns = [] if label_column is None else [label_column]
+    infers_fields = "spatial" in result.obsm and not field_columns
+    donor_column = load_stored_result(directory, run_id).dataset.options.donor_column
+
+    def select_fields(names: Iterable[str]) -> list[str]:
+        return field_columns or [name for name in names if name == donor_column or is_acquisition_name(name)]
+
+    columns, field_warning = {}, None
+    try:
+        if label_columns or field_columns or infers_fields:
+            with show_progress() as report_progress:
+                columns = read_source_columns(
+                    directory, run_id, lambda names: [*label_columns, *select_fields(names)], report_progress
+                )
+    except FedmatchError as error:
+        if label_columns or field_columns:
+            raise
+        field_warning = "The source file cannot be read, so fields of view that share their coordinates overlap."
+        print_warning(f"{field_warning} Cause: {error}")
     return SiteCells(
         site=read_identity(directory).name,
         annotations=result.obs,
         embedding=result.obsm["X_match"],
         coordinates=result.obsm.get("spatial"),
-        source_labels=source_labels,
+        source_labels=None if label_column is None else columns[label_column],
         transferred_column=result.uns["match"].get("label_column"),
+        field_columns=tuple(columns[name] for name in select_fields(columns)),
+        field_warning=field_warning,
     )

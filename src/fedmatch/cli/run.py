@@ -10,6 +10,7 @@ import typer
 from fedmatch.cli import report
 from fedmatch.cli.exit_codes import ExitCode
 from fedmatch.cli.options import (
+    INCONCLUSIVE_SUFFIX,
     ClusterDirectory,
     JsonFlag,
     LinksPath,
@@ -32,7 +33,16 @@ app = typer.Typer(help="Submit and follow runs.", no_args_is_help=True)
 app.command("report", epilog=report.EPILOG)(report.write_report)
 
 _CANCEL_WAIT_SECONDS = 3.0
+_STATUS_FIELDS = (
+    *("run_id", "state", "datasets", "seed", "researcher", "rounds", "version", "run_seconds"),
+    *("reason", "warning", "notice", "waiting_for"),
+)
 _DatasetName = Annotated[str | None, typer.Option(help="Needed only if the site publishes several datasets.")]
+
+
+def _describe_datasets(status: RunStatus) -> str:
+    pairs = (status.protein_site, status.protein_dataset), (status.rna_site, status.rna_dataset)
+    return " x ".join("/".join(filter(None, names)) for names in pairs)
 
 
 def _print_status(status: RunStatus, as_json: bool) -> None:
@@ -40,7 +50,8 @@ def _print_status(status: RunStatus, as_json: bool) -> None:
         print_json(status)
         return
     fields = msgspec.structs.asdict(status) | {"waiting_for": ", ".join(status.waiting_for)}
-    for name in ("run_id", "state", "rounds", "version", "run_seconds", "reason", "warning", "notice", "waiting_for"):
+    fields["datasets"] = _describe_datasets(status)
+    for name in _STATUS_FIELDS:
         if fields[name] not in (None, ""):
             print(f"{name}: {fields[name]}")
     if status.is_cancel_requested and not status.is_terminal:
@@ -173,6 +184,6 @@ def list_runs(
     for status in statuses:
         print(
             f"{status.run_id}  {datetime.fromtimestamp(status.submitted_at):%Y-%m-%d %H:%M}  {status.state:<9}  "
-            f"{status.rounds:2} rounds  {status.run_seconds:8.1f} s  {status.protein_site} x {status.rna_site}  "
-            f"{status.researcher}"
+            f"{status.rounds:2} rounds  {status.run_seconds:8.1f} s  {_describe_datasets(status)}  "
+            f"seed {status.seed}  {status.researcher}{INCONCLUSIVE_SUFFIX if status.warning else ''}"
         )

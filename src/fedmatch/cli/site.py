@@ -11,6 +11,7 @@ from fedmatch.cli.options import (
     MetacellCount,
     NodeDirectory,
     RunIdArgument,
+    print_warning,
 )
 from fedmatch.cli.progress import show_progress
 from fedmatch.errors import PolicyError
@@ -140,5 +141,6 @@ def export_site_result(
     """Write this site's result of a succeeded run, one row for each cell, with the labels and genes received."""
     from fedmatch.site.export import export_result
 
-    export_result(directory, run_id, output_path, label_column, accept_lost_releases=accept_lost_releases)
+    warning = export_result(directory, run_id, output_path, label_column, accept_lost_releases=accept_lost_releases)
+    print_warning(warning)
     print(f"Wrote {output_path}.")

@@ -98,6 +98,9 @@ class RunStatus(msgspec.Struct, frozen=True):
     """Set if the run succeeded with an inconclusive quality verdict."""
     notice: str | None = None
     """Set if a site has removed the run or withdrawn a donor from its dataset."""
+    protein_dataset: str | None = None
+    rna_dataset: str | None = None
+    """See `RunRequest.get_dataset_name`. A server of protocol version 1 sends no dataset names."""
 
     @property
     def is_terminal(self) -> bool:

@@ -41,6 +41,8 @@ class RunRequest(msgspec.Struct, frozen=True, tag="run"):
     protein_site: Name
     rna_site: Name
     spec: Spec
+    dataset_names: tuple[Name, Name] | None = None
+    """For display only: the names under which the researcher selected the datasets. Release 0.1.0 stored none."""
 
     def __post_init__(self) -> None:
         if self.protein_site == self.rna_site:
@@ -52,6 +54,10 @@ class RunRequest(msgspec.Struct, frozen=True, tag="run"):
 
     def get_site(self, side: Side) -> str:
         return self.sites[SIDES.index(side)]
+
+    def get_dataset_name(self, side: Side) -> str:
+        """Return the name of the dataset of `side`, or the start of its digest if the request has no names."""
+        return self.dataset_names[SIDES.index(side)] if self.dataset_names else self.spec.get_dataset(side)[:12]
 
     def get_side(self, site: str) -> Side:
         return SIDES[self.sites.index(site)]

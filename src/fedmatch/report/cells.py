@@ -1,4 +1,4 @@
-"""The cell-level numbers of a run report. They are computed at a site, from that site's half."""
+"""The cell-level numbers of a run report. They are computed at a site, from that site's result."""
 
 from typing import NamedTuple
 
@@ -24,6 +24,10 @@ class SiteCells(NamedTuple):
     """A column of the site's source file, named as in that file."""
     transferred_column: str | None = None
     """The partner's column that match_label comes from."""
+    field_columns: tuple[pd.Series, ...] = ()
+    """The columns of the source file that may identify a field of view."""
+    field_warning: str | None = None
+    """Why `field_columns` may be incomplete."""
 
     @property
     def transferred_labels(self) -> pd.Series | None:
@@ -51,6 +55,7 @@ class CellSummary(msgspec.Struct, frozen=True):
     source_populations: list[Population]
     transferred_column: str | None
     transferred_populations: list[Population]
+    field_warning: str | None
 
 
 def summarize_cells(cells: SiteCells) -> CellSummary:
@@ -63,6 +68,7 @@ def summarize_cells(cells: SiteCells) -> CellSummary:
         source_populations=[] if source is None else _list_populations(cells.annotations, source, transferred),
         transferred_column=cells.transferred_column,
         transferred_populations=[] if transferred is None else _list_populations(cells.annotations, transferred),
+        field_warning=cells.field_warning,
     )
 
 

@@ -5,13 +5,15 @@ is not kept in a cookie, because browsers send cookies to every port of a host, 
 """
 
 import asyncio
+import re
 import secrets
 import tempfile
+import time
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 from importlib import resources
 from pathlib import Path
-from typing import Literal
+from typing import Any
 
 import msgspec
 from aiohttp import web
@@ -19,6 +21,7 @@ from aiohttp.typedefs import Handler
 
 from fedmatch.client import Client, RunPlan
 from fedmatch.errors import FedmatchError, InputError, NotFoundError, UnavailableError
+from fedmatch.links.resolve import read_links
 from fedmatch.pki.signatures import read_identity
 from fedmatch.report import page
 from fedmatch.report.monitor import RUN_COUNT, Monitor, fetch_runs, merge_overviews
@@ -27,6 +30,7 @@ from fedmatch.transport.config import load_node_config
 
 _HOST = "127.0.0.1"
 _REFRESH_SECONDS, _MAX_REFRESH_SECONDS = 0.5, 6.0
+_REPETITION_SECONDS, _UNCONFIRMED_SECONDS = 3.0, 600.0
 _ASSET_TYPES = {"base.css": "text/css", "dashboard.css": "text/css", "dashboard.js": "text/javascript"}
 _ERROR_STATUSES = {NotFoundError: 404, UnavailableError: 503}
 _RESPONSE_HEADERS = {
@@ -47,10 +51,11 @@ class _Submission(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     protein_dataset: str
     rna_site: str
     rna_dataset: str
-    seed: int
-    sample_size: int | None
-    """None uses all meta-cells."""
+    seed: str
+    sample_size: str
+    """Numbers arrive as they were typed, because JavaScript's cannot hold every seed."""
     links_file: bytes | None = None
+    links_file_name: str = "the links file"
 
 
 class _Dashboard:
@@ -63,6 +68,9 @@ class _Dashboard:
         interval_seconds = min(_REFRESH_SECONDS * len(server_names), _MAX_REFRESH_SECONDS)
         self._nodes = Monitor(lambda: merge_overviews(server_names, self._client.get_overviews()), interval_seconds)
         self._server_names = server_names
+        self._submission_lock = asyncio.Lock()
+        self._recent_plans: dict[_Submission, tuple[RunPlan, float]] = {}
+        """Each plan with its expiry time. Until then, an equal submission repeats it and so starts no second run."""
 
     def create_application(self) -> web.Application:
         application = web.Application(middlewares=[self._authorize_request, _convert_errors])
@@ -103,30 +111,32 @@ class _Dashboard:
 
     async def _submit_run(self, request: web.Request) -> web.Response:
         try:
-            # Numbers arrive as strings, because JavaScript's cannot hold every seed.
-            submission = msgspec.json.decode(await request.read(), type=_Submission, strict=False)
+            submission = msgspec.json.decode(await request.read(), type=_Submission)
         except msgspec.DecodeError as error:
             raise InputError(f"invalid run request: {error}") from error
-        plan = await asyncio.to_thread(self._plan_run, submission)
-        status = await asyncio.to_thread(self._client.submit_plan, plan)
+        async with self._submission_lock:
+            plans = self._recent_plans = {
+                key: entry for key, entry in self._recent_plans.items() if entry[1] > time.monotonic()
+            }
+            plan = plans[submission][0] if submission in plans else await asyncio.to_thread(self._plan_run, submission)
+            try:
+                status = await asyncio.to_thread(self._client.submit_plan, plan)
+            except UnavailableError:
+                plans[submission] = plan, time.monotonic() + _UNCONFIRMED_SECONDS  # It may have been stored.
+                raise
+            plans[submission] = plan, time.monotonic() + _REPETITION_SECONDS
         return _create_json_response({"run": status, "links": plan.links})
 
     def _plan_run(self, submission: _Submission) -> RunPlan:
-        sample_size: int | Literal["all"] = "all" if submission.sample_size is None else submission.sample_size
-        with tempfile.TemporaryDirectory(prefix="fedmatch-") as scratch_directory:
-            links_path = None
-            if submission.links_file is not None:
-                links_path = Path(scratch_directory) / "links.csv"
-                links_path.write_bytes(submission.links_file)
-            return self._client.plan_run(
-                submission.protein_site,
-                submission.rna_site,
-                protein_dataset=submission.protein_dataset,
-                rna_dataset=submission.rna_dataset,
-                links=links_path,
-                seed=submission.seed,
-                sample_size=sample_size,
-            )
+        return self._client.plan_run(
+            submission.protein_site,
+            submission.rna_site,
+            protein_dataset=submission.protein_dataset,
+            rna_dataset=submission.rna_dataset,
+            links=_parse_links(submission),
+            seed=_parse_integer(submission.seed),
+            sample_size=_parse_integer(submission.sample_size),
+        )
 
     async def _command_run(self, request: web.Request) -> web.Response:
         command = self._client.cancel_run if request.match_info["action"] == "cancel" else self._client.resume_run
@@ -139,6 +149,23 @@ class _Dashboard:
             content_type="text/html",
             headers={"Content-Security-Policy": page.CONTENT_SECURITY_POLICY},
         )
+
+
+def _parse_integer(text: str) -> Any:
+    """Return any other text unchanged: the client accepts "all", and names the field and its range in its error."""
+    return int(text) if re.fullmatch(r"[0-9]{1,100}", text) else text
+
+
+def _parse_links(submission: _Submission) -> list[tuple[str, str]] | None:
+    if submission.links_file is None:
+        return None
+    with tempfile.TemporaryDirectory(prefix="fedmatch-") as scratch_directory:
+        path = Path(scratch_directory) / "links.csv"
+        path.write_bytes(submission.links_file)
+        try:
+            return read_links(path)
+        except InputError as error:
+            raise InputError(str(error).replace(str(path), submission.links_file_name)) from error
 
 
 @web.middleware

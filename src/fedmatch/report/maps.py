@@ -16,8 +16,9 @@ from scipy.ndimage import distance_transform_edt
 
 from fedmatch.arrays import Array
 from fedmatch.report.cells import SiteCells, index_labels
+from fedmatch.report.fields_of_view import arrange_fields
 
-_MAP_PIXELS = 800
+_MAP_PIXELS, _GRID_PIXELS = 800, 1400
 _MAX_DOT_RADIUS = 4
 _THUMBNAIL_PIXEL_RANGE = (60, 240)
 _SCORE_STEP_COUNT = 10
@@ -51,6 +52,8 @@ class CellMaps(NamedTuple):
     tissue: list[MapPanel]
     thumbnails: list[tuple[str, bytes]]
     """Each frequent label by itself: on the tissue if there is one, else in the embedding."""
+    field_names: list[str]
+    """The fields of view, row by row, if the tissue maps show several."""
 
 
 class _Raster:
@@ -153,14 +156,16 @@ def draw_maps(cells: SiteCells) -> CellMaps:
         caption = f"{subject}: component {axes[0] + 1} (horizontal) and {axes[1] + 1} (vertical)"
         images.append((caption, _Raster(projections[-1], _MAP_PIXELS).draw_colorings([coloring])[0]))
 
-    tissue, positions = [], projections[0]
+    tissue, positions, field_names = [], projections[0], list[str]()
     if cells.coordinates is not None and np.isfinite(cells.coordinates).all(axis=1).any():
-        positions, scores = cells.coordinates, _color_by_score(cells.annotations["match_score"].to_numpy())
-        label_image, score_image = _Raster(positions, _MAP_PIXELS).draw_colorings([coloring, scores])
+        positions, field_names = arrange_fields(cells.coordinates, cells.field_columns)
+        scores = _color_by_score(cells.annotations["match_score"].to_numpy())
+        raster = _Raster(positions, _GRID_PIXELS if field_names else _MAP_PIXELS)
+        label_image, score_image = raster.draw_colorings([coloring, scores])
         tissue.append(MapPanel([(subject, label_image)], legend))
         tissue.append(MapPanel([("Match score", score_image)], _create_legend(scores)))
 
     names = [] if labels is None else coloring.names[:-2]
     size = int(np.clip(0.7 * np.sqrt(len(positions)), *_THUMBNAIL_PIXEL_RANGE))
     thumbnails = _Raster(positions, size).draw_densities(coloring.indices, len(names))
-    return CellMaps(MapPanel(images, legend), tissue, list(zip(names, thumbnails, strict=True)))
+    return CellMaps(MapPanel(images, legend), tissue, list(zip(names, thumbnails, strict=True)), field_names)

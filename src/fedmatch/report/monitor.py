@@ -10,7 +10,7 @@ import msgspec
 
 from fedmatch.client import Client
 from fedmatch.errors import FedmatchError
-from fedmatch.protocol.api import Overview, RunStatus
+from fedmatch.protocol.api import Overview
 from fedmatch.protocol.spec import Side
 
 RUN_COUNT = 200
@@ -84,9 +84,10 @@ class Monitor(Generic[_Value]):
         await asyncio.sleep(start_time + self._interval_seconds - time.monotonic())
 
 
-def fetch_runs(client: Client) -> list[RunStatus]:
-    """Return the newest runs, and every older one that has not ended."""
-    return client.list_runs(RUN_COUNT, include_unfinished=True)
+def fetch_runs(client: Client) -> list[dict[str, object]]:
+    """Return the newest runs, and every older one that has not ended. JavaScript would round a seed as a number."""
+    statuses = client.list_runs(RUN_COUNT, include_unfinished=True)
+    return [msgspec.structs.asdict(status) | {"seed": str(status.seed)} for status in statuses]
 
 
 def merge_overviews(server_names: Sequence[str], overviews: Sequence[Overview]) -> Nodes:

@@ -3,6 +3,7 @@
 import msgspec
 
 from fedmatch.client import Client
+from fedmatch.errors import UnavailableError
 from fedmatch.protocol.api import RunState, RunStatus
 from fedmatch.protocol.records import RunRecord
 from fedmatch.protocol.spec import SIDES, RoundReport, Side, Spec
@@ -59,12 +60,17 @@ class RunSummary(msgspec.Struct, frozen=True):
     waiting_for: tuple[str, ...]
     is_cancel_requested: bool
     is_removed: bool
+    """Whether the researcher, or the stewards of both sites, have removed the run."""
+    removed_sites: tuple[str, ...]
+    """The sites whose stewards have removed their result."""
     is_verdict_passed: bool | None
     """None until the final round is committed."""
     quality_check: QualityCheck | None
     researcher: str
     protein_site: str
     rna_site: str
+    protein_dataset: str
+    rna_dataset: str
     submitted_at: float
     spec: Spec
     round_reports: list[RoundReport]
@@ -76,33 +82,46 @@ class RunSummary(msgspec.Struct, frozen=True):
 
 
 def fetch_summary(client: Client, run_id: str) -> RunSummary:
-    status = client.get_status(run_id)  # First, so that the record is at least as recent as the status.
-    return summarize_run(client.get_record(run_id), status)
+    try:
+        status = client.get_status(run_id)  # First, so that the record is at least as recent as the status.
+        return summarize_run(client.get_record(run_id), status)
+    except UnavailableError as error:
+        raise UnavailableError(
+            f"No server can provide run {run_id} now, so its report cannot be created. Try again later, or run "
+            f"`fedmatch run report {run_id} --site-directory DIR` at one of its sites.\nCause: {error}"
+        ) from error
 
 
-def summarize_run(record: RunRecord, status: RunStatus | None = None) -> RunSummary:
-    """Return the summary of `record`. `status` is used only if the record holds no definite outcome."""
+def summarize_run(record: RunRecord, status: RunStatus | None = None, removed_site: str | None = None) -> RunSummary:
+    """Return the summary of `record`. `status` is used only if the record holds no definite outcome.
+
+    `removed_site` has removed its result, although `record` may lack its notice: only a serving site signs one.
+    """
     request, reports = record.request, [commit.report for commit in record.commits]
     final_report = reports[-1] if record.is_complete else None
     outcome = record.outcome if record.is_settled or record.has_result else None
     state_source = outcome or status
+    removing_sites = {removed_site, *(notice.site for notice in record.notices if notice.kind == "removed")}
     return RunSummary(
         run_id=record.run_id,
         state=state_source.state if state_source else None,
         rounds=len(reports),
         version=record.commits[-1].version if reports else None,
         run_seconds=round(state_source.run_seconds, 3) if state_source else None,
-        reason=state_source.reason if state_source else None,
+        reason=state_source.reason if state_source and state_source.state != "succeeded" else None,
         warning=record.warning,
         notice=record.notice_text,
         waiting_for=status.waiting_for if status and not outcome else (),
         is_cancel_requested=record.cancellation is not None,
-        is_removed=record.tombstone is not None,
+        is_removed=record.tombstone is not None or removing_sites.issuperset(request.sites),
+        removed_sites=tuple(site for site in request.sites if site in removing_sites),
         is_verdict_passed=final_report.failure is None if final_report else None,
         quality_check=_find_quality_check(reports),
         researcher=request.researcher,
         protein_site=request.protein_site,
         rna_site=request.rna_site,
+        protein_dataset=request.get_dataset_name("protein"),
+        rna_dataset=request.get_dataset_name("rna"),
         submitted_at=record.submitted_at,
         spec=request.spec,
         round_reports=reports,

@@ -27,6 +27,7 @@ from fedmatch.results.fields import ResultFields
 
 _FORMULA_PATTERN = r"^(\s*[=+\-@]|[\t\r])"
 _NO_FEATURES = pd.DataFrame(index=pd.Index([], dtype=object))
+_WARNING = "inconclusive quality check"
 _NAMES_PER_WRITE = 2**16
 _VALUE_BYTES = np.dtype(np.float32).itemsize
 _MAX_BATCH_ROW_COUNT = 2**20
@@ -100,6 +101,8 @@ def _write_h5ad(result: ResultFields, path: Path) -> None:
 def _generate_tables(result: ResultFields, temporary_directory: Path) -> Iterator[pa.Table]:
     """Yield the table in batches of rows. The imputed values are computed by column, so they pass through a file."""
     columns = dict(result.columns)
+    if result.warning:  # CSV has no metadata, and data frame libraries drop that of Parquet.
+        columns["match_warning"] = pd.Categorical.from_codes(np.zeros(len(result.cell_names), np.int8), [_WARNING])
     if result.coordinates is not None:
         columns["x"], columns["y"] = result.coordinates.T
     arrays = {name: pa.array(values, from_pandas=True) for name, values in columns.items()}

@@ -63,8 +63,9 @@ class ResultFields:
             "spec": msgspec.json.encode(msgspec.msgpack.decode(record.signed_request.body)["spec"]).decode(),
             "pair_metacells": result.get_pair_metacells(),
         }
-        if record.warning:
-            self.description["warning"] = record.warning
+        self.warning = record.warning
+        if self.warning:
+            self.description["warning"] = self.warning
         if record.notice_text:
             self.description["notice"] = record.notice_text
         receiver = ReceiverCells(

@@ -41,6 +41,8 @@ def get_run_status(record: RunRecord, scheduler: Scheduler) -> RunStatus:
         server=owner,
         warning=record.warning,
         notice=record.notice_text,
+        protein_dataset=request.get_dataset_name("protein"),
+        rna_dataset=request.get_dataset_name("rna"),
     )
 
 

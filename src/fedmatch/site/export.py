@@ -47,8 +47,8 @@ def export_result(
     label_column: str | None = None,
     *,
     accept_lost_releases: bool = False,
-) -> None:
-    """Write the result of `load_result` in the format that the suffix of `output_path` names."""
+) -> str | None:
+    """Write the result of `load_result` in the format of the suffix of `output_path`. Return the run's warning."""
     check_output_path(output_path)
     layout = load_layout(directory)
     for registration in list_all_registrations(layout):
@@ -57,3 +57,4 @@ def export_result(
     fields = _load_fields(directory, run_id, label_column, accept_lost_releases)
     with replace_output_file(layout, output_path) as temporary_path:
         write_result(fields, temporary_path, output_path.suffix)
+    return fields.warning

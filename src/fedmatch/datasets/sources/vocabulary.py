@@ -97,6 +97,10 @@ _FIELD_COLUMN = re.compile(
     r"(image|sample|slide|region|roi|fov|tile|core|point|file|field|analysis region)( ?(id|name|number|num|location))?"
     r"|region region"
 )
+_SPECIMEN_COLUMN = re.compile(
+    r"(donor|patient|subject|case|specimen|biopsy|section|tma|well|batch|library|acquisition|scene|field of view|"
+    r"unique region|orig ident)( ?(id|name|number|num))?"
+)
 # The words beside "x" and "y" in the name of a coordinate, with the preference for each; lower is better.
 _COORDINATE_WORDS = {
     **dict.fromkeys(["global", "absolute", "slide", "fullres"], -3),
@@ -181,6 +185,11 @@ def find_id_columns(names: Sequence[str]) -> list[int]:
 def is_field_name(name: str) -> bool:
     """Whether the column `name` identifies an image or a field of view."""
     return _FIELD_COLUMN.fullmatch(" ".join(split_words(name))) is not None
+
+
+def is_acquisition_name(name: str) -> bool:
+    """Whether the column `name` identifies a field of view, or something that one belongs to, such as a donor."""
+    return is_field_name(name) or _SPECIMEN_COLUMN.fullmatch(" ".join(split_words(name))) is not None
 
 
 def find_coordinate_columns(names: Sequence[str]) -> list[list[int]]:

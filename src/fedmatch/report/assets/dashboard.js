@@ -1,20 +1,25 @@
 // Text from servers and sites is assigned only through textContent, never parsed as HTML.
 const POLL_MILLISECONDS = 1000;
 const STALE_SECONDS = 15;
+const STATE_TIMEOUT_MILLISECONDS = 4000;
+const COMMAND_TIMEOUT_MILLISECONDS = 120_000;
 const MAX_LINKS_BYTES = 500_000; // In Base64, this fits the server's limit of 1 MiB per request.
 const UNFINISHED_STATES = ["paused", "running", "queued"];
-const UNREACHABLE = "The dashboard process does not answer. Start `fedmatch dashboard` again and open its new URL.";
+const UNREACHABLE = "The dashboard process does not answer. If it has ended, start `fedmatch dashboard` again and open its new URL.";
 
 const getElement = (id) => document.getElementById(id);
 const compareNames = new Intl.Collator("en", { numeric: true }).compare;
 const timeFormat = new Intl.DateTimeFormat(undefined, { month: "short", day: "numeric", hour: "2-digit", minute: "2-digit", hourCycle: "h23" });
 const form = getElement("submission");
 let latestState = null;
+let latestStateTime = null;
 
-async function sendRequest(path, options) {
-  const response = await fetch(path, options).catch(() => Promise.reject(new Error(UNREACHABLE)));
-  if (!response.ok) throw new Error(await response.text());
-  return response.json();
+async function sendRequest(path, options, timeoutMilliseconds = COMMAND_TIMEOUT_MILLISECONDS) {
+  const reportUnreachable = () => Promise.reject(new Error(UNREACHABLE));
+  const response = await fetch(path, { ...options, signal: AbortSignal.timeout(timeoutMilliseconds) }).catch(reportUnreachable);
+  const text = await response.text().catch(reportUnreachable);
+  if (!response.ok) throw new Error(text);
+  return JSON.parse(text);
 }
 
 function setText(element, text) {
@@ -23,7 +28,7 @@ function setText(element, text) {
 
 function showNotice(id, state, text) {
   const notice = getElement(id);
-  setText(notice, text);
+  setText(notice.querySelector("span"), text);
   notice.dataset.state = state;
   notice.hidden = !text;
 }
@@ -43,18 +48,28 @@ function updateChildren(parent, items, createChild, updateChild) {
   }
 }
 
+/** Returns a test for rows. A term that is the name of a node matches whole words only, so rna-1 excludes rna-10. */
+function createFilter() {
+  const { sites = [], shards = [] } = latestState.nodes.value ?? {};
+  const runSites = (latestState.runs.value ?? []).flatMap((run) => [run.protein_site, run.rna_site]);
+  const names = new Set([...latestState.server_names, ...runSites, ...[...sites, ...shards].map(({ name }) => name)]);
+  const terms = getElement("filter").value.toLowerCase().split(/\s+/);
+  return (row) => {
+    const text = Object.values(row).join(" ").toLowerCase();
+    return terms.every((term) => (names.has(term) ? text.split(/[^\w-]+/) : text).includes(term));
+  };
+}
+
 /** Shows the `rows` that match the filter. A row maps each data-field of the table's template to its text. */
 function renderTable(id, rows) {
-  const terms = getElement("filter").value.toLowerCase().split(/\s+/);
-  const isVisible = (row) => terms.every((term) => Object.values(row).join(" ").toLowerCase().includes(term));
   const createRow = (row) => {
     const element = getElement(`${id}-row`).content.firstElementChild.cloneNode(true);
     element.querySelector("a")?.setAttribute("href", `runs/${encodeURIComponent(row.id)}/report`);
     return element;
   };
-  updateChildren(getElement(id), rows.filter(isVisible), createRow, (element, row) => {
+  updateChildren(getElement(id), rows.filter(createFilter()), createRow, (element, row) => {
     for (const field of element.querySelectorAll("[data-field]")) setText(field, String(row[field.dataset.field]));
-    element.querySelector(".badge").dataset.state = row.state;
+    element.querySelector(".badge").dataset.state = row.warning ? "inconclusive" : row.state;
   });
 }
 
@@ -84,10 +99,13 @@ function describeRun(run) {
   const isOwn = run.researcher === document.body.dataset.researcher;
   return {
     id: run.run_id,
-    sites: `${run.protein_site} × ${run.rna_site}`,
+    protein: [run.protein_site, run.protein_dataset].filter(Boolean).join("/"),
+    rna: [run.rna_site, run.rna_dataset].filter(Boolean).join("/"),
+    seed: `seed ${run.seed}`,
     state: run.state,
     progress: [isCancelling && "cancellation requested", waitingFor].filter(Boolean).join(", "),
-    reason: run.reason ?? "",
+    warning: run.warning ? "inconclusive" : "",
+    reason: [run.reason, run.warning, run.notice].filter(Boolean).join("\n"),
     rounds: run.rounds,
     duration: formatDuration(run.run_seconds),
     submission: timeFormat.format(run.submitted_at * 1000),
@@ -160,12 +178,15 @@ function describeConnectionProblem({ runs, nodes }) {
 async function pollState() {
   try {
     if (!document.hidden) {
-      latestState = await sendRequest("state");
+      latestState = await sendRequest("state", {}, STATE_TIMEOUT_MILLISECONDS);
+      latestStateTime = Date.now();
       renderState(latestState);
       showConnectionProblem(describeConnectionProblem(latestState));
     }
   } catch (error) {
-    showConnectionProblem(error.message);
+    const age = latestStateTime && ` The tables are ${formatDuration((Date.now() - latestStateTime) / 1000)} old.`;
+    showConnectionProblem(error.message + (age ?? ""));
+    for (const tile of document.querySelectorAll(".tiles dd")) setText(tile, "–");
   }
   const isLoading = latestState && [latestState.runs, latestState.nodes].some(({ value, error }) => !value && !error);
   setTimeout(pollState, isLoading ? POLL_MILLISECONDS / 5 : POLL_MILLISECONDS);
@@ -198,8 +219,9 @@ async function submitRun() {
     protein_dataset,
     rna_site,
     rna_dataset,
-    seed: BigInt(seed.value).toString(),
-    sample_size: sample_size.value === "all" ? null : BigInt(sample_size.value).toString(),
+    seed: seed.value,
+    sample_size: sample_size.value,
+    links_file_name: file?.name,
     links_file: file && (await encodeFile(file)),
   });
   const { run, links } = await sendRequest("runs", { method: "POST", body });
@@ -225,5 +247,6 @@ getElement("runs").addEventListener("click", ({ target }) => {
     performAction(target, () => commandRun(runId, action));
   }
 });
+getElement("dismiss").addEventListener("click", () => showNotice("message", "", ""));
 getElement("filter").addEventListener("input", () => latestState && renderState(latestState));
 pollState();

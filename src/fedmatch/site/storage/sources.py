@@ -3,7 +3,7 @@
 The readers take a second to import, so they are imported only when a source is opened.
 """
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -68,13 +68,19 @@ def open_verified_source(
             raise UnavailableError(f"the source {path} changed while it was being read")
 
 
-def read_source_column(directory: Path, run_id: str, column: str, report_progress: ReportProgress) -> "pd.Series":
-    """Return the categorical `column` of the source that this site used in the run, for the rows of its export."""
+def read_source_columns(
+    directory: Path,
+    run_id: str,
+    select_columns: Callable[[Iterable[str]], Iterable[str]],
+    report_progress: ReportProgress,
+) -> dict[str, "pd.Series"]:
+    """Return categorical columns of the source that this site used in the run, for the rows of its export."""
     import pandas as pd
 
     result = load_stored_result(directory, run_id)
     with open_verified_source(load_layout(directory), result.dataset, report_progress) as source:
-        values = source.read_column(column)
-    return pd.Series(
-        pd.Categorical.from_codes(result.drop_withdrawn_rows(values.codes), dtype=values.dtype), name=column
-    )
+        columns = {name: source.read_column(name) for name in select_columns(source.column_names)}
+    return {
+        name: pd.Series(pd.Categorical.from_codes(result.drop_withdrawn_rows(item.codes), dtype=item.dtype), name=name)
+        for name, item in columns.items()
+    }

@@ -1,0 +1,40 @@
+"""Fields of view whose coordinates overlap."""
+
+from itertools import combinations
+
+import numpy as np
+import pandas as pd
+
+from fedmatch.report.fields_of_view import arrange_fields
+
+COORDINATES = np.random.default_rng(0).random((4000, 2)) * [2000, 1000]
+
+
+def create_column(name, values):
+    return pd.Series(pd.Categorical(values), name=name)
+
+
+def test_field_numbers_that_restart_for_each_donor_get_disjoint_boxes_and_keep_distances():
+    fields, coordinates = np.arange(4000) % 5, COORDINATES.copy()
+    coordinates[7] = np.nan
+    columns = [
+        create_column("donor", np.array(["a", "a", "b", "b", None])[fields]),
+        create_column("fov", fields % 2),
+        create_column("batch", ["x"] * 4000),
+    ]
+    arranged, names = arrange_fields(coordinates, columns)
+    assert names == [*(f"donor {donor}, fov {fov}" for donor in "ab" for fov in (0, 1)), "donor nan, fov 0"]
+    boxes = [(np.nanmin(arranged[fields == i], axis=0), np.nanmax(arranged[fields == i], axis=0)) for i in range(5)]
+    assert all((first[1] < second[0]).any() for first, second in combinations(boxes, 2))
+    assert pd.DataFrame(arranged - coordinates).groupby(fields).std().max(axis=None) < 1e-6
+    assert np.isnan(arranged).any(axis=1).nonzero()[0].tolist() == [7]
+
+
+def test_tiles_of_a_stitched_slide_stay_together():
+    tiles = create_column("tile", (COORDINATES // 500).astype(int) @ [1, 4])
+    arranged, names = arrange_fields(COORDINATES, [tiles])
+    assert (names, np.array_equal(arranged, COORDINATES)) == ([], True)
+    assert arrange_fields(COORDINATES, [tiles, create_column("slide", np.arange(4000) % 2)])[1] == [
+        "slide 0",
+        "slide 1",
+    ]
