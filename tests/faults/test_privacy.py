@@ -15,6 +15,7 @@ from fedmatch.arrays import decode_arrays
 from fedmatch.datasets.prepared import load_dataset
 from fedmatch.deploy.consortium import describe_sites
 from fedmatch.method.site.slots import compute_slot_order
+from fedmatch.protocol.records import RunRecord
 from fedmatch.site.governance.policy import load_policy, write_policy
 from fedmatch.synthetic.writer import write_site
 from tests.faults.checks.privacy import MAX_TOTAL_COUNT
@@ -94,12 +95,19 @@ def runs(cluster):
             write_policy(policy_path, msgspec.structs.replace(load_policy(policy_path), released_genes=("*",)))
             source = anndata.read_h5ad(load_site_dataset(cluster, "rna-1").source_path)
             client.impute_genes(statuses[0].run_id, source.var_names[:PLANTED_FEATURE_COUNT])
-        elif index == 2:
+        elif index > 1:
+            # The site must read the changed policy only after the submit, which the server would otherwise refuse.
+            cluster.nodes["rna-1"].stop_process()
+            client.submit_plan(plan)
+        if index == 2:
             write_policy(policy_path, msgspec.structs.replace(load_policy(policy_path), min_metacell_size=10 * FLOOR))
         elif index == 3:
             policy_path.write_text(f"{PLANTED_TEXT} = 1")  # The parser's error quotes this key.
-        statuses.append(cluster.wait_for_end(client.submit_plan(plan).run_id))
-    specs = [client.get_record(plan.run_id).request.spec for plan in plans[:2]]
+        cluster.nodes["rna-1"].continue_process()
+        statuses.append(cluster.wait_for_end(plan.run_id if index > 1 else client.submit_plan(plan).run_id))
+    specs = [
+        RunRecord(plan.signed_request, 0.0).request.spec for plan in plans[:2]
+    ]  # The invalid policy hides records.
     for node in cluster.nodes.values():
         node.kill_process()
     assert [status.rounds > 0 for status in statuses] == [True, True, False, False]
