@@ -51,6 +51,6 @@ two attempts is unchanged, the same record has no violation, and the code before
 | Fault | Fix |
 |---|---|
 | A site's frozen volume left runs without a reason when the blocked write was outside a step | The site times every disk operation that a run waits for |
-| A server that was behind refused the removal of an ended run as invalid | It replies 503, so the client tries the next |
+| A server that was behind refused the removal of an ended run as invalid | It replies 503, so the client tries the next. The first fix exempted the run's owner, and 300 faults with seed 1 found two new owners that were behind |
 | A serving site did not complete a killed `remove-run` | It looks for tombstones |
 | A killed site's temporary checkpoints stayed until their run was removed | It deletes them at start |

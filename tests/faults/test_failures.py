@@ -8,7 +8,9 @@ import numpy as np
 import pytest
 
 from fedmatch.assignment.solver import UNIT, solve_assignment
-from fedmatch.errors import FedmatchError, UnavailableError
+from fedmatch.errors import FedmatchError, InputError, UnavailableError
+from fedmatch.protocol import api
+from fedmatch.protocol.records import RunCommand
 from fedmatch.site.export import load_result
 from fedmatch.storage.ledger import LEDGER_FILE_NAME
 from tests.faults.cluster import RecordedCluster, list_site_names
@@ -262,3 +264,16 @@ def test_client_restores_a_confirmed_run_after_both_of_its_copies_are_lost(clust
             path.unlink()
     cluster.start_processes()
     assert cluster.wait_for_end(run_id).rounds > 0
+
+
+def test_only_all_servers_together_refuse_the_removal_of_an_unfinished_run(cluster):
+    """One server's refusal must not be final, because a server that has just taken over may not know of the end."""
+    client = cluster.client
+    with cluster.nodes["shard-1"].hold_messages("request", "Solve", first_round_index=0) as list_held_runs:
+        run_id = submit_run(cluster)
+        wait_until(lambda: run_id in list_held_runs())
+        with pytest.raises(UnavailableError, match="has not ended"):
+            client._send_command(api.CommandRun(client._sign_statement(RunCommand("remove", run_id))), run_id)
+        with pytest.raises(InputError, match="has not ended"):
+            client.remove_run(run_id)
+    cluster.wait_for_end(run_id)

@@ -180,9 +180,8 @@ class ResearcherApi:
         record = await self._find_record(researcher, command.run_id)
         if command.action == "remove":
             if not record.is_settled:
-                is_current = self._sites.select_owner(record) == self._scheduler.name
-                error_type = InputError if is_current else UnavailableError
-                raise error_type(api.describe_unfinished_removal(command.run_id))
+                # Even the run's owner is behind if it has just taken over, so the client asks every server.
+                raise UnavailableError(api.describe_unfinished_removal(command.run_id))
             return await self._store_durably(replace(record, tombstone=signed_command))
         if record.is_settled:
             return self._get_status(record)
