@@ -22,6 +22,7 @@ from fedmatch.server.sites import SiteRegistry
 from fedmatch.storage.ledger import Ledger, LedgerError
 from fedmatch.storage.replication import RecordVerifier
 from fedmatch.transport.connection import ConnectionClosedError
+from fedmatch.transport.events import wait_for_event
 
 _LOGGER = logging.getLogger(__name__)
 _TICK_SECONDS = 0.1
@@ -60,8 +61,7 @@ class Scheduler:
             self.shards.dispatch_waiters()
             self._admit_runs([run for run in list(self.runs.active.values()) if self._schedule_run(run)])
             await asyncio.sleep(10 * (time.monotonic() - start_time))  # At most a tenth of the time goes to passes.
-            with suppress(TimeoutError):
-                await asyncio.wait_for(self._is_changed.wait(), _TICK_SECONDS)
+            await wait_for_event(self._is_changed, _TICK_SECONDS)
 
     def _announce_status(self) -> None:
         is_ledger_available, now = self.runs.describe_ledger_fault() is None, time.monotonic()

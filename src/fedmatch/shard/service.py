@@ -3,7 +3,6 @@
 import asyncio
 import logging
 from collections.abc import Awaitable, Callable, Sequence
-from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
@@ -23,6 +22,7 @@ from fedmatch.shard.worker import Worker
 from fedmatch.transport.config import NodeConfig, ServerAddress, load_node_config
 from fedmatch.transport.connection import Connection, LinkOptions
 from fedmatch.transport.endpoints import accept, maintain_connection, start_listener
+from fedmatch.transport.events import wait_for_event
 
 _LOGGER = logging.getLogger(__name__)
 _SERVER_LINK = LinkOptions(messages.ServerToShard, messages.MAX_MESSAGE_BYTES, heartbeat_seconds=0.4)
@@ -89,8 +89,7 @@ class _Shard:
             link = _ServerLink()
             service = asyncio.create_task(self._serve_server(link, connection))
             try:
-                with suppress(TimeoutError):
-                    await asyncio.wait_for(link.is_ready.wait(), _STATUS_TIMEOUT_SECONDS)
+                if await wait_for_event(link.is_ready, _STATUS_TIMEOUT_SECONDS):
                     await link.is_unready.wait()
             finally:
                 service.cancel()

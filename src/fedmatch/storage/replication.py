@@ -3,7 +3,6 @@
 import asyncio
 import logging
 from collections.abc import Awaitable, Callable, Sequence
-from contextlib import suppress
 from functools import lru_cache
 from pathlib import Path
 
@@ -16,6 +15,7 @@ from fedmatch.protocol.messages import Cursor, Page, Pull
 from fedmatch.protocol.records import RunCommand, RunRecord, Signed
 from fedmatch.storage.ledger import Ledger
 from fedmatch.transport.connection import Connection
+from fedmatch.transport.events import wait_for_event
 
 _LOGGER = logging.getLogger(__name__)
 _PULL_INTERVAL_SECONDS = 30.0
@@ -76,8 +76,7 @@ class RecordPuller:
                 await asyncio.sleep(_RETRY_SECONDS)
                 continue
             on_caught_up()
-            with suppress(TimeoutError):
-                await asyncio.wait_for(self._is_requested.wait(), _PULL_INTERVAL_SECONDS)
+            await wait_for_event(self._is_requested, _PULL_INTERVAL_SECONDS)
 
     async def _pull_pages(self) -> None:
         peer = self._connection.peer.name

@@ -33,6 +33,7 @@ from fedmatch.storage.replication import RecordPuller, RecordVerifier
 from fedmatch.system import get_default_thread_count
 from fedmatch.transport.connection import Connection, LinkOptions
 from fedmatch.transport.endpoints import maintain_connection
+from fedmatch.transport.events import wait_for_event
 
 _LOGGER = logging.getLogger(__name__)
 _SERVER_LINK = LinkOptions(messages.ServerToSite, messages.MAX_MESSAGE_BYTES, heartbeat_seconds=1.0)
@@ -238,8 +239,7 @@ def _reject_outdated_server(link: _ServerLink, reply: messages.SiteToServer) -> 
 
 async def _wait_for_change(is_changed: asyncio.Event) -> None:
     await asyncio.sleep(_MIN_STATUS_INTERVAL_SECONDS)
-    with suppress(TimeoutError):
-        await asyncio.wait_for(is_changed.wait(), _STATUS_INTERVAL_SECONDS)
+    await wait_for_event(is_changed, _STATUS_INTERVAL_SECONDS)
 
 
 async def serve_site(directory: Path) -> None:
