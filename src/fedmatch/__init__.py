@@ -3,10 +3,10 @@
 from typing import TYPE_CHECKING, Any
 
 if TYPE_CHECKING:
-    from fedmatch.api import annotate
+    from fedmatch.api import annotate, match
     from fedmatch.client import Client
 
-__all__ = ["Client", "annotate"]
+__all__ = ["Client", "annotate", "match"]
 
 
 def __getattr__(name: str) -> Any:
@@ -15,8 +15,8 @@ def __getattr__(name: str) -> Any:
         from fedmatch.client import Client
 
         return Client
-    if name == "annotate":
-        from fedmatch.api import annotate
+    if name in ("annotate", "match"):
+        from fedmatch import api
 
-        return annotate
+        return getattr(api, name)
     raise AttributeError(f"module 'fedmatch' has no attribute {name!r}")

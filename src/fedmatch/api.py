@@ -1,18 +1,238 @@
 """The Python functions that work on AnnData objects."""
 
 import os
+import re
+import tempfile
+import warnings
+from collections.abc import Iterable
 from pathlib import Path
+from typing import TYPE_CHECKING, Any, Literal, TypeAlias
 
 import anndata
+import msgspec
+import pandas as pd
 
-from fedmatch.results.annotate import copy_fields, read_export
+from fedmatch.client import Where, create_filter, create_parameters
+from fedmatch.datasets.options import DEFAULT_METACELL_COUNT, PrepareOptions
+from fedmatch.datasets.sources.base import Compartment, ValueScale
+from fedmatch.errors import InputError, RunError
+from fedmatch.links.resolve import read_links, split_genes
+from fedmatch.protocol.releases import MAX_GENE_COUNT
+from fedmatch.protocol.spec import DEFAULT_SAMPLE_SIZE, SIDES, Side
+from fedmatch.results.annotate import check_cell_names, copy_fields, read_export
 from fedmatch.site.export import load_result
 
+if TYPE_CHECKING:
+    from fedmatch.deploy.in_process import MatchSummary
 
-def annotate(data: anndata.AnnData, result_path: str | os.PathLike[str], run_id: str | None = None) -> None:
-    """Add a result to `data` in place, by cell name. `data` may hold any subset of the cells, in any order.
+Links: TypeAlias = str | os.PathLike[str] | pd.DataFrame | Iterable[tuple[str, str]]
+_PARAMETER_NAMES = {
+    "--accept-inconclusive": "accept_inconclusive=True",
+    "--drop-feature": "drop_features",
+    "--keep-feature": "keep_features",
+    "--layer NAME": "protein_layer or rna_layer",
+    "--value-scale": "protein_scale or rna_scale",
+    "--compartment": "compartment",
+    "--links": "links",
+    "--protein-where": "protein_where",
+    "--rna-where": "rna_where",
+}
+"""Errors name the options of the commands; these are their equivalents in `match`."""
 
-    `result_path` is an exported .h5ad file or, with `run_id`, a site's directory. The fields of an earlier result are
-    replaced; an existing `obsm["spatial"]` is kept. Raises `InputError`, and changes nothing, for an unknown cell.
+
+def match(
+    protein: anndata.AnnData,
+    rna: anndata.AnnData,
+    *,
+    links: Links | None = None,
+    transfer_labels: str | Iterable[str] = (),
+    impute_genes: str | Iterable[str] = (),
+    missing_label: str | None = None,
+    protein_where: Where | None = None,
+    rna_where: Where | None = None,
+    accept_inconclusive: bool = False,
+    seed: int = 0,
+    sample_size: int | Literal["all"] = DEFAULT_SAMPLE_SIZE,
+    metacell_count: int = DEFAULT_METACELL_COUNT,
+    protein_layer: str | None = None,
+    rna_layer: str | None = None,
+    protein_scale: ValueScale | None = None,
+    rna_scale: ValueScale | None = None,
+    compartment: Compartment | None = None,
+    drop_features: str | Iterable[str] = (),
+    keep_features: str | Iterable[str] = (),
+) -> "MatchSummary":
+    """Match the cells of two AnnData objects in this process, and annotate both in place.
+
+    The matching is that of ``fedmatch match`` on the objects' h5ad files. Each object gets the fields of an export,
+    which replace those of an earlier result. After an error, both are unchanged.
+
+    Parameters
+    ----------
+    protein, rna : AnnData
+        Cells by markers, and cells by genes. Each needs unique cell names.
+    links : path, DataFrame or iterable of (marker, gene), optional
+        A file or table has the columns ``protein`` and ``gene``. By default, the built-in table links the markers.
+    transfer_labels : str or iterable of str
+        Columns of ``obs``. Each is sent from every object that has it to the other one; the last one that an object
+        receives becomes its ``obs["match_label"]``.
+    impute_genes : str or iterable of str
+        Up to 100 genes, for ``protein.obsm["match_imputed"]``.
+    missing_label : str, optional
+        The label of cells that receive none. By default it is NaN, which squidpy's graph functions reject.
+    protein_where, rna_where : str or (column, values), optional
+        Match only the cells with one of these values, as in ``"cell_type=CD4,CD8"``. The model is fitted on all cells.
+    accept_inconclusive : bool
+        Warn instead of raising `RunError` if the quality check is inconclusive.
+    seed : int
+        Equal inputs and seeds give an identical result.
+    sample_size : int or "all"
+        Meta-cells per side in the early rounds.
+    metacell_count : int
+        Upper limit of the number of meta-cells per side.
+    protein_layer, rna_layer : str, optional
+        The matrix to read: ``"X"``, ``"raw"``, a layer or ``"obsm/KEY"``. By default it is inferred.
+    protein_scale, rna_scale : {"counts", "intensities", "log", "scaled"}, optional
+        The scale of the values. By default it is inferred.
+    compartment : {"cell", "nucleus", "cytoplasm", "membrane"}, optional
+        The compartment to read, if the marker names have several.
+    drop_features, keep_features : str or iterable of str
+        Names or glob patterns of markers to ignore, and of markers to use although they seem to be controls.
+
+    Returns
+    -------
+    MatchSummary
+        The numbers of the run report, such as ``quality_check``, ``links``, ``populations`` and ``version``, with
+        ``unlinked_markers`` and ``value_scales``.
+
+    Raises
+    ------
+    InputError
+        If an argument is invalid, or an object cannot be matched.
+    RunError
+        If the quality check fails.
+
+    Examples
+    --------
+    >>> summary = fedmatch.match(protein, rna, transfer_labels="cell_type", missing_label="unassigned")
+    >>> squidpy.gr.spatial_neighbors_knn(protein)
+    >>> squidpy.gr.nhood_enrichment(protein, "match_label")
     """
-    copy_fields(read_export(Path(result_path)) if run_id is None else load_result(Path(result_path), run_id), data)
+    # `annotate` needs neither the readers nor the method, which take seconds to import.
+    from fedmatch.datasets.sources.anndata_objects import write_input
+    from fedmatch.deploy.in_process import match_in_process
+
+    objects: dict[Side, anndata.AnnData] = {"protein": protein, "rna": rna}
+    _check_objects(objects)
+    parameters = create_parameters(seed, sample_size, accept_inconclusive)
+    filters = {side: create_filter(where, side) for side, where in zip(SIDES, (protein_where, rna_where), strict=True)}
+    requested, genes = None if links is None else _list_links(links), _list_names(impute_genes)
+    if len(genes) > MAX_GENE_COUNT:
+        raise InputError(f"impute_genes takes at most {MAX_GENE_COUNT} genes, got {len(genes)}")
+    protein_source = {
+        "layer": protein_layer,
+        "compartment": compartment,
+        "drop_features": _list_names(drop_features),
+        "keep_features": _list_names(keep_features),
+    }
+    options: dict[Side, PrepareOptions] = {
+        "protein": _create_options("protein", metacell_count, protein_scale, protein_source),
+        "rna": _create_options("rna", metacell_count, rna_scale, {"layer": rna_layer}),
+    }
+    with tempfile.TemporaryDirectory(prefix="fedmatch-") as scratch_directory:
+        paths = {side: Path(scratch_directory) / f"{side}.h5ad" for side in SIDES}
+        for side in SIDES:
+            write_input(objects[side], paths[side], options[side].source.layer)
+        try:
+            summary, results = match_in_process(
+                paths,
+                options,
+                Path(scratch_directory),
+                links=requested,
+                label_columns=_list_names(transfer_labels),
+                imputed_genes=genes,
+                parameters=parameters,
+                filters=filters,
+            )
+        except (InputError, RunError) as error:
+            names = _PARAMETER_NAMES | {str(paths[side]): f"the {side} AnnData" for side in SIDES}
+            message = re.sub("|".join(map(re.escape, names)), lambda found: names[found[0]], str(error))
+            raise (RunError if isinstance(error, RunError) else InputError)(message) from None
+    if summary.warning:
+        warnings.warn(summary.warning, stacklevel=2)
+    for side in SIDES:
+        copy_fields(results[side], objects[side], missing_label)
+    return summary
+
+
+def annotate(
+    data: anndata.AnnData,
+    result_path: str | os.PathLike[str],
+    run_id: str | None = None,
+    *,
+    missing_label: str | None = None,
+) -> None:
+    """Add a stored result to `data` in place, by cell name.
+
+    The fields of an earlier result are replaced; an existing ``obsm["spatial"]`` is kept. A result whose quality check
+    was inconclusive causes a warning.
+
+    Parameters
+    ----------
+    data : AnnData
+        Any subset of the result's cells, in any order.
+    result_path : path
+        An exported .h5ad file or, with `run_id`, a site's directory.
+    run_id : str, optional
+        The run whose result to read from the site's directory.
+    missing_label : str, optional
+        The label of cells that received none. By default it is NaN, which squidpy's graph functions reject.
+
+    Raises
+    ------
+    InputError
+        If a cell name is repeated or unknown. `data` is then unchanged.
+    """
+    result = read_export(Path(result_path)) if run_id is None else load_result(Path(result_path), run_id)
+    if warning := result.uns["match"].get("warning"):
+        warnings.warn(warning, stacklevel=2)
+    copy_fields(result, data, missing_label)
+
+
+def _check_objects(objects: dict[Side, anndata.AnnData]) -> None:
+    for side, data in objects.items():
+        if not isinstance(data, anndata.AnnData):
+            raise InputError(f"{side} must be an AnnData object, got {type(data).__name__}")
+        check_cell_names(data, side)
+    if objects["protein"] is objects["rna"]:
+        raise InputError("protein and rna must be different objects, because each gets its own result; pass a copy")
+
+
+def _list_names(names: str | Iterable[str]) -> tuple[str, ...]:
+    return (names,) if isinstance(names, str) else tuple(dict.fromkeys(map(str, names)))
+
+
+def _list_links(links: Links) -> list[tuple[str, str]]:
+    if isinstance(links, str | os.PathLike):
+        return read_links(Path(links))
+    if isinstance(links, pd.DataFrame):
+        table = links.rename(columns=lambda name: str(name).lower())
+        if not {"protein", "gene"}.issubset(table.columns):
+            raise InputError(f"links must have the columns protein and gene, got {list(links.columns)}")
+        links = zip(table["protein"], table["gene"], strict=True)
+    pairs = []
+    for row in links:
+        if isinstance(row, str) or len(row) != 2 or not all(isinstance(name, str) and name for name in row):
+            raise InputError(f"each of links must be a marker's and a gene's name, got {row!r}")
+        pairs += [(row[0], gene) for gene in split_genes(row[1])]
+    return pairs
+
+
+def _create_options(
+    side: Side, metacell_count: int, scale: ValueScale | None, source: dict[str, Any]
+) -> PrepareOptions:
+    fields = {"side": side, "metacell_count": int(metacell_count), "value_scale": scale, "source": source}
+    try:
+        return msgspec.convert(fields, PrepareOptions)
+    except msgspec.ValidationError as error:
+        raise InputError(f"invalid option for the {side} data: {str(error).replace('$.', '')}") from error

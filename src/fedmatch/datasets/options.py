@@ -8,13 +8,14 @@ from fedmatch.errors import InputError
 from fedmatch.protocol.spec import Side
 
 MIN_METACELL_COUNT = 20
+DEFAULT_METACELL_COUNT = 60_000
 MAX_METACELL_COUNT = 1_000_000
 """The limit of the assignment solver. A summary of that many meta-cells also fits into one message."""
 
 
 class PrepareOptions(msgspec.Struct, frozen=True):
     side: Side
-    metacell_count: int = 60_000
+    metacell_count: int = DEFAULT_METACELL_COUNT
     """Upper limit of the shared meta-cells; the floors on cells and donors can lower the actual count."""
     min_metacell_size: int = 10
     min_metacell_donors: int = 1

@@ -10,6 +10,8 @@ from fedmatch.protocol.spec import PARTNER_SIDES, SIDES, Parameters, RoundReport
 
 ObserveMessage = Callable[[Side, int, int, Message], None]
 """Receives the sender's side, the round index, the step index and the message."""
+ObserveAssignment = Callable[[Side, int, Arrays], None]
+"""Receives the recipient's side, the round index and that side's part of the assignment."""
 
 
 class FinishedRun(NamedTuple):
@@ -27,6 +29,7 @@ def run_round(
     parameters: Parameters,
     reports: Sequence[RoundReport],
     observe_message: ObserveMessage | None = None,
+    observe_assignment: ObserveAssignment | None = None,
 ) -> tuple[dict[Side, Arrays], RoundReport]:
     """Run round `len(reports)` on arrays in their wire encoding. Return the next states and the report."""
     rounds = {side: models[side].run_round(len(reports), states[side]) for side in SIDES}
@@ -41,18 +44,25 @@ def run_round(
             break
         messages = {side: rounds[side].send(sent[PARTNER_SIDES[side]]) for side in SIDES}
         step_index += 1
-    *halves, report = solve_round(parameters, reports, sent["protein"], sent["rna"])
-    next_states = (finish_round(rounds[side], _transmit(half)) for side, half in zip(SIDES, halves, strict=True))
+    *assignments, report = solve_round(parameters, reports, sent["protein"], sent["rna"])
+    next_states = []
+    for side, assignment in zip(SIDES, assignments, strict=True):
+        if observe_assignment:
+            observe_assignment(side, len(reports), assignment)
+        next_states.append(finish_round(rounds[side], _transmit(assignment)))
     return dict(zip(SIDES, map(_transmit, next_states), strict=True)), report
 
 
 def run_rounds(
-    models: Mapping[Side, SiteModel], parameters: Parameters, observe_message: ObserveMessage | None = None
+    models: Mapping[Side, SiteModel],
+    parameters: Parameters,
+    observe_message: ObserveMessage | None = None,
+    observe_assignment: ObserveAssignment | None = None,
 ) -> FinishedRun:
     """Run every round up to the final one, whose report says whether the run has failed."""
     states: dict[Side, Arrays] = {side: {} for side in SIDES}
     reports: list[RoundReport] = []
     while not (reports and reports[-1].is_final):
-        states, report = run_round(models, states, parameters, reports, observe_message)
+        states, report = run_round(models, states, parameters, reports, observe_message, observe_assignment)
         reports.append(report)
     return FinishedRun(states, reports)

@@ -38,6 +38,11 @@ _SIDE_KEYS = {
 _UNPROCESSED_KEY = re.compile(r"(protein|prot|adt)(_expression|_counts)?", re.IGNORECASE)
 
 
+def is_input_key(key: str) -> bool:
+    """Whether the reader may use the element `key` of obsm or uns without being told to."""
+    return key in _COORDINATE_KEYS or _SIDE_KEYS["protein"].match(key) is not None
+
+
 def _is_group(element: Any) -> bool:
     return not hasattr(element, "shape")
 

@@ -1,0 +1,56 @@
+"""Writes an AnnData object for `AnnDataFile`, so that it is read by exactly the rules of its h5ad file."""
+
+from pathlib import Path
+
+import anndata
+import h5py
+import numpy as np
+import pandas as pd
+from anndata.io import write_elem
+
+from fedmatch.datasets.sources.anndata_files import is_input_key
+from fedmatch.datasets.sources.cell_file import number_duplicates
+
+
+def _convert_frame(frame: pd.DataFrame) -> pd.DataFrame:
+    """Return `frame` with names that h5ad allows, and with anything but numbers as categorical text.
+
+    `AnnData.write_h5ad` would convert columns of the caller's object, and fail on dates or on mixed types.
+    """
+
+    def convert_column(values: pd.Series) -> pd.Categorical | np.ndarray:
+        if isinstance(values.dtype, np.dtype) and values.dtype.kind in "biuf":
+            return values.to_numpy()
+        if not isinstance(values.dtype, pd.CategoricalDtype):
+            values = values.astype(object).map(str, na_action="ignore")
+        column = pd.Categorical(values)
+        if column.categories.dtype.kind in "biuf":
+            return column
+        return column.rename_categories(pd.Index(map(str, column.categories), dtype=object))
+
+    names = number_duplicates(["index" if name in ("_index", "") else str(name).replace("/", "_") for name in frame])
+    columns = {name: convert_column(frame.iloc[:, index]) for index, name in enumerate(names)}
+    return pd.DataFrame(columns, pd.Index(frame.index.astype(str), dtype=object).rename(None))
+
+
+def write_input(data: anndata.AnnData, path: Path, layer: str | None) -> None:
+    """Write what the reader may use of `data`, which stays unchanged. A known `layer` is the only one written."""
+    matrices = {name: data.layers[name] for name in data.layers if name is not None}
+    with h5py.File(path, "w") as file:
+        write_elem(file, "obs", _convert_frame(data.obs))
+        write_elem(file, "var", _convert_frame(data.var))
+        if layer in matrices:
+            matrices = {layer: matrices[layer]}
+        elif data.X is not None:
+            write_elem(file, "X", data.X)
+        if "X" not in file or layer not in (None, "X", "raw"):  # The error about a missing matrix lists the layers.
+            write_elem(file, "layers", matrices)
+        if data.raw is not None and layer in (None, "raw"):
+            write_elem(file, "raw", {"X": data.raw.X, "var": _convert_frame(data.raw.var)})
+        tables = {
+            key: _convert_frame(value) if isinstance(value, pd.DataFrame) else value
+            for key, value in data.obsm.items()
+            if is_input_key(key) or layer in (key, f"obsm/{key}")
+        }
+        write_elem(file, "obsm", tables)
+        write_elem(file, "uns", {key: value for key, value in data.uns.items() if is_input_key(key) and "name" in key})

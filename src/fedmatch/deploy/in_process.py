@@ -1,0 +1,154 @@
+"""One run from files to AnnData objects in the calling process, with the result that a cluster would give."""
+
+import time
+from collections import defaultdict
+from collections.abc import Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import NamedTuple
+
+import anndata
+import msgspec
+
+from fedmatch.arrays import Arrays, encode_arrays
+from fedmatch.datasets.options import PrepareOptions
+from fedmatch.datasets.prepared import PreparedDataset
+from fedmatch.deploy.inputs import check_names, register_inputs
+from fedmatch.deploy.nodes import RESEARCHER_NAME
+from fedmatch.errors import RunError
+from fedmatch.links.resolve import resolve_links
+from fedmatch.method.in_process import run_rounds
+from fedmatch.method.site.dataset import Selection
+from fedmatch.method.site.model import SiteModel
+from fedmatch.protocol.records import Commit, Outcome, OutcomeStage, RunRecord, RunRequest, Signed, propose_outcome
+from fedmatch.protocol.releases import ReleaseKind, create_release_request
+from fedmatch.protocol.spec import PARTNER_SIDES, SIDES, CellFilter, Parameters, Side, Spec
+from fedmatch.protocol.versions import compute_digest, compute_version
+from fedmatch.releases.filters import select_cells
+from fedmatch.releases.kinds import KINDS
+from fedmatch.report.summary import RunSummary, summarize_run
+from fedmatch.results.export import build_anndata
+from fedmatch.results.fields import ResultFields
+from fedmatch.results.stored import StoredResult
+from fedmatch.site.storage.datasets import open_dataset
+from fedmatch.site.storage.layout import SiteLayout
+from fedmatch.site.storage.releases import read_releases, write_release
+from fedmatch.site.storage.sender import DatasetSender
+from fedmatch.system import count_cores
+from fedmatch.transport.config import NodeConfig
+
+
+class MatchSummary(RunSummary, frozen=True):
+    """The numbers of the run report, and how the inputs were read."""
+
+    unlinked_markers: tuple[str, ...]
+    value_scales: dict[Side, str]
+
+    def __repr__(self) -> str:
+        """Return a few lines, because a notebook displays them after the call."""
+        lines = [
+            f"Matched {self.round_reports[-1].pair_count:,} meta-cell pairs; version {self.version}",
+            f"Values read as: {', '.join(f'{scale} ({side})' for side, scale in self.value_scales.items())}",
+            f"Links used: {len(self.links)}; markers left unlinked: {', '.join(self.unlinked_markers) or 'none'}",
+        ]
+        return "\n".join([*lines, f"Warning: {self.warning}"] if self.warning else lines)
+
+
+class MatchOutput(NamedTuple):
+    summary: MatchSummary
+    results: dict[Side, anndata.AnnData]
+
+
+def _compute_run(spec: Spec, models: Mapping[Side, SiteModel]) -> tuple[RunRecord, dict[Side, Arrays]]:
+    """Return the settled record and the arrays of each side's result, or raise `RunError` if the run fails."""
+    request = RunRequest("in process", RESEARCHER_NAME, *SIDES, spec)
+    record = RunRecord(Signed(msgspec.msgpack.encode(request), certificate=b"", signature=b""), time.time())
+    transcripts = defaultdict[int, dict[Side, list[str]]](lambda: {side: [] for side in SIDES})
+
+    def append_digest(side: Side, round_index: int, arrays: Arrays) -> None:
+        transcripts[round_index][side].append(compute_digest(encode_arrays(arrays)))
+
+    states, reports = run_rounds(
+        models,
+        spec.parameters,
+        lambda side, index, _, message: append_digest(side, index, message.arrays),
+        append_digest,
+    )
+    for index, report in enumerate(reports):
+        version = compute_version(index, record.get_parent_version(index), transcripts[index], report)
+        record = msgspec.structs.replace(record, commits=(*record.commits, Commit(version, report)))
+    state, reason = propose_outcome(record)
+    if state != "succeeded":
+        raise RunError(f"the run is {state}: {reason}")
+    arrays = {side: models[side].compute_result(states[side]) for side in SIDES}
+    outcome = Outcome(state, reason, time.time() - record.submitted_at)
+    return msgspec.structs.replace(record, outcome=outcome, outcome_stage=OutcomeStage.SETTLED), arrays
+
+
+def _resolve_filter(layout: SiteLayout, dataset: PreparedDataset, cell_filter: CellFilter | None) -> Selection | None:
+    if cell_filter is None:
+        return None
+    column = DatasetSender(layout, dataset).label_column(cell_filter.column)
+    return Selection(*select_cells(cell_filter, column, dataset.metacell_count))
+
+
+def _export_results(
+    layouts: Mapping[Side, SiteLayout],
+    results: Mapping[Side, StoredResult],
+    releases: Sequence[tuple[Side, ReleaseKind, tuple[str, ...]]],
+) -> dict[Side, anndata.AnnData]:
+    """Deliver `releases`, each given by its sender, kind and names, and return each side's export."""
+    record = results["protein"].record
+    run_id, version = record.run_id, record.commits[-1].version
+    for side, kind, names in releases:
+        request, dataset = create_release_request(run_id, version, side, kind, names), results[side].dataset
+        sender, pair_metacells = DatasetSender(layouts[side], dataset), results[side].get_pair_metacells()
+        content = KINDS[kind].compute_release(request, sender, dataset, pair_metacells)
+        write_release(layouts[PARTNER_SIDES[side]], request, content)
+    return {
+        side: build_anndata(ResultFields(results[side], read_releases(layouts[side], run_id, version), None))
+        for side in SIDES
+    }
+
+
+def match_in_process(
+    paths: Mapping[Side, Path],
+    options: Mapping[Side, PrepareOptions],
+    scratch_directory: Path,
+    *,
+    links: list[tuple[str, str]] | None,
+    label_columns: tuple[str, ...],
+    imputed_genes: tuple[str, ...],
+    parameters: Parameters,
+    filters: Mapping[Side, CellFilter | None],
+) -> MatchOutput:
+    """Prepare both files in `scratch_directory`, match them and apply the releases. The output refers to no file."""
+    options, label_senders = check_names(paths, options, links, label_columns, imputed_genes, filters)
+    layouts = {side: SiteLayout(scratch_directory / side, NodeConfig(mirror_directory="mirror")) for side in SIDES}
+    registrations = register_inputs(layouts, paths, options, lambda stage, fraction: None)
+    datasets = {side: open_dataset(layouts[side], registrations[side].info.digest) for side in SIDES}
+    protein, rna = (registrations[side].info for side in SIDES)
+    resolved = resolve_links(protein.linkable_features, rna.linkable_features, links, protein.marker_genes)
+    spec = Spec(
+        protein.digest,
+        rna.digest,
+        resolved.links,
+        parameters,
+        protein_where=filters["protein"],
+        rna_where=filters["rna"],
+    )
+    selections = {side: _resolve_filter(layouts[side], datasets[side], filters[side]) for side in SIDES}
+    with ThreadPoolExecutor(count_cores()) as executor:
+        models = {side: SiteModel(datasets[side], side, spec, executor, selections[side]) for side in SIDES}
+        record, arrays = _compute_run(spec, models)
+    releases: list[tuple[Side, ReleaseKind, tuple[str, ...]]]
+    releases = [(side, "labels", (column,)) for side, column in label_senders]
+    if imputed_genes:
+        releases.append(("rna", "genes", imputed_genes))
+    summary = MatchSummary(
+        **msgspec.structs.asdict(summarize_run(record)),
+        unlinked_markers=resolved.unlinked_markers,
+        value_scales={side: datasets[side].value_scale for side in SIDES},
+    )
+    results = {side: StoredResult(record, datasets[side], arrays[side]) for side in SIDES}
+    return MatchOutput(summary, _export_results(layouts, results, releases))

@@ -1,0 +1,99 @@
+"""Checks and prepares the two files of a custodian who holds both datasets."""
+
+import threading
+from collections.abc import Mapping
+from concurrent.futures import CancelledError, ThreadPoolExecutor
+from pathlib import Path
+
+import msgspec
+
+from fedmatch.errors import InputError
+from fedmatch.links.resolve import resolve_links
+from fedmatch.protocol.spec import MIN_LINK_COUNT, SIDES, CellFilter, Side
+from fedmatch.site.storage.catalog import PrepareOptions, Registration, ReportProgress, register_dataset
+from fedmatch.site.storage.layout import SiteLayout
+from fedmatch.system import count_cores
+
+
+def check_names(
+    paths: Mapping[Side, Path],
+    options: Mapping[Side, PrepareOptions],
+    requested: list[tuple[str, str]] | None,
+    label_columns: tuple[str, ...],
+    imputed_genes: tuple[str, ...],
+    filters: Mapping[Side, CellFilter | None],
+) -> tuple[dict[Side, PrepareOptions], list[tuple[Side, str]]]:
+    """Check all names before the long preparation.
+
+    Returns `options` with the linked genes kept linkable, and each label column with its side.
+    """
+    from fedmatch.datasets.inspection import read_source_names
+    from fedmatch.releases.genes import find_gene_indices
+
+    names = {side: read_source_names(paths[side], options[side], label_columns) for side in SIDES}
+    markers, genes = names["protein"].features, names["rna"].features
+    find_gene_indices(genes, imputed_genes)
+    for side, cell_filter in filters.items():
+        if cell_filter is not None and cell_filter.column not in names[side].columns:
+            columns = ", ".join(names[side].columns) or "none"
+            raise InputError(f"the {side} file has no annotation column {cell_filter.column!r}; it has: {columns}")
+    label_senders = [
+        (side, column) for column in label_columns for side in SIDES if column in names[side].shared_labels
+    ]
+    for label_column in set(label_columns) - {column for _, column in label_senders}:
+        if any(label_column in names[side].columns for side in SIDES):
+            raise InputError(f"no value of column {label_column!r} is shared by enough cells to be transferred")
+        columns = "; ".join(f"the {side} file has {list(names[side].columns)}" for side in SIDES)
+        raise InputError(f"neither file has the annotation column {label_column!r}: {columns}")
+    resolved = resolve_links(markers, genes, requested, options["protein"].source.get_marker_genes())
+    if len(resolved.links) < MIN_LINK_COUNT:
+        raise InputError(
+            f"too few links: {len(resolved.links)} markers are linked to a gene, but at least {MIN_LINK_COUNT} are "
+            f"required; list more with --links. Unlinked markers: {', '.join(resolved.unlinked_markers) or 'none'}"
+        )
+    linked_genes = tuple(sorted({gene for link in resolved.links for gene in link.genes}))
+    return {**options, "rna": msgspec.structs.replace(options["rna"], extra_genes=linked_genes)}, label_senders
+
+
+def _register_input(
+    layout: SiteLayout, path: Path, options: PrepareOptions, report_progress: ReportProgress
+) -> Registration:
+    side = options.side
+    try:
+        return register_dataset(
+            layout,
+            "input",
+            str(path.absolute()),
+            options,
+            thread_count=count_cores(),
+            report_progress=lambda stage, fraction: report_progress(f"{side}: {stage}", fraction),
+        )
+    except InputError as error:
+        raise InputError(f"{side} input: {error}") from error
+
+
+def register_inputs(
+    layouts: Mapping[Side, SiteLayout],
+    paths: Mapping[Side, Path],
+    options: Mapping[Side, PrepareOptions],
+    report_progress: ReportProgress,
+) -> dict[Side, Registration]:
+    """Prepare both files at once, so that each uses the cores during the other's serial steps."""
+    is_cancelled = threading.Event()
+
+    def report_unless_cancelled(stage: str, fraction: float) -> None:
+        if is_cancelled.is_set():
+            raise CancelledError
+        report_progress(stage, fraction)
+
+    with ThreadPoolExecutor(len(SIDES)) as executor:
+        try:
+            futures = {
+                side: executor.submit(
+                    _register_input, layouts[side], paths[side], options[side], report_unless_cancelled
+                )
+                for side in SIDES
+            }
+            return {side: future.result() for side, future in futures.items()}
+        finally:
+            is_cancelled.set()

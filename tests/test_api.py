@@ -1,0 +1,138 @@
+"""`fedmatch.match` on AnnData objects."""
+
+import random
+import tempfile
+
+import anndata
+import numpy as np
+import pandas as pd
+import pytest
+from scipy.sparse import csc_matrix
+
+import fedmatch
+from fedmatch.errors import InputError, RunError
+from tests.system.commands import run_command, run_json_command
+
+SIDES = ("protein", "rna")
+
+
+@pytest.fixture(scope="module")
+def directory(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("api") / "data"
+    run_command("simulate", "--cells", 3000, "--seed", 1, "--output", directory)
+    for side in SIDES:
+        data = anndata.read_h5ad(directory / f"{side}.h5ad")
+        data.obs[f"{side}_type"] = pd.read_csv(directory / f"{side}_labels.csv", index_col=0)["label"]
+        data.write_h5ad(directory / f"{side}.h5ad")
+    return directory
+
+
+@pytest.fixture
+def objects(directory):
+    return [anndata.read_h5ad(directory / f"{side}.h5ad") for side in SIDES]
+
+
+@pytest.fixture(scope="module")
+def default_version(directory):
+    return fedmatch.match(*(anndata.read_h5ad(directory / f"{side}.h5ad") for side in SIDES)).version
+
+
+def test_every_field_equals_the_commands(directory, objects, tmp_path):
+    protein, rna = objects
+    where = "protein_type=" + ",".join(protein.obs["protein_type"].value_counts().index[:4])
+    genes = ["CD4", rna.var_names[np.asarray(rna.X.sum(axis=0)).argmax()]]
+    status = run_json_command(
+        *("match", "--protein", directory / "protein.h5ad", "--rna", directory / "rna.h5ad", "--output", tmp_path),
+        *("--links", directory / "links.csv", "--seed", 3, "--sample-size", 200, "--protein-where", where),
+        *("--transfer-label", "rna_type", "--transfer-label", "protein_type", "--impute-genes", ",".join(genes)),
+    )
+    summary = fedmatch.match(
+        protein,
+        rna,
+        links=pd.read_csv(directory / "links.csv"),
+        seed=3,
+        sample_size=200,
+        protein_where=where,
+        transfer_labels=["rna_type", "protein_type"],
+        impute_genes=genes,
+    )
+    assert (summary.state, summary.version, summary.warning) == ("succeeded", status["version"], None)
+    for side, data in zip(SIDES, objects, strict=True):
+        expected = anndata.read_h5ad(tmp_path / f"{side}.h5ad")
+        assert "match_label" in expected.obs
+        for name in expected.obs:
+            assert data.obs[name].astype(str).tolist() == expected.obs[name].astype(str).tolist()
+        for key in expected.obsm:
+            np.testing.assert_array_equal(data.obsm[key], expected.obsm[key])
+        assert data.uns["match"]["spec"] == expected.uns["match"]["spec"]
+        data.write_h5ad(tmp_path / "annotated.h5ad")
+    assert list(protein.obsm["match_imputed"]) == genes
+    assert protein.obs["match_label"].isna().any()
+
+    fedmatch.annotate(protein, tmp_path / "protein.h5ad", missing_label="unassigned")
+    for name in ("match_label", "match_label_rna_type"):
+        assert (protein.obs[name] == "unassigned").equals(protein.obs["match_label_score"].isna())
+        assert protein.obs[name].value_counts().min() > 0
+
+
+def test_layers_views_and_unusual_columns_give_the_same_matching(objects, default_version):
+    protein, rna = objects
+    rna.layers["counts"], rna.X = csc_matrix(rna.X), None
+    columns = {"date": pd.Timestamp(0), "mixed": [1, "a", None] * 1000, "CD4/CD8": 0.5, "text": "a", "empty": None}
+    protein.obs = protein.obs.assign(**columns, nullable=pd.array([1, None] * 1500, "Int64"))
+    protein.uns["model"] = object()
+    view = protein[:]
+    assert fedmatch.match(view, rna, rna_layer="counts").version == default_version
+    pd.testing.assert_frame_equal(view.obs[protein.obs.columns], protein.obs)
+
+
+def test_proteins_in_obsm_keep_a_marker_whose_name_has_a_slash(objects):
+    protein, rna = objects
+    table = protein.to_df().set_axis(rna.obs_names)
+    table["TCR a/b"] = table.iloc[::-1, 0].to_numpy()
+    combined = anndata.AnnData(rna.X, var=rna.var.assign(_index="x"), obs=rna.obs, obsm={"protein": table})
+    summary = fedmatch.match(combined, rna)
+    assert "TCR a_b" in {*summary.unlinked_markers, *(link.protein for link in summary.links)}
+
+
+def test_backed_objects_give_the_same_matching(directory, default_version):
+    objects = [anndata.read_h5ad(directory / f"{side}.h5ad", backed="r") for side in SIDES]
+    assert fedmatch.match(*objects).version == default_version
+    for data in objects:
+        assert "match_pair" in data.obs
+        data.file.close()
+
+
+def test_inconclusive_run_raises_unless_it_is_accepted(directory, objects):
+    table = pd.read_csv(directory / "links.csv")
+    links = list(zip(table["protein"], random.Random(1).sample(list(table["gene"]), len(table)), strict=True))
+    with pytest.raises(RunError, match=r"inconclusive.*accept_inconclusive=True"):
+        fedmatch.match(*objects, links=links)
+    assert not any("match" in data.uns or "match_pair" in data.obs for data in objects)
+    with pytest.warns(UserWarning, match="inconclusive"):
+        summary = fedmatch.match(*objects, links=links, accept_inconclusive=True)
+    assert summary.warning in repr(summary)
+    assert [data.uns["match"]["warning"] for data in objects] == [summary.warning] * 2
+
+
+@pytest.mark.parametrize(
+    ("options", "expected_text"),
+    [
+        ({"rna": "rna.h5ad"}, "rna must be an AnnData object, got str"),
+        ({"links": pd.DataFrame({"marker": ["CD4"]})}, "columns protein and gene"),
+        ({"links": [("CD4", None)]}, "a marker's and a gene's name"),
+        ({"links": [("CD4", "CD4")]}, "too few links.* more with links"),
+        ({"transfer_labels": "missing"}, "annotation column 'missing'"),
+        ({"impute_genes": "missing"}, "no gene named 'missing'"),
+        ({"rna_where": "rna_type=missing"}, "no value 'missing'"),
+        ({"rna_layer": "missing"}, "cannot read the rna AnnData: it has no layer 'missing'"),
+        ({"protein_scale": "linear"}, "protein data.*'linear'"),
+        ({"seed": -1}, "seed"),
+    ],
+)
+def test_invalid_argument_is_named_and_leaves_nothing(objects, options, expected_text, tmp_path, monkeypatch):
+    monkeypatch.setattr(tempfile, "tempdir", str(tmp_path))
+    with pytest.raises(InputError, match=expected_text):
+        fedmatch.match(**dict(zip(SIDES, objects, strict=True)) | options)
+    assert not any("match" in data.uns for data in objects)
+    assert list(tmp_path.iterdir()) == []
