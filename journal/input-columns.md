@@ -44,7 +44,7 @@ public tables. These are not independent tests, because I knew the rules.
 
 Releases of old runs reread the source and compare a hash of its feature names, cell names and values. The stored feature
 names do not identify columns alone: `CD3` came from `CD3_intensity_median` where the new rules take `CD3`, and an RNA dataset
-stores only its linkable genes. `version_1.py` therefore freezes the old header grammar, and the stored cell names are reused.
+stores only its linkable genes. `version_1.py` therefore freezes the old header grammar and marker names, and the stored cell names are reused.
 
 I compared it with the first release on every test file and public file that the release could read. On the protein side,
 281 of 285 gave the same features, after a fix for Parquet indices. The others are damaged or byte-swapped FCS files, which
@@ -105,12 +105,49 @@ causes. An annotation word beat the file's convention (`Cell: HBV core: Mean`), 
 markers' template now decides. FCS files counted as pure matrices, so over 100 of the other names became markers; they now count as
 tables. In tables 27 did, mostly for a digit in the name; beside skewed markers such a column must now be skewed too. Two remain
 in both (`Iso`, `FMO`), and 86 stop with a panel file. The probe drew these columns uniformly, so a skewed score with a
-protein-like name directly beside the markers still becomes one. In a plain table, a marker after the last known one still becomes an
-annotation if its name has an annotation word (`Surface IgM`).
+protein-like name directly beside the markers still became one. In a plain table, a marker after the last known one still became an
+annotation if its name had an annotation word (`Surface IgM`). Both are treated under the second check.
 
 My first rule for unlisted detectors, any name with a pulse suffix in a file with scatter, dropped `CENP-A` and a marker with an
 unlisted dye. A second probe found that, two wrong links (`CD19 CAR FMC63`, `CD1d-PBS57`), and `Age` and `Tissue` as genes. It also
-found two faults that remain: mouse `CD16.2` is taken for a second CD16, and `inspect` accepts a table of transcripts as cells.
+found that mouse `CD16.2` was taken for a second CD16 (see below), and that `inspect` accepts a table of transcripts as cells,
+which remains.
+
+## The second blind check
+
+Another model, which had seen only `inspect --help` and the titles of the fifty reported inputs, wrote 41 files of 400 cells: 16 from
+imaging, 8 from cytometry, 8 of sequenced antibodies, 1 IMC AnnData and 8 of RNA. It compared features, values, coordinates,
+annotations and links before reading any rule. Names in the inForm, Orion and TotalSeq files follow public repositories; the other
+headers are from memory, and all values are simulated. Several files imitate software that the first check covered too.
+
+| Result | Blind | After the fixes, no longer blind |
+|---|---|---|
+| Right | 30 | 31 |
+| Right, except that isotype controls were unlinked markers | 4 | 3 |
+| Stopped with a panel file | 2 | 3 |
+| Refused with a message: features in rows | 4 | 4 |
+| Misread in silence | 1 | 0 |
+
+35 files were read without a panel file, so that target was met. **The target of no silent misread was missed**, by one file, or by
+five as the writer first scored them: it expected isotype controls to be dropped, whereas they are documented to stay as unlinked
+markers. No link was wrong and no marker lost; 16 markers in 9 files that have a gene were reported as unlinked (`K14`, `Synapto`,
+`05_CD45_Argo555L`). Proliferation dyes, dextramers and CosMx's `Channel-CD45` were accepted in either role.
+
+The misread was `res.0.8` as a gene. The rule that a lower-case word among capitalised symbols is no gene now covers several words.
+The tests got only this case, because the other files repeat tested kinds.
+
+Faults known from the probes:
+
+- **A skewed score beside the markers.** One pattern served as "named like a protein" both between the markers, where position is
+  evidence, and outside, where it is none. Outside, only a numbered symbol or a protein's name now counts, unless it belongs to a series
+  (`MP1`, `MP2`) or is ten times dimmer than the dimmest marker. `EMT`, `G2M` and `Th17` stop, and so do `AMACR` and the dextramers of
+  one blind file. Stopping for every name outside the range would also refuse `ITLN1` as the last marker, one of the reported inputs.
+  A single bright score with a numbered symbol (`GEP18`) therefore still becomes a marker.
+- **`Surface IgM` as the last marker** now stops. I first stopped for every name with an unknown word beside the markers; that
+  broke 10 tests and a blind file (`nc_ratio`, `Area µm²`, `Dye 2 Positive`). The rest of the name must be a marker or a symbol,
+  unless the column has the markers' affix or statistic.
+- **`CD16.2`** has its own row. Its human genes are those of CD16, because Seurat's `CD16-2`, a second clone, has the same normalised
+  spelling. A number that completes a known name is no longer removed as the panel's shared suffix.
 
 ## Spillover
 

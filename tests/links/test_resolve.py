@@ -134,3 +134,9 @@ def test_built_in_table_links_the_markers_that_public_links_files_do(shared_data
 
 def test_reagent_named_after_a_ligand_is_not_linked_to_it():
     assert resolve_links(["CD19 CAR FMC63", "CD1d-PBS57"], ["CD19", "CD1D"], None).links == ()
+
+
+@pytest.mark.parametrize("others", [[], ["CD4.1", "CD19.1", "CD14.1"]])
+def test_number_that_denotes_another_protein_is_no_clone(others):
+    links = resolve_links(["CD16", "CD16.2", *others], ["Fcgr3", "Fcgr4"], None).links
+    assert links == (Link("CD16", ("Fcgr3",)), Link("CD16.2", ("Fcgr4",)))

@@ -162,7 +162,10 @@ def _identify_channel(name: str, words: list[_Word], affixes: Sequence[_Affix]) 
         core = _join(words[start:stop])
         if (start and words[start - 1].text in ("P", "PRO")) or (suffix and _is_relative(core, words[stop])):
             continue
-        # Beside CD4_z and CD8_z, CD3_z is CD3 and not CD3 zeta. Beside CD4-1 and CD8-1, PD-1 keeps its number.
+        # Beside CD4-1 and CD8-1, PD-1 and CD16.2 keep their numbers.
+        if suffix == ("#",) and _join(words[start:]) in load_markers():
+            continue
+        # Beside CD4_z and CD8_z, CD3_z is CD3 and not CD3 zeta.
         if core in load_markers() or get_marker(name) is None:
             return Channel(load_markers().get(core) or find_marker(name), core, " ".join([*prefix, "*", *suffix]))
     return Channel(find_marker(name), _join(words), "")

@@ -61,7 +61,7 @@ _NUMBERED_DYES = (
     r"v(?=[4-8]\d\d)|r(?=[67]\d\d)|b(?=[5-7]\d\d)|yg|uv"
 )
 _DYE = (
-    rf"(?:{_NUMBERED_DYES})[\W_]?\d{{3}}|fitc|tritc|pe|apc|percp|ecd|pc[57](?:\.5)?|amcyan|h7|"
+    rf"(?:{_NUMBERED_DYES})[\W_]?\d{{3}}l?|fitc|tritc|pe|apc|percp|ecd|pc[57](?:\.5)?|amcyan|h7|"
     r"cy(?:anine)?[\W_]?[2357](?:[._-]5)?|pac(?:ific)?[\W_]?(?:blue|orange)|texas[\W_]?red|tx[\W_]?red|"
     r"vio[\W_]?(?:blue|green)|krome[\W_]?orange|biotin|fl[\W_]?\d\d?|[vbyr]l\d"
 )

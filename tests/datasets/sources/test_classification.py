@@ -125,7 +125,8 @@ def test_marker_that_is_zero_in_the_first_rows_is_kept(tmp_path):
 
 
 @pytest.mark.parametrize(
-    "name", ["Ki67", "S100", "B220", "pS6", "Rb IgG", "H3K27me3", "ID2", "Caspase 3", "Nephrin", "156Gd_p38"]
+    "name",
+    ["Ki67", "S100", "B220", "pS6", "Rb IgG", "H3K27me3", "ID2", "Caspase 3", "Nephrin", "GM-CSF Ra", "156Gd_p38"],
 )
 @pytest.mark.parametrize("write_file", [write_table, write_h5ad, write_fcs])
 def test_markers_that_resemble_other_columns_are_kept(tmp_path, name, write_file):
@@ -194,8 +195,9 @@ def test_gene_table_loses_only_controls_and_metadata(tmp_path):
         "Y_RNA",
         "HLA-Z",
     ]
+    genes += [f"ZNF{number}" for number in range(100, 150)]
     others = ["fov", "NegPrb3", "SystemControl7", "BLANK_0006", "nCount_RNA", "percent.mt", "S.Score", "UMAP1"]
-    others += ["Age", "SEX", "Time", "Tissue", "__not_aligned", "N_noFeature"]
+    others += ["Age", "SEX", "Time", "Tissue", "__not_aligned", "N_noFeature", "res.0.8", "cnv_burden"]
     with open_source(write_table(tmp_path, draw_columns([*genes, *others], 5, int)), "rna") as source:
         assert list(source.feature_names) == genes
 
@@ -222,9 +224,28 @@ def test_unknown_column_does_not_become_a_marker(tmp_path, write_file, markers, 
     assert [report.role for report in error.value.columns] == ["feature"] * len(markers) + ["unknown"]
 
 
-def test_annotation_word_between_markers_requires_a_panel(tmp_path):
-    with pytest.raises(PanelRequiredError, match="'HBV core'"):
-        open_source(write_table(tmp_path, draw_intensities(["CD3", "CD4", "HBV core", "CD19"])), "protein")
+@pytest.mark.parametrize("name", ["HBV core", "Surface IgM"])
+@pytest.mark.parametrize("position", [0, 2, len(MARKERS)])
+@pytest.mark.parametrize("transform", [np.positive, np.log])
+def test_possible_marker_with_an_annotation_word_requires_a_panel(tmp_path, transform, position, name):
+    values = transform(draw_intensities([*MARKERS[:position], name, *MARKERS[position:]]))
+    with pytest.raises(PanelRequiredError, match=name):
+        open_source(write_table(tmp_path, values), "protein")
+
+
+@pytest.mark.parametrize("template", ["{}_TotalSeqB", "{}_smth", "Mean.{}"])
+def test_annotation_word_in_the_convention_of_the_markers_requires_a_panel(tmp_path, template):
+    with pytest.raises(PanelRequiredError, match="Surface IgM"):
+        open_source(write_table(tmp_path, draw_intensities(map(template.format, [*MARKERS, "Surface IgM"]))), "protein")
+
+
+@pytest.mark.parametrize(
+    ("names", "factor"), [(["EMT"], 1), (["G2M", "Th17", "IFNG_sig"], 1), (["MP1", "MP2"], 1), (["GEP18"], 0.01)]
+)
+def test_skewed_score_beside_the_markers_requires_a_panel(tmp_path, names, factor):
+    with pytest.raises(PanelRequiredError) as error:
+        open_source(write_table(tmp_path, draw_intensities(MARKERS), factor * draw_intensities(names)), "protein")
+    assert [report.column for report in error.value.columns if report.role == "unknown"] == names
 
 
 @pytest.mark.parametrize(

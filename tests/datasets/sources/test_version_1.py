@@ -49,3 +49,10 @@ def test_missing_feature_is_reported(tmp_path):
     path = write_table(tmp_path, draw_intensities(MARKERS))
     with pytest.raises(InputError, match="no longer has the features"):
         open_source(path, "protein", stored=StoredNames(("CD3", "CD20"), CELL_NAMES))
+
+
+def test_markers_added_to_the_table_later_have_no_effect(tmp_path):
+    """Version 1 preferred columns with a statistic only if it knew three of their markers."""
+    markers = ["F4/80", "Ly6G", "Siglec-F"]
+    values = draw_intensities([*markers, *(f"{marker}_nucleus_mean" for marker in markers)])
+    assert_columns_are_read(write_table(tmp_path, values), "protein", markers, values[markers])

@@ -124,8 +124,10 @@ def _classify_genes(columns: Sequence[Column], is_table: bool) -> list[Assignmen
 
     def is_phrase(name: str) -> bool:
         """Whether `name` is spelled as text, unlike the symbols around it. Short words such as Max are mouse genes."""
-        is_word = (is_cased and name.islower()) or (len(name) > 3 and name.istitle() and is_annotation_name(name))
-        return (name.isalpha() and is_word) or re.search(r"[a-z]{2} [A-Za-z]", name) is not None
+        if is_cased and re.fullmatch(r"[a-z]+([._][a-z\d]+)*", name):
+            return True
+        is_word = len(name) > 3 and name.isalpha() and name.istitle() and is_annotation_name(name)
+        return is_word or re.search(r"[a-z]{2} [A-Za-z]", name) is not None
 
     def assign_role(column: Column) -> Assignment:
         name = column.name

@@ -31,11 +31,19 @@ _MAX_NAME_WORD_COUNT = 4
 _GATE_NAME = re.compile(r"[^\W_]\s?\+|[^\W_]\s?-$|(?<![a-z])(pos|neg|hi|lo|high|low|gated?)(itive|ative)?\W*$", re.I)
 _PULSE_SHAPE = re.compile(r"[-._ ]([HW]|Height|Width)(?=$|\s*::)")
 _PULSE_SUFFIX = re.compile(r"-[AHW](?=$|\s*::)")
-_SYMBOL = re.compile(
-    r"[A-Za-z]*[A-Z][A-Za-z]*[-._ ]?\d.*|[a-z]{1,6}\d[a-z\d]*|p[-._]?[A-Z][A-Za-z]{1,4}|"
-    r"[a-z]?[-._]?(?![A-Za-z]{9})[A-Z]{2}[A-Za-z\d._/-]*( \S{1,3})*|"
+# A numbered symbol (ITLN1, Olig2, CENP-A), a phosphoprotein, a histone mark, a receptor, or a protein's suffix.
+_PROTEIN_NAME = re.compile(
+    r"([A-Z]{2,6}|[A-Z][a-z]{2,4})-?\d+[A-Za-z]?\d*|[A-Z]{3,6}-[A-Z]|"
+    r"p[-._]?[A-Z][A-Za-z\d]{1,4}|H\d[A-Z]\d+[a-z]+\d?|[A-Z][A-Z\d-]+[- ]R[abg]?\d?|"
     r"(?i:.*[a-z]{3}(in|ins|ase|gen|kine|can|globulin|receptor|factor)([-._ ]\w{1,4})?)"
 )
+# Also acronyms and other names with a digit, as scores and covariates have too: AMACR, EMT, G2M.
+_SYMBOL = re.compile(
+    rf"{_PROTEIN_NAME.pattern}|[A-Za-z]*[A-Z][A-Za-z]*[-._ ]?\d.*|[a-z]{{1,6}}\d[a-z\d]*|"
+    r"[a-z]?[-._]?(?![A-Za-z]{9})[A-Z]{2}[A-Za-z\d._/-]*( \S{1,3})*"
+)
+_MAX_DIMMING_FACTOR = 10
+"""How far the maximum of an unknown marker may lie below that of the dimmest known one."""
 _PLACEHOLDER_NAME = re.compile(
     r"(marker|protein|prot|antibody|ab|adt|antigen|target|feature|ch(annel)?)[\W_]?\d+", re.I
 )
@@ -87,6 +95,11 @@ def _remove_number(name: str) -> str:
     return re.sub(r"[\W_]?\d+$", "", name)
 
 
+def _remove_annotation_words(name: str) -> str:
+    words = re.findall(r"[^\s_:.]+", remove_tags(name))
+    return " ".join(word for word in words if word.isdigit() or not is_annotation_name(word))
+
+
 @dataclass
 class _Candidate:
     column: Column
@@ -134,6 +147,7 @@ class _Panel:
         self._channels = {item.measurement.channel.lower() for item in candidates}
         self._minimum = min((item.values.minimum for item in reference), default=0)
         self._maximum = max((item.values.maximum for item in reference), default=0)
+        self._lowest_maximum = min((item.values.maximum for item in varying), default=0)
         # A matrix that holds areas or coordinates was converted from a table without selecting its columns.
         self._annotation_positions = [
             position
@@ -171,17 +185,21 @@ class _Panel:
             return "few distinct values"
         return None
 
+    def _shares_convention(self, item: _Candidate) -> bool:
+        is_tagged = self._is_tagged and remove_tags(item.column.label) != item.column.label
+        return is_tagged or item.measurement.qualifiers in self.qualifiers or item.channel.affix in self._affixes
+
     def _describe_convention(self, item: _Candidate) -> str | None:
         """Return the evidence that the file itself presents `item` as a marker, or None."""
-        is_tagged = self._is_tagged and remove_tags(item.column.label) != item.column.label
-        if is_tagged or item.measurement.qualifiers in self.qualifiers or item.channel.affix in self._affixes:
+        if self._shares_convention(item):
             return "named like the known markers"
         if _PLACEHOLDER_NAME.fullmatch(item.column.label):
             return "named as a marker"
         if item.column.feature_type:
             return f"feature type {item.column.feature_type}"
         is_stained = self._has_stains and item.column.has_stain
-        if is_stained or has_reporter(item.column.detector) or has_reporter(item.column.label):
+        has_pulse = self._has_pulses and _PULSE_SUFFIX.search(item.column.label)
+        if is_stained or has_pulse or has_reporter(item.column.detector) or has_reporter(item.column.label):
             return "labelled channel"
         return "modified protein or isotype control" if names_state(item.column.label) else None
 
@@ -206,13 +224,30 @@ class _Panel:
         has_marker = any(get_marker(word) in self._markers for word in split_words(name))
         return has_marker and re.search(r"(?<![A-Za-z])[a-z]+$|^[a-z]+(?![A-Za-z])", name) is not None
 
-    def _may_name_protein(self, item: _Candidate, name: str) -> bool:
+    def _may_name_protein(self, name: str) -> bool:
         """Whether `name`, although it has a word for annotations, may be a protein's, as "Surface IgM" is."""
-        words = split_words(name)
-        is_derived = any(word in self._channels or get_marker(word) in self._markers for word in words)
-        return (
-            len(words) <= _MAX_NAME_WORD_COUNT and has_unknown_word(name) and not is_derived and item.values.is_skewed
-        )
+        words = split_words(remove_tags(name))
+        parts = [*words, _remove_annotation_words(name).lower()]
+        is_derived = any(part in self._channels or get_marker(part) in self._markers for part in parts)
+        return len(words) <= _MAX_NAME_WORD_COUNT and has_unknown_word(name) and not is_derived
+
+    def _is_adjacent(self, position: int) -> bool:
+        """Whether no annotation lies between the column at `position` and the range of the known markers."""
+        start, stop = min(position, self._positions[-1]), max(position, self._positions[0])
+        return not any(start < other < stop for other in self._annotation_positions)
+
+    def _is_positioned_as_marker(self, position: int, name: str) -> bool:
+        """Whether the column lies between two known markers, or beside them with a symbol in its `name`."""
+        if {position - 1, position + 1} <= set(self._positions):
+            return True
+        rest = _remove_annotation_words(name)
+        has_symbol = bool(get_marker(rest) or _SYMBOL.fullmatch(rest))
+        return has_symbol and self._has_reference and not self._is_qualified and self._is_adjacent(position)
+
+    def _resembles_markers(self, values: _Profile) -> bool:
+        """Whether `values` have the known markers' long upper tail, if those have one, and are not far smaller."""
+        is_bright = values.maximum * _MAX_DIMMING_FACTOR >= self._lowest_maximum
+        return is_bright and (values.is_skewed or not self._is_skewed)
 
     def assign_role(self, position: int, item: _Candidate) -> Assignment:
         label = item.column.label
@@ -236,11 +271,12 @@ class _Panel:
         is_declared = item.column.feature_type or (has_reporter(item.column.detector) and item.column.has_stain)
         is_numbered = name.isdigit() and (is_qualified or not self._is_table or not self._has_reference)
         if is_annotation_name(name.partition(" - ")[0]) and not is_declared and not is_numbered:
-            if self._may_name_protein(item, name):
+            if self._may_name_protein(name) and self._resembles_markers(item.values):
                 if (is_qualified and item.measurement.compartment) or (self._is_tagged and has_reporter(label)):
                     return Assignment("feature", name, "named like the known markers")
-                if {position - 1, position + 1} <= set(self._positions) and not self._describe_codes(item.values):
-                    return Assignment("unknown", name, "named like an annotation, but between known markers")
+                is_possible = self._shares_convention(item) or self._is_positioned_as_marker(position, name)
+                if is_possible and not self._describe_codes(item.values):
+                    return Assignment("unknown", name, "named like an annotation, but otherwise like a marker")
             return Assignment("annotation", label, "named like an annotation")
         is_placeholder = _PLACEHOLDER_NAME.fullmatch(label)
         if self._is_gate(item) and not is_placeholder and (self._is_table or _GATE_NAME.search(label)):
@@ -271,12 +307,9 @@ class _Panel:
             return Assignment("unknown", name, "unknown name, and too few known markers to compare it with")
         if values.minimum < 0 <= self._minimum:
             return Assignment("unknown", name, "negative values, unlike the known markers")
-        start, stop = min(position, self._positions[-1]), max(position, self._positions[0])
-        is_adjacent = not any(start < other < stop for other in self._annotation_positions)
-        # Covariates and scores have such names too, but seldom the long upper tail of linear intensities.
-        if is_symbol and (
-            is_between or (is_adjacent and (values.is_skewed or (len(name) > 3 and not self._is_skewed)))
-        ):
+        # Scores are appended to the markers, so outside their range an acronym or a numbered series is no evidence.
+        is_protein = _PROTEIN_NAME.fullmatch(name) and _remove_number(name) not in self._series
+        if is_symbol if is_between else is_protein and self._is_adjacent(position) and self._resembles_markers(values):
             return Assignment("feature", name, "named like a protein")
         is_count_like = values.is_integral and values.distinct_count <= 50
         if is_between and values.maximum <= 3 * self._maximum and not is_count_like:

@@ -1,16 +1,18 @@
 """The columns from which a dataset of format version 1 was prepared, so that releases of its runs can reread them.
 
 The rules here are frozen. On the protein side, the dataset's feature names select the columns; on the RNA side, it
-stores only the names of the linkable genes.
+stores only the names of the linkable genes. version_1_markers.txt lists the normalised marker names of that version.
 """
 
 import re
 from collections.abc import Sequence
+from functools import cache
+from pathlib import Path
 
 from fedmatch.datasets.sources.cell_file import CellFile, number_duplicates
 from fedmatch.datasets.sources.markers import Assignment
 from fedmatch.errors import InputError
-from fedmatch.links.table import get_marker
+from fedmatch.links.table import normalize_marker_name
 from fedmatch.protocol.spec import Side
 
 _COMPARTMENTS = {
@@ -38,6 +40,15 @@ _ID_COLUMN = re.compile(r"cell ?ids|object(id|number)?|cell( name| barcode)?|bar
 _FEATURE_TYPES = {"rna": ("Gene Expression", "GEX"), "protein": ("Antibody Capture", "ADT", "Protein Expression")}
 
 
+@cache
+def _load_marker_names() -> frozenset[str]:
+    return frozenset(Path(__file__).with_name("version_1_markers.txt").read_text("utf-8").split())
+
+
+def _is_marker(name: str) -> bool:
+    return normalize_marker_name(name) in _load_marker_names()
+
+
 def _parse_header(name: str) -> tuple[str, str | None, str | None]:
     marker, words = _CYCLE.sub("", _UNIT.sub("", name)), []
     while match := _TRAILING_QUALIFIER.fullmatch(marker) or _LEADING_QUALIFIER.fullmatch(marker):
@@ -52,7 +63,7 @@ def _is_annotation(name: str) -> bool:
     words = re.findall(r"[^\W_]+", re.sub(r"(?<=[a-z]{2})(?=[A-Z])", " ", name).lower())
     is_axis = not words or (not {"x", "y", "z"}.isdisjoint(words) and not any(map(str.isdigit, name)))
     has_word = any(map(_ANNOTATION_WORD.fullmatch, words)) or _ID_COLUMN.fullmatch(" ".join(words)) is not None
-    return (is_axis or has_word) and get_marker(name) is None
+    return (is_axis or has_word) and not _is_marker(name)
 
 
 def _name_table_columns(file: CellFile, side: Side) -> dict[int, str]:
@@ -60,7 +71,7 @@ def _name_table_columns(file: CellFile, side: Side) -> dict[int, str]:
     options = file.context.options
     compartments: list[str | None] = [options.compartment] if options.compartment else [None, *_COMPARTMENTS.values()]
     parsed = {index: _parse_header(column.label) for index, column in enumerate(file.columns)}
-    has_statistics = len({marker for marker, _, statistic in parsed.values() if statistic and get_marker(marker)}) > 2
+    has_statistics = len({marker for marker, _, statistic in parsed.values() if statistic and _is_marker(marker)}) > 2
     ranks = {
         index: (has_statistics and not statistic, compartments.index(compartment), _STATISTICS.index(statistic))
         for index, (marker, compartment, statistic) in parsed.items()
