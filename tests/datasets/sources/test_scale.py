@@ -5,6 +5,7 @@ from scipy.sparse import csr_matrix
 
 from fedmatch.datasets.sources.formats import open_source
 from fedmatch.datasets.sources.scale import infer_value_scale
+from tests.datasets.sources.writing import MARKERS, draw_columns, draw_intensities, write_table
 
 GENERATOR = np.random.default_rng(0)
 COUNTS = GENERATOR.poisson(GENERATOR.lognormal(-1.5, 1.5, 200), (400, 200)).astype(np.float64)
@@ -43,3 +44,15 @@ def test_value_scale_is_inferred(tmp_path, case):
     anndata.AnnData(matrix).write_h5ad(tmp_path / "data.h5ad")
     with open_source(tmp_path / "data.h5ad", "protein" if matrix.shape[1] == 20 else "rna") as source:
         assert infer_value_scale(source) == expected_scale
+
+
+def test_arcsinh_values_are_recognised_under_a_header_of_raw_means(tmp_path):
+    values = np.arcsinh(draw_intensities(f"{marker}: Cell: Mean" for marker in MARKERS))
+    with open_source(write_table(tmp_path, values), "protein") as source:
+        assert infer_value_scale(source) == "log"
+
+
+def test_pixel_coordinates_do_not_affect_the_scale(tmp_path):
+    values = standardize_columns(np.log(draw_intensities(MARKERS)))
+    with open_source(write_table(tmp_path, values, draw_columns(["row", "col"], 9000)), "protein") as source:
+        assert (list(source.feature_names), infer_value_scale(source)) == (MARKERS, "scaled")
