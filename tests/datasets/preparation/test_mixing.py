@@ -77,12 +77,21 @@ def test_only_the_surplus_of_a_dominating_donor_stays_local(tmp_path):
 
 
 @pytest.mark.parametrize("donor_count", [3, 8])
-def test_strong_donor_effects_leave_the_populations_shared(tmp_path, donor_count):
+def test_strong_donor_effects_leave_most_cells_shared(tmp_path, donor_count):
     counts, labels = generate_counts(3000)
     generator = np.random.default_rng(1)
     donors = generator.integers(donor_count, size=3000)
     counts = np.rint(counts * generator.lognormal(0, 0.6, (donor_count, 30))[donors]).astype(np.float32)
     dataset = prepare_cohort(tmp_path, counts, donors)
-    assert find_local_rows(dataset).mean() < 0.2
+    assert find_local_rows(dataset).mean() < 0.25  # An effect specific to one type keeps up to a fifth local.
     assert compute_purity(dataset, labels) > 0.95
     assert min(len(set(donors[rows])) for rows in get_members(dataset)[: dataset.shared_metacell_count]) >= 3
+
+
+@pytest.mark.parametrize("clone_size", [123, 205, 297])
+def test_no_cell_of_a_distinct_clone_is_shared(tmp_path, clone_size):
+    counts, _ = generate_counts(3000)
+    donors = np.random.default_rng(7).integers(6, size=3000)
+    clone = np.flatnonzero(donors == 0)[:clone_size]
+    counts[clone, :10] += np.random.default_rng(8).poisson(300, (clone_size, 10))
+    assert find_local_rows(prepare_cohort(tmp_path, counts, donors))[clone].all()

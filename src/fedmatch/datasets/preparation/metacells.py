@@ -1,13 +1,15 @@
 """The meta-cells of a dataset, shared ones first, and their graph."""
 
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
 
 from fedmatch.arrays import Array
-from fedmatch.datasets.floors import Floors
+from fedmatch.datasets.floors import Floors, meets_floors
 from fedmatch.datasets.options import MIN_METACELL_COUNT
-from fedmatch.datasets.preparation.graph import find_neighbors
+from fedmatch.datasets.preparation.blocks import compute_offsets, split_range
+from fedmatch.datasets.preparation.graph import find_nearest_keys, find_neighbors
 from fedmatch.datasets.preparation.mixing import mix_donors
 from fedmatch.datasets.preparation.partition import Partition, compute_centroids, partition_cells, refine_partition
 from fedmatch.datasets.preparation.workers import Workers
@@ -15,6 +17,10 @@ from fedmatch.errors import InputError
 
 _SEARCHED_TILE_COUNT = 64
 """Makes the graph exact up to 16,384 meta-cells."""
+_MIN_STRAY_DISTANCE = 8
+"""A stray's squared distance to its own centroid is at least this multiple of the median one."""
+_STRAY_FACTOR = 4
+"""A cell belongs to a local population if its squared distance to a local centroid is this much below its own."""
 _STAGE = "Partitioning"
 
 
@@ -43,12 +49,39 @@ def _find_omitted_rows(partition: Partition, row_count: int) -> Array:
     return np.flatnonzero(partition.get_metacells(row_count) < 0).astype(np.int32)
 
 
+def _select_metacells(partition: Partition, is_selected: Array) -> Partition:
+    sizes = np.diff(partition.offsets)
+    return Partition(partition.order[np.repeat(is_selected, sizes)], compute_offsets(sizes[is_selected]))
+
+
 def _remove_nearest_metacell(points: Array, partition: Partition, row: int) -> Partition:
     distances = np.square(np.rint(compute_centroids(points, partition)).astype(np.int64) - points[row]).sum(axis=1)
-    index = int(distances.argmin())
-    start, stop = partition.offsets[index : index + 2]
-    offsets = np.concatenate([partition.offsets[:index], partition.offsets[index + 1 :] - (stop - start)])
-    return Partition(np.delete(partition.order, slice(start, stop)), offsets)
+    return _select_metacells(partition, np.arange(len(distances)) != distances.argmin())
+
+
+def _complete_metacells(
+    shared: Partition, points: Array, local_points: Array, max_count: int, floors: Floors, workers: Workers
+) -> Metacells:
+    """Group the rows that `shared` omits by their `local_points`, and build the graph on `points`."""
+    shared_count, local_rows = len(shared.offsets) - 1, _find_omitted_rows(shared, len(points))
+    if shared_count < MIN_METACELL_COUNT:
+        raise InputError(
+            f"too few donors share a population: only {shared_count} meta-cells reach "
+            f"min_metacell_donors={floors.min_donor_count} with no donor dominating, and {MIN_METACELL_COUNT} are "
+            "required"
+        )
+    search_graph = partial(find_neighbors, workers=workers, searched_tile_count=_SEARCHED_TILE_COUNT)
+    neighbors = search_graph(compute_centroids(points, shared), stage="Building the graph")
+    if len(local_rows) == 0:
+        return Metacells(shared, neighbors, shared_count)
+    local_count = max(1, min(len(local_rows) * max_count // len(points), len(local_rows) // floors.min_cell_count))
+    local = _group_cells(local_points[local_rows], local_count, floors.min_cell_count, workers)
+    partition = Partition(
+        np.concatenate([shared.order, local_rows[local.order]]),
+        np.concatenate([shared.offsets, shared.offsets[-1] + local.offsets[1:]]),
+    )
+    local_neighbors = search_graph(compute_centroids(local_points, partition), first_row=shared_count)
+    return Metacells(partition, np.concatenate([neighbors, local_neighbors]), shared_count)
 
 
 def build_metacells(
@@ -59,30 +92,52 @@ def build_metacells(
     candidate_points = points if is_shareable.all() else points[candidates]
     shared = _group_shared_cells(candidate_points, donors[candidates], max_count, floors, workers)
     shared = Partition(candidates[shared.order], shared.offsets)
-    local_rows = _find_omitted_rows(shared, len(points))
-    if 0 < len(local_rows) < floors.min_cell_count:
-        shared = _remove_nearest_metacell(points, shared, local_rows[0])
-        local_rows = _find_omitted_rows(shared, len(points))
-    shared_count = len(shared.offsets) - 1
-    if shared_count < MIN_METACELL_COUNT:
-        raise InputError(
-            f"too few donors share a population: only {shared_count} meta-cells reach "
-            f"min_metacell_donors={floors.min_donor_count} with no donor dominating, and {MIN_METACELL_COUNT} are "
-            f"required; the cells come from {len(np.unique(donors))} donors"
-        )
-    neighbors = find_neighbors(
-        compute_centroids(points, shared), workers, searched_tile_count=_SEARCHED_TILE_COUNT, stage="Building the graph"
+    if 0 < len(points) - len(shared.order) < floors.min_cell_count:
+        shared = _remove_nearest_metacell(points, shared, _find_omitted_rows(shared, len(points))[0])
+    return _complete_metacells(shared, points, points, max_count, floors, workers)
+
+
+def regroup_metacells(
+    shared: Partition,
+    points: Array,
+    local_points: Array,
+    donors: Array,
+    max_count: int,
+    floors: Floors,
+    workers: Workers,
+) -> Metacells:
+    """Refine `shared` on `points`, which were fitted without the local cells. Those keep their `local_points`."""
+    refine_partition(points, shared, workers, _STAGE, donors, floors.min_donor_count)
+    return _complete_metacells(shared, points, local_points, max_count, floors, workers)
+
+
+def _measure_distances(points: Array, rows: Array, centroids: Array, indices: Array) -> Array:
+    """Return the exact squared distance of each `points[rows[i]]` to the int64 `centroids[indices[i]]`."""
+    distances = np.empty(len(rows), np.int64)
+    for chunk in split_range(len(rows), 2**14):
+        distances[chunk] = np.square(points[rows[chunk]] - centroids[indices[chunk]]).sum(axis=1)
+    return distances
+
+
+def remove_strays(points: Array, metacells: Metacells, donors: Array, floors: Floors) -> Partition:
+    """Return the shared meta-cells without strays of local populations, dropping those that then miss `floors`."""
+    partition, _, shared_count = metacells
+    owners, centroids = (
+        partition.get_metacells(len(points)),
+        np.rint(compute_centroids(points, partition)).astype(np.int64),
     )
-    if len(local_rows) == 0:
-        return Metacells(shared, neighbors, shared_count)
-    local_count = max(1, min(len(local_rows) * max_count // len(points), len(local_rows) // floors.min_cell_count))
-    local = _group_cells(points[local_rows], local_count, floors.min_cell_count, workers)
-    partition = Partition(
-        np.concatenate([shared.order, local_rows[local.order]]),
-        np.concatenate([shared.offsets, shared.offsets[-1] + local.offsets[1:]]),
-    )
-    centroids = compute_centroids(points, partition)
-    local_neighbors = find_neighbors(
-        centroids, workers, searched_tile_count=_SEARCHED_TILE_COUNT, first_row=shared_count
-    )
-    return Metacells(partition, np.concatenate([neighbors, local_neighbors]), shared_count)
+    rows = np.flatnonzero(owners < shared_count)
+    distances = _measure_distances(points, rows, centroids, owners[rows])
+    is_distant = distances > _MIN_STRAY_DISTANCE * np.median(distances)
+    rows, distances = rows[is_distant], distances[is_distant]
+    local_count = len(centroids) - shared_count
+    keys = centroids[shared_count + np.arange(local_count + -local_count % 32) % local_count]
+    nearest = find_nearest_keys(points[rows], keys.astype(np.float32), 1)[:, 0]
+    strays = rows[_STRAY_FACTOR * _measure_distances(points, rows, keys, nearest) < distances]
+    order = partition.order[~np.isin(partition.order, strays)]
+    offsets = compute_offsets(np.bincount(owners[order], minlength=len(centroids)))
+    is_selected = np.arange(len(centroids)) < shared_count
+    for metacell in np.unique(owners[strays]):
+        members = order[offsets[metacell] : offsets[metacell + 1]]
+        is_selected[metacell] = meets_floors(donors[members], floors.min_cell_count, floors.min_donor_count)
+    return _select_metacells(Partition(order, offsets), is_selected)

@@ -25,7 +25,7 @@ from fedmatch.datasets.preparation.donors import (
     read_donors,
     remove_donor_offsets,
 )
-from fedmatch.datasets.preparation.metacells import build_metacells
+from fedmatch.datasets.preparation.metacells import build_metacells, regroup_metacells, remove_strays
 from fedmatch.datasets.preparation.mixing import compute_donor_penalty, count_possible_metacells
 from fedmatch.datasets.preparation.normalization import (
     Normalization,
@@ -268,25 +268,27 @@ def _write_arrays(
     rows, value_scale = cells.distinct.rows, cells.value_scale
     hashes, donors = cells.row_hashes[rows], cells.row_donors[rows]
 
-    def compute_components(fitted_hashes: Array) -> tuple[_Model, Array]:
-        model = _fit_model(
-            scan.select_sample(fitted_hashes), len(source.feature_names), options.side, value_scale, workers
-        )
+    def embed_cells(fitted_cells: Array) -> tuple[_Model, Array, Array]:
+        """Return the model of `fitted_cells`, and every cell's components and denoised coordinates."""
+        sample = scan.select_sample(hashes[fitted_cells])
+        model = _fit_model(sample, len(source.feature_names), options.side, value_scale, workers)
+        del sample
         components = project_cells(source, cells.row_indices, model.normalization, model.projection, workers)
         if options.removes_donor_offsets:
             remove_donor_offsets(components[:-1], donors)
-        return model, components
+        penalty = compute_donor_penalty(donors, floors.min_donor_count)
+        return model, components, denoise_cells(components[:-1], penalty, workers)
 
-    model, components = compute_components(hashes[cells.is_shareable])
-    points = denoise_cells(components[:-1], compute_donor_penalty(donors, floors.min_donor_count), workers)
-    partition, neighbors, shared_count = build_metacells(
-        points, donors, cells.is_shareable, options.metacell_count, floors, workers
-    )
+    model, components, points = embed_cells(np.flatnonzero(cells.is_shareable))
+    grouping = build_metacells(points, donors, cells.is_shareable, options.metacell_count, floors, workers)
+    if grouping.partition.offsets[grouping.shared_count] < np.count_nonzero(cells.is_shareable):
+        # The scales, the axes and the grouping show in the shared values, so a local population must not shape them.
+        shared = remove_strays(points, grouping, donors, floors)
+        model, components, shared_points = embed_cells(np.sort(shared.order))
+        grouping = regroup_metacells(shared, shared_points, points, donors, options.metacell_count, floors, workers)
+        del shared_points
     del points
-    shared_cells = np.sort(partition.order[: partition.offsets[shared_count]])
-    if len(shared_cells) < np.count_nonzero(cells.is_shareable):
-        # The scales and the axes show in the shared values, so a local population must not shape them.
-        model, components = compute_components(hashes[shared_cells])
+    partition, neighbors, shared_count = grouping
     centroids = compute_centroids(components, partition) * model.projection.scale
     cell_order = _store_cells(cells, components, partition, store_arrays)
     store_arrays(
