@@ -59,6 +59,10 @@ separates the two. Some cases can only be safe by failing, because over 10% of t
 The limits were chosen on the same cases, and the figures with a dataset left out are 0.09 lower. A filter on whole datasets
 avoids the problem, which is why the failure message recommends one.
 
+Weak links lower the support of every population, so four weak cases of the second generator
+were doubtful although their matchings were right. The limit of doubt therefore falls when the two compositions
+agree closely, which rescued them and changed no partial-overlap case to unsafe. A convex penalty on abundance gained nothing.
+
 ## Missing subtypes
 
 Signatures do not see a missing subtype beside a shared one. The first method's EM on votes does, but it also unmatched 15%

@@ -83,7 +83,7 @@ class MethodParameters:
     score_neighbor_slope: float = 1.55
     score_link_slope: float = 1.5
     score_support_slope: float = 0.4
-    """The logistic regression that gives `match_score`; see journal/method-confidence.md."""
+    """The logistic regression that gives `match_score`; see journal/method-support.md."""
 
     # Support and verdict
     max_p_value: float = 0.0075
@@ -102,6 +102,9 @@ class MethodParameters:
     min_support: float = 0.13
     """A population with less stays unmatched. Shared populations of the real datasets have more."""
     doubtful_support: float = 0.37
+    """Good populations of tissue and absent ones of blood both have about this much."""
+    confirming_difference: float = 1.0
+    """The limit falls in proportion if the populations' shares typically differ by less, as a logarithm."""
     max_doubtful_share: float = 0.35
     """A run is inconclusive if more of a site's cells are matched with less support. Real datasets have under 0.2."""
 

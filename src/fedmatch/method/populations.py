@@ -132,12 +132,10 @@ def _measure_lineage_deficit(own: Populations, partner: Populations, agreement: 
     return _share_evidence(own, np.maximum(-compute_logarithm(ratios), 0))
 
 
-def _measure_subtype_deficit(own: Populations, partner: Populations, agreement: Array) -> Array:
-    """Return by how much each own population is rarer at the partner, in units of the run's typical difference.
+def _fit_composition(own: Populations, partner: Populations, agreement: Array) -> tuple[Array, float]:
+    """Return the log ratio of each own population's share at the partner to its share here, and their typical size.
 
-    A missing subtype resembles its relatives, but no cell of the partner prefers it. An EM algorithm fits the partner
-    as a mixture of the own populations. That is evidence only if the two compositions agree elsewhere, and
-    the looser the joint embedding is, the larger is the error of that fit.
+    An EM algorithm fits the partner as a mixture of the own populations.
     """
     left, right = (
         np.hstack(
@@ -154,7 +152,16 @@ def _measure_subtype_deficit(own: Populations, partner: Populations, agreement: 
     for _ in range(_SUBTYPE_ITERATION_COUNT):
         votes = transform_rows(partner.shares[None], compute_softmax(logits + log_shares + log_ratios))
         log_ratios = compute_logarithm(_compare_shares(kernel, votes, own.shares, _MIN_SUBTYPE_SHARE))
-    typical = _find_quantile(np.abs(log_ratios), own.shares, _DIFFERENCE_QUANTILE)
+    return log_ratios, _find_quantile(np.abs(log_ratios), own.shares, _DIFFERENCE_QUANTILE)
+
+
+def _measure_subtype_deficit(own: Populations, partner: Populations, agreement: Array) -> Array:
+    """Return by how much each own population is rarer at the partner, in units of the run's typical difference.
+
+    A missing subtype resembles its relatives, but no cell of the partner prefers it. That is evidence only if the two
+    compositions agree elsewhere, and the looser the joint embedding is, the larger is the error of their fit.
+    """
+    log_ratios, typical = _fit_composition(own, partner, agreement)
     distance = 1 - compute_mean(transform_rows(own.vectors, partner.vectors.T).max(axis=1))
     error = _DISTANCE_FACTOR * max(distance, _MIN_DISTANCE)
     return -log_ratios / math.sqrt(typical * typical + error * error)
@@ -167,6 +174,15 @@ def estimate_support(own: Populations, partner: Populations, agreement: Array) -
     return np.clip(
         measure_similarity(own, partner, agreement) - deficits - METHOD.subtype_deficit_weight * excess, 0, 1
     )
+
+
+def find_doubtful_support(protein: Populations, rna: Populations, agreement: Array) -> float:
+    """Return the support under which a match is doubtful.
+
+    Weak links lower every support. If the two compositions agree closely, that confirms the matching without them.
+    """
+    difference = max(_fit_composition(*sides, agreement)[1] for sides in ((protein, rna), (rna, protein)))
+    return METHOD.doubtful_support * min(difference / METHOD.confirming_difference, 1)
 
 
 def find_selected_partners(own: Populations, partner: Populations, agreement: Array) -> Array:

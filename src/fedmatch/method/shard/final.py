@@ -1,5 +1,7 @@
 """The final round at the lead: the support of each population, and a one-to-one assignment of all meta-cells."""
 
+from functools import partial
+
 import numpy as np
 
 from fedmatch.arrays import Array, Arrays
@@ -13,6 +15,7 @@ from fedmatch.method.populations import (
     decode_populations,
     encode_populations,
     estimate_support,
+    find_doubtful_support,
     find_selected_partners,
 )
 from fedmatch.method.shard.matching import Matching, Metrics
@@ -42,10 +45,10 @@ def _assign_rows(protein: Array, rna: Array, pool: ScanPool | None) -> Assignmen
     return solve_assignment(protein, rna, threshold, pool=pool)
 
 
-def _measure_doubt(populations: Populations, support: Array, is_matched: Array) -> float:
-    """Return the share of the selected meta-cells that are matched with doubtful support."""
+def _measure_doubt(populations: Populations, support: Array, is_matched: Array, limit: float) -> float:
+    """Return the share of the selected meta-cells that are matched with a support under about `limit`."""
     selected = populations.shares * populations.selection
-    doubts = is_matched * compute_sigmoid((METHOD.doubtful_support - support) / _DOUBT_WIDTH)
+    doubts = is_matched * compute_sigmoid((limit - support) / _DOUBT_WIDTH)
     return compute_mean(selected * doubts) / max(compute_mean(selected), 1e-9)
 
 
@@ -96,7 +99,8 @@ def match_all_metacells(summaries: list[Arrays], pool: ScanPool | None) -> Match
         known = Populations(*((values.T * is_known).T for values in populations[partner_index]))
         assignments.append(arrays | encode_populations(known))
 
-    protein_doubt, rna_doubt = map(_measure_doubt, populations, supports, is_matched)
+    limit = find_doubtful_support(populations[0], populations[1], agreement)
+    protein_doubt, rna_doubt = map(partial(_measure_doubt, limit=limit), populations, supports, is_matched)
     metrics |= {
         "doubtful_shares": [protein_doubt, rna_doubt],
         "certified_gap": [assignment.mean_gap],
