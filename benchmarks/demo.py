@@ -1,4 +1,4 @@
-"""The main job from start to finish: two synthetic sites, a server and shards, one run, and both exported halves."""
+"""The main job from start to finish: two synthetic sites, a server and shards, one run, and both exports."""
 
 import argparse
 import tempfile

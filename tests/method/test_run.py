@@ -86,7 +86,7 @@ def test_the_maximum_link_count_is_supported(small_case, spec):
 
 @pytest.fixture
 def first_round(small_case, spec):
-    """Return the protein site's suspended round 0, both summaries and the protein half."""
+    """Return the protein site's suspended round 0, both summaries and the protein assignment."""
     rounds = [model.run_round(0, {}) for model in create_models(*small_case.datasets, spec).values()]
     summaries = [next(steps).arrays for steps in rounds]
     return rounds[0], summaries, solve_round(spec.parameters, [], *summaries).protein_assignment
@@ -110,9 +110,9 @@ def test_the_lead_refuses_a_malformed_summary(first_round, spec, name, corrupt):
 @pytest.mark.parametrize("name", ["pair_rows", "partner_pivots"])
 @pytest.mark.parametrize("offset", [-10_000, 10_000])
 def test_a_site_refuses_indices_out_of_range(first_round, name, offset):
-    steps, _, half = first_round
+    steps, _, assignment = first_round
     with pytest.raises(InputError, match=name):
-        steps.send(half | {name: half[name] + offset})
+        steps.send(assignment | {name: assignment[name] + offset})
 
 
 def test_a_site_refuses_scores_of_another_shape(small_case, spec):

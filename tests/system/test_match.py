@@ -44,20 +44,20 @@ def output_directory(data_directory):
 def test_halves_follow_the_input_and_match_the_planted_types(data_directory, output_directory):
     run = json.loads((output_directory / "run.json").read_text())
     assert (run["state"], run["warning"]) == ("succeeded", None)
-    halves, labels = [], []
+    exports, labels = [], []
     for side in ("protein", "rna"):
-        source, half = (anndata.read_h5ad(path / f"{side}.h5ad") for path in (data_directory, output_directory))
-        assert half.obs_names.tolist() == source.obs_names.tolist()
-        assert (half.uns["match"]["run_id"], half.uns["match"]["version"]) == (run["run_id"], run["version"])
-        assert half.uns["match"]["round"] == run["rounds"] - 1
-        assert ((half.obs["match_pair"] == -1) == (half.obs["match_status"] == "unmatched")).all()
-        assert half.obs["match_pair"].max() < len(half.uns["match"]["pair_metacells"])
-        assert half.obs["match_metacell"].value_counts().min() >= 10
-        assert np.isfinite(half.obsm["X_match"]).all()
-        halves.append(half)
+        source, exported = (anndata.read_h5ad(path / f"{side}.h5ad") for path in (data_directory, output_directory))
+        assert exported.obs_names.tolist() == source.obs_names.tolist()
+        assert (exported.uns["match"]["run_id"], exported.uns["match"]["version"]) == (run["run_id"], run["version"])
+        assert exported.uns["match"]["round"] == run["rounds"] - 1
+        assert ((exported.obs["match_pair"] == -1) == (exported.obs["match_status"] == "unmatched")).all()
+        assert exported.obs["match_pair"].max() < len(exported.uns["match"]["pair_metacells"])
+        assert exported.obs["match_metacell"].value_counts().min() >= 10
+        assert np.isfinite(exported.obsm["X_match"]).all()
+        exports.append(exported)
         labels.append(source.obs["label"].astype(str))
     codes = pd.factorize(pd.concat(labels))[0]
-    protein, rna = halves
+    protein, rna = exports
     scores = compute_accuracy(
         codes[:CELL_COUNT],
         protein.obs["match_pair"].to_numpy(),

@@ -222,15 +222,15 @@ def test_changed_source_is_refused_without_naming_its_path(client, data_director
 
 def test_labels_with_gaps_survive_a_round_trip_on_a_reordered_subset(cluster, data_directory, run_id, tmp_path):
     """anndata issue 1146: strings with missing values could not be saved."""
-    export_result(get_directory(cluster, "protein"), run_id, tmp_path / "half.h5ad", "gaps")
-    half = anndata.read_h5ad(tmp_path / "half.h5ad")
+    export_result(get_directory(cluster, "protein"), run_id, tmp_path / "result.h5ad", "gaps")
+    exported = anndata.read_h5ad(tmp_path / "result.h5ad")
     subset = anndata.read_h5ad(data_directory / "protein.h5ad")[::-3].copy()
-    fedmatch.annotate(subset, tmp_path / "half.h5ad")
+    fedmatch.annotate(subset, tmp_path / "result.h5ad")
     subset.write_h5ad(tmp_path / "annotated.h5ad")
-    actual, expected = anndata.read_h5ad(tmp_path / "annotated.h5ad"), half[::-3].copy()
+    actual, expected = anndata.read_h5ad(tmp_path / "annotated.h5ad"), exported[::-3].copy()
     assert actual.obs["match_label"].cat.categories.tolist() == [FORMULA]
     assert 0 < actual.obs["match_label"].isna().mean() < 1
-    pd.testing.assert_frame_equal(actual.obs[half.obs.columns], expected.obs, check_categorical=False)
+    pd.testing.assert_frame_equal(actual.obs[exported.obs.columns], expected.obs, check_categorical=False)
     pd.testing.assert_frame_equal(actual.obsm["match_imputed"], expected.obsm["match_imputed"])
     np.testing.assert_array_equal(actual.obsm["X_match"], expected.obsm["X_match"])
 
@@ -238,9 +238,9 @@ def test_labels_with_gaps_survive_a_round_trip_on_a_reordered_subset(cluster, da
 def test_tables_agree_with_the_h5ad_export_and_hold_no_formula(cluster, run_id, tmp_path):
     directory = get_directory(cluster, "protein")
     expected = load_result(directory, run_id, "gaps")
-    for name in ("half.csv", "half.parquet"):
+    for name in ("result.csv", "result.parquet"):
         export_result(directory, run_id, tmp_path / name, "gaps")
-    csv, parquet = pd.read_csv(tmp_path / "half.csv"), pd.read_parquet(tmp_path / "half.parquet")
+    csv, parquet = pd.read_csv(tmp_path / "result.csv"), pd.read_parquet(tmp_path / "result.parquet")
     for table in (csv, parquet):
         assert table["cell"].tolist() == expected.obs_names.tolist()
         assert table["match_pair"].tolist() == expected.obs["match_pair"].tolist()
@@ -255,7 +255,7 @@ def test_export_refuses_a_source_and_an_unknown_format(cluster, data_directory, 
     with pytest.raises(InputError, match="would overwrite the source"):
         export_result(get_directory(cluster, "rna"), run_id, tmp_path / "link" / "rna.h5ad")
     with pytest.raises(InputError, match="must end in"):
-        export_result(get_directory(cluster, "rna"), run_id, tmp_path / "half.xlsx")
+        export_result(get_directory(cluster, "rna"), run_id, tmp_path / "result.xlsx")
 
 
 def test_dry_run_predicts_the_audit_log_and_sends_nothing(cluster, run_id):
@@ -380,7 +380,7 @@ def test_match_transfers_both_ways_whatever_the_option_order(data_directory, tmp
     assert first["version"] == second["version"]
     protein, rna = (anndata.read_h5ad(tmp_path / "first" / f"{side}.h5ad") for side in SIDES)
     assert protein.obsm["match_imputed"].columns.tolist() == GENES
-    assert min(half.obs["match_label"].notna().mean() for half in (protein, rna)) > 0.5
+    assert min(exported.obs["match_label"].notna().mean() for exported in (protein, rna)) > 0.5
     swapped = ("--protein", inputs[1][1], "--rna", inputs[0][1], "--output", tmp_path / "swapped")
     assert "swapped" in run_command("match", *swapped, expected_code=2).stderr
     assert not (tmp_path / "swapped").exists()
