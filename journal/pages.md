@@ -86,3 +86,24 @@ further runs with those causes appear as `running` or `queued`.
 With a fake client that reports 500 sites, 480 shards and 200 runs, the state is 135 kB, the first view takes 0.55 s and
 an update 25 to 35 ms (wall time). Rows are updated in place, because replacing them would reset the focus and the
 selected dataset every second.
+
+## Double submissions
+
+Disabling the button during a request did not prevent a second run: a local server confirms before the second click of a
+double click. Ignoring clicks with `event.detail > 1` would have missed a repeated Enter key, and a retry after an
+unconfirmed submission, which may have been stored. The dashboard's server therefore keeps the signed plan of each
+submission and sends it again for an equal one: for 3 s after a confirmation, and for 10 min after none.
+
+## Fields of view
+
+`mibi_breast` has nine images with one coordinate range, identified only by its column `donor`, so one map of all cells
+was noise. Overlap alone cannot find the column, because cell types overlap too; names alone would cut a stitched slide
+into its tiles. Candidates are chosen by name, and one is dropped if the bounding boxes of its values add up to at most
+1.02 times their common box. Images that no column with a known name identifies still overlap without `--field-column`.
+
+## Missing labels in squidpy
+
+`nhood_enrichment` (squidpy 1.8.2) looks every label up among the categories, so one NaN raises `KeyError`; one of the
+51,496 cells of `mibi_breast` is unmatched. A category in place of NaN in every export would break programs that use the
+documented `isna()`, and a second label column would double each transferred column. `match` and `annotate` take
+`missing_label` instead.

@@ -19,6 +19,7 @@ from fedmatch.pki.tls import create_client_context
 from fedmatch.protocol import api
 from fedmatch.protocol.messages import DatasetInfo
 from fedmatch.protocol.ownership import rank_servers
+from fedmatch.protocol.prefixes import expand_run_id
 from fedmatch.protocol.records import RUN_ID_PATTERN, RunCommand, RunRecord, RunRequest, Signed, compute_run_id
 from fedmatch.protocol.releases import ReleaseKind, ReleaseRequest, create_release_request
 from fedmatch.protocol.spec import (
@@ -364,6 +365,12 @@ class Client:
                     owned = self._post_request(owner, api.ListRuns(1, True), list[api.RunStatus])
                     statuses |= {s.run_id: s for s in owned if s.server == owner and s.run_id in statuses}
         return list(statuses.values())
+
+    def expand_run_id(self, prefix: str) -> str:
+        """Return the id of the one listed run that starts with `prefix`. The other methods take full ids."""
+        return expand_run_id(
+            prefix, lambda: (status.run_id for status in self.list_runs(api.MAX_LIST_COUNT, include_unfinished=True))
+        )
 
     def get_overviews(self) -> list[api.Overview]:
         """Return the sites and shards of each server that answers."""

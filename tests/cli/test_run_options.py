@@ -31,6 +31,9 @@ def test_repeated_genes_are_combined(monkeypatch, tmp_path):
         def __init__(self, directory):
             pass
 
+        def expand_run_id(self, prefix):
+            return prefix
+
         def impute_genes(self, run_id, genes, on_progress):
             requested.extend(genes)
             return ReleaseStatus("delivered", "a", "b", 1.0)

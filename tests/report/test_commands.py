@@ -96,6 +96,7 @@ def test_sites_report_counts_own_and_transferred_labels(cluster, client, run, op
     assert [row[0] for row in read_rows(page.locator("#source-populations"))] == [row["name"] for row in populations]
     counts = {row[0]: int(row[1].replace(",", "")) for row in read_rows(page.locator("#transferred-populations"))}
     assert counts == Counter(annotations["match_label"].astype(object).fillna("no label"))
+    assert "donor" in page.locator("#fields").inner_text()
     assert page.locator("#tissue figcaption").first.inner_text() == "Transferred label"
     assert (page.locator("#tissue > div img").count(), page.locator("#embedding img").count()) == (2, 2)
 
@@ -108,7 +109,7 @@ def shuffle_links():
 def test_every_output_of_an_accepted_inconclusive_run_says_so(cluster, client, run, page, dashboard_url, tmp_path):
     run_id = client.submit_run("protein-1", "rna-1", links=shuffle_links(), seed=7, accept_inconclusive=True).run_id
     site_directory, cluster_option = get_node_directory(cluster.directory, "rna-1"), ("--cluster", cluster.directory)
-    status_text = run_command("run", "wait", run_id, *cluster_option).stdout
+    status_text = run_command("run", "wait", run_id[:8], *cluster_option).stdout
     assert "warning: The quality check is inconclusive" in status_text
     dataset_name = list_registrations(load_layout(site_directory))[0].info.name
     assert f" x rna-1/{dataset_name}\nseed: 7\nresearcher: researcher\n" in status_text
@@ -116,13 +117,13 @@ def test_every_output_of_an_accepted_inconclusive_run_says_so(cluster, client, r
         lines = {line.split()[0]: line for line in run_command(*arguments).stdout.splitlines()}
         assert ["inconclusive" in lines[key] for key in (run_id, run.run_id)] == [True, False]
 
-    report = run_command("run", "report", run_id, *cluster_option, "--output", tmp_path / "report.html")
+    report = run_command("run", "report", run_id[:8], *cluster_option, "--output", tmp_path / "report.html")
     assert "inconclusive" in report.stderr
     assert "<h2>Succeeded, but the quality check is inconclusive" in (tmp_path / "report.html").read_text()
     page.goto(dashboard_url)
     expect(page.locator(f'#runs [data-id="{run_id}"]')).to_contain_text("succeeded inconclusive")
 
-    export = run_command("site", "export", run_id, "--directory", site_directory, "--output", tmp_path / "r.h5ad")
+    export = run_command("site", "export", run_id[:8], "--directory", site_directory, "--output", tmp_path / "r.h5ad")
     assert "inconclusive" in export.stderr
     assert "inconclusive" in anndata.read_h5ad(tmp_path / "r.h5ad").uns["match"]["warning"]
     for name, read_table in (("r.csv", pd.read_csv), ("r.parquet", pd.read_parquet)):
@@ -132,7 +133,7 @@ def test_every_output_of_an_accepted_inconclusive_run_says_so(cluster, client, r
         assert "match_warning" not in read_table(tmp_path / name)
 
     run_command("site", "remove-run", run_id, "--directory", site_directory)
-    write_report(run_id, site_directory=site_directory, output_path=tmp_path / "report.html")
+    write_report(run_id[:8], site_directory=site_directory, output_path=tmp_path / "report.html")
     assert "<h2>Removed at site rna-1" in (tmp_path / "report.html").read_text()
 
 
@@ -153,6 +154,7 @@ def test_invalid_options_name_the_cause_and_write_nothing(cluster, run, tmp_path
         ({}, "--cluster or --site-directory"),
         ({"cluster": cluster.directory, "label_column": "label"}, "needs --site-directory"),
         ({"site_directory": site_directory, "label_column": "missing"}, "missing"),
+        ({"site_directory": site_directory, "field_columns": ["absent"]}, "absent"),
         ({"site_directory": site_directory, "output_path": data_path}, "not an .html file"),
         ({"site_directory": site_directory, "output_path": tmp_path / "absent" / "report.html"}, "does not exist"),
     ]:

@@ -22,7 +22,9 @@ ClusterDirectory = Annotated[
         "--cluster", envvar="FEDMATCH_CLUSTER", help="Directory with the server addresses and your certificate."
     ),
 ]
-RunIdArgument = Annotated[str, typer.Argument(metavar="RUN_ID", help="The id that `run submit` printed.")]
+RunIdArgument = Annotated[
+    str, typer.Argument(metavar="RUN_ID", help="The id that `run submit` printed, or its first 8 or more characters.")
+]
 JsonFlag = Annotated[bool, typer.Option("--json", help="Print JSON.")]
 Seed = Annotated[int, typer.Option(min=0, max=2**63 - 1, help="Equal inputs and seeds give an identical result.")]
 SampleSize = Annotated[str, typer.Option(metavar="N|all", help="Meta-cells per site in the early rounds.")]

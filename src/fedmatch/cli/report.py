@@ -80,15 +80,16 @@ def _load_summary(run_id: str, cluster: Path | None, site_directory: Path | None
     if site_directory is not None:
         from fedmatch.pki.signatures import read_identity
         from fedmatch.site.storage.layout import load_layout
-        from fedmatch.site.storage.results import read_record
+        from fedmatch.site.storage.results import expand_site_run_id, read_record
 
         layout = load_layout(site_directory)
-        record = read_record(layout, run_id)
+        record = read_record(layout, expand_site_run_id(layout, run_id))
         removed_site = read_identity(site_directory).name if layout.is_run_removed(record.run_id) else None
         return summarize_run(record, removed_site=removed_site), removed_site is not None
     if cluster is None:
         raise InputError("--cluster or --site-directory is required")
-    return fetch_summary(Client(cluster), run_id), False
+    client = Client(cluster)
+    return fetch_summary(client, client.expand_run_id(run_id)), False
 
 
 def _load_cells(directory: Path, run_id: str, label_column: str | None, field_columns: list[str]) -> "SiteCells":

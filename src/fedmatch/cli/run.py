@@ -2,6 +2,7 @@
 
 from datetime import datetime
 from functools import partial
+from pathlib import Path
 from typing import Annotated
 
 import msgspec
@@ -38,6 +39,11 @@ _STATUS_FIELDS = (
     *("reason", "warning", "notice", "waiting_for"),
 )
 _DatasetName = Annotated[str | None, typer.Option(help="Needed only if the site publishes several datasets.")]
+
+
+def _find_run(cluster: Path, prefix: str) -> tuple[Client, str]:
+    client = Client(cluster)
+    return client, client.expand_run_id(prefix)
 
 
 def _describe_datasets(status: RunStatus) -> str:
@@ -94,7 +100,8 @@ def submit_run(
 @app.command("status", epilog="Example: fedmatch run status RUN_ID --cluster DIR --json")
 def show_status(run_id: RunIdArgument, cluster: ClusterDirectory, as_json: JsonFlag = False) -> None:
     """Show a run's state and committed rounds."""
-    _print_status(Client(cluster).get_status(run_id), as_json)
+    client, run_id = _find_run(cluster, run_id)
+    _print_status(client.get_status(run_id), as_json)
 
 
 @app.command("wait", epilog="Example: fedmatch run wait RUN_ID --cluster DIR --timeout 600")
@@ -106,7 +113,8 @@ def wait_for_run(
 ) -> None:
     """Wait for a run to end. Exits with 0 if it succeeded, 4 if it did not, and 5 after the timeout."""
     on_progress = None if as_json else RoundPrinter()
-    status = Client(cluster).wait_for_run(run_id, timeout_seconds=timeout_seconds, on_progress=on_progress)
+    client, run_id = _find_run(cluster, run_id)
+    status = client.wait_for_run(run_id, timeout_seconds=timeout_seconds, on_progress=on_progress)
     _print_status(status, as_json)
     if status.state != "succeeded":
         raise typer.Exit(ExitCode.RUN_NOT_SUCCEEDED if status.is_terminal else ExitCode.TIMEOUT)
@@ -130,7 +138,8 @@ def transfer_labels(
     """Release pooled labels from one site of a succeeded run to the other. Exits with 6 if its policy forbids it."""
     with show_progress() as report_progress:
         on_progress = partial(report_progress, "Transferring labels")
-        status = Client(cluster).transfer_labels(run_id, column, sender=sender, on_progress=on_progress)
+        client, run_id = _find_run(cluster, run_id)
+        status = client.transfer_labels(run_id, column, sender=sender, on_progress=on_progress)
     _print_delivery(status, as_json)
 
 
@@ -144,14 +153,15 @@ def impute_genes(
     """Release pooled gene means from the RNA site to the protein site. Exits with 6 if its policy forbids it."""
     with show_progress() as report_progress:
         on_progress = partial(report_progress, "Imputing genes")
-        status = Client(cluster).impute_genes(run_id, parse_genes(",".join(genes)), on_progress=on_progress)
+        client, run_id = _find_run(cluster, run_id)
+        status = client.impute_genes(run_id, parse_genes(",".join(genes)), on_progress=on_progress)
     _print_delivery(status, as_json)
 
 
 @app.command("cancel", epilog="Example: fedmatch run cancel RUN_ID --cluster DIR")
 def cancel_run(run_id: RunIdArgument, cluster: ClusterDirectory, as_json: JsonFlag = False) -> None:
     """Cancel one of your runs. A run that has already ended keeps its state."""
-    client = Client(cluster)
+    client, run_id = _find_run(cluster, run_id)
     status = client.cancel_run(run_id)
     if not status.is_terminal and not status.waiting_for:
         status = client.wait_for_run(run_id, timeout_seconds=_CANCEL_WAIT_SECONDS)
@@ -161,13 +171,15 @@ def cancel_run(run_id: RunIdArgument, cluster: ClusterDirectory, as_json: JsonFl
 @app.command("resume", epilog="Example: fedmatch run resume RUN_ID --cluster DIR")
 def resume_run(run_id: RunIdArgument, cluster: ClusterDirectory, as_json: JsonFlag = False) -> None:
     """Retry a paused run now. Paused runs also retry by themselves."""
-    _print_status(Client(cluster).resume_run(run_id), as_json)
+    client, run_id = _find_run(cluster, run_id)
+    _print_status(client.resume_run(run_id), as_json)
 
 
 @app.command("remove", epilog="Example: fedmatch run remove RUN_ID --cluster DIR")
 def remove_run(run_id: RunIdArgument, cluster: ClusterDirectory, as_json: JsonFlag = False) -> None:
     """Remove one of your ended runs. Both sites delete its results and releases; exports and audit logs stay."""
-    _print_status(Client(cluster).remove_run(run_id), as_json)
+    client, run_id = _find_run(cluster, run_id)
+    _print_status(client.remove_run(run_id), as_json)
 
 
 @app.command("list", epilog="Example: fedmatch run list --cluster DIR --count 20")

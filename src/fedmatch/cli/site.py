@@ -140,7 +140,10 @@ def export_site_result(
 ) -> None:
     """Write this site's result of a succeeded run, one row for each cell, with the labels and genes received."""
     from fedmatch.site.export import export_result
+    from fedmatch.site.storage.layout import load_layout
+    from fedmatch.site.storage.results import expand_site_run_id
 
+    run_id = expand_site_run_id(load_layout(directory), run_id)
     warning = export_result(directory, run_id, output_path, label_column, accept_lost_releases=accept_lost_releases)
     print_warning(warning)
     print(f"Wrote {output_path}.")

@@ -6,6 +6,8 @@ from pathlib import Path
 from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.errors import InputError, NotFoundError, UnavailableError
 from fedmatch.pki.signatures import read_identity
+from fedmatch.protocol.api import MAX_LIST_COUNT
+from fedmatch.protocol.prefixes import expand_run_id
 from fedmatch.protocol.records import RunRecord
 from fedmatch.results.stored import StoredResult
 from fedmatch.results.version_1 import resolve_pair_slots
@@ -14,6 +16,14 @@ from fedmatch.site.storage.layout import SiteLayout, load_layout
 from fedmatch.site.storage.replays import create_loss_error, find_replay_obstacle
 from fedmatch.site.storage.runs import RunStorage
 from fedmatch.storage.ledger import Ledger
+
+
+def expand_site_run_id(layout: SiteLayout, prefix: str) -> str:
+    def list_run_ids() -> list[str]:
+        with closing(Ledger(layout.data_directory, is_owner=False)) as ledger:
+            return [record.run_id for record in ledger.list_newest_records(MAX_LIST_COUNT)]
+
+    return expand_run_id(prefix, list_run_ids)
 
 
 def read_record(layout: SiteLayout, run_id: str) -> RunRecord:
