@@ -38,7 +38,8 @@ class FakeClient:
         return value
 
     def list_runs(self, count, include_unfinished):
-        return self._create_reply(self.runs[:count])
+        older_runs = [run for run in self.runs[count:] if include_unfinished and not run.is_terminal]
+        return self._create_reply(self.runs[:count] + older_runs)
 
     def get_overviews(self):
         return self._create_reply(self.overviews)
@@ -152,8 +153,8 @@ def test_overviews_of_several_servers_are_merged():
 def test_500_sites_can_be_filtered_and_updates_keep_the_selection(page, url, client):
     sites = [create_site(f"{side}-{index}", index != 250) for side in ("protein", "rna") for index in range(1, 251)]
     client.overviews = [Overview("server-1", tuple(sites), tuple(ShardInfo(f"shard-{i}", i < 7) for i in range(480)))]
-    client.runs = [create_status("succeeded", index) for index in range(199)]
-    client.runs.append(create_status("paused", 199, waiting_for=("rna-250",), rna_site="rna-250", researcher="other"))
+    client.runs = [create_status("succeeded", index) for index in range(200)]
+    client.runs.append(create_status("paused", 200, waiting_for=("rna-250",), rna_site="rna-250", researcher="other"))
     page.goto(url)
     expect(page.locator(".tiles dd")).to_have_text(["498 of 500", "1 of 2", "7 of 480", "0", "1"])
     assert [row[0] for row in read_rows(page.locator(".nodes"))[:5]] == [
