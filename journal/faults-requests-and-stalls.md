@@ -54,3 +54,13 @@ two attempts is unchanged, the same record has no violation, and the code before
 | A server that was behind refused the removal of an ended run as invalid | It replies 503, so the client tries the next. The first fix exempted the run's owner, and 300 faults with seed 1 found two new owners that were behind |
 | A serving site did not complete a killed `remove-run` | It looks for tombstones |
 | A killed site's temporary checkpoints stayed until their run was removed | It deletes them at start |
+
+## Results
+
+300 faults each, in 11.5 minutes on 8 cores of a busy shared machine.
+
+| Code | Seed | Runs | Violations |
+|---|---|---|---|
+| Algorithm version 1, with the fixes for stalls and data | 0 | 848 | 14 from the checker's error above; 0 in the same record once it was corrected |
+| Algorithm version 2 | 1 | 740 | 2 refused removals |
+| With that fixed | 0 | 920 | 0 |

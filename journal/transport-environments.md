@@ -32,3 +32,9 @@ subclass: verifying the identity before the first request, dropping connections 
 | numpy 2.1.0 gave equal dataset digests but another run version than 2.4.6 and 2.5.5 | The method's reductions |
 | numpy 2.1.0 then gave another protein dataset, but only in `fedmatch match`, which prepares on a worker thread. The first guesses were a reduction and a race. In 2.1.0 and 2.1.1 other threads than the main one use numpy 1's type promotion: `float32` array / `np.float64` stays `float32` | numpy 2.1.2 |
 | h5py has no wheel for Python 3.15, on PyPI or conda-forge | It is built against conda-forge's HDF5, with `-O0`; the default flags took 2.5 minutes |
+
+## A server that ignored SIGTERM
+
+A deployment test once waited five minutes for a server to exit. Its scheduler task was still running in the state
+`cancelling`: Python 3.11's `asyncio.wait_for` returns the result, and drops the cancellation, if both arrive in one
+iteration of the loop. All four uses now go through `transport/events.py`, which uses `asyncio.timeout`.

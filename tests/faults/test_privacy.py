@@ -105,9 +105,8 @@ def runs(cluster):
             policy_path.write_text(f"{PLANTED_TEXT} = 1")  # The parser's error quotes this key.
         cluster.nodes["rna-1"].continue_process()
         statuses.append(cluster.wait_for_end(plan.run_id if index > 1 else client.submit_plan(plan).run_id))
-    specs = [
-        RunRecord(plan.signed_request, 0.0).request.spec for plan in plans[:2]
-    ]  # The invalid policy hides records.
+    # The invalid policy hides the server's records.
+    specs = [RunRecord(plan.signed_request, 0.0).request.spec for plan in plans[:2]]
     for node in cluster.nodes.values():
         node.kill_process()
     assert [status.rounds > 0 for status in statuses] == [True, True, False, False]
