@@ -66,7 +66,8 @@ class Site(Node):
 
     def reach_crash_point(self, operation, target):
         super().reach_crash_point(operation, target)
-        if self.concurrent_pull is not None and self._run_id is not None:
+        # A real thread would wait for the lock; the simulated one runs on this thread and would deadlock.
+        if self.concurrent_pull and self._run_id is not None and not self.host.storage._deletion_lock.locked():
             countdown, server = self.concurrent_pull
             self.concurrent_pull = (countdown - 1, server) if countdown else None
             if not countdown and not self.is_disk_full:
