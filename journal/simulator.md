@@ -117,3 +117,17 @@ Seeds 0 to 499,999 at commit 03473a0, on 10 processes of a loaded 32-core machin
 
 The test suite runs seeds 0 to 4,999. It also crashes each node at every point before and after a durable write of a
 three-round run and of its removal, with and without a power loss.
+
+## Notices, cancellations without sites, and convergence
+
+Three faults were added: a site's notice, a cancellation that the servers settle, and backups restored at both sites at
+once. Runs outside the fault model must now also end with one record everywhere. Seeds 0 to 199,999 gave no violation in
+240,106 runs and 31.9 million steps, with 157 second outcomes, in 169 s on 12 processes. On the way there:
+
+- Seed 27465 found an old fault. A replay stored the record with only the rounds replayed so far, so a server that had just
+  lost its ledger held a success with the wrong final version.
+- Seed 80701 deadlocked the simulator itself: its concurrent pull runs on the thread that held the site's deletion lock.
+- The mutation of the rule that the first outcome wins a tie is no longer detected, because a site now merges before it
+  advances an outcome. A mutation of the stages' order replaces it.
+- The mutation of the site's parent-version check is detected by 13 of 10,000 seeds (16 before), but first by seed 2058, so
+  the mutation tests search the suite's 5,000 seeds instead of 2,000.
