@@ -18,15 +18,15 @@ gene. "First" is this release as the tests first found it.
 |---|---|---|---|---|---|
 | 29 genes of 40 cells each; linked directly | AUC for the meta-cells with one such cell | 0.995 | 0.66 | 0.66 | 0.68 |
 | | Correlation with that cell's value | 0.77 | 0.11 | 0.10 | 0.25 |
-| The same; link `A+gene` minus link `A`, three seeds | AUC / correlation | 0.97 / 0.56 | 0.63 / 0.08 | 0.63 / 0.07 | 0.68 / 0.22 |
-| The same; released | AUC / correlation | 0.55 / 0.03 | 0.63 / 0.09 | 0.63 / 0.09 | 0.68 / 0.24 |
+| The same; link `A+gene` minus link `A`, three seeds | AUC / correlation | 0.97 / 0.56 | 0.63 / 0.08 | 0.63 / 0.07 | 0.68 / 0.24 |
+| The same; released | AUC / correlation | 0.55 / 0.03 | 0.63 / 0.09 | 0.63 / 0.09 | 0.67 / 0.26 |
 | A gene of one cell; `A+gene` | Share told from an absent gene | 1 | **1** | 0 | 0 |
 | A gene of one donor; linked or released / `A+gene` | The same | 1 / 1 | 0 / **1** | 0 / 0 | 0 |
 | Donor effects | Share of rows that one donor dominates, or with under three | 0.997 | 0 | 0 | 0 |
-| One donor's clone; server / partner | AUC for the genes that it raises | 1 / 1 | **0.92 / 0.93** | 0.64 / 0.62 | 0.82 |
+| One donor's clone; server / partner | AUC for the genes that it raises | 1 / 1 | **0.92 / 0.93** | 0.75 / 0.62 | 0.82 |
 | The same | Pairs with its label | 30 | 0 | 0 | 0 |
-| A donor withdrawn, or left out of a reordered and renamed source | Correlation with the donor's 98 genes | 0.96 | 0.54 | 0.54 | 0.60 |
-| A donor added | The same | 0.96 | 0.15 | 0.22 | 0.52 |
+| A donor withdrawn, or left out of a reordered and renamed source | Correlation with the donor's 98 genes | 0.96 | 0.54 | 0.52 | 0.60 |
+| A donor added | The same | 0.96 | 0.15 | 0.21 | 0.52 |
 | Two batches, then both with a seventh donor | The same | 0.83 | **0.84** | 0.13 | 0.65 |
 | A copy of the donor column / columns derived from it | Record numbers received | 8 / 13 | 0 | 0 | 0 |
 | 29 infected cells, and one infected donor | Share of their meta-cells that show | 1 | 0 | 0 | 0 |
@@ -63,6 +63,7 @@ AUC without a clone is 0.56:
 | Projection fitted again | 0.76 | 0.84 | Up to 14 |
 | And the shared cells partitioned again | 0.78 | 0.67 | Up to 14 |
 | And cells that are twice as near to a local centroid as to their own kept local | 0.59 | 0.59 | 0 |
+| **As built:** those cells kept local; then the shared cells alone are denoised and swapped again | 0.54 | 0.56 | 0 |
 
 ## Tried without success
 
