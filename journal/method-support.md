@@ -30,6 +30,21 @@ fit test without a null distribution, which is also how it passed wrong links.
 The permutations are fixed. With the run's seed, a borderline verdict changed with the seed, and a user could have tried
 seeds until wrong links passed. Over 24 partitions, `codex_pancreas` has p from 0.002 to 0.007.
 
+Shuffled links and permuted gene names then passed in 1 of 1,020 runs, but data whose values were permuted independently for
+each feature passed in 4.4%, and in 13% with all links. A sparse gene and its marker both have a wide range, so the genes
+are not exchangeable. Candidates for a second criterion, on 59 such runs and 225 sets of 12 or more correct links that passed:
+
+| Criterion | Structureless runs refused | Correct sets refused |
+|---|---|---|
+| Correlation of the two sites' link correlations | Overlaps every weak simulation | |
+| Spread of a site's link correlations, under 0.13 | 59 | 0 |
+| Nearest-population similarity against shuffled populations | 49 | 6 |
+| The same with the mutual information | 55 | 6 |
+| Also the covariation of the site's links (chosen) | 58 | 3 |
+
+The spread separates best here, but it also falls with the number of types: a panel with two markers for each of 30 types
+would be refused. In the chosen sum, the similarity would pass it.
+
 The test is no guard against disjoint lineages: contamination and spillover reproduce the markers' true correlations, so many
 such pairs of sites pass it.
 

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from fedmatch.datasets.preparation.prepare import prepare_dataset
-from fedmatch.method.shard.link_test import LinkTest
+from fedmatch.method.shard.link_test import LinkTest, run_link_test
 from fedmatch.method.shard.verdict import decide_verdict
 from fedmatch.protocol.spec import Link, Parameters
 from tests.method.harness import run_in_process
@@ -53,6 +53,15 @@ def test_constant_or_unrelated_genes_fail(small_case, spec, noise_scale):
     assert_failed_in_first_round(run_in_process(protein, dataclasses.replace(rna, linkable_values=values), spec))
 
 
+def test_links_that_agree_only_in_their_ranges_fail():
+    generator = np.random.default_rng(0)
+    ranges, shares = np.geomspace(0.002, 1, 30), np.full(64, 1 / 64, np.float32)
+    links = [(ranges * generator.random((64, 30))).astype(np.float32) for _ in range(2)]
+    link_test = run_link_test([shares, shares], links)
+    assert link_test.p_value <= link_test.max_p_value
+    assert "had no types" in decide_verdict(link_test, 10, (0.0, 0.0), False).failure
+
+
 def test_twelve_correct_links_pass(small_case, spec):
     report = run_in_process(*small_case.datasets, msgspec.structs.replace(spec, links=spec.links[:12])).reports[-1]
     assert (report.failure, report.warning) == (None, None)
@@ -78,6 +87,6 @@ def test_an_inconclusive_run_fails_unless_it_is_accepted(small_case, spec):
     ],
 )
 def test_the_verdict_after_a_passed_link_test(pair_count, doubtful_shares, accept_inconclusive, failure, warning):
-    verdict = decide_verdict(LinkTest(5, 0, 2.5, 0.005, 0.0075), pair_count, doubtful_shares, accept_inconclusive)
+    verdict = decide_verdict(LinkTest(5, 0, 2.5, 0.005, 0.0075, 8), pair_count, doubtful_shares, accept_inconclusive)
     for expected, actual in zip((failure, warning), verdict, strict=True):
         assert actual is None if expected is None else expected in actual

@@ -18,6 +18,9 @@ from fedmatch.method.shard.verdict import decide_verdict
 from fedmatch.method.wire import FRACTION_SCALE, LINK_SCALE, decode_values, get_array
 from fedmatch.protocol.spec import Parameters, RoundReport
 
+_LINK_TEST_METRICS = {"verdict": slice(3), "verdict_p_value": slice(3, 5), "verdict_structure": slice(5, 6)}
+"""The fields of `LinkTest` under each key of a report's metrics."""
+
 
 class RoundSolution(NamedTuple):
     protein_assignment: Arrays
@@ -41,7 +44,7 @@ def solve_round(
             decode_both(summaries, "population_links", LINK_SCALE),
         )
     else:
-        link_test = LinkTest(*previous_reports[0].metrics["verdict"], *previous_reports[0].metrics["verdict_p_value"])
+        link_test = LinkTest(*(value for name in _LINK_TEST_METRICS for value in previous_reports[0].metrics[name]))
     is_last = round_index == FINAL_ROUND_INDEX
     matching = (
         match_all_metacells(summaries, pool) if is_last else match_samples(summaries, parameters, round_index, pool)
@@ -51,7 +54,7 @@ def solve_round(
     is_final = is_last or verdict.failure is not None
     metrics = dict(matching.metrics)
     if round_index == 0 or is_final:
-        metrics |= {"verdict": link_test[:3], "verdict_p_value": link_test[3:]}
+        metrics |= {name: list(link_test)[fields] for name, fields in _LINK_TEST_METRICS.items()}
     if not is_final:
         del metrics["link_agreement"]
     if round_index:

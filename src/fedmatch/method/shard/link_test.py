@@ -24,6 +24,8 @@ _FIRST_PERMUTATION_COUNT, _PERMUTATION_COUNT = 199, 1999
 _DECISIVE_MARGIN = 1.0
 """The test ends early if the given links beat all first permutations by this many standard deviations."""
 _STATISTIC_WEIGHTS = (1.4, 0.7, 1.2, 1.5)
+_STRUCTURE_WEIGHTS = (0.8, 0.0, 0.0, 0.2, 0.1)
+_SHUFFLE_COUNT = 31
 _ITERATION_COUNT = 4
 _SHARPNESS, _SIMILARITY_WEIGHT = 1 / 0.15, 3.0
 _CENTERING, _NORM_FLOOR = 0.3, 0.1
@@ -41,6 +43,8 @@ class LinkTest(NamedTuple):
     required_agreement: float
     p_value: float
     max_p_value: float
+    structure: float
+    """The margin over the links of a site without cell types, as a weighted sum of standard scores."""
 
 
 class _Side(NamedTuple):
@@ -184,6 +188,35 @@ def _standardize(values: Array) -> Array:
     return divide_safely(values - average_columns(values), compute_deviations(values))
 
 
+def _measure_covariation(side: _Side) -> float:
+    """Return a value that grows as fewer directions explain the variation of the links over the populations."""
+    centered = side.standard_directions - transform_rows(side.standard_directions, side.weights[:, None])
+    covariance = transform_rows(centered * side.weights, centered.T)
+    return compute_mean(np.square(covariance / max(compute_mean(covariance.diagonal()), 1e-9)).ravel())
+
+
+def _measure_structure(shares: list[Array], links: list[Array]) -> float:
+    """Compare the given links with those whose values are shuffled among one site's populations, each link separately.
+
+    A marker and its gene have similar ranges even if one site's cells have no types. That alone can beat the random
+    pairings of markers and genes, but not these shuffles, which keep the ranges. The statistics are those of a pairing
+    and the covariation of that site's links, each in units of its deviation over the shuffles.
+    """
+    margins, order = [], np.arange(links[0].shape[1])
+    for side, values in enumerate(links):
+        shuffles = np.argsort(draw_uniform([1], _SHUFFLE_COUNT + 1, *values.shape), axis=1, kind="stable")
+        shuffles[0] = np.arange(len(values))[:, None]
+        sides = list(map(_describe_side, shares, links))
+        statistics = np.empty((len(shuffles), len(_STRUCTURE_WEIGHTS)), np.float32)
+        for rows, output in zip(shuffles, statistics, strict=True):
+            sides[side] = _describe_side(shares[side], np.take_along_axis(values, rows, axis=0))
+            _score_permutation(sides[0], sides[1], order, output)
+            output[-1] = _measure_covariation(sides[side])
+        null = statistics[1:]
+        margins.append(divide_safely(statistics[:1] - average_columns(null), compute_deviations(null)))
+    return float(transform_rows(np.minimum(margins[0], margins[1]), np.array(_STRUCTURE_WEIGHTS)[:, None])[0, 0])
+
+
 def run_link_test(shares: list[Array], links: list[Array]) -> LinkTest:
     """Compare the given pairing of markers and genes with random ones. Each argument has an entry for each side.
 
@@ -194,7 +227,8 @@ def run_link_test(shares: list[Array], links: list[Array]) -> LinkTest:
     """
     # Selecting by one side alone keeps the genes exchangeable.
     selected = select_links(links[0].max(axis=0), _MAX_LINK_COUNT)
-    protein, rna = (_describe_side(shares[side], links[side][:, selected]) for side in range(2))
+    links = [values[:, selected] for values in links]
+    protein, rna = map(_describe_side, shares, links)
     permutations = np.argsort(draw_uniform([0], _PERMUTATION_COUNT + 1, len(selected)), axis=1, kind="stable")
     permutations[0] = np.arange(len(selected))
     statistics, start = np.empty((len(permutations), len(_STATISTIC_WEIGHTS)), np.float32), 0
@@ -207,4 +241,5 @@ def run_link_test(shares: list[Array], links: list[Array]) -> LinkTest:
             break
     required = ranked[int(METHOD.max_p_value * len(scores)) - 1]
     p_value = (1 + np.count_nonzero(ranked >= observed - 1e-4)) / len(scores)
-    return LinkTest(observed, float(np.median(ranked)), float(required), p_value, METHOD.max_p_value)
+    structure = _measure_structure(shares, links)
+    return LinkTest(observed, float(np.median(ranked)), float(required), p_value, METHOD.max_p_value, structure)

@@ -27,6 +27,12 @@ def decide_verdict(
             f"{link_test.max_p_value} passes). They may be wrong or too few, or the datasets may share too few types"
         )
         remedy = "Check the links, or add more"
+    elif link_test.structure < METHOD.min_structure:
+        cause = (
+            f"the links agree little better than if one site's cells had no types (structure = "
+            f"{link_test.structure:.1f}, at least {METHOD.min_structure} passes)"
+        )
+        remedy = "Check that each row holds the values of one cell, or add more links"
     elif share > METHOD.max_doubtful_share:
         cause = (
             f"about {share:.0%} of the {side} cells may be of populations that the other site lacks (at most "
