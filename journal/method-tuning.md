@@ -69,6 +69,7 @@ compositions, which share their cells, tuning gained under 0.01, against 0.015 o
 | Covariance within meta-cells in the CCA | +0.001 |
 | The full size factor for markers | `codex_pancreas` 0.63 to 0.74 against 0.80, as a few hormones dominate its cells |
 | Normalising logarithms a second time | Spleen 0.60 to 0.78; they are now exponentiated first |
+| A centred log-ratio relative to the lowest marker of its cell | Spleen as CLR 0.68 to 0.74, against 0.81 on other scales |
 
 `mimitou_shifted` from RNA to protein lost 0.05 to 0.06. Its labels separate two samples that the links hardly do, and the
 first method's pressure towards equal compositions helped there. Pooling is not the cause, and no single parameter restored it.

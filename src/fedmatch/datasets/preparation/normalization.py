@@ -30,6 +30,8 @@ _MAX_NOISE_SHARE = 0.35
 """With fewer negative values they are the noise of a background subtraction; with more, the values were centred."""
 _LOG_DEVIATIONS = (0.7, 1.4)
 """The range of a median marker's deviation in natural logarithms. Outside it, the unit or the base differs."""
+_MAX_LOG_RATIO_DEVIATION = 0.15
+"""Of the cells' means, relative to that of their minima. It is not 0, because markers may have been dropped."""
 _MAX_FIT_ENTRIES = 2**23
 
 
@@ -45,7 +47,7 @@ class Normalization(NamedTuple):
     feature_baselines: Array
     """float32[marker]: subtracted first, with clipping at 0. Empty for genes."""
     log_parameters: Array
-    """The origin and the slope of the exponential that restores a linear scale of markers. Empty if there is none."""
+    """The origin, slope and weight of a cell's minimum in the exponential that linearises markers; or empty."""
 
     def get_arrays(self) -> Arrays:
         return {name: values for name in self._fields[2:] if len(values := getattr(self, name))}
@@ -90,7 +92,10 @@ def compute_moments(blocks: list[Block], feature_count: int) -> FeatureMoments:
 
 
 def _linearize_values(values: Array, log_parameters: Array) -> Array:
-    return compute_exponential((values - log_parameters[0]) * log_parameters[1]) if len(log_parameters) else values
+    if len(log_parameters) == 0:
+        return values
+    origin, slope, minimum_weight = log_parameters
+    return compute_exponential((values - minimum_weight * values.min(axis=1, keepdims=True) - origin) * slope)
 
 
 def _subtract_baselines(block: Block, normalization: Normalization) -> Block:
@@ -151,6 +156,21 @@ def read_normalized_blocks(
     return workers.map_items(read_rows, get_block_ranges(source), "Averaging features")
 
 
+def _fit_exponential(values: Array) -> Array:
+    """Return the `log_parameters` of the logarithms `values`.
+
+    A centred log-ratio has divided each cell by its geometric mean, which mostly counts its zeros. Its lowest marker is
+    a steadier background.
+    """
+    minima = values.min(axis=1)
+    mean_deviation, minimum_deviation = compute_deviations(np.column_stack([average_columns(values.T), minima]))
+    is_log_ratio = mean_deviation < _MAX_LOG_RATIO_DEVIATION * minimum_deviation
+    values = values - is_log_ratio * minima[:, None]
+    deviations = compute_deviations(values)
+    deviation = np.median(deviations[deviations > 0]) if deviations.any() else 1.0
+    return np.array([compute_mean(values), np.clip(deviation, *_LOG_DEVIATIONS) / deviation, is_log_ratio], np.float32)
+
+
 def _fit_markers(sample: list[Block], feature_count: int, value_scale: ValueScale) -> Normalization:
     """Markers have arbitrary units, so each is measured relative to its mean.
 
@@ -160,9 +180,7 @@ def _fit_markers(sample: list[Block], feature_count: int, value_scale: ValueScal
     values = np.vstack([expand_block(block, feature_count)[::step] for block in sample])
     is_centered, log_parameters = np.count_nonzero(values < 0) > _MAX_NOISE_SHARE * values.size, np.zeros(0, np.float32)
     if value_scale in _TRANSFORMED_SCALES:
-        deviations = compute_deviations(values)
-        deviation = np.median(deviations[deviations > 0]) if deviations.any() else 1.0
-        log_parameters = np.array([compute_mean(values), np.clip(deviation, *_LOG_DEVIATIONS) / deviation], np.float32)
+        log_parameters = _fit_exponential(values)
     values = _linearize_values(values, log_parameters)
     baselines, ceilings = np.quantile(values, [_BASELINE_QUANTILE, _CEILING_QUANTILE], axis=0, method="higher")
     baselines = baselines if is_centered else np.maximum(baselines, 0)

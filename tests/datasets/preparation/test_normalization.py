@@ -1,0 +1,21 @@
+import numpy as np
+import pytest
+
+from fedmatch.datasets.preparation.blocks import compress_matrix, expand_block
+from fedmatch.datasets.preparation.normalization import fit_normalization, normalize_block
+
+
+def normalize_markers(values, value_scale):
+    block, marker_count = compress_matrix(values.astype(np.float32)), values.shape[1]
+    normalization = fit_normalization([block], marker_count, "protein", value_scale)
+    return expand_block(normalize_block(block, normalization, np.arange(marker_count)), marker_count)
+
+
+@pytest.mark.parametrize("dropped_count", [0, 1])
+def test_a_centered_log_ratio_is_normalized_like_the_logarithm(dropped_count):
+    generator = np.random.default_rng(0)
+    is_detected = generator.random((2000, 60)) < generator.uniform(0.2, 0.7, (2000, 1))
+    logarithms = np.log1p(generator.lognormal(3, 1, is_detected.shape) * is_detected)
+    ratios = logarithms - logarithms.mean(axis=1, keepdims=True)
+    actual, expected = (normalize_markers(values[:, dropped_count:], "log") for values in (ratios, logarithms))
+    np.testing.assert_allclose(actual, expected, atol=1e-3)
