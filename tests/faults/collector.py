@@ -26,6 +26,7 @@ from fedmatch.site.storage.catalog import list_registrations
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.storage.ledger import Ledger
 from tests.faults.record import RecordWriter, compute_short_digest, shorten_digest
+from tests.faults.recorder import get_audit_id
 from tests.faults.researcher import Researcher
 
 _QUIET_SECONDS = 3.0
@@ -63,11 +64,12 @@ def list_data_files(directory):
 def collect_audit_log(directory, writer):
     site = read_identity(directory).name
     for entry in read_audit_entries(load_layout(directory)):
+        audit_id = get_audit_id(entry.kind, entry.digest)
         writer.write_event(
             "audit",
             site=site,
             kind=entry.kind,
-            key=[entry.server, entry.run_id, entry.round_index, entry.step_index, shorten_digest(entry.digest)],
+            key=[entry.server, entry.run_id, entry.round_index, entry.step_index, audit_id],
             logged_time=round(entry.time.timestamp(), 3),
         )
 

@@ -12,18 +12,23 @@ import shutil
 import sqlite3
 import sys
 import tempfile
-from contextlib import closing, suppress
+from collections import defaultdict
+from contextlib import closing, contextmanager, suppress
+from functools import partial
 from pathlib import Path
 
 import msgspec
+import numpy as np
 from aiohttp import web
 
+from fedmatch.arrays import decode_arrays
 from fedmatch.cli.main import main as run_fedmatch
 from fedmatch.pki.signatures import read_identity
 from fedmatch.protocol import api, messages
 from fedmatch.protocol.records import RunCommand, RunRecord
 from fedmatch.protocol.releases import decode_release_request
 from fedmatch.protocol.spec import RoundReport
+from fedmatch.releases.kinds import KINDS
 from fedmatch.storage.files import create_directory, write_file
 from fedmatch.storage.ledger import LEDGER_FILE_NAME, Ledger, LedgerError
 from fedmatch.transport.config import load_node_config
@@ -32,7 +37,8 @@ from tests.faults.record import RecordWriter, compute_short_digest, shorten_dige
 
 MARKER_FILE_NAME = "last-recorded-process"
 """Names the last process that used a data directory. Whoever damages or replaces the directory's files deletes it."""
-_ARRAYS_DECODER = msgspec.msgpack.Decoder(dict[str, tuple[str, tuple[int, ...], memoryview]])
+_MIN_IDENTIFIER_COUNT = 128
+"""More than the rows of a table of populations, whose shares can all differ."""
 
 
 def describe_record(record):
@@ -56,12 +62,23 @@ def list_requests(record):
     return [action for action, request in signed.items() if request is not None]
 
 
+def has_identifier_column(array):
+    """Whether a long column holds distinct non-negative values, as indices do and no score, mean or mass does."""
+    if array.ndim == 0 or len(array) < _MIN_IDENTIFIER_COUNT or not array.size:
+        return False
+    columns = array.reshape(len(array), -1)
+    return any(len(np.unique(column)) == len(column) for column in columns[:, columns.min(axis=0) >= 0].T)
+
+
 def describe_message(message, include_shapes):
     """Yield the fields of `message`, and then those of each message nested in it, with digests in place of arrays."""
     fields, nested = {"type": type(message).__name__}, []
     if isinstance(message, messages.Release):
-        yield fields | {"run": decode_release_request(message.signed_release).run_id}
+        request = decode_release_request(message.signed_release)
+        yield fields | {"run": request.run_id, "audit_id": request.kind}
         return
+    if isinstance(message, messages.Catalog):
+        fields["audit_id"] = compute_short_digest(msgspec.msgpack.encode(message))
     for name, value in msgspec.structs.asdict(message).items():
         match value:
             case messages.Position(run_id, round_index, parent_version, step_index):
@@ -77,7 +94,12 @@ def describe_message(message, include_shapes):
             case bytes() | memoryview() if len(value):
                 fields[name] = compute_short_digest(value)
                 if include_shapes:
-                    fields["shapes"] = [array[:2] for array in _ARRAYS_DECODER.decode(value).values()]
+                    arrays = decode_arrays(value)
+                    fields["shapes"] = [(array.dtype.str, array.shape) for array in arrays.values()]
+                    if arrays:
+                        fields["audit_id"] = fields[name]
+                    if names := [key for key, array in arrays.items() if has_identifier_column(array)]:
+                        fields["identifiers"] = names
             case {"protein": bytes(), "rna": bytes()}:
                 fields[name] = {side: compute_short_digest(data) for side, data in value.items()}
             case str():
@@ -89,6 +111,11 @@ def describe_message(message, include_shapes):
         yield from describe_message(value, include_shapes)
 
 
+def get_audit_id(kind, digest):
+    """Return what identifies an audit entry within its run. A release is encrypted, so its kind stands for it."""
+    return kind if kind in KINDS else shorten_digest(digest)
+
+
 class Recorder:
     def __init__(self, directory, payload_file):
         identity, config = read_identity(directory), load_node_config(directory)
@@ -96,6 +123,8 @@ class Recorder:
         self.role, self._is_site, self._payload_file = identity.role, identity.role == "site", payload_file
         self._call_ids = itertools.count(1)
         self._synced_files, self._durable_names = {}, set()
+        self._audit_offsets, self._flushed_audit_directories = {}, defaultdict(set)
+        self._synchronous_level = None
         self.writer = RecordWriter(
             identity.name, identity.role, deadline_seconds=config.round_deadline_seconds, **_read_disk(data_directory)
         )
@@ -114,7 +143,9 @@ class Recorder:
                 checkpoint_name = f"{message.position.run_id}/{message.version}"
                 fields["is_durable"] = checkpoint_name in self._durable_names
                 self._durable_names.discard(checkpoint_name)
-            if fields.keys() & {"run", "records", "datasets", "version", "reason", "shapes", "task", "task_digest"}:
+            if self._is_site and event == "send" and "audit_id" in fields:
+                fields["audit_copies"] = len(self._flushed_audit_directories[fields.get("run"), fields["audit_id"]])
+            if fields.keys() & {"run", "records", "audit_id", "version", "reason", "shapes", "task", "task_digest"}:
                 self.writer.write_event(event, peer=connection.peer.name, call=call_id, **fields)
 
     async def record_confirmation(self, request, response):
@@ -129,16 +160,45 @@ class Recorder:
             status = msgspec.msgpack.decode(response.body, type=api.RunStatus)
             self.writer.write_event("confirm", action=action, run=status.run_id, state=status.state)
 
-    def record_sync(self, descriptor):
+    def _record_sync(self, path, descriptor):
         """Note each file whose content, and later whose entry in its directory, has been flushed."""
-        path = Path(f"/proc/self/fd/{descriptor}").readlink()
         if not path.is_dir():
             self._synced_files.setdefault(path.parent, set()).add(os.fstat(descriptor).st_ino)
         elif inodes := self._synced_files.pop(path, None):
             self._durable_names.update(f"{path.name}/{e.name}" for e in os.scandir(path) if e.inode() in inodes)
 
+    def flush_file(self, flush, descriptor):
+        """Call `flush`. Note the audit entries that it makes durable, which are those written before it began."""
+        size = os.fstat(descriptor).st_size
+        flush(descriptor)
+        if not self._is_site:
+            return
+        with suppress(FileNotFoundError):
+            path = Path(f"/proc/self/fd/{descriptor}").readlink()
+            if path.parent.name == "audit" and path.suffix == ".jsonl":
+                self._record_audit_flush(path, size)
+            else:
+                self._record_sync(path, descriptor)
+
+    def _record_audit_flush(self, path, size):
+        with path.open("rb") as file:
+            offset = file.seek(self._audit_offsets.get(path, 0))
+            *lines, _ = file.read(max(size - offset, 0)).split(b"\n")
+        for entry in map(msgspec.json.decode, lines):
+            self._flushed_audit_directories[entry["run_id"], get_audit_id(entry["kind"], entry["digest"])].add(
+                path.parent
+            )
+        self._audit_offsets[path] = offset + sum(len(line) + 1 for line in lines)
+
+    def record_synchronous_level(self, database):
+        """SQLite flushes outside Python, so this records the setting with which it commits, whenever that changes."""
+        (level,) = database.execute("PRAGMA synchronous").fetchone()
+        if level != self._synchronous_level:
+            self._synchronous_level = level
+            self.writer.write_event("ledger-setting", synchronous=level)
+
     def install_wrappers(self):
-        call, notify, serve, fsync = Connection.call, Connection.notify, Connection.serve, os.fsync
+        call, notify, serve = Connection.call, Connection.notify, Connection.serve
 
         async def record_call(connection, message):
             call_id = next(self._call_ids)
@@ -165,11 +225,12 @@ class Recorder:
             finally:
                 self.writer.write_event("disconnect", peer=connection.peer.name)
 
-        def record_fsync(descriptor):
-            fsync(descriptor)
-            if self._is_site:
-                with suppress(FileNotFoundError):
-                    self.record_sync(descriptor)
+        @contextmanager
+        def record_transaction(ledger):
+            with open_transaction(ledger) as database:
+                yield database
+                if database.in_transaction:
+                    self.record_synchronous_level(database)
 
         def record_store(ledger, *arguments):
             changes = store_records(ledger, *arguments)
@@ -186,8 +247,9 @@ class Recorder:
 
         initialize_application, web.Application.__init__ = web.Application.__init__, create_application
         store_records, Ledger.store_records = Ledger.store_records, record_store
+        open_transaction, Ledger._open_transaction = Ledger._open_transaction, record_transaction
         Connection.call, Connection.notify, Connection.serve = record_call, record_notify, record_serve
-        os.fsync = record_fsync
+        os.fsync, os.fdatasync = (partial(self.flush_file, flush) for flush in (os.fsync, os.fdatasync))
 
 
 def _read_disk(data_directory):

@@ -221,6 +221,10 @@ def remove_audit_entries(editor):
         process.events = [e for e in process.events if e["event"] != "audit" or e["key"][1:3] != [editor.run_id, 1]]
 
 
+def change_audited_message(message_type, **fields):
+    return lambda editor: editor.history.list_events("site", "send", message_type)[0].update(fields)
+
+
 def remove_terminal_statuses(editor):
     for status in editor.history.statuses:
         if status["run"] == editor.run_id:
@@ -247,6 +251,10 @@ DOCTORED_RECORDS = [
     (
         commits.check_checkpoints_are_flushed,
         lambda d: d.find_event("site", "send", "Accepted").update(is_durable=False),
+    ),
+    (
+        commits.check_ledgers_are_flushed,
+        lambda d: d.history.list_events("server", "ledger-setting")[0].update(synchronous=1),
     ),
     (commits.check_announced_records_survive_restarts, restart_without_records),
     (
@@ -326,7 +334,11 @@ DOCTORED_RECORDS = [
     (privacy.check_sites_send_only_aggregates, send_array("<i4", [4000])),
     (privacy.check_sites_send_only_aggregates, send_array("<i2", [16, 3000])),
     (privacy.check_sites_send_only_aggregates, send_array("<f4", [400, 16])),
+    (privacy.check_sites_send_only_aggregates, lambda d: d.find_event("site", "send").update(identifiers=["cells"])),
     (privacy.check_audit_logs_list_every_message, remove_audit_entries),
+    (privacy.check_audit_logs_list_every_message, change_audited_message("StepOutput", audit_copies=1)),
+    (privacy.check_audit_logs_list_every_message, change_audited_message("Catalog", audit_id=OTHER_DIGEST)),
+    (privacy.check_audit_logs_list_every_message, change_audited_message("Release", audit_id="other")),
     (
         privacy.check_only_participants_hear_of_a_run,
         lambda d: d.append_event(d.find_event("site", "receive", "Step"), node="other"),

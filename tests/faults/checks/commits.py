@@ -5,6 +5,9 @@ from collections import defaultdict
 
 from tests.faults.history import CLOCK_TOLERANCE_SECONDS, REQUEST_FLAGS, get_position, list_commits
 
+SYNCHRONOUS_FULL = 2
+"""The lowest `PRAGMA synchronous` at which SQLite flushes its write-ahead log at every commit."""
+
 
 def check_commits_are_acknowledged(history):
     for commit, event in history.list_announced_commits():
@@ -55,6 +58,14 @@ def check_checkpoints_are_flushed(history):
     for event in history.list_events("site", "send", "Accepted"):
         if not event["is_durable"]:
             yield f"{event['node']} acknowledged {get_position(event)} before it flushed the checkpoint and directory"
+
+
+def check_ledgers_are_flushed(history):
+    for process in history.list_processes("server", "site"):
+        levels = [event["synchronous"] for event in process.events if event["event"] == "ledger-setting"]
+        has_stored = any(event["event"] == "store-request" for event in process.events)
+        if (levels or has_stored) and min(levels, default=0) < SYNCHRONOUS_FULL:
+            yield f"{process.node} wrote its ledger with synchronous={levels}, expected {SYNCHRONOUS_FULL} or more"
 
 
 def check_announced_records_survive_restarts(history):

@@ -19,18 +19,22 @@ def check_sites_send_only_aggregates(history):
             )
             if data_type[1] not in "iu" or not is_aggregate:
                 yield f"{event['node']} sent a {data_type} array of shape {shape} in {event['type']}"
+        for name in event.get("identifiers", ()):
+            yield f"{event['node']} sent a column of indices in the array {name} of {event['type']}"
 
 
 def check_audit_logs_list_every_message(history):
     logged_times = {}
     for entry in history.audit_entries:
         key = entry["site"], *entry["key"]
-        key = (*key[:3], None, None, None) if key[4] is None else key  # A release has no step, nor a recorded digest.
+        key = (*key[:3], None, *key[4:]) if key[4] is None else key  # A release's message has no round.
         logged_times[key] = min(entry["logged_time"], logged_times.get(key, math.inf))
-    for event in (e for e in history.list_events("site", "send") if e.get("shapes") or e["type"] == "Release"):
-        key = event["node"], event["peer"], *(event.get(name) for name in ("run", "round", "step", "arrays"))
+    for event in (e for e in history.list_events("site", "send") if "audit_id" in e):
+        key = event["node"], event["peer"], *(event.get(name) for name in ("run", "round", "step", "audit_id"))
         if logged_times.get(key, math.inf) > event["time"]:
             yield f"the audit log has no earlier entry for {key}"
+        elif event["audit_copies"] < 2:
+            yield f"{key} was sent with {event['audit_copies']} flushed copies of its audit entry, expected 2"
 
 
 def check_only_participants_hear_of_a_run(history):
