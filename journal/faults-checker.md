@@ -74,6 +74,35 @@ into the product:
 | Score blocks leave without an audit entry | 504 in 8 runs |
 | The driver does not store its commits | **0** at first: the only check compared announcements with the disk after a kill, which few of the faults are. A new check orders ledger writes and sends: 182 in 8 runs |
 
+## Defects chosen by an independent reviewer
+
+A model that wrote neither the system nor the checks planted each defect alone, in a copy of a36e864. Each experiment
+had 4 sites, 12 runs in flight and seed 0. Every violation that was printed names the defect's effect. The control, with
+12 faults, gave 0 violations before and after the changes.
+
+| Defect | Faults | Violations | Change to the check |
+|---|---|---|---|
+| Dataset reads skip the chunk checksums | 16 `corrupt-dataset-while-serving` | 128 | |
+| A removal keeps the mirror's checkpoints | 6 `kill` or `killed-run-removal` | 10 | |
+| Export ignores lost releases | 6 `empty-disk-and-mirror` | 11 | |
+| A server with a frozen volume stays ready | 47 of every kind | 41. A first try with 2 `frozen-volume` gave 0: the server's only stall lasted 3.9 s, less than the deadline | |
+| The pool ignores a shard's failures | 4 `out-of-memory` | 47 | |
+| Checkpoints and results are read without their CRC | 12 `corrupt-files-while-serving` | A traceback and no report, then 82 | An export's exception is a violation |
+| Ledgers use `synchronous = OFF` | 8, then 4 `kill` | **0**, then 7 | The launcher records the setting of every writing transaction |
+| Audit entries are not flushed | 4 `kill` | **0**, then 3,277 | A message needs two flushed copies of its entry |
+| Catalogs leave without an audit entry | 4 `kill` | **0**, then 12 | Catalogs are compared by digest, and releases by kind |
+| The final summary and its schema gain one cell index for each meta-cell | 4 `kill` | **0**, then 4 | No column of 128 or more rows may hold distinct non-negative values |
+
+The four misses have two causes: SIGKILL loses no unflushed write, and the privacy checks saw only shapes. Still unseen
+are an unflushed result or release, and an index that is encoded, for example split over two columns.
+
+| Correction of a test | Finding |
+|---|---|
+| `check_failing_shards_are_avoided` counts only shards that were attached at the attempt | Valid: a server cannot use a shard that attaches later. It no longer needs that shard to have solved anything, and it finds the defect above |
+| The privacy test ignores one 4-byte match in an array of 1- or 2-byte integers | Valid, and slightly weaker. Such an array cannot hold a planted value as an element, and each value is planted 10 times. A single value that is disguised as such bytes would pass |
+| `test_access.py` expects "is hidden" when another researcher cancels | **Weaker:** the visibility filter now answers before the signature check. The test again sends a cancellation that another researcher has signed |
+| The simulator's outcome check allows a second outcome after a cancellation without sites and a lost ledger | Weaker for that new situation only, and stricter in the end: such runs must now converge |
+
 ## Results
 
 14 sites of 4,000 cells, 3 servers, 6 shards and 40 runs in flight, on 8 cores of a busy shared machine. Every row
@@ -87,3 +116,6 @@ covers all 36 pairs of fault kind and role in mid-round. [faults-bugs.md](faults
 | The same | 1 | 300 | Not counted | Stopped by hand: the launcher kept a server down, and three lost runs were not restored |
 | With the 11-round method (ce00945) | 0 | 300 | 682 | 0 |
 | With all fixes (dea4548) | 1 | 300 | 544 | 0 |
+
+The reviewer's run with the stricter checks and today's fault kinds, `make faults ARGS='--seed 1'` on the product code
+of 648afff, had 300 faults, 740 runs and 0 violations, and took 692 s on a busy 32-core machine.

@@ -120,6 +120,9 @@ class ExportCollector:
             if kinds := _LOST_RELEASE.findall(str(error)):
                 self._repetitions[run_id] = self._executor.submit(self._repeat_releases, run_id, kinds)
             return str(error) if isinstance(error, UnavailableError) or not _FINAL_REFUSAL.search(str(error)) else None
+        except Exception as error:  # A violation to report with the others, not a reason to end the experiment.
+            self._writer.write_event("export-crash", site=self._site, run=run_id, text=repr(error))
+            return None
         has_lost_releases = "lost_releases" in export.uns["match"]
         self._writer.write_event("export", **fields, has_lost_releases=has_lost_releases, **describe_export(export))
         return None

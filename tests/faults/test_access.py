@@ -123,6 +123,9 @@ def test_researcher_cannot_submit_cancel_or_remove_for_another(cluster, director
         other_client.cancel_run(held_run_id)
     foreign_command = api.CommandRun(sign_statement(directories["foreign"], RunCommand("cancel", held_run_id)))
     assert post_body(cluster, cluster.directory, msgspec.msgpack.encode(foreign_command))[0] == 400
+    other_command = api.CommandRun(sign_statement(directories["researcher"], RunCommand("cancel", held_run_id)))
+    status_code, body = post_body(cluster, cluster.directory, msgspec.msgpack.encode(other_command))
+    assert status_code == 400 and b"only researcher" in body
 
     with pytest.raises(PolicyError, match="does not list this researcher"):
         other_client.submit_run(*SITES)

@@ -329,6 +329,10 @@ DOCTORED_RECORDS = [
     ),
     (requests.check_cancellations_stop_the_work, acknowledge_after_cancellation),
     (outcomes.check_processes_keep_running, lambda d: d.append_event(d.history.faults[0], event="exit", code=1)),
+    (
+        outcomes.check_processes_keep_running,
+        lambda d: d.append_event(d.find_event("collector", "export"), event="export-crash", text="ValueError()"),
+    ),
     (stalls.check_absent_sites_pause_their_runs, report_running_without_site),
     (stalls.check_absent_sites_pause_their_runs, report_running_after_clock_step),
     (privacy.check_sites_send_only_aggregates, send_array("<i4", [4000])),

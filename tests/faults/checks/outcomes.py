@@ -88,6 +88,8 @@ def check_servers_agree_in_the_end(history):
 def check_processes_keep_running(history):
     for event in history.list_events("injector", "exit"):
         yield f"{event['target']} exited by itself with code {event['code']}"
+    for event in history.list_events("collector", "export-crash"):
+        yield f"the export of run {event['run']} at {event['site']} raised {event['text']}"
     for event in history.list_events("injector", "command"):
         if event["is_crashed"]:
             yield f"`site {event['name']}` at {event['site']} crashed with code {event['code']}: {event['text']}"
