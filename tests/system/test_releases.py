@@ -221,7 +221,7 @@ def test_changed_source_is_refused_without_naming_its_path(client, data_director
 
 
 def test_labels_with_gaps_survive_a_round_trip_on_a_reordered_subset(cluster, data_directory, run_id, tmp_path):
-    """anndata issue 1146: strings with missing values could not be saved."""
+    """Strings with missing values could not be saved."""
     export_result(get_directory(cluster, "protein"), run_id, tmp_path / "result.h5ad", "gaps")
     exported = anndata.read_h5ad(tmp_path / "result.h5ad")
     subset = anndata.read_h5ad(data_directory / "protein.h5ad")[::-3].copy()
@@ -371,7 +371,7 @@ def test_steward_removes_a_run_without_a_replay_and_then_its_dataset(cluster, cl
 
 
 def test_match_transfers_both_ways_whatever_the_option_order(data_directory, tmp_path):
-    """MaxFuse issue 14: the result must not depend on which input comes first."""
+    """The result must not depend on which input comes first."""
     inputs = [(f"--{side}", data_directory / f"{side}.h5ad") for side in SIDES]
     options = ("--transfer-label", "label", "--impute-genes", ",".join(GENES))
     run_command("match", *inputs[0], *inputs[1], "--output", tmp_path / "first", *options)
