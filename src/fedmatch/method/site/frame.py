@@ -8,7 +8,7 @@ from fedmatch.method.parameters import METHOD
 from fedmatch.method.sampling import draw_sample
 from fedmatch.method.site.dataset import SiteDataset
 from fedmatch.method.site.pls import compute_whitening
-from fedmatch.method.site.structure import get_structure
+from fedmatch.method.site.structure import Structure
 from fedmatch.method.wire import encode_values
 from fedmatch.numerics.elementary import compute_exponential, compute_logarithm, compute_power
 from fedmatch.numerics.vectors import (
@@ -18,7 +18,7 @@ from fedmatch.numerics.vectors import (
     normalize_rows,
     transform_rows,
 )
-from fedmatch.protocol.spec import Side, Spec
+from fedmatch.protocol.spec import Spec
 
 _FRAME_FACTOR = 4
 _LINKS_PER_CHUNK = 32
@@ -40,8 +40,8 @@ class Frame:
     that range is small against the noise of single cells. Means would depend on the sizes of the populations.
     """
 
-    def __init__(self, dataset: SiteDataset, side: Side, spec: Spec, slot_order: Array) -> None:
-        self._dataset, self._structure = dataset, get_structure(dataset)
+    def __init__(self, dataset: SiteDataset, structure: Structure, spec: Spec, slot_order: Array) -> None:
+        self._dataset, self._structure = dataset, structure
         self._sample_size = spec.parameters.sample_size or len(slot_order)
         self._metacells = metacells = slot_order[: _FRAME_FACTOR * self._sample_size]
         self._masses = self._structure.masses[metacells]
@@ -51,7 +51,7 @@ class Frame:
         centered = components[metacells] - average_columns(components[metacells])
         basis = transform_rows(centered, compute_whitening(centered, METHOD.regression_ridge))
         feature_indices = {name: index for index, name in enumerate(dataset.linkable_features)}
-        features = [[feature_indices[name] for name in link.get_features(side)] for link in spec.links]
+        features = [[feature_indices[name] for name in link.get_features(dataset.side)] for link in spec.links]
         chunks = (features[start : start + _LINKS_PER_CHUNK] for start in range(0, len(features), _LINKS_PER_CHUNK))
         links, self.population_links, means = map(
             np.hstack, zip(*(self._calibrate_links(chunk, basis) for chunk in chunks), strict=True)

@@ -25,7 +25,7 @@ from fedmatch.method.site.dataset import Selection, SiteDataset
 from fedmatch.method.site.frame import Frame
 from fedmatch.method.site.pls import SCORE_TYPE, Block, align_scores
 from fedmatch.method.site.slots import compute_slot_order
-from fedmatch.method.site.structure import get_structure
+from fedmatch.method.site.structure import Structure, get_structure
 from fedmatch.method.site.votes import Voter
 from fedmatch.method.wire import (
     FRACTION_SCALE,
@@ -87,6 +87,7 @@ class SiteModel:
         self._executor = executor
         self._selection = selection
         self._frame: Frame | None = None
+        self._structure: Structure | None = None
 
     def run_round(self, round_index: int, state: Arrays) -> Steps:
         """Yield the messages of one round and return the next state.
@@ -104,7 +105,7 @@ class SiteModel:
 
     def compute_result(self, final_state: Arrays) -> Arrays:
         """Return what the site stores of a succeeded run; `fedmatch.results.stored` describes the arrays."""
-        populations, pair_metacells = get_structure(self._dataset).populations, self.get_pair_metacells(final_state)
+        populations, pair_metacells = self._get_structure().populations, self.get_pair_metacells(final_state)
         embedding, partner = self._get_embedding(final_state), decode_populations(final_state, len(self._spec.links))
         voter = Voter(self._embed_metacells(embedding), populations, partner, final_state["link_similarities"])
         choices = choose_pairs(self._dataset, embedding, voter, pair_metacells, final_state)
@@ -120,8 +121,12 @@ class SiteModel:
             "embedding_metacell_weight": np.array([METHOD.metacell_weight], np.float32),
         }
 
+    def _get_structure(self) -> Structure:
+        structure = self._structure = self._structure or get_structure(self._dataset)
+        return structure
+
     def _get_frame(self) -> Frame:
-        frame = self._frame = self._frame or Frame(self._dataset, self._side, self._spec, self._slot_order)
+        frame = self._frame = self._frame or Frame(self._dataset, self._get_structure(), self._spec, self._slot_order)
         return frame
 
     def _get_embedding(self, model: Arrays) -> Embedding:
@@ -129,7 +134,7 @@ class SiteModel:
 
     def _embed_metacells(self, embedding: Embedding) -> Array:
         vectors = embedding.embed_components(self._dataset.metacell_components)
-        return normalize_rows(get_structure(self._dataset).graph.smooth_rows(vectors, METHOD.own_weight))
+        return normalize_rows(self._get_structure().graph.smooth_rows(vectors, METHOD.own_weight))
 
     def _refine_model(self, state: Arrays) -> Steps:
         """Run one PLS pass on the pairs of `state`; both sites update their loadings at the same time."""
@@ -158,7 +163,7 @@ class SiteModel:
 
     def _summarize_sample(self, round_index: int, state: Arrays, model: Arrays) -> tuple[Arrays, Array]:
         """Return the summary of an early round, and the slot of each of its rows."""
-        frame, structure = self._get_frame(), get_structure(self._dataset)
+        frame, structure = self._get_frame(), self._get_structure()
         slots, masses = frame.draw_slots(round_index)
         links = frame.links[slots].astype(np.float32)
         if round_index == 0:
@@ -195,7 +200,7 @@ class SiteModel:
 
     def _summarize_all(self, state: Arrays, model: Arrays) -> tuple[Arrays, Populations]:
         """Return the final summary, and all populations, of which it holds the shared ones."""
-        frame, structure, embedding = self._get_frame(), get_structure(self._dataset), self._get_embedding(model)
+        frame, structure, embedding = self._get_frame(), self._get_structure(), self._get_embedding(model)
         self._frame = None
         links = frame.standardize_links(frame.population_links, state["pivot_slots"][state["pair_pivots"]])
         signatures = frame.signatures

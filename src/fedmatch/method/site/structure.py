@@ -1,9 +1,11 @@
 """What the method derives from a dataset alone. It is computed once and shared by all runs on that dataset."""
 
 import threading
-from weakref import WeakKeyDictionary
+from dataclasses import dataclass, field
+from functools import lru_cache
 
 import numpy as np
+from xxhash import xxh3_128_digest
 
 from fedmatch.arrays import Array
 from fedmatch.method.parameters import METHOD
@@ -23,8 +25,9 @@ _OWN_WEIGHT = 0.5
 _LEVERAGE_RIDGE = 0.05
 _LEVERAGE_ITERATION_COUNT = 3
 _MAX_LEVERAGE_ROW_COUNT = 16_000
+_MAX_CACHED_COUNT = 6
+"""The structure of 60,000 meta-cells takes 8 MB."""
 
-_structures: "WeakKeyDictionary[SiteDataset, Structure]" = WeakKeyDictionary()
 _lock = threading.Lock()
 
 
@@ -74,8 +77,24 @@ class Structure:
         return average_groups(values, self.populations, self.population_count)
 
 
+@dataclass
+class _Entry:
+    lock: threading.Lock = field(default_factory=threading.Lock)
+    structure: Structure | None = None
+
+
+@lru_cache(maxsize=_MAX_CACHED_COUNT)
+def _get_entry(key: tuple[bytes, bytes, int]) -> _Entry:
+    return _Entry()
+
+
 def get_structure(dataset: SiteDataset) -> Structure:
+    """Each run has its own object for a dataset, so the cache's key is the content that a `Structure` reads."""
+    components, neighbors = (
+        xxh3_128_digest(np.ascontiguousarray(array).data) for array in (dataset.metacell_components, dataset.neighbors)
+    )
     with _lock:
-        if dataset not in _structures:
-            _structures[dataset] = Structure(dataset)
-        return _structures[dataset]
+        entry = _get_entry((components, neighbors, dataset.shared_metacell_count))
+    with entry.lock:
+        entry.structure = entry.structure or Structure(dataset)
+        return entry.structure
