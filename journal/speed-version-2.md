@@ -49,8 +49,8 @@ followed 27b2977 are not measured.
 | Generating and preparing the 14 sites, once, core-s | 1,902 | 1,705 | 0.90 | |
 | The cluster's directory after the first repeat, MiB | 4,224 | 10,428 | **2.47** | |
 
-Bold figures are worse than every repeat of version 1 that the host did not delay. The two commits prepared their sites at the
-same time, three sites at once with 10 threads each, in 648 and 561 s.
+Bold marks the clear regressions. The two commits prepared their sites at the same time,
+three sites at once with 10 threads each, in 648 and 561 s.
 
 Version 2 alone, once each:
 
@@ -68,3 +68,24 @@ averaging 5.7.
 The machine is not the limit: 40 runs of 9.0 core-seconds in 23.5 s occupy 15 of the 32 cores, where version 1 occupies 20.
 The p95 follows the busiest site, at 1.0 to 1.2 s for each of its runs, against 0.9 s in version 1. The sites' CPU time rose by
 12%, which explains only about a third of the difference.
+
+A profile of version 2 alone, with `py-spy` on a loaded machine, sampled two sites of 2 million cells during 24 runs at once.
+Both sites agreed within 2 points. Shares of the samples of active threads:
+
+| Work | Share |
+|---|---|
+| The two passes over cells, on the site's pool of 8 threads | 65% |
+| Of that: embedding the cells and meta-cells | 26% |
+| Choosing and scoring each cell's pair | 27% |
+| Reading the cell components and verifying each chunk's checksum, which version 1 did not do in a pass | 11% |
+| The rounds' steps | 17% |
+| Writing the result, with the search for candidates | 9% |
+
+The verified reads are as large as the rise in the sites' CPU time, and the checksums are three quarters of them. A site had
+3 to 4 active threads on average, and held the GIL for 24% of the time, so neither its threads nor the GIL were saturated.
+**The rest of the difference is not explained**: version 1 was not profiled beside it, and waits were not traced.
+
+The disk space grew mainly because a site now keeps a second copy of each dataset.
+
+Not tried: one pass over the cells instead of two; one checksum call for each read instead of one for each 256 KiB; a
+`thread_count` above 8; and more than 16 open runs at a site, beyond which the busiest site's runs wait in a queue.
