@@ -117,5 +117,17 @@ covers all 36 pairs of fault kind and role in mid-round. [faults-bugs.md](faults
 | With the 11-round method (ce00945) | 0 | 300 | 682 | 0 |
 | With all fixes (dea4548) | 1 | 300 | 544 | 0 |
 
-The reviewer's run with the stricter checks and today's fault kinds, `make faults ARGS='--seed 1'` on the product code
-of 648afff, had 300 faults, 740 runs and 0 violations, and took 692 s on a busy 32-core machine.
+The reviewer ran `make faults` twice with the stricter checks and today's fault kinds, on a busy 32-core machine:
+
+| Code | Seed | Faults | Runs | Violations | Seconds |
+|---|---|---|---|---|---|
+| Product code of 648afff | 1 | 300 | 740 | 0 | 692 |
+| 5c366fa | 11 | 300 | 907 | **60** | 672 |
+
+All 60 concern 10 succeeded runs of one pair of sites, and none is a wrong result. Within 14 s, the protein site got an
+old data directory, the three servers got truncated files, an empty disk and corrupt files, and the RNA site lost both
+disks. No ledger held the runs afterwards. The protein site's mirror still held their results, but without a record
+`site runs` omits them and export fails with advice that cannot work.
+
+**This is open.** The check was not changed and the seed was not repeated. The proposed fix stores the settled record
+beside the result in the mirror, and merges it into the ledger at start. It must not undo a removal or a withdrawal.
