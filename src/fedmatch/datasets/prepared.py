@@ -19,7 +19,7 @@ from fedmatch.errors import InputError
 from fedmatch.protocol.spec import Side
 from fedmatch.storage.files import sync_path, write_file
 
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 INPUT_ORDER_ARRAYS = ("coordinates",)
 STORED_ORDER_ARRAYS = ("cell_components", "cell_donors", "cell_hashes", "is_duplicate", "is_withheld")
 """With `INPUT_ORDER_ARRAYS` and the cell names, the arrays that hold data of single cells, one in each row."""
@@ -206,8 +206,8 @@ def load_dataset(directory: Path, open_array: Callable[[str, str], Any] | None =
     try:
         data = (directory / MANIFEST_NAME).read_bytes()
         format_version = msgspec.json.decode(data, type=_Header).format_version
-        if format_version not in (1, FORMAT_VERSION):
-            raise ValueError(f"its format version is {format_version}, expected 1 or {FORMAT_VERSION}")
+        if not 1 <= format_version <= FORMAT_VERSION:
+            raise ValueError(f"its format version is {format_version}, expected 1 to {FORMAT_VERSION}")
         manifest = msgspec.json.decode(data, type=_Manifest)
         description = manifest.description
         if description.compute_digest(manifest.secret, format_version) != manifest.digest:

@@ -8,7 +8,7 @@ from contextlib import suppress
 
 from msgspec.structs import replace
 
-from fedmatch.datasets.prepared import PreparedDataset
+from fedmatch.datasets.prepared import FORMAT_VERSION, PreparedDataset
 from fedmatch.errors import FedmatchError, PolicyError
 from fedmatch.protocol.instructions import RejectionError
 from fedmatch.protocol.messages import Catalog, DatasetInfo
@@ -124,11 +124,12 @@ class DatasetRegistry:
             )
         if (dataset := self._monitor.get_dataset(info.digest)) is None:
             raise RejectionError("unavailable", f"dataset {info.name} is lost and has to be prepared again")
-        if spec.algorithm_version > 1 and dataset.format_version == 1:
+        if dataset.format_version < min(spec.algorithm_version, FORMAT_VERSION):
             if all(item.info.digest != info.digest for item in self._registrations):
                 raise PolicyError(f"dataset {info.name} has been prepared again since; submit the run again")
             raise PolicyError(
-                f"dataset {info.name} has format version 1, which serves only its finished runs; {_REMEDY}"
+                f"dataset {info.name} has format version {dataset.format_version}, which serves only its finished "
+                f"runs; {_REMEDY}"
             )
         return dataset
 

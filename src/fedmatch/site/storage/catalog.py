@@ -43,8 +43,8 @@ class Registration(msgspec.Struct, frozen=True):
     options: PrepareOptions
     value_scale: str
     registered_at: float
-    format_version: Literal[1, 2] = 2
-    """Also the format version of the dataset. New runs need version 2."""
+    format_version: Literal[1, 2, 3] = 3
+    """Also the format version of the dataset. New runs need version 3."""
     predecessors: tuple["Registration", ...] = ()
     """The datasets that had this name before an upgrade, a withdrawal or a raised floor, oldest first."""
 
