@@ -5,7 +5,7 @@ import os
 import shutil
 import uuid
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from fedmatch.errors import InputError
@@ -72,11 +72,19 @@ def delete_directory(directory: Path) -> None:
         sync_path(directory.parent)
 
 
+def delete_path(path: Path) -> None:
+    """Delete a file or a directory durably, if it exists. Other threads and processes may be deleting it too."""
+    while path.exists():
+        with suppress(FileNotFoundError):
+            shutil.rmtree(path) if path.is_dir() else path.unlink()
+        sync_path(path.parent)
+
+
 @contextmanager
-def lock_file(path: Path, *, is_blocking: bool = True) -> Iterator[None]:
-    """Hold an exclusive lock on `path`. Unless `is_blocking`, raise `BlockingIOError` if it has another holder."""
-    with os.fdopen(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
-        fcntl.flock(file, fcntl.LOCK_EX if is_blocking else fcntl.LOCK_EX | fcntl.LOCK_NB)
+def lock_file(path: Path, *, is_blocking: bool = True, is_shared: bool = False) -> Iterator[None]:
+    """Hold a lock on `path`. Unless `is_blocking`, raise `BlockingIOError` instead of waiting for another holder."""
+    with os.fdopen(os.open(path, os.O_RDWR | os.O_CREAT, 0o600), "wb", buffering=0) as file:
+        fcntl.flock(file, (fcntl.LOCK_SH if is_shared else fcntl.LOCK_EX) | (0 if is_blocking else fcntl.LOCK_NB))
         yield
 
 
