@@ -9,9 +9,9 @@ from fedmatch.arrays import Array
 from fedmatch.assignment.solver import find_best_dots, solve_assignment
 from fedmatch.assignment.tasks import ScanPool
 from fedmatch.method.parameters import METHOD
-from fedmatch.method.sampling import draw_sample, draw_uniform
 from fedmatch.method.wire import encode_values
 from fedmatch.numerics.elementary import compute_logarithm
+from fedmatch.numerics.sampling import draw_sample, draw_uniform
 from fedmatch.numerics.vectors import normalize_rows
 from fedmatch.protocol.spec import DEFAULT_SAMPLE_SIZE, Parameters
 

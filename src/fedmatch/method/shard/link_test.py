@@ -7,9 +7,9 @@ import numpy as np
 from fedmatch.arrays import Array
 from fedmatch.method.links import compute_directions, select_links
 from fedmatch.method.parameters import METHOD
-from fedmatch.method.sampling import draw_uniform
 from fedmatch.numerics.elementary import compute_power, compute_scalar_exponential, compute_scalar_logarithm
 from fedmatch.numerics.kernels import compile_kernel
+from fedmatch.numerics.sampling import draw_uniform
 from fedmatch.numerics.vectors import (
     add_product,
     average_columns,

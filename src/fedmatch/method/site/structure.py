@@ -9,10 +9,10 @@ from xxhash import xxh3_128_digest
 
 from fedmatch.arrays import Array
 from fedmatch.method.parameters import METHOD
-from fedmatch.method.site.clustering import cluster_rows
 from fedmatch.method.site.dataset import SiteDataset
 from fedmatch.method.site.graph import Graph
 from fedmatch.method.site.pls import compute_whitening
+from fedmatch.numerics.clustering import cluster_rows
 from fedmatch.numerics.elementary import compute_power
 from fedmatch.numerics.vectors import (
     average_groups,

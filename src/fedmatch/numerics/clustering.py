@@ -3,8 +3,8 @@
 import numpy as np
 
 from fedmatch.arrays import Array
-from fedmatch.method.sampling import draw_sample
 from fedmatch.numerics.kernels import compile_kernel
+from fedmatch.numerics.sampling import draw_sample
 from fedmatch.numerics.vectors import average_groups, compute_row_dots, transform_rows
 
 _MAX_WARD_ROW_COUNT = 1500

@@ -2,7 +2,7 @@ import numpy as np
 import pandas as pd
 from scipy.cluster.hierarchy import fcluster, linkage
 
-from fedmatch.method.site.clustering import cluster_rows
+from fedmatch.numerics.clustering import cluster_rows
 
 
 def test_few_rows_get_the_clusters_of_wards_method():
