@@ -5,6 +5,7 @@ import msgspec
 from fedmatch.datasets.sources.base import SourceOptions
 from fedmatch.datasets.sources.scale import ValueScale
 from fedmatch.errors import InputError
+from fedmatch.lineages.names import normalize_lineages
 from fedmatch.protocol.spec import Side
 
 MIN_METACELL_COUNT = 20
@@ -27,6 +28,8 @@ class PrepareOptions(msgspec.Struct, frozen=True):
     source: SourceOptions = SourceOptions()
     correct_donors: bool | None = None
     """Remove each donor's offset from the components. None does so if donors are known, and a donor floor always."""
+    lineages: tuple[str, ...] | None = None
+    """The lineages that the source contains. Empty for tissue outside the tables, and None without a declaration."""
 
     def __post_init__(self) -> None:
         minima = {"metacell_count": MIN_METACELL_COUNT, "min_metacell_size": 2, "min_metacell_donors": 1}
@@ -37,6 +40,7 @@ class PrepareOptions(msgspec.Struct, frozen=True):
             raise InputError(f"min_metacell_donors={self.min_metacell_donors} requires donor_column")
         if self.correct_donors and self.donor_column is None:
             raise InputError("correct_donors requires donor_column")
+        normalize_lineages(self.lineages or ())
 
     @property
     def removes_donor_offsets(self) -> bool:

@@ -16,12 +16,20 @@ from fedmatch.datasets.options import PrepareOptions
 from fedmatch.datasets.sources.base import Interpretation
 from fedmatch.datasets.sources.scale import ValueScale
 from fedmatch.errors import InputError
+from fedmatch.lineages.stored import DatasetLineages
 from fedmatch.protocol.spec import Side
 from fedmatch.storage.files import sync_path, write_file
 
 FORMAT_VERSION = 3
 INPUT_ORDER_ARRAYS = ("coordinates",)
-STORED_ORDER_ARRAYS = ("cell_components", "cell_donors", "cell_hashes", "is_duplicate", "is_withheld")
+STORED_ORDER_ARRAYS = (
+    "cell_components",
+    "cell_donors",
+    "cell_hashes",
+    "cell_lineage_masks",
+    "is_duplicate",
+    "is_withheld",
+)
 """With `INPUT_ORDER_ARRAYS` and the cell names, the arrays that hold data of single cells, one in each row."""
 MANIFEST_NAME = "manifest.json"
 
@@ -42,6 +50,7 @@ class Description(msgspec.Struct, frozen=True, omit_defaults=True):
     source_hash: bytes | None = None
     feature_names: tuple[str, ...] = ()
     donor_names: tuple[str, ...] = ()
+    lineages: DatasetLineages | None = None
 
     def compute_digest(self, secret: bytes, format_version: int = FORMAT_VERSION) -> str:
         return hmac.new(secret, msgspec.json.encode([format_version, self], order="sorted"), "sha256").hexdigest()
@@ -91,6 +100,8 @@ class PreparedDataset:
     """Every feature of the source; empty in format version 1."""
     donor_names: tuple[str, ...]
     """Sorted; empty without a donor column and in format version 1."""
+    lineages: DatasetLineages | None
+    """None before format version 3, as are `metacell_lineages` and `metacell_lineage_masks`."""
     linkable_values: Array
     metacell_components: Array
     neighbors: Array
@@ -109,6 +120,12 @@ class PreparedDataset:
     is_duplicate: Array | None = None
     is_withheld: Array | None = None
     """bool[cell] in stored order: local because of an earlier dataset. None if there is no such cell."""
+    metacell_lineages: Array | None = None
+    """uint8[meta-cell]: an index into `lineages.names.CALL_NAMES`."""
+    metacell_lineage_masks: Array | None = None
+    """uint16[field of `LineageMasks`, meta-cell]"""
+    cell_lineage_masks: Array | None = None
+    """uint16[cell] in stored order: the lineages that its markers permit. Only in a declared protein dataset."""
     feature_backgrounds: Array | None = None
     feature_baselines: Array = field(default_factory=_create_empty_array)
     log_parameters: Array = field(default_factory=_create_empty_array)

@@ -1,0 +1,99 @@
+"""The genes and markers of each lineage. Both tables are model-written and have not been reviewed by a biologist."""
+
+from collections.abc import Sequence
+from functools import cache
+from typing import NamedTuple
+
+from fedmatch.links.channels import identify_channels
+from fedmatch.links.resolve import GeneIndex
+from fedmatch.links.table import get_marker, normalize_marker_name
+
+
+class GeneProgram(NamedTuple):
+    """Genes that one kind of cell of `lineage` expresses together."""
+
+    name: str
+    lineage: str
+    genes: tuple[str, ...]
+    """Human symbols. Lookups ignore the letter case, so most are also mouse symbols."""
+    mouse_genes: tuple[str, ...]
+    """The mouse symbols that differ by more than their letter case."""
+
+
+def _define_program(name: str, lineage: str, genes: str, mouse_genes: str = "") -> GeneProgram:
+    return GeneProgram(name, lineage, tuple(genes.split()), tuple(mouse_genes.split()))
+
+
+GENE_PROGRAMS = (
+    _define_program("T", "T", "BCL11B CD3D CD3E CD3G CD5 CD6 CD8B IL7R LEF1 THEMIS TRAC", "Cd8b1"),
+    _define_program("NK", "NK", "GNLY KLRD1 KLRF1 NCAM1 NCR1 NKG7 PRF1", "Klrb1c"),
+    _define_program("B", "B", "BANK1 CD19 CD22 CD79A CD79B EBF1 MS4A1 PAX5 VPREB3"),
+    _define_program("plasma", "B", "DERL3 JCHAIN MZB1 SDC1 TNFRSF17"),
+    _define_program(
+        "mononuclear phagocyte",
+        "myeloid",
+        "AIF1 C1QA CD14 CD163 CD68 CLEC10A CLEC9A CSF1R FCN1 ITGAX LST1 LYZ SPI1 VCAN",
+        "Lyz2",
+    ),
+    _define_program("neutrophil", "myeloid", "AZU1 CSF3R CXCR2 ELANE FCGR3B MMP9 MPO", "Ly6g"),
+    _define_program("pDC", "myeloid", "CLEC4C IL3RA IRF8 LILRA4", "Siglech"),
+    _define_program("mast", "myeloid", "CPA3 HDC MS4A2 TPSAB1 TPSB2"),
+    _define_program("erythroid", "erythroid", "AHSP ALAS2 CA1 GYPA GYPB HBD KLF1 SLC4A1", "Car1"),
+    _define_program("progenitor", "progenitor", "AVP CD34 CRHBP CYTL1 PRSS57 SPINK2"),
+    _define_program("epithelial", "epithelial", "CDH1 EPCAM KRT14 KRT17 KRT18 KRT19 KRT5 KRT7 KRT8"),
+    _define_program("endothelial", "endothelial", "CDH5 CLDN5 PECAM1 PLVAP RAMP2 VWF"),
+    _define_program("stromal", "stromal", "ACTA2 COL1A1 COL1A2 COL3A1 DCN LUM PDGFRB RGS5"),
+)
+
+DEFINING_MARKERS = {
+    "T": ("CD2", "CD3", "CD4", "CD5", "CD7", "CD8", "TCRab", "TCRb"),
+    "NK": ("CD2", "CD7", "CD16", "CD56", "CD94", "NK1.1", "NKp46"),
+    "B": ("B220", "CD19", "CD20", "CD22", "CD79a", "CD79b", "CD138", "IgD", "PAX5"),
+    "myeloid": (
+        *("CD11b", "CD11c", "CD14", "CD15", "CD16", "CD33", "CD64", "CD66b", "CD68", "CD123", "CD163", "CD303"),
+        *("F4/80", "Iba1", "Ly6G", "MPO", "Siglec-H", "Tryptase"),
+    ),
+    "erythroid": ("CD235a", "CD235ab", "Ter119"),
+    "progenitor": ("CD34",),
+    "epithelial": (
+        *("CD138", "E-cadherin", "EpCAM", "Pan-cytokeratin"),
+        *(f"Cytokeratin {number}" for number in (5, 6, 7, 8, 14, 17, 18, 19)),
+    ),
+    "endothelial": ("CD31", "CD34", "CD144", "vWF"),
+    "stromal": ("aSMA", "CD140a", "CD140b", "FAP"),
+}
+TOLERATED_MARKERS = {
+    "T": ("CD31", "CD56", "CD90", "CD94", "NK1.1"),
+    "NK": ("CD8", "CD11b", "CD11c", "CD31", "CD90"),
+    "B": ("CD5", "CD11b", "CD11c", "CD31", "CD34", "CD123"),
+    "myeloid": ("CD4", "CD31"),
+    "progenitor": ("CD31", "CD33", "CD90", "CD123"),
+    "endothelial": ("CD90",),
+    "stromal": ("CD34", "CD90"),
+}
+"""Markers that a lineage can express, but that are no evidence for it. Any other listed marker is evidence against."""
+
+
+def find_program_genes(genes: Sequence[str]) -> list[list[str]]:
+    """Return, for each of `GENE_PROGRAMS`, those of a dataset's `genes` that belong to it: one for each symbol."""
+    index = GeneIndex(genes)
+    return [
+        sorted({gene for symbol in program.genes + program.mouse_genes for gene in index.find_genes(symbol)[:1]})
+        for program in GENE_PROGRAMS
+    ]
+
+
+@cache
+def _get_marker_key(name: str) -> str:
+    marker = get_marker(name)
+    return normalize_marker_name(marker.name if marker else name)
+
+
+def find_markers(channel_names: Sequence[str], table: dict[str, tuple[str, ...]]) -> dict[str, list[int]]:
+    """Return, for each lineage of `table`, the indices of the `channel_names` that measure one of its markers."""
+    channels = identify_channels(channel_names)
+    keys = [_get_marker_key(channel.marker.name if channel.marker else channel.core) for channel in channels]
+    return {
+        lineage: [index for index, key in enumerate(keys) if key in map(_get_marker_key, markers)]
+        for lineage, markers in table.items()
+    }
