@@ -88,12 +88,15 @@ class SiteNotice(msgspec.Struct, frozen=True, tag="notice"):
         return f"site {self.site} has withdrawn a donor from the run's dataset"
 
 
-class Delivery(msgspec.Struct, frozen=True, order=True, gc=False):
+class Delivery(msgspec.Struct, frozen=True, order=True, gc=False, omit_defaults=True):
     """A release that a site has stored, so that the site notices its loss. It names no column or gene."""
 
     receiver: Side
     kind: Annotated[str, msgspec.Meta(max_length=64)]
     digest: Digest
+    """That of the request."""
+    received_at: Annotated[float, msgspec.Meta(ge=0)] = 0.0
+    """Identifies the content: the receiver raises it whenever that changes. Release 0.2.0 stored none."""
 
 
 class Commit(msgspec.Struct, frozen=True, gc=False):
@@ -246,7 +249,7 @@ def merge_records(stored: RunRecord | None, received: RunRecord) -> RunRecord:
         outcome_stage=decided.outcome_stage,
         tombstone=stored.tombstone or received.tombstone,
         signed_notices=_merge_notices(stored.signed_notices, received.signed_notices),
-        deliveries=tuple(sorted({*stored.deliveries, *received.deliveries})[:MAX_DELIVERY_COUNT]),
+        deliveries=_merge_deliveries(stored.deliveries, received.deliveries),
     )
 
 
@@ -265,6 +268,12 @@ def _rank_commits(commits: tuple[Commit, ...]) -> tuple[int, bool]:
 def _merge_notices(stored: tuple[Signed, ...], received: tuple[Signed, ...]) -> tuple[Signed, ...]:
     notices = {signed.body: signed for signed in (*received, *stored)}
     return tuple(notices[body] for body in sorted(notices)[:MAX_NOTICE_COUNT])
+
+
+def _merge_deliveries(stored: tuple[Delivery, ...], received: tuple[Delivery, ...]) -> tuple[Delivery, ...]:
+    """Keep the latest delivery of each request."""
+    deliveries = {(item.receiver, item.kind, item.digest): item for item in sorted((*stored, *received))}
+    return tuple(deliveries.values())[:MAX_DELIVERY_COUNT]
 
 
 def _describe_cancellation(record: RunRecord) -> tuple[TerminalState, str]:
