@@ -48,6 +48,8 @@ def match(
     transfer_labels: str | Iterable[str] = (),
     impute_genes: str | Iterable[str] = (),
     missing_label: str | None = None,
+    protein_donor_column: str | None = None,
+    rna_donor_column: str | None = None,
     protein_where: Where | None = None,
     rna_where: Where | None = None,
     accept_inconclusive: bool = False,
@@ -80,6 +82,8 @@ def match(
         Up to 100 genes, for ``protein.obsm["match_imputed"]``.
     missing_label : str, optional
         The label of cells that receive none. By default it is NaN, which squidpy's graph functions reject.
+    protein_donor_column, rna_donor_column : str, optional
+        The column of ``obs`` that identifies each cell's donor. Each donor's offset is then removed.
     protein_where, rna_where : str or (column, values), optional
         Match only the cells with one of these values, as in ``"cell_type=CD4,CD8"``. The model is fitted on all cells.
     accept_inconclusive : bool
@@ -136,8 +140,16 @@ def match(
         "keep_features": _list_names(keep_features),
     }
     options: dict[Side, PrepareOptions] = {
-        "protein": _create_options("protein", metacell_count, protein_scale, protein_source),
-        "rna": _create_options("rna", metacell_count, rna_scale, {"layer": rna_layer}),
+        "protein": _create_options(
+            "protein",
+            metacell_count,
+            donor_column=protein_donor_column,
+            value_scale=protein_scale,
+            source=protein_source,
+        ),
+        "rna": _create_options(
+            "rna", metacell_count, donor_column=rna_donor_column, value_scale=rna_scale, source={"layer": rna_layer}
+        ),
     }
     with tempfile.TemporaryDirectory(prefix="fedmatch-") as scratch_directory:
         paths = {side: Path(scratch_directory) / f"{side}.h5ad" for side in SIDES}
@@ -228,10 +240,8 @@ def _list_links(links: Links) -> list[tuple[str, str]]:
     return pairs
 
 
-def _create_options(
-    side: Side, metacell_count: int, scale: ValueScale | None, source: dict[str, Any]
-) -> PrepareOptions:
-    fields = {"side": side, "metacell_count": int(metacell_count), "value_scale": scale, "source": source}
+def _create_options(side: Side, metacell_count: int, **fields: Any) -> PrepareOptions:
+    fields |= {"side": side, "metacell_count": int(metacell_count)}
     try:
         return msgspec.convert(fields, PrepareOptions)
     except msgspec.ValidationError as error:

@@ -39,7 +39,7 @@ def compute_explained_shares(table, column):
 def test_content_is_frozen_and_independent_of_the_block_size(tumour_directory, tmp_path, monkeypatch):
     monkeypatch.setattr(writer, "_BLOCK_SIZE", 777)
     simulate_pair(tmp_path, CELL_COUNT, 1, "tumour", thread_count=2)
-    assert hash_content(tmp_path) == hash_content(tumour_directory) == "f5b59ce87280f66d"
+    assert hash_content(tmp_path) == hash_content(tumour_directory) == "8f313dd8fb9a58f6"
 
 
 def test_the_sites_share_no_cell_and_no_donor(tumour_directory):

@@ -14,7 +14,7 @@ from fedmatch.cli.simulate import simulate
 from fedmatch.errors import InputError
 from fedmatch.protocol.spec import SIDES
 from fedmatch.synthetic import writer
-from fedmatch.synthetic.sites import describe_pair
+from fedmatch.synthetic.sites import SyntheticSite, describe_pair
 from fedmatch.synthetic.truth import TYPE_NAMES, generate_labels
 from fedmatch.synthetic.writer import simulate_pair
 
@@ -48,7 +48,15 @@ def normalize_counts(table):
 
 def test_content_is_frozen(pair_directory):
     """Synthetic sites regenerate their source after a disk loss, and the baseline figures refer to this content."""
-    assert hash_content(pair_directory) == "68dff1dcbf6962fc"
+    assert hash_content(pair_directory) == "bd4d7b4901204345"
+
+
+@pytest.mark.parametrize(("scenario", "expected"), [("balanced", "dad957495a89dfca"), ("tumour", "72e26838766ae681")])
+def test_generator_version_1_has_the_content_of_release_0_2_0(tmp_path, scenario, expected):
+    site = SyntheticSite("rna", 500, 1, 1, scenario, generator_version=1)
+    writer.write_site(site, tmp_path / "rna.h5ad", thread_count=1)
+    rna = anndata.read_h5ad(tmp_path / "rna.h5ad")
+    assert hashlib.sha256(rna.X.toarray().tobytes() + ",".join(rna.var_names).encode()).hexdigest()[:16] == expected
 
 
 def test_files_are_identical_with_other_threads_and_cpu_features(pair_directory, tmp_path):
@@ -80,7 +88,7 @@ def test_label_files_and_columns_agree_with_the_truth(pair_directory):
 
 def test_counts_are_sparse_and_links_are_weak(pair_directory):
     protein, rna = read_tables(pair_directory)
-    assert (protein.shape, rna.shape) == ((CELL_COUNT, 46), (CELL_COUNT, 5000))
+    assert (protein.shape, rna.shape) == ((CELL_COUNT, 46), (CELL_COUNT, 5043))
     assert rna.X.has_canonical_format
     assert 0.05 < rna.X.nnz / np.prod(rna.shape) < 0.1
     markers, genes = normalize_counts(protein), normalize_counts(rna)

@@ -30,6 +30,9 @@ EPILOG = "Example: fedmatch match --protein codex.csv --rna rna.h5ad --output ma
 
 _LayerOption = Annotated[str | None, typer.Option(help=source_options.LAYER_HELP)]
 _Exclusions = Annotated[list[str] | None, typer.Option(metavar="COLUMN=V1,V2", help=source_options.EXCLUDE_HELP)]
+_DonorColumn = Annotated[
+    str | None, typer.Option(metavar="COLUMN", help="The column of each cell's donor, whose offset is then removed.")
+]
 _LabelColumns = Annotated[
     list[str] | None,
     typer.Option("--transfer-label", metavar="COLUMN", help="An annotation column to transfer; repeatable."),
@@ -46,6 +49,8 @@ def match_datasets(
     links_path: LinksPath = None,
     label_columns: _LabelColumns = None,
     genes: _GeneLists = None,
+    protein_donor_column: _DonorColumn = None,
+    rna_donor_column: _DonorColumn = None,
     shard_count: Annotated[int, typer.Option("--shards", min=1, max=64, help="Shard processes.")] = 1,
     seed: Seed = 0,
     sample_size: SampleSize = str(DEFAULT_SAMPLE_SIZE),
@@ -92,13 +97,24 @@ def match_datasets(
     rna_source = source_options.create_source_options(
         layer=rna_layer, decimal_mark=decimal_mark, exclusions=rna_exclude, min_counts=min_counts
     )
+    protein_options = PrepareOptions(
+        "protein",
+        metacell_count,
+        donor_column=protein_donor_column,
+        value_scale=protein_scale,
+        source=protein_source,
+    )
+    rna_options = PrepareOptions(
+        "rna",
+        metacell_count,
+        donor_column=rna_donor_column,
+        value_scale=rna_scale,
+        source=rna_source,
+    )
     with show_progress() as report_progress, source_options.draft_panel_on_error(protein_source):
         plan, status, value_scales = match_files(
             {"protein": protein_path, "rna": rna_path},
-            {
-                "protein": PrepareOptions("protein", metacell_count, value_scale=protein_scale, source=protein_source),
-                "rna": PrepareOptions("rna", metacell_count, value_scale=rna_scale, source=rna_source),
-            },
+            {"protein": protein_options, "rna": rna_options},
             output_directory,
             links_path=links_path,
             label_columns=tuple(dict.fromkeys(label_columns or ())),

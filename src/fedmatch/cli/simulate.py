@@ -6,7 +6,7 @@ from typing import Annotated
 import typer
 
 from fedmatch.cli.progress import show_progress
-from fedmatch.synthetic.sites import SCENARIOS
+from fedmatch.synthetic.sites import DONOR_COLUMN, SCENARIOS, describe_pair
 from fedmatch.system import count_cores
 
 _MAX_THREAD_COUNT = 8
@@ -23,7 +23,7 @@ def simulate(
     """Simulate a protein site and an RNA site with known cell types.
 
     Writes protein.h5ad, rna.h5ad, links.csv, protein_labels.csv and rna_labels.csv.
-    Each site has 8 donors; prepare it with --donor-column donor.
+    Each site has 8 donors. The command prints the options that `site prepare` needs for each file.
 
     Examples:
 
@@ -31,6 +31,7 @@ def simulate(
 
         fedmatch simulate --cells 2000000 --scenario weak --output large
     """
+    from fedmatch.synthetic.truth import list_lineages
     from fedmatch.synthetic.writer import simulate_pair
 
     thread_count = min(count_cores(), _MAX_THREAD_COUNT)
@@ -39,3 +40,6 @@ def simulate(
             output_directory, cell_count, seed, scenario, thread_count=thread_count, report_progress=report_progress
         )
     typer.echo(f"Wrote the {scenario} scenario to {output_directory}")
+    for site in describe_pair(cell_count, seed, scenario):
+        options = f"--side {site.side} --donor-column {DONOR_COLUMN} --lineages {','.join(list_lineages(site))}"
+        typer.echo(f"Prepare {site.side}.h5ad with: {options}")

@@ -3,6 +3,8 @@
 from collections.abc import Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
+from msgspec.structs import replace
+
 from fedmatch.datasets.prepared import FORMAT_VERSION
 from fedmatch.deploy.local import LocalCluster
 from fedmatch.deploy.nodes import get_node_directory
@@ -11,7 +13,8 @@ from fedmatch.protocol.spec import SIDES
 from fedmatch.site.governance.policy import DEFAULT_MIN_DONOR_COUNT
 from fedmatch.site.storage.catalog import PrepareOptions, ReportProgress, list_registrations, register_dataset
 from fedmatch.site.storage.layout import SiteLayout, load_layout
-from fedmatch.synthetic.sites import DONOR_COLUMN, SyntheticSite
+from fedmatch.synthetic.sites import DONOR_COLUMN, GENERATOR_VERSION, SyntheticSite
+from fedmatch.synthetic.truth import list_lineages
 from fedmatch.system import count_cores
 
 DATASET_NAME = "synthetic"
@@ -29,7 +32,11 @@ def describe_sites(cell_counts: Sequence[int], seed: int = 0, scenario: str = "b
 
 def _register_site(layout: SiteLayout, site: SyntheticSite, metacell_count: int, thread_count: int) -> None:
     options = PrepareOptions(
-        site.side, metacell_count, min_metacell_donors=DEFAULT_MIN_DONOR_COUNT, donor_column=DONOR_COLUMN
+        site.side,
+        metacell_count,
+        min_metacell_donors=DEFAULT_MIN_DONOR_COUNT,
+        donor_column=DONOR_COLUMN,
+        lineages=list_lineages(site),
     )
     register_dataset(layout, DATASET_NAME, site, options, thread_count=thread_count)
 
@@ -39,7 +46,8 @@ def upgrade_site_dataset(cluster: LocalCluster, site: str) -> None:
     layout = load_layout(get_node_directory(cluster.directory, site))
     for registration in list_registrations(layout):
         if isinstance(registration.source, SyntheticSite) and registration.format_version < FORMAT_VERSION:
-            _register_site(layout, registration.source, registration.options.metacell_count, count_cores())
+            source = replace(registration.source, generator_version=GENERATOR_VERSION)
+            _register_site(layout, source, registration.options.metacell_count, count_cores())
 
 
 def prepare_sites(

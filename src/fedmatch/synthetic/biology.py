@@ -1,7 +1,8 @@
 """The parameters that all sites of one `biology_seed` share.
 
 Both assays are log-linear in a cell's state. The features of the protein assay are markers. Those of the RNA assay
-are programs: distributions over genes, from which a cell draws transcripts. Each linked gene is a program by itself.
+are programs: distributions over genes, from which a cell draws transcripts. Each linked gene and each lineage gene is
+a program by itself.
 """
 
 from dataclasses import dataclass
@@ -11,9 +12,16 @@ import numpy as np
 from fedmatch.arrays import Array
 from fedmatch.numerics.linear_algebra import multiply_matrices
 from fedmatch.protocol.spec import Side
-from fedmatch.synthetic.panel import GENE_COUNT, Panel, get_ancestry, get_marker_levels
+from fedmatch.synthetic.panel import (
+    BASE_GENE_COUNT,
+    LINEAGE_GENES,
+    Panel,
+    get_ancestry,
+    get_gene_levels,
+    get_marker_levels,
+)
 from fedmatch.synthetic.sampling import TABLE_SIZE, RandomStream, compute_exponential
-from fedmatch.synthetic.sites import get_panel
+from fedmatch.synthetic.sites import GENERATOR_VERSION, get_panel
 
 SHARED_FACTOR_COUNT = 6
 PRIVATE_FACTOR_COUNT = 3
@@ -23,6 +31,8 @@ _GENES_PER_PROGRAM = 60
 _USELESS_LINK_COUNT = 4
 _WEAK_USEFUL_LINK_COUNT = 12
 _MISLEADING_LINK_COUNT = 2
+_LINEAGE_GENE_LOG_RATES = (-5.5, -2.3, -1.0, 0.0)
+"""By level. Level 0 is ambient RNA."""
 
 
 @dataclass(frozen=True)
@@ -43,6 +53,7 @@ class Biology:
     background_rates: Array  # [marker]
     spillover: Array  # [marker], the fraction of a marker's signal that the next channel receives
     gene_tables: Array  # [program, TABLE_SIZE], genes repeated in proportion to their probability
+    gene_names: tuple[str, ...]
 
 
 def create_stream(biology_seed: int) -> RandomStream:
@@ -57,7 +68,7 @@ def generate_proportions(biology_seed: int, panel: Panel) -> Array:
     return weights / weights.sum()
 
 
-def generate_biology(biology_seed: int, scenario: str) -> Biology:
+def generate_biology(biology_seed: int, scenario: str, generator_version: int = GENERATOR_VERSION) -> Biology:
     stream, panel = create_stream(biology_seed), get_panel(scenario)
     proportions = generate_proportions(biology_seed, panel)
     marker_count = len(panel.marker_names)
@@ -83,10 +94,12 @@ def generate_biology(biology_seed: int, scenario: str) -> Biology:
         _WEAK_USEFUL_LINK_COUNT if scenario == "weak" else len(panel.links) - _USELESS_LINK_COUNT,
     )
     program_profiles, program_loadings = _draw_programs(stream.derive("programs"), panel, proportions)
+    lineage_genes = BASE_GENE_COUNT + np.arange(len(LINEAGE_GENES) if generator_version > 1 else 0)
+    gene_levels = np.array([get_gene_levels(cell_type) for cell_type in panel.cell_types])[:, : len(lineage_genes)]
     rna = _create_assay(
         stream.derive("rna"),
-        np.hstack([link_profiles, program_profiles]),
-        np.hstack([link_loadings, program_loadings]),
+        np.hstack([link_profiles, program_profiles, np.take(_LINEAGE_GENE_LOG_RATES, gene_levels)]),
+        np.hstack([link_loadings, program_loadings, np.zeros((SHARED_FACTOR_COUNT, len(lineage_genes)))]),
         noise_range=(0.2, 0.35),
     )
     return Biology(
@@ -94,7 +107,8 @@ def generate_biology(biology_seed: int, scenario: str) -> Biology:
         assays={"protein": protein, "rna": rna},
         background_rates=stream.derive("background").draw_uniform(1, marker_count, 0.5, 3.0)[0],
         spillover=stream.derive("spillover").draw_uniform(1, marker_count, 0.0, 0.06)[0],
-        gene_tables=_draw_gene_tables(stream.derive("genes"), len(panel.links)),
+        gene_tables=_draw_gene_tables(stream.derive("genes"), len(panel.links), lineage_genes),
+        gene_names=panel.gene_names[: BASE_GENE_COUNT + len(lineage_genes)],
     )
 
 
@@ -161,8 +175,8 @@ def _draw_programs(stream: RandomStream, panel: Panel, proportions: Array) -> tu
     return log_levels + responses * _center_profiles(effects, proportions), responses * loadings
 
 
-def _draw_gene_tables(stream: RandomStream, link_count: int) -> Array:
-    unlinked_genes = np.arange(link_count, GENE_COUNT)
+def _draw_gene_tables(stream: RandomStream, link_count: int, lineage_genes: Array) -> Array:
+    unlinked_genes = np.arange(link_count, BASE_GENE_COUNT)
     members = [
         unlinked_genes[stream.derive("members", program).draw_permutation(len(unlinked_genes))[:_GENES_PER_PROGRAM]]
         for program in range(_REGULATED_PROGRAM_COUNT)
@@ -174,4 +188,5 @@ def _draw_gene_tables(stream: RandomStream, link_count: int) -> Array:
         weights = compute_exponential(1.3 * stream.derive("weights", program).draw_normal(1, len(genes))[0])
         cumulative_weights = np.cumsum(weights)
         tables.append(genes[np.searchsorted(cumulative_weights, quantiles * cumulative_weights[-1])])
+    tables += [np.full(TABLE_SIZE, gene) for gene in lineage_genes]
     return np.array(tables, np.uint16)

@@ -8,7 +8,6 @@ from fedmatch.protocol.spec import Side
 from fedmatch.synthetic.biology import PRIVATE_FACTOR_COUNT, SHARED_FACTOR_COUNT, Biology
 from fedmatch.synthetic.cohort import DONOR_COUNT, Cells, Cohort
 from fedmatch.synthetic.imaging import image_cells
-from fedmatch.synthetic.panel import GENE_COUNT
 from fedmatch.synthetic.sampling import RandomStream, compute_exponential
 from fedmatch.synthetic.tissue import TissueCohort
 
@@ -38,7 +37,8 @@ def measure_transcripts(biology: Biology, cohort: Cohort, cells: Cells) -> tuple
     stream = cohort.stream
     rates, sizes = _compute_rates(biology, "rna", stream, cells)
     program_counts = stream.derive("program counts").draw_poisson(cells.ids, rates * sizes)
-    return stream.derive("transcripts").draw_transcripts(cells.ids, program_counts, biology.gene_tables, GENE_COUNT)
+    gene_count = len(biology.gene_names)
+    return stream.derive("transcripts").draw_transcripts(cells.ids, program_counts, biology.gene_tables, gene_count)
 
 
 def _compute_rates(biology: Biology, side: Side, stream: RandomStream, cells: Cells) -> tuple[Array, Array]:

@@ -1,6 +1,6 @@
 """The antibody panels, their links to genes, and the hierarchy of cell types.
 
-The marker levels are model-written from common gating conventions. They are meant for tests, not for annotation.
+The marker and gene levels are model-written from common conventions. They are meant for tests, not for annotation.
 """
 
 from collections.abc import Mapping
@@ -18,7 +18,26 @@ _MARKER_GENES = {
 _TISSUE_MARKER_GENES = {
     "CK8": "KRT8", "Vimentin": "VIM", "E-cadherin": "CDH1", "SMA": "ACTA2", "EGFR": "EGFR", "CD34": "CD34",
 }  # fmt: skip
-GENE_COUNT = 5000
+BASE_GENE_COUNT = 5000
+"""The linked genes and those of the random programs. `LINEAGE_GENES` follow them."""
+_CYTOTOXIC = "NKG7=2 GNLY=2 PRF1=1"
+_GENE_LEVELS = {
+    "leukocyte": "ALAS2=0 GYPA=0 AHSP=0 SPINK2=0 PRSS57=0 CRHBP=0",
+    "T": "TRAC=3 CD5=2 CD6=2 BCL11B=2 THEMIS=1",
+    "CD8 effector memory": "NKG7=2 PRF1=1",
+    "CD8 TEMRA": _CYTOTOXIC,
+    "gamma-delta T": _CYTOTOXIC,
+    "NK": "NKG7=3 GNLY=3 PRF1=2 KLRF1=2 NCR1=1",
+    "B": "CD79A=3 CD79B=2 BANK1=2 PAX5=1 IRF8=1",
+    "Plasma": "MZB1=3 JCHAIN=3 DERL3=2 CD79A=2 CD79B=1 BANK1=0 PAX5=0 IRF8=0",
+    "myeloid": "LYZ=3 AIF1=2 SPI1=2 LST1=2 CSF1R=1",
+    "pDC": "LILRA4=3 IRF8=3 CLEC4C=2 JCHAIN=2 MZB1=1 LYZ=1 AIF1=1 LST1=0 CSF1R=0",
+    "Fibroblast": "COL1A1=3 COL1A2=3 DCN=2 LUM=2",
+    "Endothelial": "VWF=3 CLDN5=2 CDH5=2 PLVAP=2",
+    "epithelium": "KRT18=3 KRT19=3 EPCAM=2 KRT7=2",
+}
+"""The levels, from 0 to 3, of the genes that identify lineages, by node of the hierarchy. No marker links to one."""
+LINEAGE_GENES = tuple(dict.fromkeys(entry.split("=")[0] for text in _GENE_LEVELS.values() for entry in text.split()))
 
 
 class CellType(NamedTuple):
@@ -103,7 +122,8 @@ _RESIDENT_TYPES = (
 
 def _create_panel(marker_genes: Mapping[str, str | None], cell_types: tuple[CellType, ...]) -> Panel:
     links = tuple((marker, gene) for marker, gene in marker_genes.items() if gene)
-    gene_names = (*(gene for _, gene in links), *(f"GENE{index:04d}" for index in range(len(links), GENE_COUNT)))
+    program_genes = (f"GENE{index:04d}" for index in range(len(links), BASE_GENE_COUNT))
+    gene_names = (*(gene for _, gene in links), *program_genes, *LINEAGE_GENES)
     return Panel(tuple(marker_genes), links, gene_names, cell_types)
 
 
@@ -127,6 +147,21 @@ def get_lineage(cell_type: CellType) -> str:
     return get_ancestry(cell_type)[1][0]
 
 
+def get_declared_lineage(cell_type: CellType) -> str:
+    """Return the name that `site prepare --lineages` has for the lineage of `cell_type`."""
+    resident_lineages = {"Fibroblast": "stromal", "Endothelial": "endothelial", "Tumour": "epithelial"}
+    return resident_lineages.get(cell_type.name) or get_lineage(cell_type)
+
+
 def get_marker_levels(cell_type: CellType, panel: Panel) -> list[int]:
-    levels = dict(entry.split("=") for _, markers in get_ancestry(cell_type) for entry in markers.split())
-    return [int(levels.get(marker, 0)) for marker in panel.marker_names]
+    return _parse_levels([markers for _, markers in get_ancestry(cell_type)], panel.marker_names)
+
+
+def get_gene_levels(cell_type: CellType) -> list[int]:
+    return _parse_levels([_GENE_LEVELS.get(name, "") for name, _ in get_ancestry(cell_type)], LINEAGE_GENES)
+
+
+def _parse_levels(texts: list[str], feature_names: tuple[str, ...]) -> list[int]:
+    """Return the level of each of `feature_names`. Later `texts` override earlier ones."""
+    levels = dict(entry.split("=") for text in texts for entry in text.split())
+    return [int(levels.get(name, 0)) for name in feature_names]

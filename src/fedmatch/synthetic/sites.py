@@ -1,5 +1,7 @@
 """Descriptions of synthetic sites. A description determines the site's data."""
 
+from typing import Final, Literal
+
 import msgspec
 
 from fedmatch.errors import InputError
@@ -12,6 +14,7 @@ TISSUE_SCENARIOS = ("imaging", "tumour", "missing-lineage", "one-lineage")
 SCENARIOS = PAIRED_SCENARIOS + TISSUE_SCENARIOS
 DONOR_COLUMN = "donor"
 """The column of `obs` that names each cell's donor."""
+GENERATOR_VERSION: Final = 2
 MAX_CELL_COUNT = 10_000_000
 _UNEQUAL_SIZE_RATIO = 10
 
@@ -28,6 +31,8 @@ class SyntheticSite(msgspec.Struct, frozen=True):
     scenario: str = "balanced"
     site_index: int = 0
     """In a paired scenario, the two sides of index 0 measure one cohort. Every other site has a cohort of its own."""
+    generator_version: Literal[1, 2] = GENERATOR_VERSION
+    """Version 1 has no lineage genes. It is the source of the synthetic datasets that releases up to 0.2.0 stored."""
 
     def __post_init__(self) -> None:
         if self.side not in SIDES:

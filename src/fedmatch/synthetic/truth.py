@@ -3,9 +3,10 @@
 import numpy as np
 
 from fedmatch.arrays import Array
+from fedmatch.lineages.names import normalize_lineages
 from fedmatch.synthetic.cohort import Cohort
 from fedmatch.synthetic.paired import PairedCohort
-from fedmatch.synthetic.panel import TISSUE_PANEL
+from fedmatch.synthetic.panel import TISSUE_PANEL, get_declared_lineage
 from fedmatch.synthetic.sites import TISSUE_SCENARIOS, SyntheticSite, get_panel
 from fedmatch.synthetic.tissue import TissueCohort
 
@@ -23,6 +24,12 @@ def generate_labels(site: SyntheticSite) -> Array:
     cohort, starts = create_cohort(site), range(0, site.cell_count, _BLOCK_SIZE)
     blocks = (cohort.generate_cells(start, min(start + _BLOCK_SIZE, site.cell_count)) for start in starts)
     return np.concatenate([cells.types for cells in blocks], dtype=np.int32)
+
+
+def list_lineages(site: SyntheticSite) -> tuple[str, ...]:
+    """Return the lineages of the cells of `site`, as its steward would declare them."""
+    type_indices = np.unique(generate_labels(site))
+    return normalize_lineages([get_declared_lineage(TISSUE_PANEL.cell_types[index]) for index in type_indices])
 
 
 def get_links(scenario: str = "balanced") -> list[tuple[str, str]]:

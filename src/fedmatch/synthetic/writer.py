@@ -16,7 +16,7 @@ import pandas as pd
 from fedmatch.arrays import Array
 from fedmatch.errors import InputError
 from fedmatch.storage.files import replace_file
-from fedmatch.synthetic.biology import generate_biology
+from fedmatch.synthetic.biology import Biology, generate_biology
 from fedmatch.synthetic.cohort import DONOR_COUNT, Cells, Cohort
 from fedmatch.synthetic.measurement import measure_markers, measure_transcripts
 from fedmatch.synthetic.sites import DONOR_COLUMN, SyntheticSite, describe_pair, get_panel
@@ -86,9 +86,8 @@ def _iterate_labels(site: SyntheticSite) -> Iterator[tuple[str, str]]:
         yield from zip(cohort.format_names(cells), (TYPE_NAMES[index] for index in cells.types.tolist()), strict=True)
 
 
-def _measure_blocks(cohort: Cohort, thread_count: int) -> Iterator[tuple[slice, Cells, Any]]:
+def _measure_blocks(biology: Biology, cohort: Cohort, thread_count: int) -> Iterator[tuple[slice, Cells, Any]]:
     """Yield the rows, the cells and the counts of each block in order, with a bounded number of blocks in memory."""
-    biology = generate_biology(cohort.site.biology_seed, cohort.site.scenario)
     measure = measure_markers if cohort.site.side == "protein" else measure_transcripts
     pending: deque[Future[tuple[slice, Cells, Any]]] = deque()
 
@@ -119,8 +118,9 @@ def _write_content(
     file: h5py.File, site: SyntheticSite, thread_count: int, report_progress: ProgressCallback | None
 ) -> None:
     cohort, panel = create_cohort(site), get_panel(site.scenario)
+    biology = generate_biology(site.biology_seed, site.scenario, site.generator_version)
     is_protein = site.side == "protein"
-    feature_names = panel.marker_names if is_protein else panel.gene_names
+    feature_names = panel.marker_names if is_protein else biology.gene_names
     shape = (site.cell_count, len(feature_names))
     _set_encoding(file, "anndata", "0.1.0")
     _create_table(file, "var", len(feature_names))["_index"][:] = feature_names
@@ -137,7 +137,7 @@ def _write_content(
         offsets = np.zeros(site.cell_count + 1, np.int64)
 
     donors, types = np.empty((2, site.cell_count), np.int8)
-    for rows, cells, counts in _measure_blocks(cohort, thread_count):
+    for rows, cells, counts in _measure_blocks(biology, cohort, thread_count):
         cell_names[rows] = cohort.format_names(cells)
         donors[rows], types[rows] = cells.donors, cells.types
         if is_protein:

@@ -1,9 +1,10 @@
 """Dataset registrations: the name, source and options of each prepared dataset."""
 
+import json
 import time
 from collections.abc import Callable
 from pathlib import Path
-from typing import TYPE_CHECKING, Literal
+from typing import TYPE_CHECKING, Any, Literal
 
 import msgspec
 from msgspec.structs import replace
@@ -71,10 +72,15 @@ def get_registration_path(layout: SiteLayout, name: str) -> Path:
     return layout.catalog_directory / f"{name}.json"
 
 
+def _add_generator_version(fields: dict[str, Any]) -> dict[str, Any]:
+    """Complete a `SyntheticSite` that a release up to 0.2.0 stored; return any other JSON object unchanged."""
+    return {"generator_version": 1} | fields if isinstance(fields.get("biology_seed"), int) else fields
+
+
 def read_registration(path: Path) -> Registration:
     try:
-        return msgspec.json.decode(path.read_bytes(), type=Registration)
-    except (OSError, msgspec.DecodeError) as error:
+        return msgspec.convert(json.loads(path.read_bytes(), object_hook=_add_generator_version), Registration)
+    except (OSError, ValueError, msgspec.DecodeError) as error:
         raise InputError(f"cannot read the dataset registration {path}: {error}") from error
 
 
