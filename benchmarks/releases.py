@@ -6,7 +6,6 @@ A directory from an earlier call is reused. The last line of the output is JSON.
 
 import argparse
 import json
-import shutil
 import time
 from collections import defaultdict
 from collections.abc import Callable
@@ -58,8 +57,7 @@ def time_releases(cluster: LocalCluster) -> dict[str, list[float]]:
     client.impute_genes(run_id, list_genes(0, 1))
     seconds: dict[str, list[float]] = defaultdict(list)
     for index in range(REPEAT_COUNT):
-        shutil.rmtree(layout.column_directories[1])
-        for path in layout.column_directories[0].glob("*/[cr]*"):
+        for path in layout.column_directories[0].glob("*/_labels-*"):
             path.unlink()
         seconds["first_labels"].append(time_call(client.transfer_labels, run_id, "label"))
         seconds["repeated_labels"].append(time_call(client.transfer_labels, run_id, "label"))

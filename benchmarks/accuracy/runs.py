@@ -18,7 +18,7 @@ from fedmatch.method.site.dataset import Selection
 from fedmatch.method.site.model import SiteModel
 from fedmatch.numerics.embedding import embed_cells
 from fedmatch.protocol.spec import PARTNER_SIDES, SIDES, CellFilter, Parameters, Side, Spec
-from fedmatch.releases.columns import create_voters, encode_column, label_metacells
+from fedmatch.releases.columns import label_metacells
 from fedmatch.releases.filters import select_cells
 from fedmatch.synthetic.panel import TISSUE_PANEL, get_lineage
 
@@ -72,8 +72,7 @@ def _resolve_filter(run: Run, side: Side, prepared: PreparedInput) -> Selection 
     if (subset := run.get_filter(side)) is None:
         return None
     dataset, (codes, names) = prepared.dataset, pd.factorize(_get_lineages(run, side, prepared))
-    voters = create_voters(dataset, None)
-    column = label_metacells(voters, *encode_column(voters, names, codes, dataset.floors, has_donors=False), ())
+    column = label_metacells(dataset, "lineage", names, codes, None)
     cell_filter = CellFilter("lineage", tuple(name for name in subset.lineages if name in column.values))
     return Selection(*select_cells(cell_filter, column, dataset.metacell_count))
 

@@ -65,7 +65,7 @@ class HashModel:
     """The interface of `SiteModel`. Round r has r + 1 steps."""
 
     def __init__(self, dataset, spec, executor=None, selection=None):
-        self._dataset, self._seed = dataset, spec.parameters.seed
+        self._dataset, self._seed, self.input_digests = dataset, spec.parameters.seed, {}
 
     def run_round(self, round_index, state):
         parent = State(*unpack_values(state)) if state else State(-1, self._seed, SIDES.index(self._dataset.side))

@@ -20,6 +20,7 @@ from fedmatch.pki.authority import issue_node
 from fedmatch.protocol import api
 from fedmatch.protocol.releases import ReleaseRequest
 from fedmatch.protocol.spec import SIDES
+from fedmatch.releases.interfaces import describe_refusal
 from fedmatch.site.export import export_result, load_result
 from fedmatch.site.governance.audit import read_audit_entries
 from fedmatch.site.governance.policy import load_policy, write_policy
@@ -43,6 +44,7 @@ def data_directory(tmp_path_factory):
     most_frequent = rna.obs["label"].value_counts().index[0]
     rna.obs["gaps"] = np.where(rna.obs["label"] == most_frequent, FORMULA, None)
     rna.obs["barcode"], rna.obs["record"] = rna.obs_names, rna.obs["donor"]
+    rna.obs["sex"] = np.array(["female", "male"])[rna.obs["donor"].factorize()[0] % 2]
     rna.write_h5ad(directory / "rna.h5ad")
     return directory
 
@@ -89,6 +91,11 @@ def get_directory(cluster, name):
 def list_releases(cluster, site):
     entries = read_audit_entries(load_layout(get_directory(cluster, site)))
     return [entry for entry in entries if entry.kind in ("labels", "genes")]
+
+
+def list_audited_refusals(cluster, run_id):
+    entries = read_audit_entries(load_layout(get_directory(cluster, "rna")))
+    return [entry.content["reason"] for entry in entries if (entry.kind, entry.run_id) == ("refusal", run_id)]
 
 
 @contextmanager
@@ -184,14 +191,12 @@ def test_forbidden_release_has_its_own_exit_code(cluster, run_id):
         assert "column label" in run_command("run", "transfer-labels", run_id, *options, expected_code=6).stderr
 
 
-def test_identifying_columns_do_not_leave(cluster, client, run_id):
+@pytest.mark.parametrize("column", ["absent", "barcode", "donor", "record", "sex"])
+def test_every_refusal_of_a_column_has_the_same_audited_reason(cluster, client, run_id, column):
     expected = list_releases(cluster, "rna")
-    with pytest.raises(InputError, match="no value of column 'barcode' is shared"):
-        client.transfer_labels(run_id, "barcode")
-    with pytest.raises(PolicyError, match="donor column"):
-        client.transfer_labels(run_id, "donor")
-    with pytest.raises(InputError, match="no value of column 'record' is shared"):
-        client.transfer_labels(run_id, "record")
+    with pytest.raises(PolicyError if column == "donor" else InputError, match=describe_refusal(column)):
+        client.transfer_labels(run_id, column)
+    assert list_audited_refusals(cluster, run_id)[-1] == describe_refusal(column)
     assert list_releases(cluster, "rna") == expected
 
 
@@ -325,17 +330,19 @@ def test_filters_restrict_both_results_and_ignore_later_edits(cluster, client, d
 @pytest.mark.parametrize(
     ("cell_filter", "cause"),
     [
-        ("absent=1", "no annotation column 'absent'"),
-        ("label=absent", "no value 'absent'"),
-        ("donor=1", "donor column"),
+        ("absent=1", describe_refusal("absent")),
+        ("label=absent", describe_refusal("label")),
+        ("donor=1", describe_refusal("donor")),
+        ("sex=female", describe_refusal("sex")),
         ("gaps=1", "does not allow a filter on column gaps"),
     ],
 )
 def test_invalid_filter_is_refused_before_round_0(cluster, client, cell_filter, cause):
-    with change_policy(cluster, "rna", released_labels=("absent", "label", "donor")):
+    with change_policy(cluster, "rna", released_labels=("absent", "label", "donor", "sex")):
         status = client.wait_for_run(client.submit_run(*SIDES, rna_where=cell_filter).run_id)
     assert (status.state, status.rounds) == ("refused", 0)
     assert cause in status.reason
+    assert set(list_audited_refusals(cluster, status.run_id)) == (set() if cell_filter == "gaps=1" else {cause})
     client.remove_run(status.run_id)
 
 

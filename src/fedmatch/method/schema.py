@@ -21,6 +21,7 @@ Schema = dict[str, Field]
 
 _SCORES: Schema = {"scores": Field("int16", ("rows", DIMENSION_COUNT))}
 _SAMPLE: Schema = {"masses": Field("uint16", ("rows",)), "links": Field("int8", ("rows", "links"))}
+_FILTER: Schema = {"selection_digest": Field("uint8", (32,))}
 _POPULATIONS: Schema = {
     "population_shares": Field("int16", ("populations",)),
     "population_links": Field("int8", ("populations", "links")),
@@ -58,6 +59,8 @@ def check_message(
     if not 0 <= step_index < len(schemas) or is_summary != (step_index == len(schemas) - 1):
         raise InputError(f"round {round_index} has no step {step_index} with is_summary={is_summary}")
     schema = schemas[step_index]
+    if round_index == 0 and _FILTER.keys() <= arrays.keys():
+        schema = schema | _FILTER
     if arrays.keys() != schema.keys():
         raise InputError(f"the message has the arrays {sorted(arrays)}; expected {sorted(schema)}")
     lengths: dict[int | str, int] = {"links": link_count}

@@ -4,7 +4,7 @@ import numpy as np
 
 from fedmatch.arrays import Array
 from fedmatch.protocol.spec import CellFilter
-from fedmatch.releases.interfaces import LabelledColumn, ReleaseError
+from fedmatch.releases.interfaces import LabelledColumn, ReleaseError, describe_refusal
 
 
 def select_cells(cell_filter: CellFilter, column: LabelledColumn, metacell_count: int) -> tuple[Array, Array]:
@@ -12,15 +12,9 @@ def select_cells(cell_filter: CellFilter, column: LabelledColumn, metacell_count
 
     A value below the floors is refused like an absent one, so that a filter cannot test for a name.
     """
-    if unknown_values := [value for value in cell_filter.values if value not in column.values]:
-        labels = [column.values[code] for code in np.unique(column.metacell_codes) if 0 <= code < len(column.values)]
-        raise ReleaseError(
-            f"column {cell_filter.column!r} has no value {', '.join(map(repr, unknown_values))} that enough cells and "
-            f"donors share; it has {len(labels)} label(s) that can be selected"
-        )
-    codes = [column.values.index(value) for value in cell_filter.values]
+    codes = [code for code, value in enumerate(column.values) if value in cell_filter.values]
     metacells = np.zeros(metacell_count, bool)
     metacells[: len(column.metacell_codes)] = np.isin(column.metacell_codes, codes)
-    if not metacells.any():
-        raise ReleaseError(f"the filter {cell_filter} selects no meta-cell: its cells are a minority in each")
+    if not metacells.any() or np.count_nonzero(column.is_selectable[codes]) < len(set(cell_filter.values)):
+        raise ReleaseError(describe_refusal(cell_filter.column))
     return np.isin(column.cell_codes, codes), metacells

@@ -9,6 +9,13 @@ from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.errors import InputError
 from fedmatch.protocol.releases import ReleaseContent, ReleaseRequest
 
+REFUSAL_CAUSES = "it is absent, it describes donors, or too few neighbouring cells and donors share the values"
+
+
+def describe_refusal(column: str) -> str:
+    """Return the only reason given for refusing `column` or a filter on it. Naming the cause would reveal data."""
+    return f"column {column!r} cannot be used: {REFUSAL_CAUSES}"
+
 
 class ReleaseError(InputError):
     """The release cannot be provided. The message leaves the site, so it holds no path and no value of a cell."""
@@ -30,8 +37,8 @@ class LabelledColumn(NamedTuple):
     """[cell], in stored order. It never leaves."""
     metacell_codes: Array
     """int32[shared meta-cell]; -1 if no label meets the floors."""
-    neighbor_counts: Array
-    """int32[shared meta-cell]: how many of the nearest meta-cells took part in the vote."""
+    is_selectable: Array
+    """bool[value]: a filter may name it, because it is a meta-cell's label or no donor has too large a share of it."""
 
 
 class Sender(Protocol):

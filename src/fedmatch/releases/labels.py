@@ -9,7 +9,6 @@ import numpy as np
 
 from fedmatch.arrays import Array, decode_arrays, describe_arrays, encode_arrays
 from fedmatch.datasets.prepared import PreparedDataset
-from fedmatch.errors import PolicyError
 from fedmatch.protocol.releases import ReleaseContent, ReleaseRequest
 from fedmatch.releases.interfaces import (
     LabelField,
@@ -19,13 +18,12 @@ from fedmatch.releases.interfaces import (
     ReleasedFields,
     ReleaseError,
     Sender,
+    describe_refusal,
 )
 
 
 def authorize_release(request: ReleaseRequest, permissions: Permissions, dataset: PreparedDataset) -> None:
     permissions.check_column(request.names[0])
-    if request.names[0] == dataset.options.donor_column:
-        raise PolicyError("the donor column is never released")
 
 
 def is_large(request: ReleaseRequest) -> bool:
@@ -39,7 +37,7 @@ def compute_release(
     codes = column.metacell_codes[pair_metacells]
     is_released = (codes >= 0) & (codes < len(column.values))
     if not is_released.any():
-        raise ReleaseError(f"no value of column {request.names[0]!r} is shared by enough neighbouring cells and donors")
+        raise ReleaseError(describe_refusal(request.names[0]))
     labels = np.full(len(codes), -1, np.int32)
     released_codes, labels[is_released] = np.unique(codes[is_released], return_inverse=True)
     return ReleaseContent(encode_arrays({"labels": labels}), tuple(column.values[code] for code in released_codes))

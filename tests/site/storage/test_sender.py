@@ -4,7 +4,6 @@ import shutil
 import time
 
 import anndata
-import msgspec
 import numpy as np
 import pytest
 
@@ -90,7 +89,7 @@ def test_unknown_name_is_reported_without_a_path(site, kind):
 
 def test_copy_of_the_donor_column_releases_nothing_even_if_the_original_is_edited(site):
     site.write_columns(record=site.cells.obs["donor"], donor=np.arange(CELL_COUNT).astype(str))
-    with pytest.raises(ReleaseError, match="enough neighbouring cells and donors"):
+    with pytest.raises(ReleaseError, match="'record' cannot be used"):
         site.compute_release("labels", "record")
 
 
@@ -109,64 +108,32 @@ def test_source_is_hashed_once_after_each_change(site, monkeypatch):
         site.compute_release("labels", "type")
 
 
-def test_small_edit_stays_hidden_after_the_loss_of_either_copy(site):
-    generator = np.random.default_rng(1)
-    cells = generator.choice(["no", "yes"], CELL_COUNT)
+def test_labels_do_not_depend_on_earlier_columns(site):
+    cells = np.random.default_rng(1).choice(["no", "yes"], CELL_COUNT)
     site.write_columns(infected=cells)
+    first = site.compute_release("labels", "infected")
+    cells[:5] = "yes"
+    site.write_columns(infected=cells, copy=cells)
     expected = site.compute_release("labels", "infected")
-    edited = np.where((site.cells.obs["donor"] == "0") & (generator.random(CELL_COUNT) < 0.9), "yes", cells)
-    for index, root in enumerate(site.layout.column_directories):
-        shutil.rmtree(root)
-        edited[index] = "yes"
-        site.write_columns(infected=edited, copy=edited)
-        assert site.compute_release("labels", "infected") == site.compute_release("labels", "copy") == expected
-    for root in site.layout.column_directories:
-        shutil.rmtree(root)
-    assert site.compute_release("labels", "infected") != expected
-
-
-@pytest.mark.parametrize("is_reordered", [False, True])
-def test_small_edit_stays_hidden_in_a_new_preparation_of_the_same_cells(site, is_reordered):
-    cells = np.random.default_rng(1).choice(["no", "yes"], CELL_COUNT)
-    site.write_columns(infected=cells)
-    expected = site.sender.label_column("infected").metacell_codes
-    site.write_columns(infected=np.where(site.cells.obs["donor"] == "0", "yes", cells))
-    if is_reordered:
-        site.cells = site.cells[::-1].copy()
-        site.write_columns()
-    options = msgspec.structs.replace(site.dataset.options, extra_genes=(*GENES, "background0"))
-    digest = register_dataset(site.layout, "again", str(site.path), options, thread_count=1).info.digest
-    sender = DatasetSender(site.layout, open_dataset(site.layout, digest), is_dry_run=True)
-    np.testing.assert_array_equal(sender.label_column("infected").metacell_codes, expected)
     delete_columns(site.layout, site.dataset.digest)
-    assert (sender.label_column("infected").metacell_codes != expected).any()
-
-
-def test_edit_stays_hidden_in_a_preparation_with_other_metacells(site):
-    cells = np.random.default_rng(1).choice(["no", "yes"], CELL_COUNT)
-    site.write_columns(infected=cells)
-    site.sender.label_column("infected")
-    options = msgspec.structs.replace(site.dataset.options, metacell_count=100)
-    digest = register_dataset(site.layout, "coarse", str(site.path), options, thread_count=1).info.digest
-    sender = DatasetSender(site.layout, open_dataset(site.layout, digest), is_dry_run=True)
-    expected = sender.label_column("infected").metacell_codes
-    site.write_columns(infected=np.where(site.cells.obs["donor"] == "0", "yes", cells))
-    np.testing.assert_array_equal(sender.label_column("infected").metacell_codes, expected)
+    assert site.compute_release("labels", "infected") == site.compute_release("labels", "copy") == expected != first
 
 
 def test_filter_keeps_its_cells_while_a_transfer_follows_a_correction(site):
     site.sender.freeze_filter(FILTER)
-    expected = site.store.read_filter_column(FILTER)
+    expected = site.cells.obs["type"].to_numpy()[site.dataset.cell_order] == "T"
     site.write_columns(type=site.cells.obs["type"].astype(str).replace({"NK": "T"}))
     site.sender.freeze_filter(FILTER)
     shutil.rmtree(site.layout.column_directories[0])
-    np.testing.assert_array_equal(site.store.read_filter_column(FILTER).cell_codes, expected.cell_codes)
+    np.testing.assert_array_equal(site.store.read_masks(FILTER)[0], expected)
     assert site.compute_release("labels", "type").label_names == ("B", "T")
 
 
-def test_dry_run_freezes_nothing(site):
+def test_dry_run_stores_no_labels(site):
     assert DatasetSender(site.layout, site.dataset, is_dry_run=True).label_column("type").values == ("B", "NK", "T")
-    assert not site.store.list_revisions()
+    assert not list(site.layout.directory.rglob("_labels-*"))
+    site.sender.label_column("type")
+    assert len(list(site.layout.directory.rglob("_labels-*"))) == 1
 
 
 def test_dataset_of_version_1_releases_under_the_donor_floor_of_its_first_release(archive):
@@ -176,7 +143,8 @@ def test_dataset_of_version_1_releases_under_the_donor_floor_of_its_first_releas
     with pytest.raises(PolicyError, match="has fewer"):
         DatasetSender(layout, apply_donor_floor(layout, dataset, 100)).label_column("label")
     sender = DatasetSender(layout, apply_donor_floor(layout, dataset, 5))
-    assert sender.label_column("label").neighbor_counts.any()
+    unpooled = DatasetSender(layout, dataset, is_dry_run=True).label_column("label")
+    assert (sender.label_column("label").metacell_codes != unpooled.metacell_codes).any()
     assert apply_donor_floor(layout, dataset, 1).floors.min_donor_count == 5
     with pytest.raises(PolicyError, match="has released with 5"):
         apply_donor_floor(layout, dataset, 6)

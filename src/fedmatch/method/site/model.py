@@ -1,5 +1,6 @@
 """A site's part of the method: its messages in each round, and the cell-level result."""
 
+import hmac
 from collections.abc import Generator
 from concurrent.futures import Executor
 from typing import NamedTuple
@@ -40,6 +41,7 @@ from fedmatch.numerics.elementary import compute_power
 from fedmatch.numerics.embedding import DIMENSION_COUNT, Embedding
 from fedmatch.numerics.vectors import divide_safely, normalize_rows, transform_rows
 from fedmatch.protocol.spec import Side, Spec
+from fedmatch.protocol.versions import compute_spec_digest
 
 
 class Message(NamedTuple):
@@ -66,6 +68,13 @@ def _read_partner_scores(received: Arrays, partner_pivots: Array) -> Array:
     return get_array(received, "scores", SCORE_TYPE, int(partner_pivots.max()) + 1, DIMENSION_COUNT)[partner_pivots]
 
 
+def _compute_selection_digest(dataset: SiteDataset, spec: Spec, selection: Selection) -> Array:
+    """Return a digest of the masks. The secret prevents testing a guess, and the spec prevents comparing filters."""
+    masks = np.packbits(np.append(selection.cells, selection.metacells))
+    content = b"selection" + compute_spec_digest(spec).encode() + masks.tobytes()
+    return np.frombuffer(hmac.digest(dataset.secret, content, "sha256"), np.uint8)
+
+
 class SiteModel:
     """The computation of one site in one run.
 
@@ -86,6 +95,10 @@ class SiteModel:
         self._slot_order = compute_slot_order(dataset, spec)
         self._executor = executor
         self._selection = selection
+        self.input_digests: Arrays = {}
+        """Identifies the inputs that the spec does not. It is in the first summary, so every version covers it."""
+        if selection is not None:
+            self.input_digests["selection_digest"] = _compute_selection_digest(dataset, spec, selection)
         self._frame: Frame | None = None
         self._structure: Structure | None = None
 
@@ -168,7 +181,7 @@ class SiteModel:
         links = frame.links[slots].astype(np.float32)
         if round_index == 0:
             population_links = frame.population_links[: structure.shared_population_count]
-            summary = {
+            summary = self.input_digests | {
                 "population_shares": encode_values(structure.shares, FRACTION_SCALE, np.int16),
                 "population_links": encode_values(population_links, LINK_SCALE, np.int8),
             }

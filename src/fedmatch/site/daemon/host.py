@@ -7,7 +7,6 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Any
 
-from fedmatch.arrays import decode_arrays
 from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.datasets.verified import DamagedDatasetError
 from fedmatch.method.site.dataset import Selection
@@ -18,7 +17,7 @@ from fedmatch.protocol.instructions import RejectionError
 from fedmatch.protocol.participant import Participant
 from fedmatch.protocol.records import RunRecord, advance_outcome
 from fedmatch.protocol.spec import ALGORITHM_VERSION
-from fedmatch.site.daemon.computation import EncodedRound, create_model
+from fedmatch.site.daemon.computation import EncodedRound, create_model, decode_state
 from fedmatch.site.daemon.registry import DatasetRegistry
 from fedmatch.site.daemon.replays import ReplayQueue
 from fedmatch.site.daemon.selection import SelectionResolver
@@ -185,7 +184,8 @@ class SiteHost:
     def _write_result(self, context: RunContext, record: RunRecord, checkpoint: instructions.Checkpoint) -> None:
         arrays = None
         if self.storage.read_result(record.run_id, checkpoint.version) is None:
-            arrays = self._get_model(context, record).compute_result(decode_arrays(checkpoint.state))
+            model = self._get_model(context, record)
+            arrays = model.compute_result(decode_state(model, checkpoint.state))
         with self.disk_timer.track_operation():
             if arrays is not None:
                 self.storage.write_result(record.run_id, checkpoint.version, arrays)

@@ -17,7 +17,7 @@ from fedmatch.protocol.records import RunRecord, Signed
 from fedmatch.protocol.releases import ReleaseContent, ReleaseRequest, decode_release_request
 from fedmatch.releases.kinds import KINDS, validate_content
 from fedmatch.site.daemon.host import SiteHost
-from fedmatch.site.daemon.release_jobs import JobQueues, QueueKey, ReleaseJob
+from fedmatch.site.daemon.release_jobs import JobQueues, JobResult, QueueKey, ReleaseJob
 from fedmatch.site.governance.egress import PlainRelease
 from fedmatch.site.storage.deliveries import add_deliveries
 from fedmatch.site.storage.layout import SiteLayout
@@ -93,7 +93,11 @@ class ReleaseHandler:
     async def _send_release(self, signed_release: Signed, signed_key: Signed, server: str) -> messages.SiteToServer:
         job, record = await asyncio.to_thread(self._authorize_request, signed_release, signed_key)
         kind = job.request.kind
-        result = await self._jobs.poll_job(job, QueueKey(kind, KINDS[kind].is_large(job.request)))
+        result: JobResult | messages.ReleasePending
+        try:
+            result = await self._jobs.poll_job(job, QueueKey(kind, KINDS[kind].is_large(job.request)))
+        except RejectionError as error:  # The audit entry of a refusal needs the record.
+            result = messages.Rejected(error.kind, str(error))
         assert result is not None
         reply = PlainRelease(signed_release, signed_key, result) if isinstance(result, ReleaseContent) else result
         return await asyncio.to_thread(self._host.egress.authorize_message, reply, server, record)

@@ -6,7 +6,6 @@ from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.method.site.dataset import Selection
 from fedmatch.protocol.instructions import RejectionError
 from fedmatch.protocol.spec import CellFilter
-from fedmatch.releases.filters import select_cells
 from fedmatch.site.daemon.release_jobs import FilterJob, JobQueues, QueueKey
 from fedmatch.site.storage.columns import ColumnStore
 from fedmatch.site.storage.layout import SiteLayout
@@ -22,10 +21,8 @@ class SelectionResolver:
 
     def resolve_filter(self, dataset: PreparedDataset, cell_filter: CellFilter) -> Selection:
         """Return what the authorized `cell_filter` selected at its first use, or raise `RejectionError`."""
-        if cell_filter.column == dataset.options.donor_column:
-            raise RejectionError("refused", "the donor column cannot be used in a filter")
         store = ColumnStore(self._layout, dataset.digest)
-        if (column := store.read_filter_column(cell_filter)) is None:
+        if (masks := store.read_masks(cell_filter)) is None:
             poll = self._jobs.poll_job(FilterJob(dataset.digest, cell_filter), QueueKey("filters"))
             try:
                 is_frozen = asyncio.run_coroutine_threadsafe(poll, self._loop).result(_TIMEOUT_SECONDS) is None
@@ -33,6 +30,6 @@ class SelectionResolver:
                 is_frozen = False
             except RejectionError as error:
                 raise RejectionError("refused" if error.kind == "failed" else error.kind, str(error)) from error
-            if not is_frozen or (column := store.read_filter_column(cell_filter)) is None:
+            if not is_frozen or (masks := store.read_masks(cell_filter)) is None:
                 raise RejectionError("busy", f"column {cell_filter.column!r} is being read")
-        return Selection(*select_cells(cell_filter, column, dataset.metacell_count))
+        return Selection(*masks)

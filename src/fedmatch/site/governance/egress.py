@@ -17,6 +17,7 @@ from fedmatch.protocol.instructions import RejectionError
 from fedmatch.protocol.records import RunRecord, Signed
 from fedmatch.protocol.releases import ReleaseContent, ReleaseRequest, decode_release_request
 from fedmatch.protocol.versions import compute_digest
+from fedmatch.releases.interfaces import REFUSAL_CAUSES
 from fedmatch.releases.kinds import KINDS, validate_content
 from fedmatch.site.daemon.registry import DatasetRegistry
 from fedmatch.site.governance.audit import AuditEntry
@@ -45,8 +46,8 @@ class Egress:
     ) -> messages.SiteToServer:
         """Return `message` for sending to `server`, after the policy has allowed it and the audit log has stored it.
 
-        Only `StepOutput`, `PlainRelease` and `Catalog` derive from a dataset. The other messages hold run records,
-        digests, keys and reasons; they are not audited and do not block.
+        Only `StepOutput`, `PlainRelease`, `Catalog` and the refusal of a column derive from a dataset. The other
+        messages hold run records, digests, keys and reasons; they are not audited and do not block.
         """
         match message:
             case (messages.StepOutput() as output) | messages.Accepted(next_output=messages.StepOutput() as output):
@@ -55,6 +56,9 @@ class Egress:
                 self._audit_arrays(output, server, record)
             case PlainRelease():
                 return self._encrypt_release(message, server, record)
+            case messages.Rejected(reason=reason) | messages.Opened(rejection=messages.Rejected(reason=reason)):
+                if record is not None and reason.endswith(REFUSAL_CAUSES):
+                    self._audit_refusal(reason, server, record)
             case messages.Catalog():
                 content = {dataset.name: dataset.digest for dataset in message.datasets}
                 self._append_entry("catalog", msgspec.msgpack.encode(message), content, server, "researchers")
@@ -96,6 +100,13 @@ class Egress:
         return messages.Release(
             signed_release, *encrypt_message(self._directory, plaintext, signed_key, recipient, request.digest)
         )
+
+    def _audit_refusal(self, reason: str, server: str, record: RunRecord) -> None:
+        request, content = record.request, {"reason": reason}
+        if cell_filter := request.spec.get_filter(request.get_side(self._site)):
+            content["filter"] = repr(str(cell_filter))
+        fields = {"run_id": record.run_id, "researcher": request.researcher}
+        self._append_entry("refusal", reason.encode(), content, server, "researchers", **fields)
 
     def _audit_arrays(self, output: messages.StepOutput, server: str, record: RunRecord) -> None:
         dataset = self._registry.authorize_run(record.request)

@@ -1,10 +1,9 @@
-"""Provides the labels and genes of a dataset to a release or a filter, from its frozen columns or from its source.
+"""Provides the labels and genes of a dataset to a release or a filter, from a cache or from its source.
 
-The readers are imported on demand, because a column that is frozen already needs none.
+The readers are imported on demand, because a cached column needs none.
 """
 
 from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from typing import Any
 
@@ -16,13 +15,12 @@ from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.datasets.sources.base import CellSource
 from fedmatch.errors import PolicyError, UnavailableError
 from fedmatch.protocol.spec import CellFilter
-from fedmatch.releases.columns import create_voters, encode_column, label_metacells
+from fedmatch.releases.columns import label_metacells
 from fedmatch.releases.filters import select_cells
 from fedmatch.releases.genes import find_gene_indices
-from fedmatch.releases.interfaces import LabelledColumn, ReleaseError
+from fedmatch.releases.interfaces import LabelledColumn, ReleaseError, describe_refusal
 from fedmatch.site.storage.catalog import list_all_registrations
-from fedmatch.site.storage.column_history import list_earlier_columns
-from fedmatch.site.storage.columns import ColumnStore, compute_revision_id
+from fedmatch.site.storage.columns import ColumnStore
 from fedmatch.site.storage.datasets import lock_datasets
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.sources import (
@@ -71,7 +69,6 @@ class DatasetSender:
             is_registered = any(item.info.digest == digest for item in list_all_registrations(layout))
             if not is_registered or list_withdrawals(layout, digest):
                 raise ReleaseError("the dataset has been removed, or a donor has been withdrawn from it")
-            self._store.repair_copies()
             yield
 
     def _read_donors(self, source: CellSource) -> Array | None:
@@ -115,44 +112,28 @@ class DatasetSender:
                 report_progress=self._report_progress,
             )[rows]
 
-    def _read_annotations(self, column: str) -> tuple[Any, Array | None]:
-        """Return the source's `column`, as a pandas Categorical in input order, and the donors."""
-        with open_verified_source(self._layout, self._dataset, self._report_progress) as source:
-            if column not in source.column_names:
-                raise ReleaseError(f"the {self._dataset.side} source has no annotation column {column!r}")
-            return source.read_column(column), self._read_donors(source)
-
     def label_column(self, column: str) -> LabelledColumn:
-        """Return the labels of the source's current `column`. They are durable before any of them can leave."""
-        dataset, store = self._dataset, self._store
+        """Return the labels of the source's current `column`. Every refusal has the reason of `describe_refusal`."""
+        dataset = self._dataset
+        if column == dataset.options.donor_column:
+            raise PolicyError(describe_refusal(column))
         fingerprint = compute_source_fingerprint(self._layout, dataset)
-        with self._lock_store():
-            if labelled := store.read_current_column(column, fingerprint):
-                return labelled
-        with ThreadPoolExecutor(1) as executor:  # Reads and verifies the arrays while the readers are imported.
-            future = executor.submit(create_voters, dataset, None)
-            annotations, donors = self._read_annotations(column)
-        voters = future.result()
-        if donors is not None:
-            voters = voters._replace(donors=donors[voters.cells])
+        if labelled := self._store.read_cached_column(column, fingerprint):
+            return labelled
+        with open_verified_source(self._layout, dataset, self._report_progress) as source:
+            if column not in source.column_names:
+                raise ReleaseError(describe_refusal(column))
+            annotations, donors = source.read_column(column), self._read_donors(source)
         codes = annotations.codes[dataset.cell_order[:]]
-        values, codes = encode_column(
-            voters, annotations.categories, codes, dataset.floors, has_donors=donors is not None
-        )
-        revision_id = compute_revision_id(values, codes)
-        with self._lock_store():
-            if (labelled := store.read_revision(revision_id)) is None:
-                labelled = label_metacells(voters, values, codes, list_earlier_columns(self._layout, dataset, voters))
-                if values and not self._is_dry_run:
-                    store.write_revision(revision_id, labelled)
-            if values and not self._is_dry_run:
-                store.write_current_column(column, fingerprint, revision_id)
+        labelled = label_metacells(dataset, column, annotations.categories, codes, donors)
+        if fingerprint and not self._is_dry_run:
+            with self._lock_store():
+                self._store.write_cached_column(column, fingerprint, labelled)
         return labelled
 
     def freeze_filter(self, cell_filter: CellFilter) -> None:
-        """Fix the cells that `cell_filter` selects for good, or raise `ReleaseError` if it is invalid."""
-        column = self.label_column(cell_filter.column)
-        select_cells(cell_filter, column, self._dataset.metacell_count)
+        """Store the masks of `cell_filter` unless they are stored already, or raise an error if it is refused."""
+        masks = select_cells(cell_filter, self.label_column(cell_filter.column), self._dataset.metacell_count)
         with self._lock_store():
-            if self._store.read_filter_column(cell_filter) is None:
-                self._store.write_filter_column(cell_filter, column)
+            if self._store.read_masks(cell_filter) is None:
+                self._store.write_masks(cell_filter, *masks)

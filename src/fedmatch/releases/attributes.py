@@ -1,0 +1,69 @@
+"""Recognizes annotation columns that describe donors instead of cells. See journal/release-attributes.md."""
+
+from math import fsum
+from typing import NamedTuple
+
+import numpy as np
+
+from fedmatch.arrays import Array
+from fedmatch.numerics.kernels import compile_kernel
+
+_MAX_TAU = 0.5
+_MIN_DONOR_COVERAGE = 0.9
+
+
+class ContingencyTable(NamedTuple):
+    """One element for each combination of a value and a donor that has cells."""
+
+    values: Array
+    donors: Array
+    cell_counts: Array
+
+
+def count_cells(codes: Array, donors: Array) -> ContingencyTable:
+    """Tabulate the non-negative `codes` and `donors`, which have one element for each cell."""
+    width = int(donors.max(initial=0)) + 1
+    keys, counts = np.unique(codes.astype(np.int64) * width + donors, return_counts=True)
+    return ContingencyTable(keys // width, keys % width, counts)
+
+
+def _compute_tau(values: Array, donors: Array, cell_counts: Array) -> float:
+    """Return Goodman and Kruskal's tau: the fraction of the values' Gini impurity that the donor explains."""
+    value_sizes, total = np.bincount(values, cell_counts), int(cell_counts.sum())
+    if np.count_nonzero(value_sizes) < 2:
+        return 0.0
+    within_impurity = total - fsum(cell_counts**2 / np.bincount(donors, cell_counts)[donors])
+    return 1 - within_impurity / (total - fsum(value_sizes**2) / total)
+
+
+@compile_kernel
+def _has_complementary_rows(has_donor: Array, min_donor_count: float) -> bool:
+    """Return whether two rows of bool[value, donor] are disjoint and together have `min_donor_count` donors."""
+    donor_counts = has_donor.sum(axis=1)
+    for first in np.flatnonzero(2 * donor_counts >= min_donor_count):
+        for second in np.flatnonzero(donor_counts[first] + donor_counts >= min_donor_count):
+            for donor in range(has_donor.shape[1]):
+                if has_donor[first, donor] and has_donor[second, donor]:
+                    break
+            else:
+                return True
+    return False
+
+
+def identifies_donors(table: ContingencyTable, missing_code: int) -> bool:
+    """Return whether most values belong to one donor each. A single donor is identified only by a constant column."""
+    donor_counts = np.bincount(table.values)[:missing_code]
+    value_count = np.count_nonzero(donor_counts)
+    is_informative = value_count == 1 or table.donors.min() < table.donors.max()
+    return bool(is_informative and 2 * np.count_nonzero(donor_counts == 1) > value_count)
+
+
+def describes_donors(table: ContingencyTable, is_shareable: Array) -> bool:
+    """Return whether the donor largely determines the value. The value `len(is_shareable)` stands for missing."""
+    present = ContingencyTable(*(array[table.values < len(is_shareable)] for array in table))
+    if max(_compute_tau(*table), _compute_tau(*present)) > _MAX_TAU:
+        return True
+    values, donors, _ = (array[is_shareable[present.values]] for array in present)
+    has_donor = np.zeros((np.count_nonzero(is_shareable), table.donors.max() + 1), bool)
+    has_donor[np.cumsum(is_shareable)[values] - 1, donors] = True
+    return _has_complementary_rows(np.unique(has_donor, axis=0), _MIN_DONOR_COVERAGE * len(np.unique(table.donors)))
