@@ -8,12 +8,13 @@ from contextlib import suppress
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from fedmatch import Client
 from fedmatch.deploy.deployment import Inventory, load_inventory, write_deployment
 from fedmatch.deploy.nodes import Node
 from fedmatch.errors import InputError, UnavailableError
-from fedmatch.transport.config import load_node_config
+from fedmatch.transport.config import ServerAddress, load_node_config, write_node_config
 from tests.system.commands import run_command, wait_until
 
 
@@ -54,6 +55,38 @@ def test_start_scripts_form_a_cluster_that_a_shard_joins_later(tmp_path):
             process.terminate()
             process.wait()
     assert (directory / "nodes/hub/certificate.pem").read_bytes() == certificate
+
+
+HUB, SPARE = Node("hub", "server", "hub.example", port=1), Node("spare", "server", "spare.example", port=1)
+SITE = Node("north", "site", "north.example")
+
+
+@pytest.mark.parametrize("has_baseline", [True, False])
+@pytest.mark.parametrize("name", ["nodes/north", "researcher", "."])
+def test_repeated_deployment_keeps_edited_settings(tmp_path, name, has_baseline):
+    write_deployment(Inventory((HUB, SITE)), tmp_path)
+    settings = {"mirror_directory": "/mnt/b", "data_directory": "/mnt/a", "proxy": "http://proxy.example:1"}
+    settings |= {"thread_count": 3, "metrics_port": 9, "listen_host": "127.0.0.2", "round_deadline_seconds": 7.0}
+    write_node_config(tmp_path / name, replace(load_node_config(tmp_path / name), **settings))
+    if not has_baseline:  # Release 0.2.0 wrote none.
+        (tmp_path / "generated.json").unlink(missing_ok=True)
+    write_deployment(Inventory((HUB, SPARE, SITE)), tmp_path)
+    config = load_node_config(tmp_path / name)
+    assert {key: getattr(config, key) for key in settings} == settings
+    assert [server.name for server in config.servers] == ["hub", "spare"]
+
+
+def test_changes_of_the_inventory_are_merged_with_edits(tmp_path):
+    write_deployment(Inventory((HUB, replace(SITE, metrics_port=9))), tmp_path)
+    directory, gateway = tmp_path / "nodes/north", ServerAddress("hub", "https://gateway.example:2")
+    write_node_config(directory, replace(load_node_config(directory), servers=(gateway,)))
+    unit_path = directory / "fedmatch-north.service"
+    unit_path.write_text(unit_path.read_text().replace("MemoryMax=90%", "MemoryMax=8G"))
+    write_deployment(Inventory((HUB, SPARE, SITE), user="steward", round_deadline_seconds=30), tmp_path)
+    config = load_node_config(directory)
+    assert config.servers == (gateway, ServerAddress("spare", "https://spare.example:1"))
+    assert (config.metrics_port, config.round_deadline_seconds) == (None, 30)
+    assert {"User=steward", "MemoryMax=8G"} <= set(unit_path.read_text().splitlines())
 
 
 @pytest.fixture(scope="module")

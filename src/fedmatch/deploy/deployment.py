@@ -7,11 +7,12 @@ from typing import Annotated, Literal
 
 import msgspec
 
+from fedmatch.deploy.generated_files import DEFAULT_LISTEN_HOST, GeneratedFiles, update_generated_files
 from fedmatch.deploy.nodes import Node, create_nodes, get_node_directory, get_start_arguments
 from fedmatch.errors import InputError
 from fedmatch.pki.identity import CA_FILE, CERTIFICATE_FILE, CRL_FILE, KEY_FILE
 from fedmatch.storage.files import create_directory, write_file
-from fedmatch.transport.config import CONFIG_FILE, NodeConfig
+from fedmatch.transport.config import NodeConfig, load_node_config
 
 RESEARCHER_DIRECTORY_NAME = "researcher"
 _MAX_NODE_COUNT = 2000
@@ -50,7 +51,7 @@ class Inventory(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """On each host, the parent of its node directories."""
     executable: _SafePath = "/opt/fedmatch/bin/fedmatch"
     user: Annotated[str, msgspec.Meta(pattern=r"\A[a-z_][a-z0-9_-]*\Z")] = "fedmatch"
-    listen_host: str = "0.0.0.0"
+    listen_host: str = DEFAULT_LISTEN_HOST
     round_deadline_seconds: Annotated[float, msgspec.Meta(gt=0)] = NodeConfig().round_deadline_seconds
     format_version: Literal[1] = 1
 
@@ -73,22 +74,24 @@ def load_inventory(path: Path) -> Inventory:
         raise InputError(f"cannot load the inventory {path}: {error}") from error
 
 
-def _write_researcher_directory(directory: Path) -> None:
+def _write_researcher_directory(directory: Path, files: GeneratedFiles) -> None:
     """Copy the researcher's files out of `directory`, which also holds the keys of the CA and of the nodes."""
     create_directory(researcher_directory := directory / RESEARCHER_DIRECTORY_NAME)
-    for name in (KEY_FILE, CERTIFICATE_FILE, CA_FILE, CRL_FILE, CONFIG_FILE):
-        if name == CONFIG_FILE or not (researcher_directory / name).exists():
+    for name in (KEY_FILE, CERTIFICATE_FILE, CA_FILE, CRL_FILE):
+        if not (researcher_directory / name).exists():
             write_file(researcher_directory / name, (directory / name).read_bytes())
+    files.write_config(researcher_directory, load_node_config(directory))
 
 
 def write_deployment(inventory: Inventory, directory: Path) -> None:
     defaults = NodeConfig(listen_host=inventory.listen_host, round_deadline_seconds=inventory.round_deadline_seconds)
     create_nodes(directory, inventory.nodes, defaults)
-    _write_researcher_directory(directory)
-    for node in inventory.nodes:
-        arguments = get_start_arguments(node.role, Path(inventory.install_directory, node.name))
-        command = shlex.join([inventory.executable, *arguments])
-        unit = _UNIT.format(role=node.role, name=node.name, user=inventory.user, command=command)
-        node_directory = get_node_directory(directory, node.name)
-        write_file(node_directory / "start.sh", f"#!/bin/sh\nexec {command}\n".encode(), mode=0o755)
-        write_file(node_directory / f"fedmatch-{node.name}.service", unit.encode(), mode=0o644)
+    with update_generated_files(directory) as files:
+        _write_researcher_directory(directory, files)
+        for node in inventory.nodes:
+            arguments = get_start_arguments(node.role, Path(inventory.install_directory, node.name))
+            command = shlex.join([inventory.executable, *arguments])
+            unit = _UNIT.format(role=node.role, name=node.name, user=inventory.user, command=command)
+            node_directory = get_node_directory(directory, node.name)
+            files.write_text(node_directory / "start.sh", f"#!/bin/sh\nexec {command}\n", ("exec ",), 0o755)
+            files.write_text(node_directory / f"fedmatch-{node.name}.service", unit, ("User=", "ExecStart="), 0o644)

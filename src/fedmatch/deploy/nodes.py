@@ -6,6 +6,7 @@ from typing import Annotated, Literal
 
 import msgspec
 
+from fedmatch.deploy.generated_files import update_generated_files
 from fedmatch.errors import InputError
 from fedmatch.pki.authority import create_authority, issue_node
 from fedmatch.pki.identity import CA_FILE, CERTIFICATE_FILE, Identity
@@ -15,7 +16,7 @@ from fedmatch.protocol.records import Name
 from fedmatch.site.governance.policy import BUILT_IN_LINKS, DEFAULT_MIN_DONOR_COUNT, WILDCARD, Policy, write_policy
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.storage.files import create_directory
-from fedmatch.transport.config import NodeConfig, ServerAddress, write_node_config
+from fedmatch.transport.config import NodeConfig, ServerAddress
 
 RESEARCHER_NAME = "researcher"
 ProcessRole = Literal["site", "server", "shard"]
@@ -46,14 +47,14 @@ def get_start_arguments(role: ProcessRole, node_directory: Path) -> list[str]:
 def create_nodes(directory: Path, nodes: Sequence[Node], defaults: NodeConfig) -> None:
     """Write the CA, a directory for each node, and the researcher's files at the top of `directory`.
 
-    A repeated call keeps all keys and certificates and rewrites the configurations, so nodes can be added.
+    A repeated call keeps all keys, certificates and edited settings and updates the rest, so nodes can be added.
     """
     authority_directory = directory / "authority"
     if not (authority_directory / CA_FILE).exists():
         create_authority(authority_directory)
     servers = {n.name: ServerAddress(n.name, f"https://{n.host}:{n.port}") for n in nodes if n.role == "server"}
     sites = tuple(node.name for node in nodes if node.role == "site")
-    shard_count = 0
+    configs, shard_count = {directory: NodeConfig(servers=tuple(servers.values()))}, 0
     for node in nodes:
         node_directory = get_node_directory(directory, node.name)
         create_directory(node_directory)
@@ -70,9 +71,11 @@ def create_nodes(directory: Path, nodes: Sequence[Node], defaults: NodeConfig) -
             names = sorted(rank_servers(node.name, servers), key=lambda name: name != home)
             fields["servers"] = tuple(servers[name] for name in names)
             shard_count += 1
-        write_node_config(node_directory, msgspec.structs.replace(defaults, metrics_port=node.metrics_port, **fields))
+        configs[node_directory] = msgspec.structs.replace(defaults, metrics_port=node.metrics_port, **fields)
     _issue_certificate_once(authority_directory, directory, Identity(RESEARCHER_NAME, "researcher"))
-    write_node_config(directory, NodeConfig(servers=tuple(servers.values())))
+    with update_generated_files(directory) as files:
+        for node_directory, config in configs.items():
+            files.write_config(node_directory, config)
 
 
 def _issue_certificate_once(authority_directory: Path, node_directory: Path, identity: Identity) -> None:
