@@ -53,6 +53,32 @@ def test_data_encodings(tmp_path, encoding):
     assert read_contents(write_segments(tmp_path, data, **keywords))["values"] == VALUES.tolist()
 
 
+@pytest.mark.parametrize("keywords", [{"P1S": ""}, {"P1S": "", "P1G": "", "COM": ""}])
+def test_empty_values_hide_no_keyword(tmp_path, keywords):
+    # The keyword p2n, which is case-insensitive, follows the empty values.
+    path = write_segments(tmp_path, VALUES.astype("<f4").tobytes(), P2N=None, **keywords, p2n="CD4", P2S="")
+    contents = read_contents(path)
+    assert (contents["features"], contents["values"]) == (["CD3", "CD4"], VALUES.tolist())
+
+
+def write_header_offsets(directory, start, end):
+    path = write_segments(directory, VALUES.astype("<f4").tobytes())
+    content = path.read_bytes()
+    path.write_bytes(content[:26] + b"%8d%8d" % (start, end) + content[42:])
+    return path
+
+
+@pytest.mark.parametrize("offsets", [(996, 1023), (0, 0)])
+def test_data_offsets_that_match_the_event_count_are_used(tmp_path, offsets):
+    assert read_contents(write_header_offsets(tmp_path, *offsets))["values"] == VALUES.tolist()
+
+
+@pytest.mark.parametrize("offsets", [(996, 1019), (999, 1023)])
+def test_ambiguous_data_offsets_are_refused(tmp_path, offsets):
+    with pytest.raises(InputError, match=f"HEADER has offset {offsets[0]}, and .BEGINDATA has 1000"):
+        read_contents(write_header_offsets(tmp_path, *offsets))
+
+
 def test_stain_names_in_the_supplemental_text_segment(tmp_path):
     path = write_segments(tmp_path, VALUES.astype("<f4").tobytes(), b"/$P1S/CD16//32/$P2S/Ki67/", P1N="FL1", P2N="FL2")
     assert read_contents(path)["features"] == ["CD16/32", "Ki67"]

@@ -1,22 +1,19 @@
 """Flow and mass cytometry files.
 
-FlowIO reads the HEADER and the primary TEXT segment. The DATA segment is decoded here, by row ranges, because FlowIO
-loads all of it and ignores $PnDATATYPE and mixed byte orders.
+The DATA segment is decoded by row ranges. FlowIO would load all of it, and ignore $PnDATATYPE and mixed byte orders.
 """
 
-import re
 from decimal import Decimal
 from functools import cache
 from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
-from flowio import FlowData
-from flowio.exceptions import FlowIOException, MultipleDataSetsError
 
 from fedmatch.arrays import Array
 from fedmatch.datasets.sources.cell_file import Column, MatrixFile, ReadContext
 from fedmatch.datasets.sources.compensation import Compensation, read_compensation
+from fedmatch.datasets.sources.fcs_keywords import locate_data, read_bytes, read_keywords
 from fedmatch.datasets.sources.matrices import Matrix, densify, sample_blocks
 from fedmatch.errors import InputError
 
@@ -35,25 +32,7 @@ class _Parameter(NamedTuple):
     gain: float
 
 
-def _read_bytes(path: Path, start: int, count: int) -> Array:
-    content = np.fromfile(path, np.uint8, count, offset=start)
-    if len(content) < count:
-        raise InputError(f"it is truncated: {count} bytes are declared at offset {start}, but {len(content)} are there")
-    return content
-
-
-def _read_supplemental_keywords(path: Path, keywords: dict[str, str]) -> dict[str, str]:
-    start, end = (int(keywords.get(key, "0").strip() or 0) for key in ("beginstext", "endstext"))
-    if not 0 < start < end:
-        return {}
-    text = _read_bytes(path, start, end - start + 1).tobytes().decode(errors="replace")
-    delimiter = re.escape(text[0])
-    fields = re.findall(f"(?:[^{delimiter}]|{delimiter}{delimiter})+", text[1:])
-    fields = [field.replace(text[0] * 2, text[0]) for field in fields]
-    return {key.lower().removeprefix("$"): value for key, value in zip(fields[::2], fields[1::2], strict=False)}
-
-
-def _describe_parameter(number: int, keywords: dict[str, str], channel: dict) -> _Parameter:
+def _describe_parameter(number: int, keywords: dict[str, str]) -> _Parameter:
     data_type = keywords.get(f"p{number}datatype", keywords["datatype"]).strip().upper()
     size = keywords[f"p{number}b"].strip()
     if data_type == "A":
@@ -62,8 +41,9 @@ def _describe_parameter(number: int, keywords: dict[str, str], channel: dict) ->
         byte_count = int(size) // 8
     else:
         raise InputError(f"parameter {number} has the unsupported data type {data_type!r} with {size} bits")
-    decades, minimum = channel["pne"]
-    return _Parameter(data_type, byte_count, channel["pnr"], decades, minimum, channel["png"] or 1)
+    decades, minimum = map(float, keywords.get(f"p{number}e", "0,0").split(","))
+    gain = 1 if keywords.get(f"p{number}n", "").lower() == "time" else float(keywords.get(f"p{number}g", 1))
+    return _Parameter(data_type, byte_count, float(keywords[f"p{number}r"]), decades, minimum or 1, gain or 1)
 
 
 @cache
@@ -82,23 +62,19 @@ def _convert_to_linear(values: Array, parameter: _Parameter) -> Array:
 
 
 class _EventMatrix:
-    def __init__(self, path: Path, data: FlowData, keywords: dict[str, str]) -> None:
-        self._path, self.row_count = path, data.event_count
-        self._parameters = [_describe_parameter(n, keywords, data.channels[n]) for n in sorted(data.channels)]
+    def __init__(self, path: Path, keywords: dict[str, str]) -> None:
+        self._path, self.row_count = path, int(keywords["tot"])
+        self._parameters = [_describe_parameter(n, keywords) for n in range(1, int(keywords["par"]) + 1)]
         self._offsets = np.cumsum([0, *(parameter.byte_count for parameter in self._parameters)]).tolist()
-        # Offsets above 99,999,999 are only in the TEXT segment. The size follows from $TOT: many end offsets are wrong.
-        self._start = data.header["data_start"] or int(keywords["begindata"])
         self._byte_order = [int(position) for position in keywords["byteord"].split(",")]
         if sorted(self._byte_order) != list(range(1, len(self._byte_order) + 1)):
             raise InputError(f"$BYTEORD {keywords['byteord']!r} is no permutation")
         self._delimited_values = None
         self.compensation: Compensation | None = None
-        end = data.header["data_stop"] or int(keywords["enddata"])
+        self._start, end = locate_data(path, keywords, self.row_count * self._offsets[-1])
         if self._offsets[-1] == 0:
-            text = _read_bytes(path, self._start, end - self._start + 1).tobytes()
+            text = read_bytes(path, self._start, end - self._start + 1).tobytes()
             self._delimited_values = np.array(text.replace(b",", b" ").split(), float).reshape(self.row_count, -1)
-        elif (size := self.row_count * self._offsets[-1]) > min(end + 2, path.stat().st_size) - self._start:
-            raise InputError(f"it is truncated: its {self.row_count} events need {size} bytes of data")
 
     def _get_byte_positions(self, byte_count: int) -> list[int]:
         """Return the positions of a value's bytes, from the least significant one."""
@@ -122,7 +98,7 @@ class _EventMatrix:
     def read_rows(self, start: int, stop: int) -> Array:
         if self._delimited_values is None:
             row_size = self._offsets[-1]
-            rows = _read_bytes(self._path, self._start + start * row_size, (stop - start) * row_size)
+            rows = read_bytes(self._path, self._start + start * row_size, (stop - start) * row_size)
             contents = np.split(rows.reshape(-1, row_size), self._offsets[1:-1], axis=1)
             columns = list(map(self._decode_values, contents, self._parameters))
         else:
@@ -136,26 +112,20 @@ class FcsFile(MatrixFile):
 
     def __init__(self, path: Path, context: ReadContext) -> None:
         super().__init__(path, context)
-        with path.open("rb") as file:
-            if file.read(3) != b"FCS":
-                raise InputError("it does not start with an FCS header")
-            try:
-                data = FlowData(file, only_text=True, ignore_offset_discrepancy=True)
-            except MultipleDataSetsError as error:
-                raise InputError("it holds several data sets; export each to its own file") from error
-            except FlowIOException as error:
-                raise InputError(str(error)) from error
-        keywords = data.text if context.is_version_1 else _read_supplemental_keywords(path, data.text) | data.text
+        keywords = read_keywords(path, includes_supplement=not context.is_version_1)
+        if int(keywords.get("nextdata", 0)):
+            raise InputError("it holds several data sets; export each to its own file")
         if keywords.get("mode", "L").strip().upper() != "L":
             raise InputError("it holds histograms instead of a list of events")
-        self._events = _EventMatrix(path, data, keywords)
+        self._events = _EventMatrix(path, keywords)
+        detectors = [keywords.get(f"p{number}n", "") for number in range(1, int(keywords["par"]) + 1)]
         self.columns = []
-        for number, detector in enumerate(data.pnn_labels, 1):
+        for number, detector in enumerate(detectors, 1):
             stain = keywords.get(f"p{number}s", "").strip()
             # FCS 3.2 has a keyword for the target of the antibody.
             analyte = keywords.get(f"p{number}analyte", "").strip()
             self.columns.append(Column(stain or detector, alias=analyte, detector=detector))
-        if not context.is_version_1 and (compensation := read_compensation(keywords, data.pnn_labels)):
+        if not context.is_version_1 and (compensation := read_compensation(keywords, detectors)):
             blocks = map(densify, sample_blocks(self._events, _SAMPLE_BLOCK_SIZE))
             state = self._choose(
                 "spillover matrix", lambda: _PRECOMPENSATED if compensation.is_applied(blocks) else "applied"
