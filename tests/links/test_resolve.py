@@ -140,3 +140,11 @@ def test_reagent_named_after_a_ligand_is_not_linked_to_it():
 def test_number_that_denotes_another_protein_is_no_clone(others):
     links = resolve_links(["CD16", "CD16.2", *others], ["Fcgr3", "Fcgr4"], None).links
     assert links == (Link("CD16", ("Fcgr3",)), Link("CD16.2", ("Fcgr4",)))
+
+
+@pytest.mark.parametrize("prefix", ["GRCh38premrna-", "refdata-gex-2024-A___", "custom:"])
+@pytest.mark.parametrize("symbols", [["CD4", "MS4A1", "HLA-DRA", "FOO1"], ["Cd4", "Ms4a1", "H2-Aa", "Foo1"]])
+def test_prefix_of_a_custom_reference_is_ignored(prefix, symbols):
+    genes = select_linkable_genes([prefix + symbol for symbol in symbols], ())
+    assert genes == [prefix + symbol for symbol in symbols[:3]]
+    assert [link.genes for link in resolve_links(["CD20"], genes, None).links] == [(genes[1],)]

@@ -1,5 +1,6 @@
 """The options that say how files are read, which `site inspect`, `site prepare` and `match` share."""
 
+import re
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from itertools import count
@@ -56,7 +57,7 @@ NamePattern = Annotated[
 
 def _parse_exclusion(text: str) -> Exclusion:
     column, _, values = (part.strip() for part in text.partition("="))
-    exclusion = Exclusion(column, tuple(value.strip() for value in values.split(",")))
+    exclusion = Exclusion(column, tuple(value.strip().replace(r"\,", ",") for value in re.split(r"(?<!\\),", values)))
     if not (column and all(exclusion.values)):
         raise InputError(f"an exclusion must have the form COLUMN=V1,V2, got {text!r}")
     return exclusion

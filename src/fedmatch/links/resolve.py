@@ -2,6 +2,7 @@
 
 import difflib
 import re
+from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 
@@ -53,15 +54,27 @@ def read_links(path: Path) -> list[tuple[str, str]]:
     return links
 
 
+def _remove_reference_prefix(genes: Sequence[str]) -> Sequence[str]:
+    """Return `genes` without the prefix, such as "GRCh38premrna-", that a third of them have before their symbols."""
+    counts = Counter(gene[: match.end()] for gene in genes for match in re.finditer(r"[\W_]+", gene))
+    prefixes = sorted(prefix for prefix, count in counts.items() if count > len(genes) / 3)
+    if not prefixes:
+        return genes
+    symbols = index_genes("human").keys() | index_genes("mouse").keys()
+    candidates = ([gene.removeprefix(prefix) for gene in genes] for prefix in ("", *prefixes))
+    return max(candidates, key=lambda names: sum(normalize_gene_name(name) in symbols for name in names))
+
+
 class GeneIndex:
     """Looks up a dataset's genes by any spelling and, for genes of the table, by Ensembl id or former symbol."""
 
     def __init__(self, genes: Sequence[str]) -> None:
-        self.species = infer_species(genes)
+        symbols = _remove_reference_prefix(genes)
+        self.species = infer_species(symbols)
         self._table = index_genes(self.species)
         self._genes: dict[str, list[str]] = {}
-        for gene in genes:
-            for key in self._get_keys(normalize_gene_name(gene)):
+        for gene, symbol in zip(genes, symbols, strict=True):
+            for key in {key for name in {gene, symbol} for key in self._get_keys(normalize_gene_name(name))}:
                 self._genes.setdefault(key, []).append(gene)
 
     def _get_keys(self, name: str) -> set[str]:

@@ -43,6 +43,7 @@ _ISOTOPE_MASSES = {
 }
 _UNCONJUGATED_ELEMENTS = ("ArAr", "Ru", "I", "Xe", "Cs", "Ba", "Os", "Ir", "Pb")
 """Contaminants and stains of nucleic acids, with which no antibody is labelled."""
+_BARCODING_ELEMENTS = ("Pd", "Cd", "In", "Sn", "Te", "Pt")
 _CADMIUM_MASSES = "10[68]|11[0-46]"
 _ISOTOPES = {
     **{element: f"{element}[ _.-]?(?:{mass})|(?:{mass})[ _.-]?{element}" for element, mass in _ISOTOPE_MASSES.items()},
@@ -50,9 +51,10 @@ _ISOTOPES = {
     "Cd": f"(?-i:Cd)[ _.-]?(?:{_CADMIUM_MASSES})|(?:{_CADMIUM_MASSES})[ _.-]?Cd",
     "ArAr": "ArAr[ _.-]?80|80[ _.-]?ArAr",
 }
-_METAL, _UNCONJUGATED_METAL = (
+_METAL, _UNCONJUGATED_METAL, _BARCODING_METAL = (
     re.compile(rf"(?:{isotope})\)?D[id](?![a-z])|(?<![a-z0-9])(?:{isotope})(?![a-z0-9])", re.IGNORECASE)
-    for isotope in ("|".join(_ISOTOPES.values()), "|".join(map(_ISOTOPES.__getitem__, _UNCONJUGATED_ELEMENTS)))
+    for elements in (_ISOTOPES, _UNCONJUGATED_ELEMENTS, _BARCODING_ELEMENTS)
+    for isotope in ["|".join(_ISOTOPES[element] for element in elements)]
 )
 _NUMBERED_DYES = (
     r"alexa(?:[\W_]?fluor)?|af|ax|a(?=[4-7]\d\d)|bv|buv|bb|ry|rb(?=[5-7]\d\d)|sb|super[\W_]?bright|e[\W_]?fluor|ef|"
@@ -94,6 +96,10 @@ def is_metal(name: str) -> bool:
 
 def has_unconjugated_metal(name: str) -> bool:
     return _UNCONJUGATED_METAL.search(name) is not None
+
+
+def has_barcoding_metal(name: str) -> bool:
+    return _BARCODING_METAL.search(name) is not None
 
 
 def has_reporter(name: str) -> bool:

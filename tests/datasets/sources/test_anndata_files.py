@@ -10,7 +10,7 @@ from scipy.sparse import csr_matrix
 from fedmatch.datasets.sources.formats import open_source
 from fedmatch.errors import InputError
 from tests.datasets.sources.reading import read_contents
-from tests.datasets.sources.writing import MARKERS
+from tests.datasets.sources.writing import MARKERS, draw_intensities
 
 CELLS = [f"célula-{index}" for index in range(40)]
 GENES = ["CD3E", "CD4", *(f"GENE{index}" for index in range(498))]
@@ -110,3 +110,22 @@ def test_markers_of_variables_that_are_indexed_by_detector(tmp_path):
 def test_axes_of_a_spatial_data_frame_are_found_by_name(tmp_path):
     path = write_h5ad(tmp_path, create_cells(obsm={"spatial": pd.DataFrame({"y": 1.0, "x": 2.0}, CELLS)}))
     assert read_contents(path, "rna")["coordinates"] == [[2, 1]] * len(CELLS)
+
+
+@pytest.mark.parametrize("key", ["intensities", "stains", "protein"])
+@pytest.mark.parametrize("has_genes", [True, False])
+def test_stains_in_obsm_are_preferred_to_a_targeted_gene_panel(tmp_path, key, has_genes):
+    names = [f"GENE{index}" for index in range(100)] if has_genes else ["CD45", "CD20", "CD68"]
+    data = anndata.AnnData(draw_intensities(names).rename(index=str))
+    data.obsm[key] = draw_intensities(MARKERS).rename(index=str)
+    data.write_h5ad(tmp_path / "cells.h5ad")
+    assert read_contents(tmp_path / "cells.h5ad", "protein")["features"] == (MARKERS if has_genes else names)
+
+
+@pytest.mark.parametrize("data_type", ["<f2", ">f8", ">i4"])
+def test_annotations_of_any_numeric_type_are_read(tmp_path, data_type):
+    data = anndata.AnnData(draw_intensities(MARKERS)[:3].rename(index=str))
+    data.obs["batch"] = np.array([1, 2, 1], data_type)
+    data.write_h5ad(tmp_path / "cells.h5ad")
+    with open_source(tmp_path / "cells.h5ad", "protein") as source:
+        assert list(source.read_column("batch")) == [1, 2, 1]

@@ -4,10 +4,11 @@ import pandas as pd
 import pytest
 from scipy.sparse import csr_matrix
 
-from fedmatch.datasets.sources.checks import check_spellings
+from fedmatch.datasets.sources.base import Exclusion
 from fedmatch.errors import InputError
 from fedmatch.links.table import get_linkable_genes
 from tests.datasets.sources.reading import read_contents
+from tests.datasets.sources.writing import CELL_COUNT, MARKERS, draw_intensities, write_table
 
 SYMBOLS = [*(f"GENE{index}" for index in range(1200)), *sorted(get_linkable_genes())[:20]]
 GENERATOR = np.random.default_rng(0)
@@ -46,16 +47,6 @@ def test_small_cells_beside_large_ones_are_accepted(tmp_path):
     assert len(read_contents(write_counts(tmp_path, [30_000] * 100 + [500] * 200), "rna")["names"]) == 300
 
 
-@pytest.mark.parametrize("values", [("P01", "p01"), ("P01", "P1"), ("HD-3", "HD_3 "), ("7", "7.0")])
-def test_two_spellings_of_a_donor_are_refused(values):
-    with pytest.raises(InputError, match=f"{values[0]!r} and {values[1]!r}"):
-        check_spellings("donor", ["other", *values])
-
-
-def test_similar_donors_are_accepted():
-    assert check_spellings("donor", ["P1", "P10", "P1a", "1-11", "11-1", "1.1", "1.10", "HIV+", "HIV-"]) is None
-
-
 @pytest.mark.parametrize("has_barcodes", [False, True])
 def test_transposed_antibody_table_is_refused(tmp_path, has_barcodes):
     barcodes = list(map("".join, GENERATOR.choice(list("ACGT"), (99, 16))))
@@ -65,3 +56,26 @@ def test_transposed_antibody_table_is_refused(tmp_path, has_barcodes):
     )
     with pytest.raises(InputError, match="transpose"):
         read_contents(tmp_path / "a.csv", "protein")
+
+
+@pytest.mark.parametrize(
+    ("column", "cell", "other"),
+    [("mask_type", "whole_cell", "nuclear"), ("Object type", "Cell", "Annotation"), ("part", "Nuclei", "Cytoplasm")],
+)
+def test_rows_of_other_objects_must_be_excluded(tmp_path, column, cell, other):
+    cells = draw_intensities(MARKERS).assign(label=np.arange(1, CELL_COUNT + 1))
+    path = write_table(tmp_path, pd.concat([cells.assign(**{column: value}) for value in (other, cell)]))
+    with pytest.raises(InputError, match=f"--exclude '?{column}={other}"):
+        read_contents(path)
+    assert len(read_contents(path, exclusions=(Exclusion(column, (other,)),))["names"]) == CELL_COUNT
+
+
+@pytest.mark.parametrize(("rows", "marker_count"), [(slice(None, None, 2), 3), (slice(150), 2)])
+def test_zero_filled_markers_must_be_dropped_or_kept(tmp_path, rows, marker_count):
+    cells, names = draw_intensities(MARKERS).round(), tuple(MARKERS[:marker_count])
+    cells.iloc[rows, :marker_count] = 0
+    path = write_table(tmp_path, cells)
+    with pytest.raises(InputError, match=f"not measured there: {', '.join(map(repr, names))}. Pass"):
+        read_contents(path)
+    assert read_contents(path, drop_features=names)["features"] == MARKERS[marker_count:]
+    assert read_contents(path, keep_features=names)["features"] == MARKERS

@@ -255,3 +255,29 @@ def test_skewed_score_beside_the_markers_requires_a_panel(tmp_path, names, facto
 def test_unlisted_detectors_are_told_from_unlisted_markers(tmp_path, template, marker, detectors):
     expected = draw_intensities([*map(template.format, MARKERS), marker])
     assert_panel_is_read(write_table(tmp_path, expected, draw_intensities([*detectors, "FSC-A"])), expected)
+
+
+@pytest.mark.parametrize("name", ["CD31 endothelial cells", "HLA-DR_dendritic_cells", "ITLN1 goblet cells"])
+def test_marker_with_a_cell_type_requires_a_panel(tmp_path, name):
+    with pytest.raises(PanelRequiredError) as error:
+        open_source(write_table(tmp_path, draw_intensities(MARKERS), draw_columns([name, "CD4 T cells"])), "protein")
+    assert [report.column for report in error.value.columns if report.role == "unknown"] == [name]
+
+
+@pytest.mark.parametrize(("genes", "axes"), [(["ICA1", "PCA3"], ["PC1", "PC2"]), (["Ica1"], ["PCA1", "PCA2", "PCA3"])])
+def test_genes_are_told_from_the_axes_of_an_embedding(tmp_path, genes, axes):
+    with open_source(write_table(tmp_path, draw_intensities(["MS4A1", *genes, *axes])), "rna") as source:
+        assert source.feature_names == ("MS4A1", *genes)
+
+
+@pytest.mark.parametrize("template", ["{}Cd_CD45", "Pd{}_CD45", "{}Pd_B2M", "CD298 (Cd{}Di)"])
+def test_live_cell_barcodes_are_dropped(tmp_path, template):
+    expected = draw_intensities([*MARKERS[1:], "89Y_CD45"])
+    path = write_table(tmp_path, expected, draw_intensities(map(template.format, (106, 108, 110))))
+    assert_panel_is_read(path, expected)
+
+
+def test_possible_fluorescent_barcodes_require_a_panel(tmp_path):
+    path = write_table(tmp_path, draw_intensities([*MARKERS, "CD45 FITC", "CD45 PE", "CD45 APC"]))
+    with pytest.raises(PanelRequiredError, match="'CD45 FITC', 'CD45 PE', 'CD45 APC'"):
+        open_source(path, "protein")

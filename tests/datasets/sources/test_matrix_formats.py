@@ -8,7 +8,8 @@ import numpy as np
 import pandas as pd
 import pytest
 import scipy.io
-from scipy.sparse import csc_matrix, csr_matrix
+from scipy.io import mmwrite
+from scipy.sparse import coo_array, csc_matrix, csr_matrix
 
 from fedmatch.datasets.sources import matrices
 from fedmatch.datasets.sources.formats import open_source
@@ -233,3 +234,12 @@ def test_unmapped_reads_are_no_marker(tmp_path):
     (tmp_path / "features.tsv").write_text("\n".join(names))
     (tmp_path / "barcodes.tsv").write_text("\n".join(CELLS))
     assert read_contents(tmp_path, "protein")["features"] == names[:-1]
+
+
+@pytest.mark.parametrize("convert", [coo_array, np.asarray])
+def test_unsigned_matrix_market_files_are_read(tmp_path, convert):
+    counts = np.arange(6, dtype=np.uint64).reshape(2, 3)
+    mmwrite(tmp_path / "matrix.mtx", convert(counts))
+    (tmp_path / "features.tsv").write_text("CD3\nCD4\n")
+    (tmp_path / "barcodes.tsv").write_text("c1\nc2\nc3\n")
+    assert read_contents(tmp_path, "protein")["values"] == counts.T.tolist()

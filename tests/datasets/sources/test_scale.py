@@ -28,6 +28,8 @@ CASES = {
     "fluorescence": (INTENSITIES, "intensities"),
     "background-subtracted": (INTENSITIES - 40, "intensities"),
     "randomised ion counts": (ION_COUNTS, "intensities"),
+    "channel values": (np.rint(200 + 100 * np.log(INTENSITIES)), "log"),
+    "integer intensities with a background": (np.rint(200 + INTENSITIES / 2), "counts"),
     "arcsinh": (np.arcsinh(ION_COUNTS / 5), "log"),
     "standardised markers": (standardize_columns(np.log(INTENSITIES)), "scaled"),
     "standardised linear markers": (standardize_columns(INTENSITIES), "intensities"),

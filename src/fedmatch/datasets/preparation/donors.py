@@ -6,7 +6,7 @@ from fedmatch.arrays import Array
 from fedmatch.datasets.preparation.partition import Partition, partition_cells
 from fedmatch.datasets.preparation.workers import Workers
 from fedmatch.datasets.sources.base import CellSource
-from fedmatch.datasets.sources.checks import check_spellings
+from fedmatch.datasets.sources.donor_values import check_donor_values
 from fedmatch.errors import InputError
 from fedmatch.numerics.kernels import compile_kernel
 from fedmatch.numerics.linear_algebra import sum_rows
@@ -29,7 +29,7 @@ def read_donors(source: CellSource, donor_column: str) -> tuple[Array, tuple[str
     if (donors < 0).any():
         raise InputError(f"donor column {donor_column!r} has no value for {np.count_nonzero(donors < 0)} cells")
     names, indices = np.unique([str(value) for value in values], return_inverse=True)
-    check_spellings(donor_column, names.tolist())
+    check_donor_values(donor_column, names.tolist(), source.cell_count)
     return indices.astype(np.int32)[donors], tuple(names.tolist())
 
 

@@ -15,7 +15,7 @@ from anndata.io import read_elem
 
 from fedmatch.arrays import Array
 from fedmatch.datasets.sources.cell_file import Column, MatrixFile, ReadContext, combine_coordinates, list_names
-from fedmatch.datasets.sources.columns import MAX_USUAL_PANEL_SIZE, get_feature_side
+from fedmatch.datasets.sources.columns import MAX_USUAL_PANEL_SIZE, are_markers, get_feature_side, may_be_genes
 from fedmatch.datasets.sources.matrices import CsrMatrix, DenseMatrix, Matrix, transpose_matrix
 from fedmatch.datasets.sources.vocabulary import find_coordinate_columns
 from fedmatch.errors import InputError
@@ -32,7 +32,9 @@ _MARKER_COLUMN = re.compile(
 _TYPE_COLUMNS = ("feature_types", "feature_type", "modality")
 _COORDINATE_KEYS = ("spatial", "X_spatial")
 _SIDE_KEYS = {
-    "protein": re.compile(r"(?!X_(pca|umap|tsne))(?!.*(pca|umap|tsne)).*(prot|adt|cite|antibod|abseq)", re.IGNORECASE),
+    "protein": re.compile(
+        r"(?!X_(pca|umap|tsne))(?!.*(pca|umap|tsne)).*(prot|adt|cite|antibod|abseq|intensit)", re.IGNORECASE
+    ),
     "rna": re.compile(r".*(rna|gex|gene)", re.IGNORECASE),
 }
 _UNPROCESSED_KEY = re.compile(r"(protein|prot|adt)(_expression|_counts)?", re.IGNORECASE)
@@ -49,6 +51,13 @@ def _is_group(element: Any) -> bool:
 
 def _decode_text(value: object) -> str:
     return value.decode() if isinstance(value, bytes) else str(value)
+
+
+def _convert_to_categorical(values: Any) -> pd.Categorical:
+    """pandas has no index of float16 values or of values in a foreign byte order."""
+    if isinstance(values, np.ndarray) and values.dtype.kind in "iuf":
+        values = values.astype(np.float32 if values.dtype.char == "e" else values.dtype.newbyteorder("="), copy=False)
+    return pd.Categorical(values)
 
 
 class _Frame:
@@ -177,22 +186,34 @@ class AnnDataFile(MatrixFile):
     def _list_elements(self, key: str) -> list[str]:
         return sorted(self._group[key]) if key in self._group and _is_group(self._group[key]) else []
 
+    def _get_obsm_columns(self, key: str) -> tuple[str, ...]:
+        frame = self._get_obsm_frame(f"obsm/{key}")
+        return frame.names if frame else ()
+
+    def _holds_proteins(self, key: str) -> bool:
+        return bool(_SIDE_KEYS["protein"].match(key)) or are_markers(self._get_obsm_columns(key))
+
+    def _has_only_genes(self, variables: _Frame, protein_keys: list[str]) -> bool:
+        if "protein" in map(get_feature_side, self._read_types(variables)):
+            return False
+        if variables.count_rows() > MAX_USUAL_PANEL_SIZE:
+            return True
+        names = _read_strings(variables, self._select_name_column(variables, is_panel=True) or None)
+        # A table with the features of X is another transformation of X.
+        return may_be_genes(names) and not any(set(names) <= set(self._get_obsm_columns(key)) for key in protein_keys)
+
     def _select_matrix(self, layer: str | None) -> str:
         keys = {"X": "X", "raw": "raw.X" if "raw.X" in self._group else "raw/X"}
         keys = {name: key for name, key in keys.items() if key in self._group and name in self._variables}
         keys |= {name: f"layers/{name}" for name in self._list_elements("layers")}
-        protein_keys = list(filter(_SIDE_KEYS["protein"].match, self._list_elements("obsm")))
+        protein_keys = list(filter(self._holds_proteins, self._list_elements("obsm")))
         if layer is None and not self.context.is_version_1:
             variables = self._variables["X"]
             if self.context.side != "protein":
                 # X often keeps only the variable genes, and most linked genes are not among them.
                 if "raw" in keys and ("X" not in keys or self._variables["raw"].count_rows() > variables.count_rows()):
                     return keys["raw"]
-            elif (
-                protein_keys
-                and variables.count_rows() > MAX_USUAL_PANEL_SIZE
-                and "protein" not in map(get_feature_side, self._read_types(variables))
-            ):
+            elif protein_keys and self._has_only_genes(variables, protein_keys):
                 matches = list(filter(_UNPROCESSED_KEY.fullmatch, protein_keys)) or protein_keys
                 if len(matches) > 1:
                     names = list_names(f"obsm/{key}" for key in matches)
@@ -274,9 +295,9 @@ class AnnDataFile(MatrixFile):
 
     def read_annotation(self, name: str) -> pd.Categorical:
         if name in self._obs.names or self._shared_obs is None:
-            return pd.Categorical(self._obs.read_column(name))
+            return _convert_to_categorical(self._obs.read_column(name))
         rows = pd.Index(self._shared_obs.read_column()).get_indexer(self._obs.read_column())
-        return pd.Categorical(self._shared_obs.read_column(name)).take(rows, allow_fill=True)
+        return _convert_to_categorical(self._shared_obs.read_column(name)).take(rows, allow_fill=True)
 
     def _read_frame_coordinates(self, frame: _Frame) -> Array | None:
         axes = [[frame.names[index] for index in axis] for axis in find_coordinate_columns(frame.names)]

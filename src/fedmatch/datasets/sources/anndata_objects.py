@@ -10,6 +10,7 @@ from anndata.io import write_elem
 
 from fedmatch.datasets.sources.anndata_files import is_input_key
 from fedmatch.datasets.sources.cell_file import number_duplicates
+from fedmatch.datasets.sources.columns import are_markers
 
 
 def _convert_frame(frame: pd.DataFrame) -> pd.DataFrame:
@@ -50,7 +51,9 @@ def write_input(data: anndata.AnnData, path: Path, layer: str | None) -> None:
         tables = {
             key: _convert_frame(value) if isinstance(value, pd.DataFrame) else value
             for key, value in data.obsm.items()
-            if is_input_key(key) or layer in (key, f"obsm/{key}")
+            if is_input_key(key)
+            or layer in (key, f"obsm/{key}")
+            or are_markers(list(map(str, getattr(value, "columns", ()))))
         }
         write_elem(file, "obsm", tables)
         write_elem(file, "uns", {key: value for key, value in data.uns.items() if is_input_key(key) and "name" in key})

@@ -1,6 +1,7 @@
-"""Checks that the rows of a file are cells, and that their annotations are consistent."""
+"""Checks that the rows of a file are cells."""
 
 import re
+import shlex
 from collections.abc import Iterable, Sequence
 
 import numpy as np
@@ -9,8 +10,9 @@ import pyarrow.compute as pc
 from scipy.sparse import csr_array
 
 from fedmatch.arrays import Array
-from fedmatch.datasets.sources.cell_file import CellFile
+from fedmatch.datasets.sources.cell_file import CellFile, list_names
 from fedmatch.datasets.sources.matrices import Matrix, sample_blocks
+from fedmatch.datasets.sources.vocabulary import split_words
 from fedmatch.errors import InputError
 from fedmatch.links.channels import identify_channels
 from fedmatch.links.table import get_marker, is_ensembl_id, load_markers
@@ -28,6 +30,16 @@ _FEATURE_HEADER = re.compile(
 _MAX_EMPTY_DROPLET_COUNTS = 300
 _EMPTY_DROPLET_RATIO = 20
 _MAX_EMPTY_DROPLET_SHARE = 1 / 3
+_OBJECT_COLUMN = re.compile(r"(mask|segmentation|compartment)( ?(type|name|kind))?|(object|roi) ?(type|kind)")
+# In the order of preference.
+_OBJECT_TYPES = (
+    r"((whole|entire) ?)?cells?",
+    r"nuc(leus|lei|lear)?",
+    r"detections?",
+    r"cyto(plasm(ic)?|sol)?",
+    r"(cell )?(membrane|ring)",
+    r"annotations?|tma ?core|tile|image|root",
+)
 
 
 def _count_known_rows(labels: pa.Array) -> int:
@@ -109,17 +121,23 @@ def check_droplets(matrix: Matrix, feature_count: int) -> None:
         )
 
 
-def _normalize_spelling(value: object) -> Sequence[object]:
-    text = re.sub(r"\.0+$", "", str(value).casefold())
-    return tuple(int(word) if word.isdecimal() else word for word in re.findall(r"\d+|[^\W\d_]+|\+|-$", text))
+def is_object_column(name: str) -> bool:
+    """Whether the column `name` may state which mask or kind of object each row measures."""
+    return _OBJECT_COLUMN.fullmatch(" ".join(split_words(name))) is not None
 
 
-def check_spellings(column: str, values: Iterable[object]) -> None:
-    """Raise InputError if distinct `values` differ only in case, punctuation or leading zeros."""
-    spellings: dict[Sequence[object], object] = {}
-    for value in values:
-        if (first := spellings.setdefault(_normalize_spelling(value), value)) != value:
-            raise InputError(
-                f"column {column!r} has the values {first!r} and {value!r}, which seem to be one donor in two "
-                "spellings; give each donor one spelling, and different donors clearly different ones"
-            )
+def check_object_types(column: str, values: Iterable[object]) -> None:
+    """Raise InputError if the distinct `values` of `column` are several kinds of objects, such as cells and nuclei."""
+    ranks = {}
+    for value in map(str, values):
+        text = " ".join(word for word in split_words(value) if word != "mask")
+        rank = next((rank for rank, pattern in enumerate(_OBJECT_TYPES) if re.fullmatch(pattern, text)), None)
+        if rank is None:
+            return
+        ranks[value] = rank
+    if extra_values := [value for value, rank in ranks.items() if rank > min(ranks.values())]:
+        exclusion = shlex.quote(f"{column}={','.join(extra_values)}")
+        raise InputError(
+            f"it must have one row for each cell, but column {column!r} has rows for {list_names(ranks)}; "
+            f"pass --exclude {exclusion}"
+        )

@@ -12,6 +12,7 @@ from fedmatch.datasets.sources.base import Role, SourceOptions
 from fedmatch.datasets.sources.cell_file import Column, number_duplicates
 from fedmatch.datasets.sources.markers import Assignment, classify_markers
 from fedmatch.datasets.sources.vocabulary import (
+    find_axis_homonyms,
     find_coordinate_columns,
     find_id_columns,
     is_annotation_among_genes,
@@ -19,11 +20,13 @@ from fedmatch.datasets.sources.vocabulary import (
     is_control_probe,
 )
 from fedmatch.errors import InputError
+from fedmatch.links.channels import identify_channels
 from fedmatch.links.resolve import describe_unknown_names
 from fedmatch.links.table import get_marker, index_genes, normalize_gene_name, normalize_marker_name
 from fedmatch.protocol.spec import Side
 
 AXES: tuple[Role, Role] = ("x", "y")
+KEPT_REASON = "kept on request"
 MAX_USUAL_PANEL_SIZE = 400
 _MIN_GENE_PANEL_SIZE = 50
 _MAX_PANEL_SIZE = 1000
@@ -65,6 +68,17 @@ def _are_genes(columns: Sequence[Column]) -> bool:
         and (normalize_marker_name(column.name) != normalize_marker_name(marker.name) or marker.name not in symbols)
     ]
     return len(columns) >= _MIN_GENE_PANEL_SIZE and sum(is_symbol) > max(1, 0.9 * len(is_symbol))
+
+
+def are_markers(names: Sequence[str]) -> bool:
+    """Whether enough of `names` are known markers for an antibody panel, and they are not spelled as genes."""
+    if len(names) > MAX_USUAL_PANEL_SIZE or _are_genes(list(map(Column, names))):
+        return False
+    return sum(bool(channel.marker) for channel in identify_channels(names)) >= max(2, len(names) / 3)
+
+
+def may_be_genes(names: Sequence[str]) -> bool:
+    return len(names) >= _MIN_GENE_PANEL_SIZE and not are_markers(names)
 
 
 def _find_column_sides(columns: Sequence[Column]) -> list[Side | None] | None:
@@ -121,6 +135,7 @@ def _find_id_column(columns: Sequence[Column], id_column: str | None, sample_col
 
 def _classify_genes(columns: Sequence[Column], is_table: bool) -> list[Assignment]:
     is_cased = sum(not column.name.islower() for column in columns) > 0.9 * len(columns)
+    homonyms = find_axis_homonyms([column.name for column in columns])
 
     def is_phrase(name: str) -> bool:
         """Whether `name` is spelled as text, unlike the symbols around it. Short words such as Max are mouse genes."""
@@ -134,7 +149,7 @@ def _classify_genes(columns: Sequence[Column], is_table: bool) -> list[Assignmen
         if is_control_probe(name):
             return Assignment("ignore", name, "control probe")
         is_annotation = (is_table and is_phrase(name)) or is_annotation_among_genes(name, is_table)
-        if column.feature_type or not is_annotation or get_marker(name):
+        if column.feature_type or not is_annotation or get_marker(name) or name in homonyms:
             return Assignment("feature", name, "gene")
         return Assignment("annotation", name, "named like an annotation")
 
@@ -174,7 +189,7 @@ def _apply_options(columns: Sequence[Column], assignments: list[Assignment], opt
             assignments[found] = Assignment("annotation", exclusion.column, "used to exclude cells")
     for pattern in options.keep_features:
         for index in _find_columns(pattern, columns, assignments):
-            assignments[index] = Assignment("feature", assignments[index].name, "kept on request")
+            assignments[index] = Assignment("feature", assignments[index].name, KEPT_REASON)
     for pattern in options.drop_features:
         for index in _find_columns(pattern, columns, assignments):
             if assignments[index].role in ("feature", "unknown"):

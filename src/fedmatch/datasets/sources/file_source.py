@@ -3,7 +3,7 @@
 import re
 import tempfile
 import zlib
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import NamedTuple, TypeVar
@@ -34,12 +34,19 @@ from fedmatch.datasets.sources.cell_file import (
     list_names,
     number_duplicates,
 )
-from fedmatch.datasets.sources.checks import check_droplets, check_orientation, compute_row_totals
-from fedmatch.datasets.sources.columns import AXES, Classification, classify_columns
+from fedmatch.datasets.sources.checks import (
+    check_droplets,
+    check_object_types,
+    check_orientation,
+    compute_row_totals,
+    is_object_column,
+)
+from fedmatch.datasets.sources.columns import AXES, KEPT_REASON, Classification, classify_columns
 from fedmatch.datasets.sources.markers import Assignment
 from fedmatch.datasets.sources.matrices import Matrix, RowSubset, StackedMatrix, TemporaryArrays, read_blocks
 from fedmatch.datasets.sources.panel import ColumnReport, PanelRequiredError
 from fedmatch.datasets.sources.samples import SAMPLE_COLUMN
+from fedmatch.datasets.sources.unmeasured import find_unmeasured_markers
 from fedmatch.datasets.sources.version_1 import classify_stored_columns
 from fedmatch.datasets.sources.vocabulary import is_field_name
 from fedmatch.errors import InputError
@@ -104,6 +111,10 @@ class FileSource(CellSource):
             self._classify(side, options)
             self._load_matrices()
             self._exclude_cells(options)
+            if stored is None:
+                self._check_object_types(filter(is_object_column, self.column_names))
+                if self.side == "protein":
+                    self._check_unmeasured_markers()
         except BaseException:
             self.resources.close()
             raise
@@ -282,6 +293,22 @@ class FileSource(CellSource):
             self._details["excluded cells"] = f"{np.count_nonzero(is_excluded):,}"
             self._matrix, self.cell_count = RowSubset(self._matrix, self._rows), len(self._rows)
 
+    def _check_object_types(self, column_names: Iterable[str]) -> None:
+        with _report_errors(self.path):
+            for name in column_names:
+                check_object_types(name, self.read_column(name).remove_unused_categories().categories)
+
+    def _check_unmeasured_markers(self) -> None:
+        kept_names = {item.name for item in self._assignments if item.reason == KEPT_REASON}
+        with _report_errors(self.path):
+            names = [self.feature_names[index] for index in find_unmeasured_markers(self._matrix)]
+            if names := [name for name in names if kept_names.isdisjoint({name, re.sub(r" \(\d+\)$", "", name)})]:
+                raise InputError(
+                    "these markers are zero throughout a batch of cells, so they seem not measured there: "
+                    f"{', '.join(map(repr, names))}. Pass --drop-feature for each, --exclude for the batch, or "
+                    "--keep-feature if the zeros are measurements"
+                )
+
     def read_rows(self, start: int, stop: int) -> Array | csr_array:
         with _report_errors(self.path):
             return self._matrix.read_rows(start, min(stop, self.cell_count))
@@ -326,6 +353,9 @@ class FileSource(CellSource):
         parts = self._read_parts(self._read_part_names)
         names = parts[0] if len(parts) == 1 else pa.concat_arrays(parts)
         if _has_duplicates(names):
+            if self._stored is None:
+                text_names = {column.name for column in self._columns if column.content == "text"}
+                self._check_object_types(name for name in self.column_names if name in text_names or not self._is_table)
             self._details["duplicate cell names"] = "made unique with the suffixes -1, -2, ..."
             names = pa.array(make_index_unique(pd.Index(names.to_pandas())), pa.string())
         return names if self._rows is None else names.take(self._rows)

@@ -16,18 +16,27 @@ import numpy as np
 from fedmatch.arrays import Array
 from fedmatch.datasets.sources.base import Compartment, Role
 from fedmatch.datasets.sources.cell_file import Column
-from fedmatch.datasets.sources.vocabulary import find_control_reason, has_unknown_word, is_annotation_name, split_words
+from fedmatch.datasets.sources.vocabulary import (
+    find_control_reason,
+    has_unknown_word,
+    is_annotation_name,
+    is_cell_type_name,
+    split_words,
+)
 from fedmatch.errors import InputError
 from fedmatch.links.channels import MIN_FAMILY_SIZE, Channel, find_marker, identify_channels, names_state
 from fedmatch.links.measurements import COMPARTMENTS, Measurement, parse_header
 from fedmatch.links.table import get_marker
-from fedmatch.links.tags import has_reporter, has_unconjugated_metal, is_metal, remove_tags
+from fedmatch.links.tags import has_barcoding_metal, has_reporter, has_unconjugated_metal, is_metal, remove_tags
 
 _MIN_SAMPLE_SIZE = 30
 _MIN_KNOWN_MARKER_COUNT = 2
 """With fewer known markers, there is nothing to compare an unknown column with."""
 _MAX_GATE_LEVEL_COUNT = 4
 _MAX_NAME_WORD_COUNT = 4
+_MIN_BARCODE_CHANNEL_COUNT = 3
+_BARCODE_CARRIERS = frozenset({"PTPRC", "ATP1B3", "B2M", "HLA-A", "ITGB1", "SLC3A2"})
+"""The genes of the ubiquitous surface proteins that live-cell barcodes bind."""
 _GATE_NAME = re.compile(r"[^\W_]\s?\+|[^\W_]\s?-$|(?<![a-z])(pos|neg|hi|lo|high|low|gated?)(itive|ative)?\W*$", re.I)
 _PULSE_SHAPE = re.compile(r"[-._ ]([HW]|Height|Width)(?=$|\s*::)")
 _PULSE_SUFFIX = re.compile(r"-[AHW](?=$|\s*::)")
@@ -231,6 +240,12 @@ class _Panel:
         is_derived = any(part in self._channels or get_marker(part) in self._markers for part in parts)
         return len(words) <= _MAX_NAME_WORD_COUNT and has_unknown_word(name) and not is_derived
 
+    def _may_describe_marker(self, name: str) -> bool:
+        """Whether `name` joins a cell type to a protein without a column of its own, as "CD138 plasma cells" does."""
+        markers = set(filter(None, map(get_marker, [*split_words(name), *re.split(r"[\s_]+", name)])))
+        has_protein = bool(markers - self._markers) if markers else _PROTEIN_NAME.fullmatch(name.partition(" ")[0])
+        return bool(has_protein) and is_cell_type_name(name)
+
     def _is_adjacent(self, position: int) -> bool:
         """Whether no annotation lies between the column at `position` and the range of the known markers."""
         start, stop = min(position, self._positions[-1]), max(position, self._positions[0])
@@ -277,6 +292,8 @@ class _Panel:
                 is_possible = self._shares_convention(item) or self._is_positioned_as_marker(position, name)
                 if is_possible and not self._describe_codes(item.values):
                     return Assignment("unknown", name, "named like an annotation, but otherwise like a marker")
+            if self._may_describe_marker(name) and not self._is_gate(item) and not self._describe_codes(item.values):
+                return Assignment("unknown", name, "a marker with its cell type, or a score of that cell type")
             return Assignment("annotation", label, "named like an annotation")
         is_placeholder = _PLACEHOLDER_NAME.fullmatch(label)
         if self._is_gate(item) and not is_placeholder and (self._is_table or _GATE_NAME.search(label)):
@@ -380,6 +397,21 @@ def _resolve_repetitions(
                 assignments[index] = Assignment("ignore", candidates[index].column.label, "other measurement")
 
 
+def _resolve_barcodes(candidates: Sequence[_Candidate], assignments: list[Assignment], indices: list[int]) -> None:
+    """Many channels of one ubiquitous marker, the columns `indices`, encode the sample."""
+    indices = [index for index in indices if assignments[index].role == "feature"]
+    marker = candidates[indices[0]].channel.marker if len(indices) >= _MIN_BARCODE_CHANNEL_COUNT else None
+    if marker is None or _BARCODE_CARRIERS.isdisjoint(marker.genes):
+        return
+    columns = {index: candidates[index].column for index in indices}
+    barcodes = {index for index, column in columns.items() if has_barcoding_metal(f"{column.label} {column.detector}")}
+    for index in indices:
+        if index in barcodes:
+            assignments[index] = Assignment("ignore", assignments[index].name, "sample barcode")
+        elif len(indices) - len(barcodes) > 1:
+            assignments[index] = Assignment("unknown", assignments[index].name, "may be a sample barcode")
+
+
 def classify_markers(
     columns: Sequence[Column], sample: Array, is_table: bool, compartment: Compartment | None
 ) -> tuple[list[Assignment], str]:
@@ -407,6 +439,9 @@ def classify_markers(
     for item, assignment in zip(candidates, assignments, strict=True):
         if assignment.name == item.column.label:  # Its qualifiers, if any, are part of its name.
             item.measurement = Measurement(assignment.name)
-    _resolve_repetitions(candidates, assignments, _select_measurements(candidates, assignments, compartment))
+    selections = _select_measurements(candidates, assignments, compartment)
+    _resolve_repetitions(candidates, assignments, selections)
+    for indices in selections:
+        _resolve_barcodes(candidates, assignments, indices)
     selected = (item for item, assignment in zip(candidates, assignments, strict=True) if assignment.role == "feature")
     return assignments, ", ".join(filter(None, dict.fromkeys(item.measurement.qualifiers for item in selected)))

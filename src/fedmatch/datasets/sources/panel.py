@@ -1,6 +1,7 @@
 """Panel files, in which the user states the role of each column."""
 
 import csv
+import re
 from collections.abc import Iterable
 from pathlib import Path
 from typing import NamedTuple
@@ -9,6 +10,7 @@ from fedmatch.datasets.sources.base import PanelRow, Role
 from fedmatch.delimited import read_records
 from fedmatch.errors import InputError
 from fedmatch.links.channels import find_marker
+from fedmatch.links.measurements import parse_measurement
 from fedmatch.links.resolve import split_genes
 
 _UNLINKED = "none"
@@ -21,6 +23,14 @@ _ROLES: dict[str, Role] = {
     "y": "y",
     "ignore": "ignore",
 }
+_HEADERS = {
+    "column": "column",
+    "role": "role",
+    "marker": r"(marker|protein)s?([\W_]?names?)?",
+    "genes": r"gene(s|\(s\))?([\W_]?(name|symbol)s?)?",
+    "reason": "reason",
+}
+_COMMENT_HEADER = re.compile(r"(note|comment|remark|description)s?")
 # A spreadsheet evaluates a field that starts with one of these, unless an apostrophe precedes it.
 _FORMULA_PREFIXES = ("=", "+", "-", "@", "'")
 
@@ -45,6 +55,18 @@ def _get_built_in_genes(marker_name: str) -> tuple[str, ...]:
     return marker.genes or marker.mouse_genes if marker else ()
 
 
+def _get_column_genes(column: str) -> tuple[str, ...]:
+    return _get_built_in_genes(parse_measurement(column).channel)
+
+
+def _format_genes(column: str, marker: str, stated_genes: dict[str, tuple[str, ...]]) -> str:
+    """Built-in genes are shown only if `column` implies them, so that they are recognised after `marker` is edited."""
+    if marker in stated_genes:
+        return "/".join(stated_genes[marker]) or _UNLINKED
+    genes = _get_built_in_genes(marker)
+    return "/".join(genes) if genes == _get_column_genes(column) else ""
+
+
 def write_panel(path: Path, columns: Iterable[ColumnReport], stated_genes: dict[str, tuple[str, ...]]) -> None:
     """Create the panel file `path`, which must not exist."""
     with path.open("x", encoding="utf-8-sig", newline="") as file:
@@ -52,16 +74,29 @@ def write_panel(path: Path, columns: Iterable[ColumnReport], stated_genes: dict[
         writer.writerow(["column", "role", "marker", "genes", "reason"])
         for column, role, marker, reason in columns:
             marker = marker if role in ("feature", "unknown") else ""
-            genes = "/".join(stated_genes[marker]) or _UNLINKED if marker in stated_genes else ""
             fields = (
                 column,
                 "marker" if role == "feature" else role,
                 marker,
-                genes or "/".join(_get_built_in_genes(marker)),
+                _format_genes(column, marker, stated_genes),
             )
             writer.writerow(
                 [f"'{field}" if field.startswith(_FORMULA_PREFIXES) else field for field in (*fields, reason)]
             )
+
+
+def _normalize_headers(record: dict[str, str]) -> dict[str, str]:
+    """Return `record` with the keys of `_HEADERS`. An unknown header is refused if it may stand for an absent one."""
+    record = {header.lower(): value for header, value in record.items()}
+    fields = {}
+    for key, pattern in _HEADERS.items():
+        if header := key if key in record else next(filter(re.compile(pattern).fullmatch, record), None):
+            fields[key] = record.pop(header)
+    absent_keys = [key for key in ("marker", "genes") if key not in fields]
+    for header, value in record.items():
+        if value and absent_keys and not _COMMENT_HEADER.fullmatch(header):
+            raise InputError(f"the header {header!r} is unknown; rename it to {', '.join(absent_keys)} or notes")
+    return fields
 
 
 def _parse_row(record: dict[str, str]) -> PanelRow:
@@ -77,6 +112,10 @@ def _parse_row(record: dict[str, str]) -> PanelRow:
         return PanelRow(column, "feature", marker, ())
     # The built-in genes are only shown; leaving them to the table keeps them right for either species.
     is_built_in = split_genes(genes) in ((), _get_built_in_genes(marker))
+    if split_genes(genes) == _get_column_genes(column):
+        # Only the marker was edited, so the genes are still those of the column's previous marker.
+        is_draft, marker_genes = record.get("reason") == "known marker", set(_get_built_in_genes(marker))
+        is_built_in |= is_draft or (bool(marker_genes) and marker_genes.isdisjoint(split_genes(genes)))
     return PanelRow(column, "feature", marker, None if is_built_in else split_genes(genes))
 
 
@@ -84,7 +123,7 @@ def read_panel(path: Path) -> tuple[PanelRow, ...]:
     rows: dict[str, PanelRow] = {}
     for line_number, record in read_records(path, ("column", "role")):
         try:
-            row = _parse_row({key.lower(): value for key, value in record.items()})
+            row = _parse_row(_normalize_headers(record))
             if rows.setdefault(row.column, row) != row:
                 raise InputError(f"column {row.column!r} is listed twice")
         except InputError as error:

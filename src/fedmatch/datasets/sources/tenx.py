@@ -120,8 +120,9 @@ class MatrixMarketFile(MatrixFile):
         features = _read_list(_find_list(self._matrix_path, _FEATURE_FILES))
         cells = _read_list(_find_list(self._matrix_path, _CELL_FILES))
         row_count, column_count, self._entry_count, layout, field, symmetry = mminfo(self._matrix_path)
-        if (layout, symmetry) != ("coordinate", "general") or field not in ("integer", "real"):
-            raise InputError(f"expected a general coordinate matrix of numbers, found '{layout} {field} {symmetry}'")
+        if symmetry != "general" or field in ("complex", "pattern"):
+            raise InputError(f"expected a general matrix of real numbers, found '{layout} {field} {symmetry}'")
+        self._is_dense = layout == "array"
         # The matrix may have either orientation, and either list a header row.
         header_counts = [int(_is_header(rows)) for rows in (cells, features)]
         if sorted([len(cells), len(features)]) == sorted([row_count, column_count]):
@@ -138,6 +139,9 @@ class MatrixMarketFile(MatrixFile):
         self.annotation_names = tuple(cells[0][1:]) if header_counts[0] else ()
 
     def _open_matrix(self) -> matrices.Matrix:
+        if self._is_dense:
+            values = mmread(self._matrix_path)
+            return matrices.DenseMatrix(values.T if self._is_transposed else values)
         return matrices.TemporarySparseMatrix(self._read_parts(), self._shape, self.context.temporary_arrays)
 
     def _read_parts(self) -> Iterator[coo_array]:

@@ -156,6 +156,19 @@ def is_annotation_among_genes(name: str, is_table: bool = True) -> bool:
     return _has_annotation_word(name) or name.lower() in ("", "x", "y", "z", "row", "col")
 
 
+def find_axis_homonyms(names: Sequence[str]) -> set[str]:
+    """Return the symbols, such as the genes ICA1 and PCA3, that are named like an axis of no embedding in `names`."""
+    matches = [re.fullmatch(r"([A-Z][A-Za-z]{1,2})(\d+)", name) for name in filter(_EMBEDDING_AXIS.fullmatch, names)]
+    axes = {match[0]: (match[1], int(match[2])) for match in matches if match}
+    stems = {stem for stem, number in axes.values() if number in (0, 2) and (stem, 1) in axes.values()}
+    return {name for name, (stem, _) in axes.items() if stem not in stems}
+
+
+def is_cell_type_name(name: str) -> bool:
+    """Whether only its last word, "cells", makes `name` that of an annotation."""
+    return split_words(name)[-1:] == ["cells"] and not _has_annotation_word(name)
+
+
 def is_control_probe(name: str) -> bool:
     return _CONTROL_PROBE.fullmatch(name) is not None
 
