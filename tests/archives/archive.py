@@ -14,14 +14,7 @@ from fedmatch.deploy.nodes import get_node_directory, get_start_arguments
 from fedmatch.pki.authority import create_authority, issue_node
 from fedmatch.pki.identity import CA_FILE
 
-ARCHIVED_RESULTS = (
-    ("released", "protein"),
-    ("released", "rna"),
-    ("succeeded", "protein"),
-    ("succeeded", "rna"),
-    ("removed_by_steward", "rna"),
-)
-"""The run and the site of each result. `expected/RUN-SITE.h5ad` is the export that the archived release gave."""
+RELEASES = ("0.1.0", "0.2.0")
 
 
 @dataclass(frozen=True)
@@ -37,6 +30,11 @@ class Archive:
     - removed: by its researcher
     - removed_by_steward: at the protein site only
     - paused: the RNA site was killed after the second round
+
+    From 0.2.0 on, expected/ also has a backup of each site, and there are two more runs:
+
+    - filtered: by the RNA site's column "gaps"
+    - withdrawn: on the unpublished RNA dataset "cohort", from which the donor "patient-0" was then withdrawn
     """
 
     directory: Path
@@ -50,6 +48,12 @@ class Archive:
     def get_cluster(self):
         """Return the nodes as processes of the current code, for `start_cluster`."""
         return LocalCluster(self.directory)
+
+    def list_results(self):
+        """Return the run name and the site of each result that the archived release exported."""
+        results = [tuple(path.stem.split("-")) for path in sorted(self.directory.glob("expected/*.h5ad"))]
+        assert len(results) >= 5
+        return results
 
     def read_export(self, run_name, site):
         return anndata.read_h5ad(self.directory / "expected" / f"{run_name}-{site}.h5ad")

@@ -6,8 +6,8 @@ import subprocess
 import tarfile
 from pathlib import Path
 
-COMMIT = "f719981"
-"""Release 0.1.0."""
+COMMIT = "b604dfd"
+"""Release 0.2.0."""
 
 
 def extract_previous_release(directory):

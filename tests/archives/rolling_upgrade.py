@@ -39,10 +39,7 @@ ORDERS = {
     "servers-first": ("server-1", "server-2", "shard-1", "shard-2", *SITES),
     "sites-first": (*SITES, "shard-1", "shard-2", "server-1", "server-2"),
 }
-UPGRADE_PATTERNS = (
-    r"(\S+) has an older release of fedmatch and must be upgraded",
-    r"site (\S+): the run needs algorithm version \d+, but this site has",  # The wording of release 0.1.0.
-)
+UPGRADE_PATTERN = r"(\S+) has an older release of fedmatch and must be upgraded"
 ROUND_DEADLINE_SECONDS = 5
 TIMEOUT_SECONDS = 120
 
@@ -98,8 +95,8 @@ class RollingUpgrade:
         return statuses
 
     def names_node_to_upgrade(self, status):
-        matches = filter(None, (re.search(pattern, status.reason or "") for pattern in UPGRADE_PATTERNS))
-        return any(self.releases.get(match[1]) == "previous" for match in matches)
+        match = re.search(UPGRADE_PATTERN, status.reason or "")
+        return match is not None and self.releases.get(match[1]) == "previous"
 
     def wait_for_runs(self):
         """Wait until each run submitted so far has ended or names a node to upgrade, and return their statuses."""

@@ -10,15 +10,29 @@ import fedmatch
 from fedmatch.errors import InputError, UnavailableError
 from fedmatch.protocol.spec import SIDES
 from fedmatch.site.export import export_result, load_result
-from tests.archives.archive import ARCHIVED_RESULTS
+from tests.archives.archive import RELEASES, extract_archive
 from tests.archives.exports import assert_same_export
 from tests.system.commands import run_command
 
 
-@pytest.mark.parametrize(("run_name", "site"), ARCHIVED_RESULTS)
-def test_result_exports_the_same_values(archive, run_name, site, tmp_path):
-    export_result(archive.get_node_directory(site), archive.run_ids[run_name], tmp_path / "result.h5ad")
-    assert_same_export(anndata.read_h5ad(tmp_path / "result.h5ad"), archive.read_export(run_name, site))
+@pytest.fixture(params=RELEASES)
+def archive(request, tmp_path):
+    return extract_archive(tmp_path / "archive", request.param)
+
+
+def test_results_export_the_same_values(archive, tmp_path):
+    for run_name, site in archive.list_results():
+        path = tmp_path / f"{run_name}-{site}.h5ad"
+        export_result(archive.get_node_directory(site), archive.run_ids[run_name], path)
+        assert_same_export(anndata.read_h5ad(path), archive.read_export(run_name, site))
+
+
+@pytest.mark.parametrize("archive", RELEASES[1:], indirect=True)
+def test_backups_restore_the_same_values(archive, tmp_path):
+    for site in SIDES:
+        run_command("restore", archive.directory / "expected" / f"backup-{site}.zip", "--directory", tmp_path / site)
+    for run_name, site in archive.list_results():
+        assert_same_export(load_result(tmp_path / site, archive.run_ids[run_name]), archive.read_export(run_name, site))
 
 
 @pytest.mark.parametrize(("suffix", "read_table"), [("csv", pd.read_csv), ("parquet", pd.read_parquet)])
@@ -48,8 +62,9 @@ def test_runs_without_a_result_name_the_cause(archive):
 
 
 def parse_rows(text):
+    """Omit `submitted_at`, which is in local time, and `problem`, which says that an old dataset is outdated."""
     rows = json.loads(text) if text.startswith("[") else map(json.loads, text.splitlines())
-    return [{name: value for name, value in row.items() if name != "submitted_at"} for row in rows]  # In local time.
+    return [{name: value for name, value in row.items() if name not in ("submitted_at", "problem")} for row in rows]
 
 
 @pytest.mark.parametrize("site", SIDES)

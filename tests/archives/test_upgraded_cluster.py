@@ -14,16 +14,16 @@ from fedmatch.errors import InputError, UnavailableError
 from fedmatch.protocol.records import RunRequest
 from fedmatch.protocol.spec import SIDES
 from fedmatch.site.export import load_result
-from tests.archives.archive import ARCHIVED_RESULTS, extract_archive
+from tests.archives.archive import RELEASES, extract_archive
 from tests.archives.exports import assert_same_export
 from tests.system.commands import run_command, wait_until
 
 TIMEOUT_SECONDS = 120
 
 
-@pytest.fixture(scope="module")
-def archive(tmp_path_factory):
-    archive = extract_archive(tmp_path_factory.mktemp("archive"))
+@pytest.fixture(scope="module", params=RELEASES)
+def archive(request, tmp_path_factory):
+    archive = extract_archive(tmp_path_factory.mktemp("archive"), request.param)
     cluster = archive.get_cluster()
     start_cluster(cluster)
     yield archive
@@ -44,10 +44,10 @@ def test_ended_runs_keep_their_state_and_version(archive, client):
     assert not list(archive.directory.rglob("*.corrupt-*"))
 
 
-@pytest.mark.parametrize(("run_name", "site"), ARCHIVED_RESULTS)
-def test_result_exports_the_same_values(archive, run_name, site):
-    actual = load_result(archive.get_node_directory(site), archive.run_ids[run_name])
-    assert_same_export(actual, archive.read_export(run_name, site))
+def test_results_export_the_same_values(archive):
+    for run_name, site in archive.list_results():
+        actual = load_result(archive.get_node_directory(site), archive.run_ids[run_name])
+        assert_same_export(actual, archive.read_export(run_name, site))
 
 
 def test_paused_run_ends(archive, client):
@@ -85,7 +85,7 @@ def test_datasets_prepared_again_serve_new_runs_and_leave_the_old_results(archiv
     assert status.state == "succeeded", status.reason
     status = client.wait_for_run(client.submit_plan(outdated_plan).run_id, timeout_seconds=TIMEOUT_SECONDS)
     assert (status.state, "submit the run again" in status.reason) == ("refused", True)
-    for run_name, site in ARCHIVED_RESULTS:
+    for run_name, site in archive.list_results():
         actual = load_result(archive.get_node_directory(site), archive.run_ids[run_name])
         assert_same_export(actual, archive.read_export(run_name, site))
 
@@ -104,7 +104,7 @@ def test_old_results_survive_the_loss_of_the_data_directories(archive):
     for site in SIDES:
         shutil.rmtree(archive.get_node_directory(site) / "data")
     cluster.start_processes()
-    for run_name, site in ARCHIVED_RESULTS:
+    for run_name, site in archive.list_results():
         (actual,) = wait_until(partial(try_export, archive.get_node_directory(site), archive.run_ids[run_name]))
         assert_same_export(actual, archive.read_export(run_name, site))
     for site in SIDES:
@@ -114,7 +114,7 @@ def test_old_results_survive_the_loss_of_the_data_directories(archive):
 
 
 def test_export_names_the_lost_releases_until_they_are_repeated(archive, client, tmp_path):
-    """The releases date from the earlier release, whose records did not list them. Only the servers' copies survive."""
+    """Only the servers' copies of the record survive. Release 0.1.0 did not list deliveries in it."""
     cluster, directory, run_id = (
         archive.get_cluster(),
         archive.get_node_directory("protein"),

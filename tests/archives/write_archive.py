@@ -33,12 +33,14 @@ POLICY = """\
 researchers = ["researcher"]
 partners = ["*"]
 datasets = ["cells"]
-linkable_features = ["*"]
+linkable_features = ["*", "built-in"]
 released_labels = ["*"]
 released_genes = ["*"]
 min_metacell_size = 10
+format_version = 2
+
+[dataset.table]
 min_metacell_donors = 1
-format_version = 1
 """
 
 
@@ -57,18 +59,21 @@ def wait_until(condition):
 def write_sources(directory):
     """Write small sources, each with one cell without counts, and return the links."""
     with tempfile.TemporaryDirectory() as simulated:
-        run_command("simulate", "--cells", CELL_COUNT, "--seed", 1, "--output", simulated)
+        run_command("simulate", "--cells", 2 * CELL_COUNT, "--seed", 1, "--output", simulated)
         protein, rna = (anndata.read_h5ad(Path(simulated, f"{side}.h5ad")) for side in SIDES)
         links = list(pd.read_csv(Path(simulated, "links.csv")).itertuples(index=False, name=None))
     frequent_genes = rna.var_names[np.argsort(-rna.X.getnnz(axis=0), kind="stable")[:150]]
     rna = rna[:, rna.var_names.isin([*frequent_genes, *(gene for _, gene in links)])].copy()
+    protein, table, rna, cohort = protein[::2].copy(), protein[1::10], rna[::2].copy(), rna[1::2].copy()
+    cohort.obs["donor"] = [f"patient-{code}" for code in cohort.obs["donor"].cat.codes]
     protein.X[7] = 0
     rna.X.data[rna.X.indptr[7] : rna.X.indptr[8]] = 0
     rna.obs["gaps"] = np.where(rna.obs["label"] == rna.obs["label"].value_counts().index[0], "=1+1", None)
     directory.mkdir()
     protein.write_h5ad(directory / "protein.h5ad")
     rna.write_h5ad(directory / "rna.h5ad")
-    protein[:400].to_df().to_csv(directory / "protein.csv", index_label="cell")
+    cohort.write_h5ad(directory / "cohort.h5ad")
+    table.to_df().to_csv(directory / "protein.csv", index_label="cell")
     return links
 
 
@@ -102,6 +107,8 @@ def create_nodes(root):
         options = ("--directory", directory, "--side", side, "--name", "cells", "--donor-column", "donor")
         run_command("site", "prepare", root / "sources" / f"{side}.h5ad", *options)
     options = ("--directory", root / "nodes" / "protein", "--side", "protein", "--name", "table")
+    run_command("site", "prepare", root / "sources" / "protein.csv", *options, "--metacells", 20)
+    run_command("site", "remove-dataset", "table", *options[:2])
     run_command("site", "prepare", root / "sources" / "protein.csv", *options)
 
 
@@ -111,9 +118,9 @@ def start_node(root, name):
     return subprocess.Popen(command, stderr=subprocess.DEVNULL)
 
 
-def is_ready(client):
+def is_ready(client, **options):
     try:
-        return all(len(client.plan_run(*SIDES).links.links) for _ in range(8))
+        return all(len(client.plan_run(*SIDES, **options).links.links) for _ in range(8))
     except fedmatch.errors.FedmatchError:
         return False
 
@@ -132,6 +139,7 @@ def complete_runs(root, client, links):
         "succeeded": complete_run("succeeded", seed=1, sample_size=100),
         "failed": complete_run("failed", links=zip(markers, genes[7:] + genes[:7], strict=True)),
         "refused": complete_run("refused", links=links[:4]),
+        "filtered": complete_run("succeeded", rna_where=("gaps", ["=1+1"]), accept_inconclusive=True),
         "removed": complete_run("succeeded", seed=2),
         "removed_by_steward": complete_run("succeeded", seed=3),
     }
@@ -145,6 +153,22 @@ def complete_runs(root, client, links):
     wait_until(lambda: not list(root.glob(f"nodes/*/*/*/{run_ids['removed']}")))
     run_command("site", "remove-run", run_ids["removed_by_steward"], "--directory", root / "nodes" / "protein")
     return run_ids
+
+
+def withdraw_donor(root, client):
+    """Return the id of a run on a second RNA dataset, from which a donor is then withdrawn."""
+    directory = root / "nodes" / "rna"
+    options = ("--directory", directory, "--side", "rna", "--name", "cohort", "--donor-column", "donor")
+    run_command("site", "prepare", root / "sources" / "cohort.h5ad", *options)
+    (directory / "policy.toml").write_text(POLICY.replace('["cells"]', '["cells", "cohort"]'))
+    wait_until(lambda: is_ready(client, rna_dataset="cohort"))
+    status = client.wait_for_run(client.submit_run(*SIDES, rna_dataset="cohort").run_id)
+    assert status.state == "succeeded", status
+    run_command("site", "withdraw", "--directory", directory, "--dataset", "cohort", "--donor", "patient-0")
+    wait_until(lambda: all(client.get_status(status.run_id).notice for _ in range(8)))
+    (directory / "policy.toml").write_text(POLICY)
+    wait_until(lambda: is_ready(client))
+    return {"withdrawn": status.run_id}
 
 
 def interrupt_runs(client, processes):
@@ -170,13 +194,13 @@ def interrupt_runs(client, processes):
 
 
 def write_outputs(root, run_ids):
-    """Write the exports and listings of the stopped sites. A copy keeps their files as the processes left them."""
+    """Write the exports, listings and backups of the stopped sites. A copy keeps their files unchanged."""
     output_directory = root / "expected"
     output_directory.mkdir()
     with tempfile.TemporaryDirectory() as copies:
         for side in SIDES:
             options = ("--directory", shutil.copytree(root / "nodes" / side, Path(copies, side)))
-            exports = [("released", "h5ad"), ("succeeded", "h5ad")]
+            exports = [(name, "h5ad") for name in ("released", "succeeded", "filtered", "withdrawn")]
             exports += [("removed_by_steward", "h5ad")] if side == "rna" else []
             exports += [("released", "csv"), ("released", "parquet")] if side == "protein" else []
             for name, suffix in exports:
@@ -185,6 +209,7 @@ def write_outputs(root, run_ids):
             for listing in ("audit", "runs", "datasets"):
                 output = output_directory / f"{listing}-{side}.json"
                 output.write_text(run_command("site", listing, *options, "--json"))
+            run_command("backup", *options, "--output", output_directory / f"backup-{side}.zip")
 
 
 def remove_owner(member):
@@ -201,7 +226,8 @@ def write_archive(archive_path):
         try:
             client = fedmatch.Client(root)
             wait_until(lambda: is_ready(client))
-            run_ids = complete_runs(root, client, links) | interrupt_runs(client, processes)
+            run_ids = complete_runs(root, client, links) | withdraw_donor(root, client)
+            run_ids |= interrupt_runs(client, processes)
             versions = {name: client.get_status(run_id).version for name, run_id in run_ids.items()}
         finally:
             for process in processes.values():
