@@ -69,7 +69,6 @@ def prepare_file(
     from fedmatch.links.resolve import read_links
     from fedmatch.site.governance.policy import Policy, load_policy
     from fedmatch.site.storage.catalog import register_dataset
-    from fedmatch.site.storage.datasets import open_dataset
     from fedmatch.site.storage.layout import load_layout
 
     layout = load_layout(directory)
@@ -120,8 +119,6 @@ def prepare_file(
         print(f"Left out these files of withdrawn donors: {', '.join(withdrawn_names)}.")
     print(f"The values were read as {registration.value_scale}; --value-scale overrides that.")
     print(f"Prepared {name}: {info.cell_count:,} cells in {info.metacell_count:,} meta-cells; digest {info.digest}.")
-    if (is_withheld := open_dataset(layout, info.digest).is_withheld) is not None:
-        print(f"{is_withheld.sum():,} cells stay local, so that subtracting an earlier dataset isolates no donor.")
     if not policy.is_published(name):
         print(f'To publish it, add "{name}" to datasets in {layout.policy_path}.')
 

@@ -50,6 +50,7 @@ class Description(msgspec.Struct, frozen=True, omit_defaults=True):
     source_hash: bytes | None = None
     feature_names: tuple[str, ...] = ()
     donor_names: tuple[str, ...] = ()
+    noise_secret: bytes = b""
     lineages: DatasetLineages | None = None
 
     def compute_digest(self, secret: bytes, format_version: int = FORMAT_VERSION) -> str:
@@ -102,6 +103,8 @@ class PreparedDataset:
     """Sorted; empty without a donor column and in format version 1."""
     lineages: DatasetLineages | None
     """None before format version 3, as are `metacell_lineages` and `metacell_lineage_masks`."""
+    noise_secret: bytes
+    """Keys the noise of the means; empty without a donor floor and before format version 3."""
     linkable_values: Array
     metacell_components: Array
     neighbors: Array
@@ -119,7 +122,9 @@ class PreparedDataset:
     cell_hashes: Array | None = None
     is_duplicate: Array | None = None
     is_withheld: Array | None = None
-    """bool[cell] in stored order: local because of an earlier dataset. None if there is no such cell."""
+    """Only format version 2 stores it, and nothing uses it."""
+    metacell_clusters: Array | None = None
+    """int32[shared meta-cell]: the clusters of the noise. None if `noise_secret` is empty."""
     metacell_lineages: Array | None = None
     """uint8[meta-cell]: an index into `lineages.names.CALL_NAMES`."""
     metacell_lineage_masks: Array | None = None

@@ -22,9 +22,9 @@ from fedmatch.pki.identity import Role
 from fedmatch.pki.signatures import read_identity
 from fedmatch.site.governance.erasure import complete_erasures
 from fedmatch.site.storage.datasets import lock_datasets
-from fedmatch.site.storage.history import HISTORY_DIRECTORY_NAME
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.scratch import SCRATCH_PREFIX, replace_output_file
+from fedmatch.site.storage.secret import load_site_secret
 from fedmatch.site.storage.tombstones import DIRECTORY_NAMES
 from fedmatch.storage.files import create_directory, replace_file, sync_path, write_file
 from fedmatch.storage.ledger import LEDGER_FILE_NAME
@@ -95,7 +95,7 @@ def _add_site_files(archive: zipfile.ZipFile, layout: SiteLayout) -> list[str]:
                 mirrored_paths.append(path)
                 continue
         _add_file(archive, f"mirror/{path}", mirror / path)
-    names = (layout.catalog_directory.name, layout.pending_withdrawal_directory.name, HISTORY_DIRECTORY_NAME)
+    names = (layout.catalog_directory.name, layout.pending_withdrawal_directory.name)
     for name in (*names, *DIRECTORY_NAMES):
         for path in _list_files(layout.directory / name):
             _add_file(archive, f"node/{name}/{path}", layout.directory / name / path)
@@ -125,6 +125,8 @@ def write_backup(directory: Path, output_path: Path) -> Manifest:
     with ExitStack() as stack:
         if is_site:
             complete_erasures(layout)
+            with suppress(InputError):  # A lost secret must not prevent a backup of the other files.
+                load_site_secret(layout)  # Otherwise a site restored from this backup could create a second one.
             stack.enter_context(lock_datasets(layout))
         path = stack.enter_context(replace_output_file(layout, output_path) if is_site else replace_file(output_path))
         archive = stack.enter_context(zipfile.ZipFile(path, "w"))

@@ -49,6 +49,11 @@ def get_members(dataset):
     return np.split(dataset.cell_order, dataset.metacell_offsets[1:-1])
 
 
+def cap_values(values):
+    """Return the `values` of one pool's cells, capped at the third largest along the first axis."""
+    return np.minimum(values, np.sort(values, axis=0)[-3])
+
+
 def compute_purity(dataset, labels):
     """Return the mean share of a cell's meta-cell that has the cell's label."""
     return sum(np.square(np.bincount(labels[rows])).sum() / len(rows) for rows in get_members(dataset)) / len(labels)

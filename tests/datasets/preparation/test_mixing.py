@@ -25,10 +25,7 @@ def test_every_shared_metacell_meets_the_floors(seed):
     shares = generator.dirichlet(np.full(donor_count, 2.0), 6).cumsum(axis=1)
     donors = (generator.random((3000, 1)) > shares[types]).sum(axis=1).astype(np.int32)
     points = (generator.normal(size=(6, 8))[types] * 3000 + generator.normal(size=(3000, 8)) * 500).astype(np.int16)
-    is_shareable = np.arange(3000) >= seed % 3 * 4
-    (order, offsets), neighbors, shared_count = build_metacells(
-        points, donors, is_shareable, max_count, floors, Workers(2)
-    )
+    (order, offsets), neighbors, shared_count = build_metacells(points, donors, max_count, floors, Workers(2))
     assert sorted(order) == list(range(3000))
     assert np.diff(offsets).min() >= floors.min_cell_count
     assert neighbors.shape == (len(offsets) - 1, 15)
@@ -37,7 +34,6 @@ def test_every_shared_metacell_meets_the_floors(seed):
         counts = np.bincount(donors[rows])
         assert np.count_nonzero(counts) >= floors.min_donor_count
         assert counts.max() / len(rows) <= (2 / 3 if floors.min_donor_count == 2 else 1 / 2)
-        assert is_shareable[rows].all()
 
 
 @pytest.mark.parametrize(

@@ -3,7 +3,7 @@ import pytest
 
 from fedmatch.datasets.preparation.pooling import pool_features
 from fedmatch.datasets.sources.formats import open_source
-from tests.datasets.preparation.fixtures import generate_counts, get_members, prepare_file, write_matrix
+from tests.datasets.preparation.fixtures import cap_values, generate_counts, get_members, prepare_file, write_matrix
 
 CELL_COUNT = 3000
 RARE, SINGLE, PRIVATE, OUTLIER = range(4)
@@ -37,6 +37,7 @@ def list_pools(dataset, feature):
 @pytest.mark.parametrize("min_donor_count", [1, 3])
 @pytest.mark.parametrize("value_scale", ["log", "scaled"])
 def test_every_value_is_the_background_or_the_mean_of_a_valid_pool(tmp_path, value_scale, min_donor_count):
+    """test_noise.py checks the means under a donor floor."""
     raw = generate_values()
     values = (raw - raw.mean(axis=0)) / raw.std(axis=0) if value_scale == "scaled" else raw
     dataset = prepare_values(tmp_path, values, "rna", value_scale=value_scale, min_metacell_donors=min_donor_count)
@@ -47,7 +48,8 @@ def test_every_value_is_the_background_or_the_mean_of_a_valid_pool(tmp_path, val
             if value != dataset.feature_backgrounds[feature]:
                 pool_counts[feature] += 1
                 signals = np.bincount(contributors[rows], raw[rows, feature])
-                assert value == pytest.approx(values[rows, feature].mean(), abs=1e-5)
+                if min_donor_count == 1:
+                    assert value == pytest.approx(cap_values(values[rows, feature]).mean(), abs=1e-5)
                 assert np.count_nonzero(signals) >= 3
                 assert signals.max() < 0.68 * signals.sum()
     assert pool_counts[RARE] >= 5
@@ -96,7 +98,8 @@ def test_deviations_rest_only_on_the_valid_pools_of_shared_cells(tmp_path):
     values = generate_values(300)
     dataset = prepare_values(tmp_path, values, "rna", min_metacell_donors=3, extra_genes=("FEATURE9",))
     assert dataset.linkable_deviations[[SINGLE, PRIVATE]].tolist() == [0, 0]
-    assert dataset.linkable_deviations[-1] == pytest.approx(values[:, 13].std(), rel=0.05)
+    capped = np.concatenate([cap_values(values[rows, 13]) for _, rows in list_pools(dataset, -1)])
+    assert dataset.linkable_deviations[-1] == pytest.approx(capped.std(), rel=0.02)
 
 
 @pytest.mark.parametrize("side", ["protein", "rna"])

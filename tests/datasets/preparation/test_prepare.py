@@ -8,6 +8,7 @@ from fedmatch.datasets.sources.formats import open_source
 from fedmatch.errors import InputError
 from tests.datasets.preparation.fixtures import (
     LINKABLE_GENES,
+    cap_values,
     compute_purity,
     generate_counts,
     get_feature_names,
@@ -52,7 +53,7 @@ def test_transformed_genes_are_not_transformed_again(tmp_path, value_scale):
         values = (values - values.mean(axis=0)) / values.std(axis=0)
     dataset = prepare_matrix(tmp_path, values, "rna", extra_genes=tuple(get_feature_names(30)))
     assert dataset.value_scale == value_scale
-    expected = [values[rows].mean(axis=0) for rows in get_members(dataset)]
+    expected = [cap_values(values[rows]).mean(axis=0) for rows in get_members(dataset)]
     assert np.isclose(dataset.linkable_values.T, expected, atol=1e-5).mean() > 0.9  # The others are pooled.
     assert compute_purity(dataset, labels) > 0.9
 

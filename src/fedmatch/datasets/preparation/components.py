@@ -20,7 +20,10 @@ _UNWEIGHTED_ITERATION_COUNT = 3
 _WEIGHTED_ITERATION_COUNT = 4
 _SIGNAL_COMPONENT_COUNT = 20
 _VARIABLE_FEATURE_COUNT = 5000
-_MIN_NONZERO_COUNT = 3
+_CAP_RANK = 10
+"""Values are capped at the sample's nonzero value of this rank, so that a few bright cells do not stand out."""
+_MIN_DONOR_CELL_COUNT = 10
+"""With fewer sampled cells, a donor's mean is mostly the variation of its cells."""
 _MAX_Z_SCORE = 10
 _MAX_INTEGER = 2**15 - 1
 
@@ -31,21 +34,18 @@ class Standardization(NamedTuple):
     feature_indices: Array
     means: Array
     deviations: Array
+    caps: Array
 
     def scale_block(self, block: Block, normalization: Normalization) -> Block:
         """Normalise `block`, clip outliers and divide by the deviations; centring would make it dense."""
         block = normalize_block(block, normalization, self.feature_indices)
-        _scale_values(block, (1 / self.deviations).astype(np.float32), self.get_centers().astype(np.float32))
+        _scale_values(block, (1 / self.deviations).astype(np.float32), self.compute_bounds().astype(np.float32))
         return block
 
-    def get_centers(self) -> Array:
-        return self.means / self.deviations
-
-    def compute_limits(self, feature_count: int) -> Array:
-        """Return float64[source feature, 2]: the bounds to which `scale_block` clips the normalised values."""
-        limits = np.zeros((feature_count, 2))
-        limits[self.feature_indices] = self.means[:, None] + np.outer(self.deviations, [-_MAX_Z_SCORE, _MAX_Z_SCORE])
-        return limits
+    def compute_bounds(self) -> Array:
+        """Return float64[feature, 2]: the bounds to which `scale_block` clips the normalised nonzero values."""
+        bounds = self.means[:, None] + np.outer(self.deviations, [-_MAX_Z_SCORE, _MAX_Z_SCORE])
+        return np.minimum(bounds, self.caps[:, None])
 
 
 class Projection(NamedTuple):
@@ -59,12 +59,29 @@ class Projection(NamedTuple):
 
 
 @compile_kernel
-def _scale_values(block: Block, factors: Array, centers: Array) -> None:
-    limit = np.float32(_MAX_Z_SCORE)
+def _scale_values(block: Block, factors: Array, bounds: Array) -> None:
     for entry in range(len(block.values)):
         feature = np.uint32(block.features[entry])
-        value = block.values[entry] * factors[feature]
-        block.values[entry] = min(max(value, centers[feature] - limit), centers[feature] + limit)
+        block.values[entry] = min(max(block.values[entry], bounds[feature, 0]), bounds[feature, 1]) * factors[feature]
+
+
+@compile_kernel
+def _collect_largest(block: Block, largest: Array) -> None:
+    """Merge the values of `block` into `largest[feature]`, which is ascending."""
+    for entry in range(len(block.values)):
+        feature, value, rank = np.uint32(block.features[entry]), block.values[entry], 0
+        if value > largest[feature, 0]:
+            while rank + 1 < _CAP_RANK and value > largest[feature, rank + 1]:
+                largest[feature, rank] = largest[feature, rank + 1]
+                rank += 1
+            largest[feature, rank] = value
+
+
+@compile_kernel
+def _add_rows(block: Block, groups: Array, sums: Array) -> None:
+    for row in range(len(groups)):
+        for entry in range(block.offsets[row], block.offsets[row + 1]):
+            sums[groups[row], np.uint32(block.features[entry])] += block.values[entry]
 
 
 @compile_kernel
@@ -112,7 +129,7 @@ def _pad_columns(matrix: Array) -> Array:
 
 def _select_features(moments: FeatureMoments, is_scaled: bool) -> Array:
     """Return the features with the most variance relative to features of a similar mean."""
-    candidates = np.flatnonzero(~moments.is_constant & (moments.nonzero_counts >= _MIN_NONZERO_COUNT))
+    candidates = np.flatnonzero(~moments.is_constant & (moments.nonzero_counts >= _CAP_RANK))
     if is_scaled or len(candidates) <= _VARIABLE_FEATURE_COUNT:
         return candidates
     candidates = candidates[np.argsort(moments.means[candidates], kind="stable")]
@@ -136,13 +153,38 @@ def _weight_features(feature_variances: Array, variances: Array, axes: Array) ->
     return np.sqrt(np.sqrt(shares / (1 - shares)))
 
 
-def _find_principal_axes(blocks: list[Block], moments: FeatureMoments, workers: Workers) -> tuple[Array, Array]:
-    """Return the leading variances and loadings of `blocks`, by subspace iteration.
+def _fit_caps(sample: list[Block], normalization: Normalization, workers: Workers) -> tuple[Array, FeatureMoments]:
+    """Return each feature's cap, which is 0 if it has too few nonzero values, and the moments of its capped values."""
+    features = np.arange(len(normalization.feature_factors))
+    blocks = list(workers.map_items(lambda block: normalize_block(block, normalization, features), sample))
+    largest = np.full((len(features), _CAP_RANK), -np.inf, np.float32)
+    for block in blocks:
+        _collect_largest(block, largest)
+    caps = np.nan_to_num(largest[:, 0], neginf=0)
+    workers.run_items(lambda block: np.minimum(block.values, caps[block.features], out=block.values), blocks)
+    return caps, compute_moments(blocks, len(features))
 
+
+def _factorize_donor_covariance(blocks: list[Block], donors: Array, means: Array) -> Array:
+    """Return the matrix `F` for which `F.T @ F` is the covariance between the `donors` of the rows of `blocks`."""
+    donors = np.where(np.bincount(donors)[donors] >= _MIN_DONOR_CELL_COUNT, donors, -1)
+    _, donors, counts = np.unique(donors, return_inverse=True, return_counts=True)
+    sums, offsets = np.zeros((len(counts), len(means))), np.cumsum([block.row_count for block in blocks])
+    for block, block_donors in zip(blocks, np.split(donors, offsets[:-1]), strict=True):
+        _add_rows(block, block_donors, sums)
+    return (sums / counts[:, None] - means) * np.sqrt(counts / len(donors))[:, None]
+
+
+def _find_principal_axes(
+    blocks: list[Block], donors: Array, moments: FeatureMoments, workers: Workers
+) -> tuple[Array, Array]:
+    """Return the leading variances and loadings of `blocks` within `donors`, by subspace iteration.
+
+    Axes of the total covariance would point along the donors' deviations, which the noise of the means hides.
     With many features most are mainly noise, so a first fit weights them for the second.
     """
     means, weights = moments.means, np.ones((len(moments.means), 1))
-    row_count = sum(block.row_count for block in blocks)
+    donor_factor = _factorize_donor_covariance(blocks, donors, means)
 
     def multiply_block(loadings: Array, intercepts: Array, block: Block) -> Array:
         scores, product = _project_block(block, loadings, intercepts), np.zeros_like(loadings)
@@ -152,7 +194,8 @@ def _find_principal_axes(blocks: list[Block], moments: FeatureMoments, workers: 
     def multiply_covariance(basis: Array) -> Array:
         basis = weights * basis
         multiply = partial(multiply_block, _pad_columns(basis), _pad_columns(multiply_matrices(means[None], basis)[0]))
-        return weights * sum(workers.map_items(multiply, blocks), np.zeros(1))[:, : basis.shape[1]] / row_count
+        total = sum(workers.map_items(multiply, blocks), np.zeros(1))[:, : basis.shape[1]] / len(donors)
+        return weights * (total - multiply_matrices(donor_factor.T, multiply_matrices(donor_factor, basis)))
 
     def iterate_subspace(basis: Array, iteration_count: int) -> tuple[Array, Array]:
         for _ in range(iteration_count):
@@ -172,16 +215,19 @@ def _find_principal_axes(blocks: list[Block], moments: FeatureMoments, workers: 
 
 
 def fit_projection(
-    sample: list[Block], normalization: Normalization, moments: FeatureMoments, is_scaled: bool, workers: Workers
+    sample: list[Block], donors: Array, normalization: Normalization, is_scaled: bool, workers: Workers
 ) -> Projection:
-    """Select the variable features of `sample` by their normalised `moments`, and fit their principal components."""
+    """Select the variable features of `sample`, and fit their principal components within the `donors` of its rows."""
+    caps, moments = _fit_caps(sample, normalization, workers)
     selected = _select_features(moments, is_scaled)
     if len(selected) < 2:
         raise InputError(f"only {len(selected)} of {len(moments.means)} features vary between cells; 2 are required")
-    standardization = Standardization(selected, moments.means[selected], np.sqrt(moments.variances[selected]))
+    standardization = Standardization(
+        selected, moments.means[selected], np.sqrt(moments.variances[selected]), caps[selected]
+    )
     blocks = list(workers.map_items(partial(standardization.scale_block, normalization=normalization), sample))
     moments = compute_moments(blocks, len(selected))
-    variances, axes = _find_principal_axes(blocks, moments, workers)
+    variances, axes = _find_principal_axes(blocks, donors, moments, workers)
     loadings = axes[:, : min(_COMPONENT_COUNT, np.count_nonzero(variances > 1e-5 * variances[0]))]
     scale = float(np.float32(4 * _MAX_Z_SCORE * np.sqrt(variances[0]) / _MAX_INTEGER))
     return Projection(standardization, loadings, multiply_matrices(moments.means[None], loadings)[0], scale)

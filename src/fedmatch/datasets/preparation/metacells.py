@@ -84,14 +84,9 @@ def _complete_metacells(
     return Metacells(partition, np.concatenate([neighbors, local_neighbors]), shared_count)
 
 
-def build_metacells(
-    points: Array, donors: Array, is_shareable: Array, max_count: int, floors: Floors, workers: Workers
-) -> Metacells:
+def build_metacells(points: Array, donors: Array, max_count: int, floors: Floors, workers: Workers) -> Metacells:
     """Group the rows of `points` into up to `max_count` shared meta-cells within `floors`, followed by local ones."""
-    candidates = np.flatnonzero(is_shareable).astype(np.int32)
-    candidate_points = points if is_shareable.all() else points[candidates]
-    shared = _group_shared_cells(candidate_points, donors[candidates], max_count, floors, workers)
-    shared = Partition(candidates[shared.order], shared.offsets)
+    shared = _group_shared_cells(points, donors, max_count, floors, workers)
     if 0 < len(points) - len(shared.order) < floors.min_cell_count:
         shared = _remove_nearest_metacell(points, shared, _find_omitted_rows(shared, len(points))[0])
     return _complete_metacells(shared, points, points, max_count, floors, workers)

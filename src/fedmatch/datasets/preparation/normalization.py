@@ -139,21 +139,19 @@ def normalize_block(block: Block, normalization: Normalization, feature_indices:
     return Block(output.offsets, features, values)
 
 
-def compute_normalized_moments(sample: list[Block], normalization: Normalization, workers: Workers) -> FeatureMoments:
-    features = np.arange(len(normalization.feature_factors))
-    blocks = workers.map_items(lambda block: normalize_block(block, normalization, features), sample)
-    return compute_moments(list(blocks), len(features))
-
-
 def read_normalized_blocks(
-    source: CellSource, normalization: Normalization, feature_indices: Array, workers: Workers
+    source: CellSource,
+    normalization: Normalization,
+    feature_indices: Array,
+    workers: Workers,
+    stage: str = "Averaging features",
 ) -> Iterator[tuple[slice, Block]]:
     """Yield each range of rows of `source`, in order, with the normalised values of `feature_indices`."""
 
     def read_rows(rows: slice) -> tuple[slice, Block]:
         return rows, normalize_block(read_block(source, rows), normalization, feature_indices)
 
-    return workers.map_items(read_rows, get_block_ranges(source), "Averaging features")
+    return workers.map_items(read_rows, get_block_ranges(source), stage)
 
 
 def _fit_exponential(values: Array) -> Array:

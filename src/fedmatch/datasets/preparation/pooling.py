@@ -1,8 +1,9 @@
 """The contributor floor: the means of a feature over disjoint pools of neighbouring meta-cells.
 
 A cell contributes to a feature if its value is above the feature's background, and the excess is its signal. A pool
-needs enough contributors and donors, and no donor may dominate its signal. The pools depend only on the dataset and the
-feature, so links and releases in any combination are functions of the same means. See journal/prepare-floors.md.
+needs enough contributors and donors, and no donor may dominate its signal. Its values are capped at the third
+largest. The pools depend only on the dataset and the feature, so links and releases read the same means. See
+journal/prepare-floors.md.
 """
 
 from collections.abc import Callable, Iterator
@@ -14,6 +15,7 @@ import numpy as np
 from fedmatch.arrays import Array
 from fedmatch.datasets.floors import MIN_CONTRIBUTOR_COUNT
 from fedmatch.datasets.preparation.blocks import Block, compute_offsets, concatenate_blocks, split_range
+from fedmatch.datasets.preparation.noise import DonorNoise, compute_noise, create_strata, sum_strata
 from fedmatch.datasets.preparation.normalization import (
     Normalization,
     get_normalization,
@@ -23,7 +25,7 @@ from fedmatch.datasets.preparation.normalization import (
 from fedmatch.datasets.preparation.workers import Workers
 from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.datasets.sources.base import CellSource
-from fedmatch.numerics.kernels import compile_kernel
+from fedmatch.numerics.kernels import compile_inlined, compile_kernel
 from fedmatch.numerics.linear_algebra import sum_rows
 
 _BACKGROUND_CELL_COUNT = 1000
@@ -45,6 +47,9 @@ class Membership(NamedTuple):
     min_group_count: int
     neighbors: Array
     """int64[shared meta-cell, rank]. Later meta-cells are local and are not pooled."""
+    noise: DonorNoise | None
+    is_capped: bool = True
+    """False before format version 3: subtracting a capped mean from an earlier release would isolate two cells."""
 
 
 class FeatureMeans(NamedTuple):
@@ -60,26 +65,39 @@ class _Totals(NamedTuple):
     """Indexed by meta-cell and feature."""
 
     sums: Array
-    square_sums: Array
-    clipped_sums: Array
+    """With a last index for the values, their squares and, if there are limits, the clipped values."""
+    largest: Array
+    """With a last index for the `MIN_CONTRIBUTOR_COUNT` largest nonzero values, descending and padded with -inf."""
     contributor_counts: Array
     signals: Array
     """With a last index for the group."""
 
 
 def create_membership(
-    metacells: Array, cell_order: Array, donors: Array | None, min_donor_count: int, neighbors: Array
+    metacells: Array,
+    cell_order: Array,
+    donors: Array | None,
+    min_donor_count: int,
+    neighbors: Array,
+    noise: DonorNoise | None,
 ) -> Membership:
     """Group the donors so that memory does not grow with their number. Without a donor floor, group the cells."""
     cells = cell_order[metacells[cell_order] >= 0]
     groups = np.zeros(len(metacells), np.int32)
     if donors is None or min_donor_count == 1:
         groups[cells] = np.arange(len(cells)) % _MIN_GROUP_COUNT
-        return Membership(metacells, groups, MIN_CONTRIBUTOR_COUNT, np.array(neighbors, np.int64))
+        return Membership(metacells, groups, MIN_CONTRIBUTOR_COUNT, np.array(neighbors, np.int64), noise)
     cell_counts = np.bincount(donors[cells[metacells[cells] < len(neighbors)]], minlength=donors.max() + 1)
     ranks = np.argsort(np.argsort(-cell_counts, kind="stable"))
     groups[cells] = ranks[donors[cells]] % max(_MIN_GROUP_COUNT, 2 * min_donor_count)
-    return Membership(metacells, groups, min_donor_count, np.array(neighbors, np.int64))
+    return Membership(metacells, groups, min_donor_count, np.array(neighbors, np.int64), noise)
+
+
+@compile_inlined
+def _insert_value(largest: Array, row: int, column: int, value: float) -> None:
+    for rank in range(MIN_CONTRIBUTOR_COUNT):
+        previous = largest[row, column, rank]
+        largest[row, column, rank], value = max(previous, value), min(previous, value)
 
 
 @compile_kernel
@@ -91,11 +109,12 @@ def _add_block(
         if metacell < 0:
             continue
         for entry in range(block.offsets[row], block.offsets[row + 1]):
-            feature, value = np.uint32(block.features[entry]), block.values[entry]
-            totals.sums[metacell, feature] += value
-            totals.square_sums[metacell, feature] += np.float64(value) * value
+            feature, value = int(np.uint32(block.features[entry])), block.values[entry]
+            totals.sums[metacell, feature, 0] += value
+            totals.sums[metacell, feature, 1] += np.float64(value) * value
             if len(limits):
-                totals.clipped_sums[metacell, feature] += min(max(value, limits[feature, 0]), limits[feature, 1])
+                totals.sums[metacell, feature, 2] += min(max(value, limits[feature, 0]), limits[feature, 1])
+            _insert_value(totals.largest, metacell, feature, value)
             signal = np.float32(max(value - backgrounds[feature], np.float32(0)))
             totals.contributor_counts[metacell, feature] += signal > 0
             totals.signals[metacell, feature, group] += np.int32(signal.view(np.int32) & _SIGNAL_MASK).view(np.float32)
@@ -175,8 +194,27 @@ def _average_pools(pools: Array, sums: Array, sizes: Array, background: float) -
     return means
 
 
+@compile_kernel
+def _cap_pools(pools: Array, largest: Array, limits: Array, sums: Array) -> Array:
+    """Cap each pool's values at its third largest, in `sums[kind, meta-cell]`. Return each meta-cell's cap, or NaN."""
+    pool_largest = np.full((len(pools), 1, MIN_CONTRIBUTOR_COUNT), -np.inf, np.float32)
+    members, caps = np.flatnonzero(pools >= 0), np.full(len(pools), np.nan, np.float32)
+    for metacell in members:
+        for rank in range(MIN_CONTRIBUTOR_COUNT):
+            _insert_value(pool_largest, pools[metacell], 0, largest[metacell, rank])
+    for metacell in members:
+        caps[metacell] = cap = np.float64(pool_largest[pools[metacell], 0, -1])
+        for rank in range(MIN_CONTRIBUTOR_COUNT - 1):
+            value = max(np.float64(largest[metacell, rank]), cap)
+            sums[0, metacell] -= value - cap
+            sums[1, metacell] -= value * value - cap * cap
+            if len(limits):
+                sums[2, metacell] -= min(max(value, limits[0]), limits[1]) - min(max(cap, limits[0]), limits[1])
+    return caps
+
+
 def average_features(
-    read_blocks: Callable[[Array], Iterator[tuple[slice, Block]]],
+    read_blocks: Callable[..., Iterator[tuple[slice, Block]]],
     feature_indices: Array,
     backgrounds: Array,
     membership: Membership,
@@ -187,45 +225,57 @@ def average_features(
 
     `backgrounds` and `limits`, which holds the lower and upper bound of clipping, have a row for each source feature.
     """
-    metacells, groups, min_group_count, neighbors = membership
+    metacells, groups, min_group_count, neighbors, noise, is_capped = membership
     sizes, group_count = np.bincount(metacells[metacells >= 0]), int(groups.max()) + 1
-    values = np.empty((len(feature_indices), len(sizes)), np.float32)
-    shifts = np.empty((0 if limits is None else len(feature_indices), len(sizes)), np.float32)
-    deviations = np.empty(len(feature_indices), np.float32)
+    feature_count, shared_count, sum_count = len(feature_indices), len(neighbors), 2 if limits is None else 3
+    backgrounds, bounds = backgrounds[feature_indices], np.zeros((0, 2)) if limits is None else limits[feature_indices]
+    values, shifts = (np.empty((count, len(sizes)), np.float32) for count in (feature_count, len(bounds)))
+    deviations = np.empty(feature_count, np.float32)
+    pools, caps = np.empty((feature_count, shared_count), np.int32), np.empty((shared_count, feature_count), np.float32)
 
-    def average_batch(batch: slice) -> None:
-        features, shape = feature_indices[batch], (len(sizes), batch.stop - batch.start)
-        batch_backgrounds, batch_limits = (
-            backgrounds[features],
-            np.zeros((0, 2)) if limits is None else limits[features],
-        )
-        sums, square_sums, clipped_sums = np.zeros(shape), np.zeros(shape), np.zeros(shape)
+    def sum_batch(batch: slice) -> _Totals:
+        shape = len(sizes), batch.stop - batch.start
         totals = _Totals(
-            sums, square_sums, clipped_sums, np.zeros(shape, np.int32), np.zeros((*shape, group_count), np.float32)
+            np.zeros((*shape, sum_count)),
+            np.full((*shape, MIN_CONTRIBUTOR_COUNT), -np.inf, np.float32),
+            np.zeros(shape, np.int32),
+            np.zeros((*shape, group_count), np.float32),
         )
-        for rows, block in read_blocks(features):
-            _add_block(block, metacells[rows], groups[rows], batch_backgrounds, batch_limits, totals)
+        for rows, block in read_blocks(feature_indices[batch]):
+            _add_block(block, metacells[rows], groups[rows], backgrounds[batch], bounds[batch], totals)
+        return totals
 
-        def average_column(column: int) -> None:
-            counts, signals = (
-                array[: len(neighbors), column].copy() for array in (totals.contributor_counts, totals.signals)
-            )
-            pools, background = (
-                _build_pools(neighbors, counts, signals, min_group_count),
-                float(batch_backgrounds[column]),
-            )
-            values[batch][column] = means = _average_pools(pools, sums[:, column].copy(), sizes, background)
-            squares = _average_pools(pools, square_sums[:, column].copy(), sizes, background * background)
-            moments = sum_rows((np.stack([means, squares]) * sizes)[:, : len(pools)]) / sizes[: len(pools)].sum()
-            deviations[batch][column] = np.sqrt(max(moments[1] - moments[0] * moments[0], 0))
-            if limits is not None:
-                clipped = clipped_sums[:, column].copy()
-                shifts[batch][column] = _average_pools(pools, clipped, sizes, background) - clipped / sizes
+    def average_feature(totals: _Totals, first_index: int, index: int) -> None:
+        column, background = index - first_index, float(backgrounds[index])
+        sums = totals.sums[:, column].T.copy()
+        largest, counts, signals = (array[:shared_count, column].copy() for array in totals[1:])
+        pools[index] = _build_pools(neighbors, counts, signals, min_group_count)
+        clipped_means = sums[-1] / sizes
+        if is_capped:
+            caps[:, index] = _cap_pools(pools[index], largest, bounds[index : index + 1].ravel(), sums)
+        values[index] = means = _average_pools(pools[index], sums[0], sizes, background)
+        squares = _average_pools(pools[index], sums[1], sizes, background * background)
+        moments = sum_rows((np.stack([means, squares]) * sizes)[:, :shared_count]) / sizes[:shared_count].sum()
+        deviations[index] = np.sqrt(max(moments[1] - moments[0] * moments[0], 0))
+        if limits is not None:
+            shifts[index] = _average_pools(pools[index], sums[2], sizes, background) - clipped_means
 
-        workers.run_items(average_column, range(len(features)))
+    batch_size = max(1, _MAX_TOTALS_BYTES // (len(sizes) * (16 + 8 * sum_count + 4 * group_count)))
+    for batch in split_range(feature_count, batch_size):
+        workers.run_items(partial(average_feature, sum_batch(batch), batch.start), range(feature_count)[batch])
+    if noise is not None:
+        # A donor's capped values are known only once the pools are, so this takes another pass over the source.
+        strata = create_strata(noise, metacells)
+        stratum_sums = sum_strata(strata, read_blocks(feature_indices, stage="Adding noise"), caps)
 
-    for batch in split_range(len(feature_indices), max(1, _MAX_TOTALS_BYTES // (len(sizes) * (28 + 4 * group_count)))):
-        average_batch(batch)
+        def add_noise(index: int) -> None:
+            background, normals = float(backgrounds[index]), noise.draw_normals(feature_indices[index])
+            additions = compute_noise(strata, stratum_sums[index], pools[index], background, normals)
+            means = values[index, :shared_count]
+            noisy_means = means + _average_pools(pools[index], additions, sizes[:shared_count], 0.0)
+            means[:] = np.maximum(noisy_means, np.minimum(means, background))
+
+        workers.run_items(add_noise, range(feature_count))
     return FeatureMeans(values, shifts, deviations)
 
 
@@ -245,13 +295,18 @@ def pool_features(
     workers = Workers(thread_count, report_progress)
     if dataset.cell_donors is not None:
         donors = dataset.restore_input_order(dataset.cell_donors[:])
+    noise = None
+    if dataset.metacell_clusters is not None and donors is not None:
+        clusters = dataset.metacell_clusters[:]
+        noise = DonorNoise(dataset.noise_secret, dataset.donor_names, dataset.feature_names, clusters, donors)
     membership = create_membership(
         dataset.find_contributing_metacells(),
         dataset.cell_order[:],
         donors,
         dataset.floors.min_donor_count,
         dataset.neighbors[: dataset.shared_metacell_count],
-    )
+        noise,
+    )._replace(is_capped=dataset.format_version >= 3)
     normalization = get_normalization(dataset)
     backgrounds = np.zeros(len(dataset.feature_factors), np.float32)
     if dataset.feature_backgrounds is not None:

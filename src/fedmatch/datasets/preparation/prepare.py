@@ -1,10 +1,10 @@
-"""Dataset preparation: three streaming passes from a source file to meta-cells."""
+"""Dataset preparation: streaming passes from a source file to meta-cells."""
 
 import hashlib
 import hmac
 import shutil
 import tempfile
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple
@@ -19,17 +19,16 @@ from fedmatch.datasets.preparation.blocks import Block
 from fedmatch.datasets.preparation.cells import DistinctCells, find_distinct_cells
 from fedmatch.datasets.preparation.components import Projection, fit_projection, project_cells
 from fedmatch.datasets.preparation.denoising import denoise_cells
-from fedmatch.datasets.preparation.differencing import find_withheld_cells
 from fedmatch.datasets.preparation.donors import (
     count_donors,
     read_donors,
     remove_donor_offsets,
 )
 from fedmatch.datasets.preparation.metacells import build_metacells, regroup_metacells, remove_strays
-from fedmatch.datasets.preparation.mixing import compute_donor_penalty, count_possible_metacells
+from fedmatch.datasets.preparation.mixing import compute_donor_penalty
+from fedmatch.datasets.preparation.noise import CLUSTER_COUNT, DonorNoise
 from fedmatch.datasets.preparation.normalization import (
     Normalization,
-    compute_normalized_moments,
     fit_normalization,
     read_normalized_blocks,
 )
@@ -44,12 +43,12 @@ from fedmatch.datasets.preparation.pooling import (
 from fedmatch.datasets.preparation.scan import SourceScan, encode_cell_names, scan_source
 from fedmatch.datasets.preparation.workers import Workers
 from fedmatch.datasets.prepared import Description, PreparedDataset, load_dataset, write_array, write_manifest
-from fedmatch.datasets.sharing import SharingRecord, hash_cell_names, hash_donor_names
 from fedmatch.datasets.sources.base import CellSource, ValueScale
 from fedmatch.datasets.sources.formats import open_source
 from fedmatch.datasets.sources.scale import infer_value_scale
 from fedmatch.errors import InputError
 from fedmatch.links.resolve import select_linkable_genes
+from fedmatch.numerics.clustering import cluster_rows
 from fedmatch.numerics.linear_algebra import multiply_matrices
 from fedmatch.protocol.spec import Side
 from fedmatch.storage.files import create_directory, sync_path
@@ -66,12 +65,13 @@ def prepare_dataset(
     thread_count: int,
     report_progress: Callable[[str, float], None] | None = None,
     linkable_features: tuple[str, ...] | None = None,
-    history: Sequence[SharingRecord] = (),
+    site_secret: bytes | None = None,
 ) -> PreparedDataset:
     """Prepare `source_path`. `output_directory` must not exist; it appears atomically and durably, or not at all.
 
     `linkable_features` replaces the lookup in the installed link table, to reproduce an earlier dataset.
-    `history` describes the site's other datasets; cells stay local where the difference to one would miss the floors.
+    `site_secret` keys the noise under a donor floor. None derives the key from the cells, so the noise of overlapping
+    datasets could be averaged out.
     """
     options.check_limits()
     if output_directory.exists():
@@ -82,7 +82,7 @@ def prepare_dataset(
         try:
             linkable_indices = _get_linkable_indices(source, options, linkable_features)
             workers = Workers(thread_count, report_progress)
-            description, secret = _write_arrays(source, directory, options, linkable_indices, history, workers)
+            description, secret = _write_arrays(source, directory, options, linkable_indices, site_secret, workers)
             write_manifest(directory, description, secret, source_path, options, source.get_interpretation())
             directory.rename(output_directory)
         finally:
@@ -116,17 +116,6 @@ def _check_cell_count(cell_count: int, kind: str, options: PrepareOptions) -> No
         )
 
 
-def _check_shareable_cells(donors: Array, is_shareable: Array, floors: Floors) -> None:
-    if not is_shareable.all() and count_possible_metacells(donors[is_shareable], floors) < MIN_METACELL_COUNT:
-        raise InputError(
-            "these cells differ from an earlier dataset of this site by too few donors or cells; subtracting the two "
-            f"would expose them. Hiding the difference among {floors.min_donor_count} donors keeps "
-            f"{np.count_nonzero(~is_shareable)} of {len(donors)} cells local, and the rest are too few for "
-            f"{MIN_METACELL_COUNT} meta-cells. Add cells of {floors.min_donor_count} new donors, or remove the earlier "
-            "dataset if no run has used it"
-        )
-
-
 def _get_linkable_indices(source: CellSource, options: PrepareOptions, names: tuple[str, ...] | None) -> Array:
     if options.side == "protein":
         return np.arange(len(source.feature_names))
@@ -155,11 +144,10 @@ class _Model(NamedTuple):
 
 
 def _fit_model(
-    sample: list[Block], feature_count: int, side: Side, value_scale: ValueScale, workers: Workers
+    sample: list[Block], donors: Array, feature_count: int, side: Side, value_scale: ValueScale, workers: Workers
 ) -> _Model:
     normalization = fit_normalization(sample, feature_count, side, value_scale)
-    moments = compute_normalized_moments(sample, normalization, workers)
-    projection = fit_projection(sample, normalization, moments, value_scale == "scaled", workers)
+    projection = fit_projection(sample, donors, normalization, value_scale == "scaled", workers)
     return _Model(normalization, fit_backgrounds(sample, normalization), projection)
 
 
@@ -172,7 +160,8 @@ def _average_features(
     projected = standardization.feature_indices
     if len(projected) > _MAX_PANEL_SIZE:
         return average_features(read_blocks, linkable_indices, model.backgrounds, membership, workers), 0.0
-    features, limits = np.union1d(linkable_indices, projected), standardization.compute_limits(len(model.backgrounds))
+    features, limits = np.union1d(linkable_indices, projected), np.zeros((len(model.backgrounds), 2))
+    limits[projected] = standardization.compute_bounds()
     means = average_features(read_blocks, features, model.backgrounds, membership, workers, limits)
     shifts = means.shifts[np.searchsorted(features, projected)].T
     linkable_means = FeatureMeans(*(array[np.searchsorted(features, linkable_indices)] for array in means))
@@ -188,18 +177,12 @@ class _Cells(NamedTuple):
     row_hashes: Array
     row_donors: Array
     donor_names: tuple[str, ...]
-    is_shareable: Array
     value_scale: ValueScale
     source_hash: bytes
 
 
 def _scan_cells(
-    source: CellSource,
-    options: PrepareOptions,
-    floors: Floors,
-    history: Sequence[SharingRecord],
-    store_arrays: Callable[..., None],
-    workers: Workers,
+    source: CellSource, options: PrepareOptions, store_arrays: Callable[..., None], workers: Workers
 ) -> tuple[_Cells, SourceScan]:
     """Validate `source`, store its names and coordinates, and return its cells and the scan with their sample."""
     if source.cell_count == 0 or not source.feature_names:
@@ -219,16 +202,9 @@ def _scan_cells(
     distinct = find_distinct_cells(scan.cell_hashes, row_donors)
     if distinct.empty_count == source.cell_count:
         raise InputError("the matrix is empty: every value is zero")
-    hashes, donors, row_indices = scan.cell_hashes[distinct.rows], row_donors[distinct.rows], distinct.get_indices()
-    _check_cell_count(len(hashes), "distinct cells with a nonzero value", options)
-    donor_hashes = hash_donor_names(donor_names)[donors] if donor_names else np.zeros(0, np.uint32)
-    name_hashes = hash_cell_names(name_offsets, name_bytes)[distinct.rows]
-    record = SharingRecord(hashes, name_hashes, donor_hashes, np.zeros(len(hashes), np.int16))
-    is_shareable = ~find_withheld_cells(record, donors, history, floors)
-    _check_shareable_cells(donors, is_shareable, floors)
-    cells = _Cells(
-        distinct, row_indices, scan.cell_hashes, row_donors, donor_names, is_shareable, value_scale, scan.source_hash
-    )
+    _check_cell_count(len(distinct.rows), "distinct cells with a nonzero value", options)
+    row_indices = distinct.get_indices()
+    cells = _Cells(distinct, row_indices, scan.cell_hashes, row_donors, donor_names, value_scale, scan.source_hash)
     return cells, scan
 
 
@@ -244,8 +220,6 @@ def _store_cells(cells: _Cells, components: Array, partition: Partition, store_a
     )
     if cells.donor_names:
         store_arrays(cell_donors=cells.row_donors[rows])
-    if not cells.is_shareable.all():
-        store_arrays(is_withheld=np.append(~cells.is_shareable, False)[cells.row_indices[rows]])
     return rows
 
 
@@ -254,7 +228,7 @@ def _write_arrays(
     directory: Path,
     options: PrepareOptions,
     linkable_indices: Array,
-    history: Sequence[SharingRecord],
+    site_secret: bytes | None,
     workers: Workers,
 ) -> tuple[Description, bytes]:
     """Write every array of the dataset to `directory`; return its description and its secret."""
@@ -264,14 +238,16 @@ def _write_arrays(
         checksums.update({name: write_array(directory, name, array) for name, array in arrays.items()})
 
     floors = Floors(options.min_metacell_size, options.min_metacell_donors)
-    cells, scan = _scan_cells(source, options, floors, history, store_arrays, workers)
+    cells, scan = _scan_cells(source, options, store_arrays, workers)
     rows, value_scale = cells.distinct.rows, cells.value_scale
     hashes, donors = cells.row_hashes[rows], cells.row_donors[rows]
 
     def embed_cells(fitted_cells: Array) -> tuple[_Model, Array, Array]:
         """Return the model of `fitted_cells`, and every cell's components and denoised coordinates."""
         sample = scan.select_sample(hashes[fitted_cells])
-        model = _fit_model(sample, len(source.feature_names), options.side, value_scale, workers)
+        sampled_cells = fitted_cells[: sum(block.row_count for block in sample)]  # They have the smallest hashes.
+        sampled_donors = donors[sampled_cells] * (floors.min_donor_count > 1)
+        model = _fit_model(sample, sampled_donors, len(source.feature_names), options.side, value_scale, workers)
         del sample
         components = project_cells(source, cells.row_indices, model.normalization, model.projection, workers)
         if options.removes_donor_offsets:
@@ -279,9 +255,9 @@ def _write_arrays(
         penalty = compute_donor_penalty(donors, floors.min_donor_count)
         return model, components, denoise_cells(components[:-1], penalty, workers)
 
-    model, components, points = embed_cells(np.flatnonzero(cells.is_shareable))
-    grouping = build_metacells(points, donors, cells.is_shareable, options.metacell_count, floors, workers)
-    if grouping.partition.offsets[grouping.shared_count] < np.count_nonzero(cells.is_shareable):
+    model, components, points = embed_cells(np.arange(len(rows)))
+    grouping = build_metacells(points, donors, options.metacell_count, floors, workers)
+    if grouping.partition.offsets[grouping.shared_count] < len(rows):
         # The scales, the axes and the grouping show in the shared values, so a local population must not shape them.
         shared = remove_strays(points, grouping, donors, floors)
         model, components, shared_points = embed_cells(np.sort(shared.order))
@@ -299,9 +275,16 @@ def _write_arrays(
     )
     del components
 
+    secret = hashlib.sha256(msgspec.json.encode(source.feature_names) + hashes.tobytes()).digest()
+    noise = None
+    if floors.min_donor_count > 1:
+        sizes = np.diff(partition.offsets)[:shared_count]
+        clusters = cluster_rows(centroids[:shared_count].astype(np.float32), sizes, CLUSTER_COUNT).astype(np.int32)
+        store_arrays(metacell_clusters=clusters)
+        noise = DonorNoise(site_secret or secret, cells.donor_names, source.feature_names, clusters, cells.row_donors)
     metacells = Partition(rows[partition.order], partition.offsets).get_metacells(source.cell_count)
     membership = create_membership(
-        metacells, cell_order, cells.row_donors, floors.min_donor_count, neighbors[:shared_count]
+        metacells, cell_order, cells.row_donors, floors.min_donor_count, neighbors[:shared_count], noise
     )
     means, shifts = _average_features(source, model, linkable_indices, membership, workers)
     store_arrays(
@@ -322,6 +305,6 @@ def _write_arrays(
         source_hash=cells.source_hash,
         feature_names=source.feature_names,
         donor_names=cells.donor_names,
+        noise_secret=noise.secret if noise else b"",
     )
-    content = msgspec.json.encode(source.feature_names) + hashes.tobytes()
-    return description, hashlib.sha256(content).digest()
+    return description, secret

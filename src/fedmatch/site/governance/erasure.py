@@ -32,7 +32,6 @@ from fedmatch.site.storage.datasets import (
     read_withdrawn_rows,
     stage_dataset,
 )
-from fedmatch.site.storage.history import delete_unused_records
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.runs import RunStorage
 from fedmatch.site.storage.scratch import create_scratch_directory, remove_scratch_directories
@@ -44,7 +43,7 @@ from fedmatch.site.storage.tombstones import (
     read_tombstones,
     replicate_tombstones,
 )
-from fedmatch.storage.files import delete_directory, sync_path
+from fedmatch.storage.files import delete_directory, delete_path, sync_path
 
 
 def _delete_removed_runs(layout: SiteLayout) -> None:
@@ -68,11 +67,16 @@ def _delete_removed_datasets(layout: SiteLayout) -> None:
                 path.unlink()
                 sync_path(path.parent)
         directories = list_stored_directories(layout)
-        delete_unused_records(layout, digests := _list_removed_digests(layout))
-        for digest in digests:
+        for digest in _list_removed_digests(layout):
             delete_columns(layout, digest)
             for directory in directories.get(digest, ()):
                 delete_directory(directory)
+
+
+def _delete_sharing_records(layout: SiteLayout) -> None:
+    """Release 0.2.0 kept hashes of every prepared cell, also of withdrawn donors."""
+    for root in (layout.directory, layout.mirror_directory):
+        delete_path(root / "sharing")
 
 
 def redact_result(layout: SiteLayout, record: RunRecord) -> None:
@@ -144,6 +148,7 @@ def complete_erasures(layout: SiteLayout) -> None:
     steps: list[Callable[[SiteLayout], None]] = [
         _delete_removed_runs,
         _delete_removed_datasets,
+        _delete_sharing_records,
         remove_scratch_directories,
         replicate_tombstones,
         _audit_erasures,

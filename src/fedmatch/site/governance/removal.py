@@ -6,14 +6,12 @@ from contextlib import closing
 from fedmatch.errors import InputError, NotFoundError
 from fedmatch.protocol.records import RunRecord
 from fedmatch.protocol.spec import SIDES
-from fedmatch.site.governance.audit import read_audit_entries
 from fedmatch.site.storage.catalog import (
     find_registration,
     list_all_registrations,
     list_registrations,
 )
 from fedmatch.site.storage.datasets import list_stored_directories, lock_datasets
-from fedmatch.site.storage.history import write_missing_records
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.runs import RunStorage
 from fedmatch.site.storage.tombstones import (
@@ -76,18 +74,6 @@ def _select_keys(layout: SiteLayout, name: str) -> list[RegistrationKey]:
     return [find_registration(layout, name).key]
 
 
-def _select_unused_digests(layout: SiteLayout, digests: set[str]) -> set[str]:
-    """Return those of `digests` from which no run has sent anything. An audited run without a record may have."""
-    audited_ids = {entry.run_id for entry in read_audit_entries(layout) if entry.run_id and not entry.is_erasure}
-    with closing(Ledger(layout.data_directory, is_owner=False)) as ledger:
-        for run_id in audited_ids | read_removed_runs(layout).keys():
-            if (record := ledger.read_record(run_id)) is None:
-                return set()
-            if run_id in audited_ids or record.commits:
-                digests = digests.difference(map(record.request.spec.get_dataset, SIDES))
-    return digests
-
-
 def remove_dataset(layout: SiteLayout, name: str) -> None:
     """Write the tombstone of the dataset with the name or digest `name`."""
     with lock_datasets(layout):
@@ -99,6 +85,4 @@ def remove_dataset(layout: SiteLayout, name: str) -> None:
                 + " ".join(record.run_id for record in records[:_MAX_REPORTED_RUNS])
             )
         if keys:
-            unused_digests = _select_unused_digests(layout, {key.digest for key in keys})
-            write_missing_records(layout, {key.digest for key in keys} - unused_digests)
-            write_tombstone(layout, DatasetRemoval(tuple(keys), tuple(sorted(unused_digests))))
+            write_tombstone(layout, DatasetRemoval(tuple(keys)))

@@ -25,7 +25,6 @@ from fedmatch.protocol.versions import compute_digest
 from fedmatch.site.governance.erasure import complete_erasures
 from fedmatch.site.storage.catalog import Registration, find_registration, list_all_registrations, list_registrations
 from fedmatch.site.storage.datasets import list_stored_directories, lock_datasets, open_dataset
-from fedmatch.site.storage.history import write_missing_records
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.tombstones import Withdrawal, list_withdrawals, write_tombstone
 from fedmatch.storage.files import create_directory, lock_file, write_file
@@ -94,7 +93,6 @@ class WithdrawalScope:
         dataset = open_dataset(self.layout, digest)
         withdrawal = next((item for item in list_withdrawals(self.layout, digest) if self.donor in item.ids), None)
         if withdrawal is None and (withdrawal := self._create_withdrawal(dataset, name, is_related)):
-            write_missing_records(self.layout, [digest])
             write_tombstone(self.layout, withdrawal)
         if withdrawal is not None:
             self.withdrawals[digest], self._rows_by_source_hash[dataset.source_hash] = withdrawal, withdrawal.rows

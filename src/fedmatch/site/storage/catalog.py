@@ -4,7 +4,7 @@ import json
 import time
 from collections.abc import Callable
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, Literal
+from typing import Any, Literal
 
 import msgspec
 from msgspec.structs import replace
@@ -14,24 +14,15 @@ from fedmatch.datasets.prepared import FORMAT_VERSION, PreparedDataset
 from fedmatch.errors import InputError, NotFoundError
 from fedmatch.pki.identity import validate_name
 from fedmatch.protocol.messages import DatasetInfo
-from fedmatch.protocol.spec import Side
 from fedmatch.site.storage.datasets import lock_datasets, stage_dataset
 from fedmatch.site.storage.fingerprints import compute_fingerprint, mark_verified
-from fedmatch.site.storage.history import (
-    list_record_names,
-    read_sharing_record,
-    write_missing_records,
-    write_sharing_record,
-)
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.scratch import create_scratch_directory
+from fedmatch.site.storage.secret import load_site_secret
 from fedmatch.site.storage.suppression import check_no_withdrawn_cells, exclude_withdrawn_donors
 from fedmatch.site.storage.tombstones import DatasetRemoval, RegistrationKey, list_withdrawals, read_tombstones
 from fedmatch.storage.files import create_directory, write_file
 from fedmatch.synthetic.sites import SyntheticSite
-
-if TYPE_CHECKING:
-    from fedmatch.datasets.sharing import SharingRecord
 
 Source = str | SyntheticSite
 """The absolute path of a source file, or the parameters that generate one."""
@@ -160,10 +151,9 @@ def _link_registration(layout: SiteLayout, new: Registration) -> Registration:
     )
 
 
-def _read_history(layout: SiteLayout, side: Side) -> dict[str, "SharingRecord"]:
-    with lock_datasets(layout):
-        write_missing_records(layout, (item.info.digest for item in list_all_registrations(layout)))
-        return {name: read_sharing_record(layout, name) for name in list_record_names(layout, side)}
+def _select_secret(layout: SiteLayout, source: Source, options: PrepareOptions) -> bytes | None:
+    """A dataset without a donor floor has no noise. A synthetic one has no patients, and is equal at every site."""
+    return load_site_secret(layout) if options.min_metacell_donors > 1 and isinstance(source, str) else None
 
 
 def register_dataset(
@@ -177,7 +167,7 @@ def register_dataset(
 ) -> Registration:
     """Prepare `source` and register it as `name`. A serving site publishes it once the policy lists that name.
 
-    The dataset has no withdrawn donor, and differs from no earlier dataset of the site by less than the floors.
+    The dataset has no withdrawn donor.
     """
     from fedmatch.datasets.preparation.prepare import prepare_dataset
 
@@ -187,23 +177,21 @@ def register_dataset(
     while True:
         with create_scratch_directory(layout) as scratch_directory:
             path, withdrawals = materialize_source(source, scratch_directory, thread_count), list_withdrawals(layout)
-            history = _read_history(layout, options.side)
             dataset = prepare_dataset(
                 path,
                 scratch_directory / "dataset",
                 exclude_withdrawn_donors(path, options, withdrawals),
                 thread_count=thread_count,
                 report_progress=report_progress,
-                history=list(history.values()),
+                site_secret=_select_secret(layout, source, options),
             )
             check_no_withdrawn_cells(dataset, withdrawals)
             info = describe_dataset(name, dataset)
             with stage_dataset(layout, dataset.directory) as install_copies, lock_datasets(layout):
-                if list_record_names(layout, options.side) != list(history) or list_withdrawals(layout) != withdrawals:
-                    continue  # Another preparation or a withdrawal has ended meanwhile.
+                if list_withdrawals(layout) != withdrawals:
+                    continue  # A withdrawal has ended meanwhile.
                 registration = Registration(info, source, dataset.options, dataset.value_scale, time.time())
                 registration = _link_registration(layout, registration)
-                write_sharing_record(layout, dataset)
                 install_copies(info.digest)
                 write_registration(layout, registration)
                 mark_verified(layout, info.digest, fingerprint)
@@ -224,7 +212,7 @@ def restore_dataset(layout: SiteLayout, registration: Registration, *, thread_co
             registration.options,
             thread_count=thread_count,
             linkable_features=info.linkable_features,
-            history=list(_read_history(layout, info.side).values()),
+            site_secret=_select_secret(layout, registration.source, registration.options),
         )
         if dataset.digest != info.digest:
             raise InputError(

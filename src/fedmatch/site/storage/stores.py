@@ -8,6 +8,7 @@ import msgspec
 
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.mirror import MirroredStore, create_content_store
+from fedmatch.site.storage.secret import create_secret_store
 
 
 class Damage(NamedTuple):
@@ -20,7 +21,7 @@ class Damage(NamedTuple):
 
 def list_stores(layout: SiteLayout) -> list[MirroredStore[Any]]:
     return [
-        create_content_store(layout, "secrets", msgspec.Raw, pattern="[a-z]*"),
+        create_secret_store(layout),
         create_content_store(layout, "columns", msgspec.Raw, pattern="[0-9a-f]*/[a-z]*"),
         create_content_store(layout, "results", msgspec.Raw),
     ]

@@ -37,8 +37,6 @@ class RegistrationKey(msgspec.Struct, frozen=True):
 
 class DatasetRemoval(Tombstone, frozen=True):
     registrations: tuple[RegistrationKey, ...]
-    unused_digests: tuple[str, ...] = ()
-    """Those from which no run has sent anything, so that later preparations need not be checked against them."""
 
 
 class Withdrawal(Tombstone, frozen=True):

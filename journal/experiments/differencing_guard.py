@@ -10,10 +10,10 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
+from fedmatch.datasets.sharing import WITHHELD_REGION, SharingRecord
 
 from fedmatch.arrays import Array
 from fedmatch.datasets.floors import Floors
-from fedmatch.datasets.sharing import WITHHELD_REGION, SharingRecord
 
 _MAX_IMBALANCE = 1.25
 """A donor's share of a difference may be this multiple of 1 / `min_donor_count`. The slack lets covers converge."""

@@ -1,0 +1,48 @@
+"""The site's secret, which keys the noise of its datasets.
+
+It cannot be replaced, because the noise of two secrets could be averaged. Its fingerprint in the catalog shows that the
+site has had one, even if every copy is lost.
+"""
+
+import secrets
+from dataclasses import replace
+
+import msgspec
+
+from fedmatch.errors import InputError
+from fedmatch.protocol.versions import compute_digest
+from fedmatch.site.storage.layout import SiteLayout
+from fedmatch.site.storage.mirror import MirroredStore, create_content_store
+from fedmatch.storage.files import create_directory, lock_file, write_file
+
+_NAME = "site"
+
+
+class _Secret(msgspec.Struct, frozen=True):
+    key: bytes
+
+
+def create_secret_store(layout: SiteLayout) -> MirroredStore[_Secret]:
+    """A third copy in the node directory lets the site prepare its datasets again after the loss of both disks."""
+    store = create_content_store(layout, "secrets", _Secret, pattern=_NAME)
+    return replace(store, roots=(*store.roots, layout.directory / store.kind))
+
+
+def load_site_secret(layout: SiteLayout) -> bytes:
+    """Return the secret and repair its copies. Create it only at a site that has never had one."""
+    store, fingerprint_path = create_secret_store(layout), layout.catalog_directory / "secret.sha256"
+    create_directory(layout.catalog_directory)
+    with lock_file(layout.directory / "secret-creation.lock"):
+        secret = store.repair_file(_NAME).content
+        if not store.has_file(_NAME) and not fingerprint_path.exists():
+            store.write_file(_NAME, secret := _Secret(secrets.token_bytes(32)))
+        paths = ", ".join(map(str, store.get_paths(_NAME)))
+        if secret is None:
+            raise InputError(f"the site's secret is lost and cannot be replaced; restore one of {paths} from a backup")
+        if not fingerprint_path.exists():
+            write_file(fingerprint_path, compute_digest(secret.key).encode())
+        if fingerprint_path.read_bytes() != compute_digest(secret.key).encode():
+            raise InputError(
+                f"the site's secret in {paths} does not match {fingerprint_path}; restore them from a backup"
+            )
+        return secret.key

@@ -1,0 +1,64 @@
+import numpy as np
+import pytest
+
+from fedmatch.datasets.options import PrepareOptions
+from fedmatch.datasets.preparation.noise import DonorNoise
+from fedmatch.datasets.preparation.prepare import prepare_dataset
+from tests.datasets.preparation.fixtures import cap_values, generate_counts, get_feature_names, write_matrix
+from tests.datasets.preparation.test_pooling import DONORS, generate_values, prepare_values
+
+
+@pytest.mark.parametrize("value_scale", ["log", "scaled"])
+def test_pool_means_follow_the_documented_formula(tmp_path, monkeypatch, value_scale):
+    values = generate_values()
+    values = (values - values.mean(axis=0)) / values.std(axis=0) if value_scale == "scaled" else values
+    options = {"value_scale": value_scale, "min_metacell_donors": 3, "extra_genes": tuple(get_feature_names(30))}
+    dataset = prepare_values(tmp_path, values, "rna", **options)
+    no_noise = np.zeros(dataset.shared_metacell_count)
+    monkeypatch.setattr("fedmatch.datasets.preparation.pooling.compute_noise", lambda *_: no_noise)
+    plain = prepare_values(tmp_path, values, "rna", **options)
+    rows = np.flatnonzero((metacells := dataset.find_contributing_metacells()) >= 0)
+    metacells, donors = metacells[rows], dataset.restore_input_order(dataset.cell_donors)[rows]
+    clusters = dataset.metacell_clusters[metacells]
+    noise = DonorNoise(dataset.noise_secret, dataset.donor_names, dataset.feature_names, clusters, donors)
+    for feature in range(4):
+        means, background = plain.linkable_values[feature, metacells], dataset.feature_backgrounds[feature]
+        pools = [means == mean for mean in np.unique(means) if mean != background]
+        capped, additions, expected = np.full(len(rows), background, float), np.zeros(len(rows)), means.copy()
+        for pool in pools:
+            capped[pool] = cap_values(values[rows[pool], feature])
+        for cluster in (clusters == index for index in np.unique(clusters)):
+            for donor in np.unique(donors[cluster]):
+                stratum = cluster & (donors == donor)
+                share, deviation = stratum.sum() / cluster.sum(), capped[stratum].mean() - capped[cluster].mean()
+                additions[cluster] += 2 * noise.draw_normals(feature)[donor] * share * deviation / max(1 - share, 0.5)
+                additions[stratum] -= deviation
+        for pool in pools:
+            expected[pool] = max((capped + additions)[pool].mean(), min(capped[pool].mean(), background))
+        np.testing.assert_allclose(dataset.linkable_values[feature, metacells], expected, rtol=1e-5, atol=1e-7)
+    assert np.mean(dataset.linkable_values != plain.linkable_values) > 0.8
+
+
+def test_draws_are_standard_normal_and_depend_only_on_the_secret_and_the_names():
+    names = tuple(map(str, range(5000)))
+    noise = DonorNoise(b"secret", names, ("CD4", "CD8A"), None, None)
+    draws = noise.draw_normals(1)
+    assert (draws.mean(), draws.std()) == pytest.approx((0, 1), abs=0.04)
+    assert (noise._replace(donor_names=names[1:], feature_names=("CD8A",)).draw_normals(0) == draws[1:]).all()
+    for other in (noise.draw_normals(0), noise._replace(secret=b"other").draw_normals(1)):
+        assert abs(np.corrcoef(draws, other)[0, 1]) < 0.05
+
+
+def test_difference_of_two_datasets_hides_a_removed_donor(tmp_path):
+    effects = np.random.default_rng(6).normal(0, 0.3, (12, 300))
+    values = (2 + np.log1p(generate_counts(len(DONORS), 300)[0]) + effects[DONORS]).astype(np.float32)
+    genes = tuple(get_feature_names(300))
+    options = PrepareOptions("rna", donor_column="donor", min_metacell_donors=3, value_scale="log", extra_genes=genes)
+    means = []
+    for is_included in (DONORS >= 0, DONORS > 0):
+        path = write_matrix(tmp_path, values[is_included], donor=DONORS[is_included].astype(str))
+        dataset = prepare_dataset(path, path.with_suffix(""), options, thread_count=1, site_secret=b"secret")
+        means.append(dataset.linkable_values[:, : dataset.shared_metacell_count].mean(axis=1))
+        assert dataset.shared_cell_count > 0.9 * is_included.sum()
+    assert np.corrcoef(values.mean(axis=0) - values[DONORS > 0].mean(axis=0), effects[0])[0, 1] > 0.9
+    assert np.corrcoef(means[0] - means[1], effects[0])[0, 1] < 0.6
