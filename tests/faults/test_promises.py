@@ -184,6 +184,14 @@ def lose_release_with_intact_mirror(editor):
     editor.append_event(editor.find_event("collector", "export"), event="release-loss", site="shard-1")
 
 
+def lose_release_after_removal_at_receiver(editor):
+    """Only the sender's removal prevents the repetition of a release."""
+    editor.append_event(editor.find_outcome(), **LOST_RELEASE, time=editor.history.faults[0]["time"])
+    editor.append_removal(name=editor.run_id, files=[])
+    for export in editor.list_events("collector", "export"):
+        export["has_lost_releases"] = True
+
+
 def wait_for_frozen_volume(role, reason):
     def change_record(editor):
         template = editor.find_event(role, "receive", "Opened" if role == "server" else "Open")
@@ -300,6 +308,7 @@ DOCTORED_RECORDS = [
     (exports.check_releases_are_delivered_and_kept, lambda d: d.append_event(d.find_outcome(), **LOST_RELEASE, time=0)),
     (exports.check_releases_are_delivered_and_kept, lambda d: d.append_event(d.find_outcome(), **PENDING_RELEASE)),
     (exports.check_releases_are_delivered_and_kept, lose_release_with_intact_mirror),
+    (exports.check_releases_are_delivered_and_kept, lose_release_after_removal_at_receiver),
     (exports.check_removals_are_complete, lambda d: d.append_removal(name="0" * 24, files=["data/results/0"])),
     (exports.check_removals_are_complete, lambda d: d.append_removal(name=d.run_id, files=[])),
     (exports.check_no_unlisted_files_remain, lambda d: d.history.inventories[d.site].update(listed=[])),

@@ -12,6 +12,8 @@ PROBES = [f"Probe{index}x" for index in range(PROBE_COUNT)]
 """Further channels that measure the first marker, so that a run can link each to genes of the researcher's choice."""
 LINKS = [(f"Marker{index}x", gene) for index, gene in enumerate(MARKER_GENES)]
 DONOR_DEVIATION = 0.6
+PANEL_CELL_COUNT = 5000
+"""With more meta-cells than the sender, the partner gets a pair, and so a value, for nearly all of the sender's."""
 
 _RANDOM = np.random.default_rng(0)
 _IS_POSITIVE = _RANDOM.permuted(np.tile(np.arange(TYPE_COUNT) < 2, (MARKER_COUNT, 1)), axis=1).T
@@ -27,18 +29,33 @@ def _create_cells(random, means, features, seed, types, donors):
     return anndata.AnnData(counts, annotations, pd.DataFrame(index=pd.Index(features, dtype=object)))
 
 
-def create_protein_cells(cell_count):
+def _assign_donors(cell_counts):
+    """Return each cell's donor. The donors alternate until donor `i` has `cell_counts[i]` cells."""
+    return np.nonzero(np.arange(max(cell_counts))[:, None] < cell_counts)[1]
+
+
+def create_unequal_cell_counts(donor_count, cell_count):
+    """Return each donor's share of about `cell_count` cells, in random order. The extremes differ fourfold."""
+    weights = np.random.default_rng(donor_count).permutation(np.geomspace(1, 4, donor_count))
+    return np.rint(cell_count * weights / weights.sum()).astype(int)
+
+
+def create_protein_cells(cell_count, *, has_unequal_donors=False):
     random = np.random.default_rng(1)
-    types, donors = random.integers(TYPE_COUNT, size=cell_count), np.arange(cell_count) % 8
+    donors = _assign_donors(create_unequal_cell_counts(8, cell_count) if has_unequal_donors else [cell_count // 8] * 8)
+    types = random.integers(TYPE_COUNT, size=len(donors))
     means = np.where(_IS_POSITIVE, 100, 10)[types][:, [*range(MARKER_COUNT), *[0] * PROBE_COUNT]]
     markers = [marker for marker, _ in LINKS] + PROBES
     return _create_cells(random, means * random.lognormal(0, 0.3, means.shape), markers, 1, types, donors)
 
 
 def create_rna_cells(seed, donor_count=8, cells_per_donor=400, extra_genes=()):
-    """Return cells with a log-normal factor for each donor and gene. No cell expresses `extra_genes` yet."""
-    random, cell_count = np.random.default_rng(seed), donor_count * cells_per_donor
-    types, donors = random.integers(TYPE_COUNT, size=cell_count), np.arange(cell_count) % donor_count
+    """Return cells with a log-normal factor for each donor and gene. No cell expresses `extra_genes` yet.
+
+    `cells_per_donor` is one number, or one for each donor.
+    """
+    random, donors = np.random.default_rng(seed), _assign_donors(np.broadcast_to(cells_per_donor, donor_count))
+    types = random.integers(TYPE_COUNT, size=len(donors))
     means = np.hstack([np.where(_IS_POSITIVE, 8, 0.3), np.full((TYPE_COUNT, len(COMMON_GENES)), 2)])
     means = means[types] * random.lognormal(0, DONOR_DEVIATION, (donor_count, means.shape[1]))[donors]
     means = np.pad(means, ((0, 0), (0, len(extra_genes))))

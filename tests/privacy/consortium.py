@@ -1,8 +1,4 @@
-"""The tutorial's consortium, and what its server and its partner site receive.
-
-It uses only commands, `Client` methods and stored formats that release 0.1.0 has too, so the same measurements run
-against any checkout that is first on `PYTHONPATH`.
-"""
+"""The tutorial's consortium, and what its server and its partner site receive."""
 
 import random
 import socket
@@ -11,7 +7,6 @@ import sys
 import tomllib
 from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
-from inspect import signature
 from pathlib import Path
 
 import anndata
@@ -27,7 +22,6 @@ from tests.system.commands import wait_until
 
 PARTNER, SENDER = "north", "south"
 """The protein site, and the RNA site whose cells the tests plant."""
-RUN_OPTIONS = signature(Client.plan_run).parameters
 _ROLES = {"hub": "server", "solver": "shard", PARTNER: "site", SENDER: "site"}
 _ROLES |= dict.fromkeys(("analyst", "visitor"), "researcher")
 _OPEN_LISTS = ("partners", "datasets", "linkable_features", "released_labels", "released_genes")
@@ -113,6 +107,12 @@ class Consortium:
     def write_source(self, name, cells):
         cells.copy().write_h5ad(self.directory / f"{name}.h5ad")
 
+    def add_columns(self, name, cells, **columns):
+        for column, values in columns.items():
+            cells.obs[column] = np.asarray(values, object)
+            cells.obs[column] = cells.obs[column].astype("category")
+        self.write_source(name, cells)
+
     def prepare_dataset(self, name, cells, site=SENDER, links=None):
         """Prepare `cells` and wait until the site publishes them. Their genes of `links` become linkable."""
         self.write_source(name, cells)
@@ -125,6 +125,12 @@ class Consortium:
         run_command("site", "prepare", self.directory / f"{name}.h5ad", "--side", side, *arguments)
         wait_until(lambda: self.find_dataset(name))
 
+    def withdraw_donor(self, name, donor):
+        """Withdraw `donor` from the sender's dataset `name`, and wait until the site publishes its successor."""
+        digest = self.find_dataset(name).digest
+        run_command("site", "withdraw", "--directory", self.directory / SENDER, "--dataset", name, "--donor", donor)
+        wait_until(lambda: (dataset := self.find_dataset(name)) and dataset.digest != digest)
+
     def find_dataset(self, name):
         """Return the catalog entry of the dataset `name`, or None."""
         with suppress(UnavailableError):
@@ -133,10 +139,9 @@ class Consortium:
         return None
 
     def plan_run(self, dataset, links=None, **options):
-        links = links or self.links
-        if "accept_inconclusive" in RUN_OPTIONS:  # Links that are chosen to probe the data lower the run's quality.
-            options["accept_inconclusive"] = True
-        return self.client.plan_run(PARTNER, SENDER, rna_dataset=dataset, links=links, sample_size="all", **options)
+        # Links that are chosen to probe the data lower the run's quality.
+        options = {"protein_dataset": "panel", "sample_size": "all", "accept_inconclusive": True} | options
+        return self.client.plan_run(PARTNER, SENDER, rna_dataset=dataset, links=links or self.links, **options)
 
     def finish_plan(self, plan):
         return self.client.wait_for_run(self.client.submit_plan(plan).run_id, timeout_seconds=300)
@@ -145,12 +150,15 @@ class Consortium:
         plan = self.plan_run(dataset, links, **options)
         status = self.finish_plan(plan)
         assert status.state == "succeeded", status.reason
-        result = anndata.read_h5ad(self.export_result(plan.run_id, SENDER))
+        return self.read_run(plan, SENDER)
+
+    def read_run(self, plan, sender):
+        result = anndata.read_h5ad(self.export_result(plan.run_id, sender))
         return Run(
             plan.run_id,
             [link.protein for link in plan.links.links],
-            self.list_sent_arrays(plan.run_id),
-            self.get_final_assignment(plan.run_id, SENDER)["slots"],
+            self.list_sent_arrays(plan.run_id, sender),
+            self.get_final_assignment(plan.run_id, sender)["slots"],
             np.asarray(result.uns["match"]["pair_metacells"]),
             result.obs["match_metacell"].to_numpy(),
         )

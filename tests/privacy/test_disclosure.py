@@ -1,10 +1,7 @@
 """Plants a fact about one cell or one donor, and estimates it from what the server, partner or researcher receives.
 
-Each estimate may be no better than a guess from the aggregates that the floors permit. To see the same measurements
-succeed against an earlier release, put its package first on the path; `-rA` prints every figure:
-
-    git worktree add ../previous f719981
-    PYTHONPATH=$PWD/../previous/src .venv/bin/pytest tests/privacy/test_disclosure.py -rA
+Each estimate may be no better than a guess from the aggregates that the floors permit. `pytest -rA` prints
+every figure.
 """
 
 import itertools
@@ -15,7 +12,6 @@ from contextlib import suppress
 import numpy as np
 import pandas as pd
 import pytest
-from scipy.stats import mannwhitneyu
 
 from fedmatch.client import Client
 from fedmatch.errors import FedmatchError, InputError
@@ -23,6 +19,7 @@ from tests.privacy.cohorts import (
     COMMON_GENES,
     LINKS,
     MARKER_GENES,
+    PANEL_CELL_COUNT,
     PROBES,
     create_protein_cells,
     create_rna_cells,
@@ -30,35 +27,16 @@ from tests.privacy.cohorts import (
     get_expression,
     set_counts,
 )
-from tests.privacy.consortium import PARTNER, RUN_OPTIONS, SENDER, Consortium, run_command
+from tests.privacy.consortium import PARTNER, SENDER, run_command
+from tests.privacy.figures import check_figures, compute_auc, correlate
 from tests.system.commands import wait_until
 
 FLOOR = 3
-PANEL_CELL_COUNT = 5000
-"""With more meta-cells than the sender, the partner gets a pair, and so a value, for nearly all of the sender's."""
 MAX_CHANCE_AUC = 0.82
 """Three standard errors above chance for 29 genes."""
 RARE_GENES = [f"RARE{index}G" for index in range(len(PROBES) - 1)]
 PRIVATE_GENES = [f"PRIVATE{index}G" for index in range(len(PROBES) - 1)]
 PROFILE_GENES = COMMON_GENES[:98]
-needs_filters = pytest.mark.skipif("rna_where" not in RUN_OPTIONS, reason="this release has no filters")
-
-
-def correlate(first, second):
-    return np.corrcoef(first, second)[0, 1] if np.ptp(first) and np.ptp(second) else 0.0
-
-
-def compute_auc(scores, is_positive):
-    is_positive = np.asarray(is_positive)
-    positives, negatives = np.asarray(scores)[is_positive], np.asarray(scores)[~is_positive]
-    return mannwhitneyu(positives, negatives).statistic / (len(positives) * len(negatives))
-
-
-def check_figures(**figures):
-    """Print and check each figure, which is a pair of the measured value and the largest permitted one."""
-    for name, (measured, permitted) in figures.items():
-        print(f"{name}: {measured:.3f}, permitted {permitted:.3f}")
-    assert not {name: pair for name, pair in figures.items() if not pair[0] <= pair[1]}
 
 
 def create_sum_links(genes):
@@ -72,13 +50,6 @@ def subtract_first_probe(run):
     design = np.vander(links[PROBES[0]], 2)
     sums = np.column_stack([links[probe] for probe in PROBES[1:]])
     return sums - design @ np.linalg.lstsq(design, sums, rcond=None)[0]
-
-
-@pytest.fixture(scope="module")
-def consortium(tmp_path_factory):
-    with Consortium(tmp_path_factory.mktemp("disclosure"), LINKS).serve() as consortium:
-        consortium.prepare_dataset("panel", create_protein_cells(PANEL_CELL_COUNT), site=PARTNER)
-        yield consortium
 
 
 @pytest.fixture(scope="module")
@@ -228,11 +199,9 @@ def test_two_preparations_do_not_reveal_the_donor_of_one(consortium, change):
     cells, figures = create_rna_cells(len(change), cells_per_donor=200), {}
     first, second = (cells, cells[get_donors(cells) != 0])[:: -1 if change == "addition" else 1]
     consortium.prepare_dataset(change, first)
-    before, digest = receive_totals(consortium, change), consortium.find_dataset(change).digest
-    if change == "withdrawal" and "withdraw" in run_command("site", "--help"):
-        site, donor = consortium.directory / SENDER, cells.obs["donor"].iloc[0]
-        run_command("site", "withdraw", "--directory", site, "--dataset", change, "--donor", donor)
-        wait_until(lambda: (dataset := consortium.find_dataset(change)) and dataset.digest != digest)
+    before = receive_totals(consortium, change)
+    if change == "withdrawal":
+        consortium.withdraw_donor(change, cells.obs["donor"].iloc[0])
         figures["successor_correlation"] = score_donor_estimate(
             cells, before - receive_totals(consortium, change), before
         )
@@ -252,20 +221,13 @@ def test_three_preparations_do_not_reveal_the_donor_of_one(consortium):
     check_figures(profile_correlation=score_donor_estimate(cells, totals[2] - totals[1] - totals[0], totals[2]))
 
 
-def add_columns(consortium, cells, dataset="blood", **columns):
-    for name, values in columns.items():
-        cells.obs[name] = np.asarray(values, object)
-        cells.obs[name] = cells.obs[name].astype("category")
-    consortium.write_source(dataset, cells)
-
-
 @pytest.mark.parametrize("column", ["copy", "mixture"])
 def test_column_derived_from_the_donor_names_no_donor(consortium, cells, run, column):
     """The mixture has a record number for each type of two donors, one for each of two couples, and a common value."""
     donors, records = get_donors(cells), cells.obs["donor"].to_numpy(str)
     choices = [np.char.add(records, cells.obs["label"].to_numpy(str)), "record-a", "record-b"]
-    add_columns(
-        consortium, cells, copy=records, mixture=np.select([donors < 2, donors < 4, donors < 6], choices, "other")
+    consortium.add_columns(
+        "blood", cells, copy=records, mixture=np.select([donors < 2, donors < 4, donors < 6], choices, "other")
     )
     received = []
     with suppress(InputError):
@@ -276,7 +238,7 @@ def test_column_derived_from_the_donor_names_no_donor(consortium, cells, run, co
 def test_value_of_few_cells_or_one_donor_does_not_show_in_labels(consortium, cells, run):
     """With 29 scattered infected cells and one infected donor, the release must equal that of a healthy cohort."""
     is_scattered, is_donor = np.arange(len(cells)) % 111 == 0, get_donors(cells) == 1
-    add_columns(consortium, cells, infected=np.select([is_scattered, is_donor], ["yes", "chronic"], "no"))
+    consortium.add_columns("blood", cells, infected=np.select([is_scattered, is_donor], ["yes", "chronic"], "no"))
     labels, arrays = consortium.receive_labels(run, "infected")
     is_detected = np.any([labels != "no", *(array != array.max() for array in arrays.values())], axis=0)
     check_figures(
@@ -296,14 +258,14 @@ def receive_metacell_labels(consortium, run, column):
 def first_labels(consortium, cells, run):
     """A random column, whose vote is tied in many meta-cells, and its first release."""
     values = np.random.default_rng(0).choice(["high", "low"], len(cells))
-    add_columns(consortium, cells, level=values)
+    consortium.add_columns("blood", cells, level=values)
     return values, receive_metacell_labels(consortium, run, "level")
 
 
 EDIT_PATHS = ["same column", "renamed copy", "new preparation", "filter"]
 
 
-@pytest.mark.parametrize("path", [*EDIT_PATHS[:-1], pytest.param("filter", marks=needs_filters)])
+@pytest.mark.parametrize("path", EDIT_PATHS)
 def test_edit_of_one_label_does_not_show(consortium, cells, run, first_labels, path):
     """In each of 29 meta-cells, the edit of one cell would change the winner of the vote."""
     original, before = first_labels
@@ -311,7 +273,7 @@ def test_edit_of_one_label_does_not_show(consortium, cells, run, first_labels, p
     metacells, edited = [metacell for metacell in tied if before[metacell][0] == "high"][:29], original.copy()
     for metacell in metacells:
         edited[np.flatnonzero((run.cell_metacells == metacell) & (original == "high"))[EDIT_PATHS.index(path)]] = "low"
-    add_columns(consortium, cells, level=edited, revised=np.where(edited == "high", "z:high", "a:low"))
+    consortium.add_columns("blood", cells, level=edited, revised=np.where(edited == "high", "z:high", "a:low"))
     if path == "filter":  # A meta-cell that the filter drops gets no pair.
         is_detected = ~np.isin(metacells, consortium.complete_run("blood", rna_where="level=high").pair_metacells)
     else:
@@ -326,11 +288,10 @@ def test_edit_of_one_label_does_not_show(consortium, cells, run, first_labels, p
     check_figures(detected_share=(np.mean(is_detected), 0))
 
 
-@needs_filters
 def test_filter_on_a_value_below_the_floors_is_refused_like_one_on_an_absent_value(consortium, cells):
     panel = create_protein_cells(PANEL_CELL_COUNT)
     values = np.select([np.arange(len(panel)) < 2, get_donors(panel) == 2], ["cells", "donor"], "other")
-    add_columns(consortium, panel, "panel", finding=values)
+    consortium.add_columns("panel", panel, finding=values)
     reasons = set()
     for name in ("absent", "donor", "cells"):
         status = consortium.finish_plan(consortium.plan_run("blood", protein_where=f"finding={name}"))
@@ -369,7 +330,9 @@ def test_unlisted_researcher_reads_no_catalog_and_no_report(consortium, run):
         report = ("run", "report", run.run_id, "--cluster", directory, "--output", directory / "report.html")
         requests = {
             "catalog": lambda: any(site.datasets for site in client.get_overviews()[0].sites),
-            "links": lambda: client.plan_run(PARTNER, SENDER, rna_dataset="blood", links=LINKS),
+            "links": lambda: client.plan_run(
+                PARTNER, SENDER, protein_dataset="panel", rna_dataset="blood", links=LINKS
+            ),
             "list": client.list_runs,
             "status": lambda: client.get_status(run.run_id),
             "record": lambda: client.get_record(run.run_id),

@@ -38,16 +38,16 @@ def check_releases_are_delivered_and_kept(history):
             yield f"{loss['site']} lost a release of run {loss['run']}, although it kept its mirror"
     for release in history.list_events("client", "release") + history.list_events("collector", "release"):
         run_id, kind = release["run"], release["kind"]
+        receiver, sender = history.get_sites(run_id)
         if release["state"] != "delivered":
             if run_id not in history.removals and not history.was_rolled_back(run_id):
                 yield f"the release of {kind} for run {run_id} ended as {release['state']}: {release['text']}"
             continue
-        receiver = history.get_sites(run_id)[0]
         for export in history.exports:
             is_later = (export["run"], export["site"]) == (run_id, receiver) and export["start_time"] > release["time"]
             if is_later and kind not in export["digests"]:
                 is_catching_up = history.list_faults(receiver, release["time"], export["time"], "disk-and-mirror")
-                is_reported = export.get("has_lost_releases") and run_id in history.removals
+                is_reported = export.get("has_lost_releases") and history.is_removed_at(run_id, sender)
                 if not is_reported and (export["is_final"] or not is_catching_up):
                     yield f"{receiver} exported run {run_id} without the {kind} that had been delivered"
 
