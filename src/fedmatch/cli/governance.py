@@ -82,15 +82,17 @@ def _print_totals(entries: Iterable["AuditEntry"]) -> None:
 @app.command("audit", epilog="Example: fedmatch site audit --directory site --run RUN_ID --entries")
 def show_audit_log(
     directory: NodeDirectory,
-    run_id: Annotated[str | None, typer.Option("--run", help="Show only this run.")] = None,
+    run_id: Annotated[str | None, typer.Option("--run", help="Show only the run with this id or prefix.")] = None,
     has_entries: Annotated[bool, typer.Option("--entries", help="Show every message, not totals by run.")] = False,
     as_json: Annotated[bool, typer.Option("--json", help="Print every message as a line of JSON.")] = False,
 ) -> None:
     """Show what left this site, to whom and for which run, and what was removed or withdrawn."""
-    from fedmatch.site.governance.audit import read_audit_entries
+    from fedmatch.site.governance.audit import expand_audited_run_id, read_audit_entries
     from fedmatch.site.storage.layout import load_layout
 
-    entries = (entry for entry in read_audit_entries(load_layout(directory)) if run_id is None or entry.has_run(run_id))
+    layout = load_layout(directory)
+    run_id = None if run_id is None else expand_audited_run_id(layout, run_id)
+    entries = (entry for entry in read_audit_entries(layout) if run_id is None or entry.has_run(run_id))
     if as_json:
         for entry in entries:
             print_json(entry)

@@ -15,8 +15,12 @@ from typing import Any, BinaryIO, Literal
 
 import msgspec
 
+from fedmatch.errors import NotFoundError
+from fedmatch.protocol.prefixes import expand_run_id
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.storage.files import create_directory, sync_path, write_file
+from fedmatch.site.storage.records import list_site_run_ids
+from fedmatch.site.storage.segments import create_audit_store, encode_line
+from fedmatch.storage.files import create_directory, sync_path
 
 _MAX_SEGMENT_BYTES = 16 << 20
 _TIME_FORMAT = "%Y%m%dT%H%M%S%f"
@@ -52,45 +56,23 @@ class AuditEntry(msgspec.Struct, frozen=True, kw_only=True):
         return run_id == self.run_id or (self.kind == "withdrawal" and run_id in self.names)
 
 
-def _get_directories(layout: SiteLayout) -> tuple[Path, Path]:
-    return layout.data_directory / "audit", layout.mirror_directory / "audit"
-
-
-def _list_segments(layout: SiteLayout) -> Iterator[list[Path]]:
-    """Yield the paths of both copies of each segment, oldest first. One of the two may not exist."""
-    directories = _get_directories(layout)
-    for name in sorted({path.name for directory in directories for path in directory.glob("*.jsonl")}):
-        yield [directory / name for directory in directories]
-
-
-def _read_lines(paths: list[Path]) -> list[bytes]:
-    """Return the distinct lines of the copies of a segment, in order."""
-    return list(dict.fromkeys(line for path in paths if path.exists() for line in path.read_bytes().splitlines()))
-
-
 class AuditLog:
     """Appends to a new segment after each start and each failed write, so no entry continues a torn line."""
 
     def __init__(self, layout: SiteLayout) -> None:
-        self._layout = layout
+        self._store = create_audit_store(layout)
         self._lock = threading.Lock()
         self._segment_paths: list[Path] = []
         self._segment_bytes = 0
         self._flush_executor = ThreadPoolExecutor()
 
     def restore_segments(self) -> None:
-        """Copy to each directory what only the other one holds."""
-        for paths in _list_segments(self._layout):
-            if len({path.stat().st_size if path.exists() else 0 for path in paths}) > 1:
-                content = b"".join(line + b"\n" for line in _read_lines(paths))
-                for path in paths:
-                    create_directory(path.parent)
-                    write_file(path, content)
+        self._store.repair_files()
 
     def append_entry(self, entry: AuditEntry) -> None:
         """Return once both copies are durable. The flushes of both, and those of other threads' entries, overlap."""
         with ExitStack() as stack:
-            data_file, mirror_file = self._write_line(msgspec.json.encode(entry) + b"\n", stack)
+            data_file, mirror_file = self._write_line(encode_line(entry) + b"\n", stack)
             mirror_flush = self._flush_executor.submit(os.fdatasync, mirror_file.fileno())
             stack.callback(wait, [mirror_flush])
             try:
@@ -103,7 +85,7 @@ class AuditLog:
 
     def _write_line(self, line: bytes, stack: ExitStack) -> list[BinaryIO]:
         """Append `line` to both copies, and return the files, which `stack` closes."""
-        with self._lock:
+        with self._lock, self._store.exclude_repairs():
             paths, self._segment_paths = self._segment_paths, []
             if not paths or self._segment_bytes > _MAX_SEGMENT_BYTES:
                 paths, self._segment_bytes = self._create_segment(), 0
@@ -117,7 +99,7 @@ class AuditLog:
 
     def _create_segment(self) -> list[Path]:
         name = f"{datetime.now(UTC):{_TIME_FORMAT}}-{uuid.uuid4().hex[:8]}.jsonl"
-        paths = [directory / name for directory in _get_directories(self._layout)]
+        paths = self._store.get_paths(name)
         for path in paths:
             create_directory(path.parent)
             path.touch(mode=0o600)
@@ -128,7 +110,7 @@ class AuditLog:
 def list_audited_erasures(layout: SiteLayout) -> set[str]:
     """Return the `tombstone_id` of each entry that `write_erasure_entry` has stored in both directories."""
     data, mirror = (
-        {path.stem.rpartition("-")[2] for path in root.glob("*.jsonl")} for root in _get_directories(layout)
+        {path.stem.rpartition("-")[2] for path in root.glob("*.jsonl")} for root in create_audit_store(layout).roots
     )
     return data & mirror
 
@@ -142,26 +124,32 @@ def write_erasure_entry(
     **fields: Any,
 ) -> None:
     """Audit an erasure in a segment that is named after `tombstone_id`, so that a repetition adds no second entry."""
-    directories, suffix = _get_directories(layout), f"-{tombstone_id}.jsonl"
-    if path := next((path for directory in directories for path in directory.glob(f"*{suffix}")), None):
-        name, line = path.name, path.read_bytes()
-    else:
-        fields |= {"server": "", "recipient": "", "content": dict(dataset_names), "byte_count": 0}
-        entry = AuditEntry(time=time, kind=kind, digest=tombstone_id, **fields)
-        name, line = f"{datetime.now(UTC):{_TIME_FORMAT}}{suffix}", msgspec.json.encode(entry) + b"\n"
-    for directory in directories:
-        create_directory(directory)
-        write_file(directory / name, line)
+    store, suffix = create_audit_store(layout), f"-{tombstone_id}.jsonl"
+    name = next(iter(store.list_names(f"*{suffix}")), f"{datetime.now(UTC):{_TIME_FORMAT}}{suffix}")
+    fields |= {"server": "", "recipient": "", "content": dict(dataset_names), "byte_count": 0}
+    entry = AuditEntry(time=time, kind=kind, digest=tombstone_id, **fields)
+    store.write_file(name, store.read_file(name) or (encode_line(entry),))
 
 
 def read_audit_entries(layout: SiteLayout) -> Iterator[AuditEntry]:
     """Yield every entry of either copy. A line torn by a crash is skipped: what it describes was never sent."""
-    for paths in _list_segments(layout):
-        for line in _read_lines(paths):
+    store = create_audit_store(layout)
+    for name in store.list_names():
+        for line in store.read_file(name) or ():
             try:
                 yield msgspec.json.decode(line, type=AuditEntry)
             except msgspec.DecodeError:
                 continue
+
+
+def expand_audited_run_id(layout: SiteLayout, prefix: str) -> str:
+    """Return the run that `prefix` names. The audit log outlives a removed run, and even a lost record."""
+    run_ids = {*list_site_run_ids(layout)}
+    if not any(run_id.startswith(prefix) for run_id in run_ids):
+        run_ids = {entry.run_id for entry in read_audit_entries(layout) if entry.run_id}
+    if (run_id := expand_run_id(prefix, lambda: run_ids)) not in run_ids:
+        raise NotFoundError(f"run {run_id} is unknown at this site; `fedmatch site audit` lists the audited runs")
+    return run_id
 
 
 class AuditSummary(msgspec.Struct):

@@ -14,9 +14,9 @@ from fedmatch.site.governance.policy import Policy
 from fedmatch.site.governance.removal import list_runs, select_dataset_runs
 from fedmatch.site.storage.catalog import Registration, list_registrations
 from fedmatch.site.storage.datasets import (
-    find_damaged_files,
+    create_dataset_store,
     get_dataset_directories,
-    list_lost_files,
+    list_file_names,
     list_stored_directories,
     open_copies,
     open_dataset,
@@ -71,12 +71,13 @@ def _find_damage(layout: SiteLayout, registration: Registration) -> str | None:
     """Read both copies of a dataset completely, and return what is wrong with them."""
     directories = get_dataset_directories(layout, registration.info.digest)
     try:
-        paths = find_damaged_files(open_copies(directories), directories)
+        dataset = open_copies(directories)
     except DamagedDatasetError:
         return _describe_loss(layout, registration)
-    if list_lost_files(paths):
+    statuses = list(map(create_dataset_store(layout, directories, dataset).verify_file, list_file_names(dataset)))
+    if not all(status.content for status in statuses):
         return _describe_loss(layout, registration)
-    if paths:
+    if paths := [path for status in statuses for path in status.damaged_paths]:
         return f"{len(paths)} file(s), such as {paths[0]}, are missing or damaged; a serving site repairs them"
     return None
 

@@ -17,6 +17,7 @@ from fedmatch.datasets.verified import DamagedDatasetError, VerifiedDataset, rai
 from fedmatch.errors import InputError
 from fedmatch.protocol.versions import compute_digest
 from fedmatch.site.storage.layout import SiteLayout
+from fedmatch.site.storage.mirror import MirroredStore
 from fedmatch.site.storage.scratch import create_scratch_directory
 from fedmatch.site.storage.tombstones import list_withdrawals
 from fedmatch.storage.files import copy_file, create_directory, delete_directory, lock_file, sync_path
@@ -24,9 +25,13 @@ from fedmatch.storage.files import copy_file, create_directory, delete_directory
 _LOGGER = logging.getLogger(__name__)
 
 
+def _get_lock_path(layout: SiteLayout) -> Path:
+    return layout.directory / "datasets.lock"
+
+
 def lock_datasets(layout: SiteLayout) -> AbstractContextManager[None]:
     """Exclude every other process and thread that installs, repairs, redacts or deletes a dataset. Not reentrant."""
-    return lock_file(layout.directory / "datasets.lock")
+    return lock_file(_get_lock_path(layout))
 
 
 def get_dataset_directories(layout: SiteLayout, digest: str) -> list[Path]:
@@ -87,39 +92,39 @@ def read_withdrawn_rows(layout: SiteLayout, digest: str) -> Array:
     return np.unique(np.concatenate(rows)) if rows else np.zeros(0, np.int32)
 
 
-def find_damaged_files(dataset: VerifiedDataset, directories: Sequence[Path]) -> list[Path]:
-    """Read both copies of `dataset` completely, and return the files that are missing or damaged."""
-    paths = [path for file in dataset.files.values() for path in file.paths if not file.is_copy_intact(path)]
-    for directory in directories:
+def list_file_names(dataset: VerifiedDataset) -> list[str]:
+    """The manifest is last, so that a directory that is being restored gets it when it is complete."""
+    return [*(file.paths[0].name for file in dataset.files.values()), MANIFEST_NAME]
+
+
+def _restore_file(source: Path, target: Path) -> None:
+    for temporary_path in target.parent.glob(f".{target.name}.*.tmp"):
+        temporary_path.unlink()
+    copy_file(source, target)
+
+
+def create_dataset_store(
+    layout: SiteLayout, directories: Sequence[Path], dataset: VerifiedDataset
+) -> MirroredStore[bool]:
+    """Return the store of the files in `list_file_names`. It verifies a file without keeping its content."""
+
+    def verify_copy(path: Path) -> bool | None:
+        if path.name != MANIFEST_NAME:
+            return dataset.files[path.stem].is_copy_intact(path) or None
         try:
-            _open_manifest(directory, directories)
+            _open_manifest(path.parent, directories)
         except InputError as error:
             raise_resource_error(error.__cause__)
-            paths.append(directory / MANIFEST_NAME)
-    return paths
+            return None
+        return True
 
-
-def list_lost_files(damaged_paths: Sequence[Path]) -> list[str]:
-    """Return the names of the files of which both copies are in `damaged_paths`."""
-    names = [path.name for path in damaged_paths]
-    return sorted({name for name in names if names.count(name) > 1})
+    return MirroredStore("datasets", directories, _get_lock_path(layout), verify_copy, restore_copy=_restore_file)
 
 
 def repair_dataset(layout: SiteLayout, directories: Sequence[Path], dataset: VerifiedDataset) -> None:
     """Replace each damaged file by its other copy. Raise `DamagedDatasetError` if some file has no intact copy."""
-    if not (damaged_paths := find_damaged_files(dataset, directories)):
-        return
-    lost_names = list_lost_files(damaged_paths)
-    with lock_datasets(layout):
-        for path in damaged_paths:
-            source = directories[1 - directories.index(path.parent)] / path.name
-            if path.name not in lost_names and source.exists():  # An erasure may have ended before the lock was free.
-                _LOGGER.warning("restoring %s from its other copy", path)
-                create_directory(path.parent)
-                for temporary_path in path.parent.glob(f".{path.name}.*.tmp"):
-                    temporary_path.unlink()
-                copy_file(source, path)
-    if lost_names:
+    store = create_dataset_store(layout, directories, dataset)
+    if lost_names := [name for name in list_file_names(dataset) if not store.repair_file(name).content]:
         raise DamagedDatasetError(f"both copies of {', '.join(lost_names)} of dataset {dataset.digest} are damaged")
 
 

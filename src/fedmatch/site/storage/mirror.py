@@ -4,7 +4,6 @@ A write returns once every copy is durable. The content of a file is the merge o
 if it is missing, unreadable, corrupt or different from that merge. See journal/mirrored-store.md.
 """
 
-import errno
 import logging
 from collections.abc import Callable, Sequence
 from contextlib import AbstractContextManager
@@ -57,6 +56,8 @@ class MirroredStore(Generic[_Content]):
     pattern: str = HEX_NAME_PATTERN
     """The glob pattern of all names. It must not match temporary files, which start with a dot."""
     merge_copies: Callable[[_Content, _Content], _Content] = _select_last_copy
+    restore_copy: Callable[[Path, Path], None] = copy_file
+    """Replaces its second argument by the intact copy in its first, atomically and durably."""
 
     def get_paths(self, name: str) -> list[Path]:
         return [root / name for root in self.roots]
@@ -102,8 +103,10 @@ class MirroredStore(Generic[_Content]):
         for path in copies:
             try:
                 copies[path] = self.read_copy(path)
+            except FileNotFoundError:
+                continue
             except OSError as error:
-                errors += [error] if error.errno != errno.ENOENT else []
+                errors.append(error)
         if intact_copies := [copy for copy in copies.values() if copy is not None]:
             content = reduce(self.merge_copies, intact_copies)
             return FileStatus(name, content, tuple(path for path, copy in copies.items() if copy != content))
@@ -111,20 +114,23 @@ class MirroredStore(Generic[_Content]):
             raise errors[0]
         return FileStatus(name, None, tuple(copies) if self.has_file(name) else ())
 
+    def find_intact_path(self, status: FileStatus[_Content]) -> Path | None:
+        return next((path for path in self.get_paths(status.name) if path not in status.damaged_paths), None)
+
     def repair_file(self, name: str) -> FileStatus[_Content]:
         """Replace each damaged copy unless the file is lost, and return the status before the repair."""
         if not (status := self.verify_file(name)).damaged_paths:
             return status
         with lock_file(self.lock_path):
             status = self.verify_file(name)
-            source = next((path for path in self.get_paths(name) if path not in status.damaged_paths), None)
+            source = self.find_intact_path(status)
             for path in () if status.is_lost else status.damaged_paths:
                 _LOGGER.warning("restoring %s from another copy", path)
                 create_directory(path.parent)
                 if source is None:
                     self.write_copy(path, status.content)
                 else:
-                    copy_file(source, path)
+                    self.restore_copy(source, path)
         return status
 
     def repair_files(self, pattern: str | None = None) -> None:

@@ -1,0 +1,125 @@
+"""A site's run records. The first copy of each is in the ledger, and the second is a file in the mirror.
+
+The file is written when a record gains its request, an addition or a stage of its outcome. The commits of an unfinished
+run can be recomputed, so a round writes none.
+"""
+
+import threading
+from collections.abc import Sequence
+from contextlib import closing
+from dataclasses import dataclass
+from functools import partial
+
+from fedmatch.protocol.messages import PAGE_RECORD_COUNT, Cursor, Page
+from fedmatch.protocol.records import RunRecord, merge_records
+from fedmatch.site.storage.content import read_content
+from fedmatch.site.storage.layout import SiteLayout
+from fedmatch.site.storage.mirror import FileStatus, MirroredStore
+from fedmatch.storage.ledger import Ledger
+
+_LOCK_COUNT = 64
+
+
+def _get_mirrored_fields(record: RunRecord | None) -> tuple[object, ...] | None:
+    """Return the fields whose change requires a write to the mirror."""
+    return record and (record.additions, record.outcome_stage, record.outcome, record.outcome and record.commits)
+
+
+@dataclass(frozen=True, kw_only=True)
+class _RecordStore(MirroredStore[RunRecord]):
+    """Its only root is in the mirror. The ledger counts as a further intact copy."""
+
+    ledger: "SiteLedger"
+
+    def _list_root_names(self, pattern: str) -> list[set[str]]:
+        return [self.ledger.list_all_run_ids(), *super()._list_root_names(pattern)]
+
+    def verify_file(self, name: str) -> FileStatus[RunRecord]:
+        stored, status = self.ledger.read_record(name), super().verify_file(name)
+        if stored is None:
+            return status
+        record = merge_records(status.content, stored)
+        is_current = _get_mirrored_fields(record) == _get_mirrored_fields(status.content)
+        return FileStatus(name, record, () if is_current else tuple(self.get_paths(name)))
+
+
+class SiteLedger(Ledger):
+    """A ledger that writes to the mirror first, so that no peer learns of a change that only one disk holds."""
+
+    def __init__(self, layout: SiteLayout, *, is_owner: bool = True) -> None:
+        super().__init__(layout.data_directory, is_owner=is_owner)
+        roots, read_copy = [layout.mirror_directory / "records"], partial(read_content, content_type=RunRecord)
+        self.store = _RecordStore("run records", roots, layout.directory / "records.lock", read_copy, ledger=self)
+        self._run_locks = [threading.Lock() for _ in range(_LOCK_COUNT)]
+        self._restore_lock = threading.Lock()
+        self._needs_restore = is_owner
+
+    def list_all_run_ids(self) -> set[str]:
+        with self._open_transaction() as database:
+            return {run_id for (run_id,) in database.execute("SELECT run_id FROM runs")}
+
+    def restore_records(self) -> None:
+        """Merge the mirror's records into the ledger, once after the start and after each quarantine."""
+        with self._restore_lock:
+            if not self._needs_restore:
+                return
+            run_ids = self.store.list_names()
+            for start in range(0, len(run_ids), PAGE_RECORD_COUNT):
+                records = map(self.read_merged_record, run_ids[start : start + PAGE_RECORD_COUNT])
+                super().store_records(list(filter(None, records)))
+            self._needs_restore = False
+
+    def read_merged_record(self, run_id: str) -> RunRecord | None:
+        """Return the merge of both copies, or the ledger's copy if the mirror is unreadable."""
+        try:
+            return self.store.read_file(run_id)
+        except OSError:
+            return self.read_record(run_id)
+
+    def _quarantine_database(self) -> None:
+        self._needs_restore = True
+        super()._quarantine_database()
+
+    def read_page(self, cursor: Cursor, site: str) -> Page:
+        self.restore_records()
+        return super().read_page(cursor, site)
+
+    def store_records(
+        self, records: Sequence[RunRecord], peer_cursor: tuple[str, Cursor] | None = None
+    ) -> list[tuple[RunRecord | None, RunRecord]]:
+        return super().store_records([self._mirror_record(record) for record in records], peer_cursor)
+
+    def _mirror_record(self, received: RunRecord) -> RunRecord:
+        """Return what the ledger has to store. Of two concurrent outcomes, both copies get the mirror's first."""
+        stored = self.read_record(run_id := received.run_id)
+        record = merge_records(stored, received)
+        if _get_mirrored_fields(record) == _get_mirrored_fields(stored):
+            return received
+        try:
+            with self._run_locks[hash(run_id) % _LOCK_COUNT]:
+                status = self.store.verify_file(run_id)
+                record = merge_records(status.content, record)
+                if status.damaged_paths or _get_mirrored_fields(record) != _get_mirrored_fields(status.content):
+                    self.store.write_file(run_id, record)
+        except OSError:
+            if record.tombstone is None:  # A removal must be able to free a full mirror, and gets a tombstone file.
+                raise
+        return record
+
+
+def read_site_record(layout: SiteLayout, run_id: str) -> RunRecord | None:
+    with closing(SiteLedger(layout, is_owner=False)) as ledger:
+        return ledger.read_merged_record(run_id)
+
+
+def list_site_run_ids(layout: SiteLayout) -> list[str]:
+    """Return every run of which the ledger or the mirror has a record, removed ones included."""
+    with closing(SiteLedger(layout, is_owner=False)) as ledger:
+        return ledger.store.list_names()
+
+
+def list_site_records(layout: SiteLayout) -> list[RunRecord]:
+    """Return the runs that their researcher has not removed, newest first."""
+    with closing(SiteLedger(layout, is_owner=False)) as ledger:
+        records = filter(None, map(ledger.read_merged_record, ledger.store.list_names()))
+        return sorted((record for record in records if record.tombstone is None), key=lambda item: -item.submitted_at)

@@ -1,0 +1,57 @@
+"""The files of the audit log. Each line of a segment is a JSON object whose last field is the CRC-32 of the rest."""
+
+import re
+import zlib
+from pathlib import Path
+
+import msgspec
+
+from fedmatch.site.storage.layout import SiteLayout
+from fedmatch.site.storage.mirror import MirroredStore
+from fedmatch.storage.files import write_file
+
+Lines = tuple[bytes, ...]
+_CHECKSUM_KEY = b',"crc32":'
+
+
+def _format_checksum(body: bytes) -> bytes:
+    return b'"%08x"}' % zlib.crc32(body)
+
+
+def encode_line(entry: msgspec.Struct) -> bytes:
+    """Return the line of `entry`, without a line break."""
+    body = msgspec.json.encode(entry).removesuffix(b"}")
+    return body + _CHECKSUM_KEY + _format_checksum(body)
+
+
+def _is_intact(line: bytes) -> bool:
+    body, key, checksum = line.rpartition(_CHECKSUM_KEY)
+    if key and re.fullmatch(rb'"[0-9a-f]{8}"}', checksum):
+        return checksum == _format_checksum(body)
+    try:  # Releases 0.1.0 and 0.2.0 wrote no checksum.
+        return bool(msgspec.json.decode(line, type=dict[str, object]))
+    except (msgspec.DecodeError, UnicodeDecodeError):
+        return False
+
+
+def _read_lines(path: Path) -> Lines | None:
+    """Return the intact lines, or None if there are none and the content is not a first line torn by a crash."""
+    content = path.read_bytes()
+    lines = tuple(dict.fromkeys(filter(_is_intact, content.splitlines())))
+    is_torn = b"\n" not in content and content[:1] in b"{\0"
+    return lines if lines or is_torn else None
+
+
+def _write_lines(path: Path, lines: Lines) -> None:
+    write_file(path, b"".join(line + b"\n" for line in lines))
+
+
+def _merge_lines(first: Lines, last: Lines) -> Lines:
+    """Return the union, in the order of the more complete copy."""
+    return tuple(dict.fromkeys(first + last if len(first) >= len(last) else last + first))
+
+
+def create_audit_store(layout: SiteLayout) -> MirroredStore[Lines]:
+    roots = layout.data_directory / "audit", layout.mirror_directory / "audit"
+    lock_path = layout.directory / "audit.lock"
+    return MirroredStore("audit segments", roots, lock_path, _read_lines, _write_lines, "*.jsonl", _merge_lines)
