@@ -6,7 +6,6 @@ Example: python -m benchmarks.burst --directory .cache/burst --wide-area
 import argparse
 import json
 import os
-import random
 import re
 import statistics
 import subprocess
@@ -28,11 +27,12 @@ from benchmarks.load import (
     plan_runs,
 )
 from benchmarks.scoring import MIN_ACCURACY, ResultScorer
+from benchmarks.sites import add_size_arguments, draw_sites
 from benchmarks.wide_area import limit_link
 from fedmatch.cli.options import parse_sample_size
 from fedmatch.cli.progress import show_progress
 from fedmatch.client import Client
-from fedmatch.deploy.consortium import describe_sites, prepare_sites, start_cluster
+from fedmatch.deploy.consortium import prepare_sites, start_cluster
 from fedmatch.deploy.local import MANIFEST_NAME, LocalCluster
 from fedmatch.deploy.nodes import get_node_directory
 from fedmatch.protocol.spec import DEFAULT_SAMPLE_SIZE, SIDES
@@ -51,10 +51,7 @@ _ROLES = ("site", "server", "shard")
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("--directory", type=Path, help="keeps the prepared cluster, whose sizes later calls reuse")
-    parser.add_argument("--sites", type=int, default=14)
-    parser.add_argument("--min-cells", type=int, default=1_000_000)
-    parser.add_argument("--max-cells", type=int, default=3_000_000)
-    parser.add_argument("--metacells", type=int, default=60_000)
+    add_size_arguments(parser)
     parser.add_argument("--servers", type=int, default=1)
     parser.add_argument("--shards", type=int, default=count_cores())
     parser.add_argument("--active-shards", type=int, help="stop the other shards before the runs; default: all")
@@ -66,10 +63,7 @@ def parse_arguments() -> argparse.Namespace:
 
 
 def prepare_cluster(directory: Path, arguments: argparse.Namespace) -> LocalCluster:
-    generator = random.Random(0)
-    sites = describe_sites(
-        [generator.randint(arguments.min_cells, arguments.max_cells) for _ in range(arguments.sites)]
-    )
+    sites = draw_sites(arguments)
     if (directory / MANIFEST_NAME).exists():
         cluster = LocalCluster(directory)
     else:

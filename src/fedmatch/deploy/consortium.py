@@ -30,7 +30,7 @@ def describe_sites(cell_counts: Sequence[int], seed: int = 0, scenario: str = "b
     return sites
 
 
-def _register_site(layout: SiteLayout, site: SyntheticSite, metacell_count: int, thread_count: int) -> None:
+def register_site(layout: SiteLayout, site: SyntheticSite, metacell_count: int, thread_count: int) -> None:
     options = PrepareOptions(
         site.side,
         metacell_count,
@@ -47,7 +47,7 @@ def upgrade_site_dataset(cluster: LocalCluster, site: str) -> None:
     for registration in list_registrations(layout):
         if isinstance(registration.source, SyntheticSite) and registration.format_version < FORMAT_VERSION:
             source = replace(registration.source, generator_version=GENERATOR_VERSION)
-            _register_site(layout, source, registration.options.metacell_count, count_cores())
+            register_site(layout, source, registration.options.metacell_count, count_cores())
 
 
 def prepare_sites(
@@ -65,7 +65,7 @@ def prepare_sites(
 
     def prepare_site(name: str) -> None:
         layout = load_layout(get_node_directory(cluster.directory, name))
-        _register_site(layout, sites[name], metacell_count, thread_count)
+        register_site(layout, sites[name], metacell_count, thread_count)
 
     report_progress("Preparing sites", 0.0 if names else 1.0)
     with ThreadPoolExecutor(count_cores() // thread_count) as executor:
