@@ -16,6 +16,7 @@ from fedmatch.client import Where, create_filter, create_parameters
 from fedmatch.datasets.options import DEFAULT_METACELL_COUNT, PrepareOptions
 from fedmatch.datasets.sources.base import Compartment, ValueScale
 from fedmatch.errors import InputError, RunError
+from fedmatch.lineages.declarations import parse_lineages
 from fedmatch.links.resolve import read_links, split_genes
 from fedmatch.protocol.releases import MAX_GENE_COUNT
 from fedmatch.protocol.spec import DEFAULT_SAMPLE_SIZE, SIDES, Side
@@ -34,6 +35,8 @@ _PARAMETER_NAMES = {
     "--value-scale": "protein_scale or rna_scale",
     "--compartment": "compartment",
     "--links": "links",
+    "--protein-lineages": "protein_lineages",
+    "--rna-lineages": "rna_lineages",
     "--protein-where": "protein_where",
     "--rna-where": "rna_where",
 }
@@ -48,6 +51,8 @@ def match(
     transfer_labels: str | Iterable[str] = (),
     impute_genes: str | Iterable[str] = (),
     missing_label: str | None = None,
+    protein_lineages: str | Iterable[str] | None = None,
+    rna_lineages: str | Iterable[str] | None = None,
     protein_donor_column: str | None = None,
     rna_donor_column: str | None = None,
     protein_where: Where | None = None,
@@ -82,6 +87,10 @@ def match(
         Up to 100 genes, for ``protein.obsm["match_imputed"]``.
     missing_label : str, optional
         The label of cells that receive none. By default it is NaN, which squidpy's graph functions reject.
+    protein_lineages, rna_lineages : str or iterable of str, optional
+        The lineages that the object contains, as in ``"T,B,myeloid"``: any of T, NK, B, myeloid, erythroid, progenitor,
+        epithelial, endothelial and stromal. With both, only the common lineages are matched. Otherwise the run fails
+        if one object seems to have a lineage that the other lacks.
     protein_donor_column, rna_donor_column : str, optional
         The column of ``obs`` that identifies each cell's donor. Each donor's offset is then removed.
     protein_where, rna_where : str or (column, values), optional
@@ -107,7 +116,7 @@ def match(
     -------
     MatchSummary
         The numbers of the run report, such as ``quality_check``, ``links``, ``populations`` and ``version``, with
-        ``unlinked_markers`` and ``value_scales``.
+        ``unlinked_markers``, ``value_scales`` and ``compositions``.
 
     Raises
     ------
@@ -143,12 +152,18 @@ def match(
         "protein": _create_options(
             "protein",
             metacell_count,
+            lineages=parse_lineages(protein_lineages, "protein_lineages"),
             donor_column=protein_donor_column,
             value_scale=protein_scale,
             source=protein_source,
         ),
         "rna": _create_options(
-            "rna", metacell_count, donor_column=rna_donor_column, value_scale=rna_scale, source={"layer": rna_layer}
+            "rna",
+            metacell_count,
+            lineages=parse_lineages(rna_lineages, "rna_lineages"),
+            donor_column=rna_donor_column,
+            value_scale=rna_scale,
+            source={"layer": rna_layer},
         ),
     }
     with tempfile.TemporaryDirectory(prefix="fedmatch-") as scratch_directory:
@@ -170,6 +185,9 @@ def match(
             names = _PARAMETER_NAMES | {str(paths[side]): f"the {side} AnnData" for side in SIDES}
             message = re.sub("|".join(map(re.escape, names)), lambda found: names[found[0]], str(error))
             raise (RunError if isinstance(error, RunError) else InputError)(message) from None
+    for side, composition in summary.compositions.items():
+        for warning in composition.warnings:
+            warnings.warn(f"{side}_lineages: {warning}", stacklevel=2)
     if summary.warning:
         warnings.warn(summary.warning, stacklevel=2)
     for side in SIDES:

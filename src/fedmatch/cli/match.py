@@ -7,6 +7,7 @@ from typing import Annotated
 import typer
 
 from fedmatch.cli import source_options
+from fedmatch.cli.lineages import Lineages, print_lineage_table
 from fedmatch.cli.options import (
     DEFAULT_METACELL_COUNT,
     JsonFlag,
@@ -23,6 +24,7 @@ from fedmatch.cli.options import (
 from fedmatch.cli.progress import show_progress
 from fedmatch.cli.run_options import AcceptInconclusive, ProteinWhere, RnaWhere
 from fedmatch.cli.site import ValueScaleOption
+from fedmatch.lineages.declarations import parse_lineages
 from fedmatch.protocol.spec import DEFAULT_SAMPLE_SIZE
 from fedmatch.system import PARENT_PID_VARIABLE
 
@@ -49,6 +51,8 @@ def match_datasets(
     links_path: LinksPath = None,
     label_columns: _LabelColumns = None,
     genes: _GeneLists = None,
+    protein_lineages: Lineages = None,
+    rna_lineages: Lineages = None,
     protein_donor_column: _DonorColumn = None,
     rna_donor_column: _DonorColumn = None,
     shard_count: Annotated[int, typer.Option("--shards", min=1, max=64, help="Shard processes.")] = 1,
@@ -74,6 +78,9 @@ def match_datasets(
     as_json: JsonFlag = False,
 ) -> None:
     """Match two files that you hold, on site, server and shard processes that this command starts and stops.
+
+    With --protein-lineages and --rna-lineages, only the common lineages are matched. Without both, the run fails if
+    one file seems to have a lineage that the other lacks.
 
     --transfer-label sends the column from each file that has it to the other one.
 
@@ -103,6 +110,7 @@ def match_datasets(
         donor_column=protein_donor_column,
         value_scale=protein_scale,
         source=protein_source,
+        lineages=parse_lineages(protein_lineages, "--protein-lineages"),
     )
     rna_options = PrepareOptions(
         "rna",
@@ -110,9 +118,10 @@ def match_datasets(
         donor_column=rna_donor_column,
         value_scale=rna_scale,
         source=rna_source,
+        lineages=parse_lineages(rna_lineages, "--rna-lineages"),
     )
     with show_progress() as report_progress, source_options.draft_panel_on_error(protein_source):
-        plan, status, value_scales = match_files(
+        plan, status, inputs = match_files(
             {"protein": protein_path, "rna": rna_path},
             {"protein": protein_options, "rna": rna_options},
             output_directory,
@@ -127,12 +136,17 @@ def match_datasets(
             rna_where=rna_where,
             report_progress=report_progress,
         )
-    for side, value_scale in value_scales.items():
+    for side, (value_scale, composition) in inputs.items():
         typer.echo(f"The {side} values were read as {value_scale}; --{side}-scale overrides that.", err=True)
+        for warning in composition.warnings:
+            print_warning(f"{side} input: {warning}")
     print_links(plan.links)
     print_warning(status.warning)
     if as_json:
         print_json(status)
     else:
+        for side, (_, composition) in inputs.items():
+            print(f"The {side} cells:")
+            print_lineage_table(composition.counts)
         print(f"Matched in {status.rounds} rounds and {status.run_seconds:.2f} s; version {status.version}.")
         print(f"Wrote protein.h5ad, rna.h5ad and run.json to {output_directory}.")

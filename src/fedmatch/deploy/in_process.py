@@ -11,6 +11,7 @@ import anndata
 import msgspec
 
 from fedmatch.arrays import Arrays, encode_arrays
+from fedmatch.datasets.composition import Composition, compute_composition
 from fedmatch.datasets.options import PrepareOptions
 from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.deploy.inputs import check_names, register_inputs
@@ -43,6 +44,7 @@ class MatchSummary(RunSummary, frozen=True):
 
     unlinked_markers: tuple[str, ...]
     value_scales: dict[Side, str]
+    compositions: dict[Side, Composition]
 
     def __repr__(self) -> str:
         """Return a few lines, because a notebook displays them after the call."""
@@ -50,6 +52,7 @@ class MatchSummary(RunSummary, frozen=True):
             f"Matched {self.round_reports[-1].pair_count:,} meta-cell pairs; version {self.version}",
             f"Values read as: {', '.join(f'{scale} ({side})' for side, scale in self.value_scales.items())}",
             f"Links used: {len(self.links)}; markers left unlinked: {', '.join(self.unlinked_markers) or 'none'}",
+            *(f"Unmatched: {exclusion}" for exclusion in self.unmatched_lineages),
         ]
         return "\n".join([*lines, f"Warning: {self.warning}"] if self.warning else lines)
 
@@ -149,6 +152,7 @@ def match_in_process(
         **msgspec.structs.asdict(summarize_run(record)),
         unlinked_markers=resolved.unlinked_markers,
         value_scales={side: datasets[side].value_scale for side in SIDES},
+        compositions={side: compute_composition(datasets[side]) for side in SIDES},
     )
     results = {side: StoredResult(record, datasets[side], arrays[side]) for side in SIDES}
     return MatchOutput(summary, _export_results(layouts, results, releases))

@@ -10,6 +10,7 @@ from typing import Literal
 import msgspec
 
 from fedmatch.client import Client, RunPlan, Where, create_filter, create_parameters
+from fedmatch.datasets.composition import Composition, compute_composition
 from fedmatch.deploy.inputs import check_names, register_inputs
 from fedmatch.deploy.local import LocalCluster
 from fedmatch.deploy.nodes import get_node_directory, write_open_policy
@@ -18,6 +19,7 @@ from fedmatch.links.resolve import read_links
 from fedmatch.protocol.api import RunStatus
 from fedmatch.protocol.spec import SIDES, CellFilter, Side
 from fedmatch.site.storage.catalog import PrepareOptions, ReportProgress
+from fedmatch.site.storage.datasets import open_dataset
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.storage.files import create_directory, replace_file, write_file
 from fedmatch.transport.config import NodeConfig
@@ -40,10 +42,10 @@ def match_files(
     protein_where: Where | None = None,
     rna_where: Where | None = None,
     report_progress: ReportProgress,
-) -> tuple[RunPlan, RunStatus, dict[Side, str]]:
+) -> tuple[RunPlan, RunStatus, dict[Side, tuple[str, Composition]]]:
     """Start a cluster, run one job, export both results and stop the cluster. On failure, write nothing.
 
-    Returns the plan, the final status and the value scale of each file.
+    Returns the plan, the final status and the value scale and composition of each file.
     """
     create_parameters(seed, sample_size)
     filters: dict[Side, CellFilter | None] = {
@@ -89,7 +91,8 @@ def match_files(
         finally:
             cluster.stop_processes()
         _export_results(cluster, status, output_directory)
-    return plan, status, {side: registrations[side].value_scale for side in SIDES}
+        datasets = {side: open_dataset(layouts[side], registrations[side].info.digest) for side in SIDES}
+        return plan, status, {side: (item.value_scale, compute_composition(item)) for side, item in datasets.items()}
 
 
 def _get_output_path(output_directory: Path, side: Side) -> Path:

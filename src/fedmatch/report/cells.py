@@ -17,7 +17,7 @@ class SiteCells(NamedTuple):
 
     site: str
     annotations: pd.DataFrame
-    """The columns match_status, match_score and, after a label transfer, match_label."""
+    """The columns of an export. Only match_status and match_score are required."""
     embedding: Array
     coordinates: Array | None = None
     source_labels: pd.Series | None = None
@@ -46,6 +46,7 @@ class Population(msgspec.Struct, frozen=True):
     top_label: str | None = None
     """In a population of the source file, the most frequent transferred label."""
     top_label_count: int = 0
+    local_count: int = 0
 
 
 class CellSummary(msgspec.Struct, frozen=True):
@@ -56,11 +57,16 @@ class CellSummary(msgspec.Struct, frozen=True):
     transferred_column: str | None
     transferred_populations: list[Population]
     field_warning: str | None
+    lineages: list[Population]
+    unmatched_reasons: dict[str, int]
+    """The number of unmatched cells with each value of match_reason."""
 
 
 def summarize_cells(cells: SiteCells) -> CellSummary:
     unlabelled = pd.Series(pd.Categorical.from_codes(np.full(len(cells.annotations), -1), []))
     source, transferred = cells.source_labels, cells.transferred_labels
+    lineages, reasons = cells.annotations.get("match_lineage"), cells.annotations.get("match_reason")
+    reason_counts = {} if reasons is None else reasons[reasons != "matched"].value_counts().to_dict()
     return CellSummary(
         site=cells.site,
         total=_list_populations(cells.annotations, unlabelled)[0],
@@ -69,6 +75,8 @@ def summarize_cells(cells: SiteCells) -> CellSummary:
         transferred_column=cells.transferred_column,
         transferred_populations=[] if transferred is None else _list_populations(cells.annotations, transferred),
         field_warning=cells.field_warning,
+        lineages=[] if lineages is None else _list_populations(cells.annotations, lineages, transferred),
+        unmatched_reasons={str(reason): count for reason, count in reason_counts.items() if count},
     )
 
 
@@ -99,12 +107,14 @@ def _list_populations(
     is_matched = (statuses != "unmatched").to_numpy()
     score_sums = np.bincount(indices[is_matched], scores[is_matched], row_count).tolist()
     top_labels = _find_top_labels(indices, row_count, transferred_labels)
+    local_indices = indices[annotations["match_local"].to_numpy()] if "match_local" in annotations else indices[:0]
+    local_counts = np.bincount(local_indices, minlength=row_count).tolist()
     populations = []
     for index, name in enumerate([*names, None]):
         matched_count = pivots[index] + propagated[index]
         mean_score = round(score_sums[index] / matched_count, 4) if matched_count else None
         counts = matched_count + unmatched[index], pivots[index], propagated[index], unmatched[index]
-        populations.append(Population(name, *counts, mean_score, *top_labels[index]))
+        populations.append(Population(name, *counts, mean_score, *top_labels[index], local_counts[index]))
     return [population for population in populations if population.cell_count]
 
 

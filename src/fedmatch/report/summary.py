@@ -4,6 +4,7 @@ import msgspec
 
 from fedmatch.client import Client
 from fedmatch.errors import UnavailableError
+from fedmatch.lineages.overlap import Overlap, read_overlap
 from fedmatch.protocol.api import RunState, RunStatus
 from fedmatch.protocol.records import RunRecord
 from fedmatch.protocol.spec import SIDES, RoundReport, Side, Spec
@@ -46,6 +47,15 @@ class PopulationSupport(msgspec.Struct, frozen=True):
     is_matched: bool
 
 
+class LineageShare(msgspec.Struct, frozen=True):
+    side: Side
+    lineage: str
+    share: float
+    """Of that side's shared meta-cells."""
+    unshared_fraction: float
+    """The fraction of this lineage's meta-cells that have no lineage in common with the partner."""
+
+
 class RunSummary(msgspec.Struct, frozen=True):
     run_id: str
     state: RunState | None
@@ -79,6 +89,10 @@ class RunSummary(msgspec.Struct, frozen=True):
     """Empty unless the run succeeded."""
     populations: list[PopulationSupport]
     """By side and ascending support. Empty until the last round is committed."""
+    lineages: list[LineageShare]
+    common_lineages: tuple[str, ...] | None
+    unmatched_lineages: tuple[str, ...]
+    """With `common_lineages`, as in `RunStatus`."""
 
 
 def fetch_summary(client: Client, run_id: str) -> RunSummary:
@@ -102,6 +116,7 @@ def summarize_run(record: RunRecord, status: RunStatus | None = None, removed_si
     outcome = record.outcome if record.is_settled or record.has_result else None
     state_source = outcome or status
     removing_sites = {removed_site, *(notice.site for notice in record.notices if notice.kind == "removed")}
+    overlap = read_overlap(reports[0].metrics) if reports else None
     return RunSummary(
         run_id=record.run_id,
         state=state_source.state if state_source else None,
@@ -128,7 +143,18 @@ def summarize_run(record: RunRecord, status: RunStatus | None = None, removed_si
         links=_list_links(request.spec, final_report),
         coverage=_list_coverage(reports[-1]) if outcome and outcome.state == "succeeded" else [],
         populations=[row for side in SIDES for row in _list_populations(request.spec, final_report, side)],
+        lineages=_list_lineages(overlap) if overlap else [],
+        common_lineages=overlap.common_lineages if overlap and overlap.is_declared else None,
+        unmatched_lineages=tuple(overlap.describe_exclusions()) if overlap else (),
     )
+
+
+def _list_lineages(overlap: Overlap) -> list[LineageShare]:
+    return [
+        LineageShare(side, name, share, site.unshared.get(name, 0.0) / share)
+        for side, site in overlap.sites.items()
+        for name, share in site.shares.items()
+    ]
 
 
 def _find_quality_check(reports: list[RoundReport]) -> QualityCheck | None:

@@ -10,7 +10,11 @@ import numpy as np
 import pandas as pd
 
 from fedmatch.arrays import Array
+from fedmatch.datasets.composition import count_lineages, describe_local_cells, get_cell_lineages
 from fedmatch.errors import InputError
+from fedmatch.lineages.names import CALL_NAMES
+from fedmatch.lineages.overlap import read_overlap
+from fedmatch.lineages.reasons import REASON_NAMES
 from fedmatch.releases.interfaces import ReceivedRelease, ReceiverCells, Tile
 from fedmatch.releases.kinds import apply_releases
 from fedmatch.results.encoding import CELL_PREFIX, METACELL_PREFIX
@@ -68,12 +72,28 @@ class ResultFields:
             self.description["warning"] = self.warning
         if record.notice_text:
             self.description["notice"] = record.notice_text
+        if dataset.lineages is not None:
+            self._add_lineages(indices)
         receiver = ReceiverCells(
             pairs, scores, self.columns["match_metacell"], dataset.neighbors, lambda: self.embedding
         )
         self._released = apply_releases(releases, receiver)
         self.imputed_names = self._released.imputed_names
         self._add_labels(label_column)
+
+    def _add_lineages(self, indices: Array) -> None:
+        """`indices` has the index in stored order of each exported cell."""
+        dataset = self._result.dataset
+        lineages, is_local = get_cell_lineages(dataset)[indices], indices >= dataset.shared_cell_count
+        if "match_reason" in self.columns:
+            self.columns["match_reason"] = pd.Categorical.from_codes(self.columns["match_reason"], REASON_NAMES)
+        self.columns["match_lineage"] = pd.Categorical.from_codes(lineages, CALL_NAMES).remove_unused_categories()
+        self.columns["match_local"] = is_local
+        if local_cells := describe_local_cells(count_lineages(lineages, is_local)):
+            self.description["local_cells"] = local_cells
+        overlap = read_overlap(self._result.record.commits[0].report.metrics)
+        if overlap and (exclusions := overlap.describe_exclusions()):
+            self.description["unmatched_lineages"] = "; ".join(exclusions)
 
     def _add_labels(self, label_column: str | None) -> None:
         """`match_label` is `label_column`, or by default the newest one. Every column also has its own fields."""

@@ -1,0 +1,81 @@
+"""The lineages and the local cells of a prepared dataset, for its steward. None of this may leave the site."""
+
+from collections.abc import Sequence
+
+import msgspec
+import numpy as np
+
+from fedmatch.arrays import Array
+from fedmatch.datasets.prepared import PreparedDataset
+from fedmatch.lineages.names import CALL_NAMES, UNKNOWN_INDEX, normalize_lineages
+
+
+class LineageCount(msgspec.Struct, frozen=True):
+    lineage: str
+    cell_count: int
+    local_count: int
+    """The part of `cell_count` that is in no shared meta-cell."""
+
+
+class Composition(msgspec.Struct, frozen=True):
+    counts: list[LineageCount]
+    warnings: list[str]
+    """Where the declared lineages differ from the detected or the shared ones."""
+
+
+def get_cell_lineages(dataset: PreparedDataset) -> Array:
+    """Return each cell's index into `CALL_NAMES`, in stored order. Format versions 1 and 2 have only unknown cells."""
+    lineages = np.full(dataset.cell_count, UNKNOWN_INDEX, np.uint8)
+    if dataset.metacell_lineages is not None:
+        nonempty = slice(dataset.cell_count - dataset.empty_cell_count)
+        lineages[nonempty] = np.repeat(dataset.metacell_lineages[:], np.diff(dataset.metacell_offsets[:]))[nonempty]
+    return lineages
+
+
+def count_lineages(cell_lineages: Array, is_local: Array) -> list[LineageCount]:
+    """Return the counts of the lineages that occur, in the order of `CALL_NAMES`."""
+    totals, local = (np.bincount(part, minlength=len(CALL_NAMES)) for part in (cell_lineages, cell_lineages[is_local]))
+    return [LineageCount(CALL_NAMES[index], int(totals[index]), int(local[index])) for index in np.flatnonzero(totals)]
+
+
+def compute_composition(dataset: PreparedDataset) -> Composition:
+    counts = count_lineages(get_cell_lineages(dataset), np.arange(dataset.cell_count) >= dataset.shared_cell_count)
+    return Composition(counts, _list_warnings(dataset, counts))
+
+
+def describe_local_cells(counts: Sequence[LineageCount]) -> str | None:
+    """Return how many cells stay local, in total and by lineage, or None if none does."""
+    cell_count, local_count = sum(row.cell_count for row in counts), sum(row.local_count for row in counts)
+    if not local_count:
+        return None
+    parts = (f"{row.lineage} {row.local_count:,} of {row.cell_count:,}" for row in counts if row.local_count)
+    return f"{local_count:,} of {cell_count:,} cells ({local_count / cell_count:.1%}) stay local: {'; '.join(parts)}"
+
+
+def _list_warnings(dataset: PreparedDataset, counts: Sequence[LineageCount]) -> list[str]:
+    calls, declared = dataset.lineages, normalize_lineages(dataset.options.lineages or ())
+    if calls is None or dataset.options.lineages is None:
+        return []
+    features = "markers" if dataset.side == "protein" else "genes"
+    if not calls.is_callable:
+        text = f"the lineage tables recognise too few of these cells by their {features} to apply the declaration"
+        return [text] if declared else []
+    undeclared = [name for name in calls.detected if name not in declared]
+    untestable = [name for name in declared if name not in calls.testable]
+    undetected = [name for name in declared if name in calls.testable and name not in calls.detected]
+    local = [row.lineage for row in counts if row.local_count and row.lineage in set(declared) - set(calls.shared)]
+    findings = (
+        (
+            undeclared,
+            "detected but not declared: {}. If the data has such cells, declare them, "
+            "or they can be matched to another lineage",
+        ),
+        (
+            undetected,
+            "declared but not detected: {}. A rare or dim lineage can be missed; if the data has no such cells, "
+            "remove the name, or the partner's cells of it can be matched to another lineage",
+        ),
+        (untestable, f"declared, but the data has no {features} that identify it: {{}}"),
+        (local, "declared, but too few of its cells can be shared, so runs leave it unmatched: {}"),
+    )
+    return [text.format(", ".join(names)) for names, text in findings if names]
