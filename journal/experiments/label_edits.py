@@ -1,42 +1,55 @@
-"""Measures what the floors cost a label column, and how often an edit of it shows, on a simulated site.
+"""Measures the labels of `mibi_breast`: their agreement with the cells, refusals, and where an edit shows.
 
-Usage: python -m journal.experiments.label_edits SCENARIO
+Usage: python -m journal.experiments.label_edits DATA_DIRECTORY
 """
 
 import sys
 import tempfile
 from pathlib import Path
+from unittest.mock import patch
 
 import numpy as np
+import pandas as pd
 
 from fedmatch.datasets.options import PrepareOptions
 from fedmatch.datasets.preparation.prepare import prepare_dataset
-from fedmatch.releases.columns import create_voters, encode_column, label_metacells
-from fedmatch.synthetic.sites import describe_pair
-from fedmatch.synthetic.truth import TYPE_NAMES, generate_labels
-from fedmatch.synthetic.writer import write_site
+from fedmatch.releases import columns
+from fedmatch.releases.interfaces import ReleaseError
 
-TRIAL_COUNT = 1000
+TRIAL_COUNT = 200
+
+
+def compute_labels(dataset, codes):
+    """Return the code of each meta-cell's label, or None if the column is refused."""
+    try:
+        column = columns.label_metacells(dataset, "", range(codes.max() + 1), codes, dataset.cell_donors)
+    except ReleaseError:
+        return None
+    return np.array([*map(int, column.values), -1, -1])[column.metacell_codes]
+
+
+def measure_edits(dataset, metacells, generator):
+    codes = generator.integers(0, 2, dataset.cell_count)
+    labels, is_at_edit = compute_labels(dataset, codes), []
+    for cell in generator.choice(np.flatnonzero(metacells >= 0), TRIAL_COUNT):
+        edited_labels = compute_labels(dataset, codes ^ (np.arange(len(codes)) == cell))
+        is_at_edit += (np.flatnonzero(edited_labels != labels) == metacells[cell]).tolist()
+    return f"{sum(is_at_edit)} of {len(is_at_edit)} changed labels are at the edit, among {len(labels)} meta-cells"
+
 
 with tempfile.TemporaryDirectory() as name:
-    site, directory = describe_pair(20_000, 1, sys.argv[1])[1], Path(name)
-    write_site(site, directory / "rna.h5ad", thread_count=2)
-    options = PrepareOptions("rna", min_metacell_donors=3, donor_column="donor")
-    dataset = prepare_dataset(directory / "rna.h5ad", directory / "dataset", options, thread_count=2)
-    voters, codes = create_voters(dataset, dataset.cell_donors), generate_labels(site)[dataset.cell_order]
-    values, codes = encode_column(voters, TYPE_NAMES, codes, dataset.floors, has_donors=True)
-    column = label_metacells(voters, values, codes, [])
-    unfloored = label_metacells(voters._replace(min_donor_count=1), values, codes, [])
-    for title, labels in {"with the donor floor": column, "without": unfloored}.items():
-        accuracy = (np.repeat(labels.metacell_codes, np.diff(voters.offsets)) == codes[voters.cells]).mean()
-        widened, suppressed = (labels.neighbor_counts > 0).mean(), (labels.metacell_codes < 0).mean()
-        print(f"{title}: purity {accuracy:.4f}, widened {widened:.4f}, suppressed {suppressed:.4f}")
-    generator, shown = np.random.default_rng(0), np.zeros(2)
-    for _ in range(TRIAL_COUNT):
-        edited, cell = codes.copy(), generator.choice(voters.cells)
-        edited[cell] = (edited[cell] + generator.integers(1, len(values))) % len(values)
-        for index, history in enumerate(([], [column])):
-            shown[index] += (
-                label_metacells(voters, values, edited, history).metacell_codes != column.metacell_codes
-            ).any()
-    print(f"one edit shows in {shown / TRIAL_COUNT} of trials without and with the frozen column")
+    directory, generator = Path(sys.argv[1]) / "mibi_breast", np.random.default_rng(0)
+    options = PrepareOptions("protein", min_metacell_donors=3, donor_column="donor")
+    dataset = prepare_dataset(directory / "protein.h5ad", Path(name) / "dataset", options, thread_count=2)
+    cell_labels = pd.read_csv(directory / "protein_labels.csv", index_col="cell")["label"]
+    types = cell_labels[dataset.read_cell_names().to_pylist()].factorize()[0][dataset.cell_order]
+    metacells = dataset.find_contributing_metacells()[dataset.cell_order]
+    for fraction in (1.0, 0.8):
+        with patch.object(columns, "_VOTER_FRACTION", fraction):
+            agreement = (compute_labels(dataset, types)[metacells] == types)[metacells >= 0].mean()
+            print(f"voter fraction {fraction}: agreement {agreement:.3f}", measure_edits(dataset, metacells, generator))
+    for error_rate in (0, 0.05, 0.1, 0.2):
+        attributes = generator.integers(0, 2, (TRIAL_COUNT, len(dataset.donor_names)))
+        noisy = (row[dataset.cell_donors] ^ (generator.random(len(types)) < error_rate) for row in attributes)
+        refused_count = sum(compute_labels(dataset, codes) is None for codes in noisy)
+        print(f"attributes with error rate {error_rate}: {refused_count} of {TRIAL_COUNT} refused")

@@ -20,7 +20,7 @@ from fedmatch.method.in_process import run_rounds
 from fedmatch.method.site.model import SiteModel
 from fedmatch.numerics.embedding import embed_cells
 from fedmatch.protocol.spec import PARTNER_SIDES, SIDES, Parameters, Spec
-from fedmatch.releases.columns import create_voters, encode_column, label_metacells
+from fedmatch.releases.columns import label_metacells
 
 
 def normalize_rows(rows):
@@ -81,11 +81,9 @@ def score_dataset(name, cache, seed):
     results = {side: models[side].compute_result(states[side]) for side in SIDES}
     for side in REAL_DATASETS[name].scored_sides:
         sender, (dataset, truth, _), result = inputs[PARTNER_SIDES[side]], inputs[side], results[side]
-        voters, (codes, names) = create_voters(sender.dataset, None), pd.factorize(sender.labels)
-        values, codes = encode_column(voters, names, codes, sender.dataset.floors, has_donors=False)
-        labels = label_metacells(voters, values, codes, []).metacell_codes[
-            results[PARTNER_SIDES[side]]["pair_metacells"]
-        ]
+        codes, names = pd.factorize(sender.labels)
+        column = label_metacells(sender.dataset, "label", names, codes, None)
+        values, labels = column.values, column.metacell_codes[results[PARTNER_SIDES[side]]["pair_metacells"]]
         own = np.eye(len(values) + 1)[np.append(labels, -1)[result["pair"]], :-1]
         scores, is_shared = result["score"].astype(float), np.isin(truth, sender.labels) & (truth != "unlabelled")
         metacells = np.repeat(np.arange(dataset.metacell_count), np.diff(dataset.metacell_offsets))
