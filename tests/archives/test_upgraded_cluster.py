@@ -73,7 +73,14 @@ def test_datasets_prepared_again_serve_new_runs_and_leave_the_old_results(archiv
     for side in SIDES:
         options = ("--directory", archive.get_node_directory(side), "--side", side, "--name", "cells")
         run_command(
-            "site", "prepare", archive.directory / "sources" / f"{side}.h5ad", *options, "--donor-column", "donor"
+            "site",
+            "prepare",
+            archive.directory / "sources" / f"{side}.h5ad",
+            *options,
+            "--donor-column",
+            "donor",
+            "--lineages",
+            "T,NK,B,myeloid",
         )
 
     def is_published(side):

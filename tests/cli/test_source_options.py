@@ -19,7 +19,8 @@ def enter_directory(tmp_path, monkeypatch):
 @pytest.fixture
 def prepare_arguments():
     run_command("init", "site", "--directory", "site", "--name", "north", "--server", "hub=https://hub.example:8443")
-    return "site", "prepare", "--directory", "site", "--side", "protein", "--name", "tonsil", "--donor-column", "donor"
+    options = "--side", "protein", "--name", "tonsil", "--donor-column", "donor", "--lineages", "none"
+    return "site", "prepare", "--directory", "site", *options
 
 
 def test_files_of_several_donors_are_prepared_with_a_corrected_panel(tmp_path, prepare_arguments):

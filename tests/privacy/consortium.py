@@ -122,7 +122,9 @@ class Consortium:
             (self.directory / "links.csv").write_text("".join(f"{marker},{gene}\n" for marker, gene in rows))
             arguments += ["--links", self.directory / "links.csv"]
         side = "rna" if site == SENDER else "protein"
-        run_command("site", "prepare", self.directory / f"{name}.h5ad", "--side", side, *arguments)
+        run_command(
+            "site", "prepare", self.directory / f"{name}.h5ad", "--side", side, "--lineages", "none", *arguments
+        )
         wait_until(lambda: self.find_dataset(name))
 
     def withdraw_donor(self, name, donor):

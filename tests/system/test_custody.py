@@ -41,7 +41,7 @@ def sources(tmp_path_factory):
 def cluster(sources):
     cluster = LocalCluster.create(sources.parent / "cluster", SIDES, 1, 1, NodeConfig(thread_count=1))
     for side in SIDES:
-        options = ("--side", side, "--name", "cells", "--donor-column", "donor")
+        options = ("--side", side, "--name", "cells", "--donor-column", "donor", "--lineages", "T,NK,B,myeloid")
         directory = get_node_directory(cluster.directory, side)
         run_command("site", "prepare", sources / f"{side}.h5ad", "--directory", directory, *options)
     start_cluster(cluster)

@@ -1,11 +1,12 @@
 """`fedmatch site`: the data steward's commands."""
 
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import TYPE_CHECKING, Annotated, Literal
 
 import typer
 
 from fedmatch.cli import governance, inspect, serve, source_options
+from fedmatch.cli.lineages import Lineages, parse_required_lineages, print_lineage_table
 from fedmatch.cli.options import (
     DEFAULT_METACELL_COUNT,
     MetacellCount,
@@ -17,6 +18,9 @@ from fedmatch.cli.progress import show_progress
 from fedmatch.errors import PolicyError
 from fedmatch.protocol.spec import Side
 from fedmatch.system import count_cores
+
+if TYPE_CHECKING:
+    from fedmatch.datasets.prepared import PreparedDataset
 
 app = typer.Typer(
     help="Prepare and serve datasets, export results, and govern what leaves a site.", no_args_is_help=True
@@ -31,12 +35,17 @@ ValueScaleOption = Annotated[
 ]
 
 
-@app.command("prepare", epilog="Example: fedmatch site prepare rna.h5ad --directory site --side rna --name pbmc")
+@app.command(
+    "prepare",
+    epilog="Example: fedmatch site prepare rna.h5ad --directory site --side rna --name pbmc "
+    "--donor-column donor --lineages T,NK,B,myeloid",
+)
 def prepare_file(
     directory: NodeDirectory,
     side: Annotated[Side, typer.Option(help="What the file measures.")],
     name: Annotated[str, typer.Option(help="The dataset's name: lower-case letters, digits and hyphens.")],
     paths: source_options.Files = None,
+    lineages: Lineages = None,
     metacell_count: MetacellCount = DEFAULT_METACELL_COUNT,
     donor_column: Annotated[str | None, typer.Option(help="The column that identifies each cell's donor.")] = None,
     correct_donors: Annotated[
@@ -62,13 +71,14 @@ def prepare_file(
 ) -> None:
     """Reduce files to meta-cells that meet the policy's floors. The policy decides whether they are published.
 
-    Keep the files: releases and recovery read them again.
+    --lineages is required. Keep the files: releases and recovery read them again.
     """
     from fedmatch.datasets.options import PrepareOptions
     from fedmatch.datasets.sources.samples import collect_samples
     from fedmatch.links.resolve import read_links
     from fedmatch.site.governance.policy import Policy, load_policy
     from fedmatch.site.storage.catalog import register_dataset
+    from fedmatch.site.storage.datasets import open_dataset
     from fedmatch.site.storage.layout import load_layout
 
     layout = load_layout(directory)
@@ -78,6 +88,7 @@ def prepare_file(
         raise PolicyError(f"{layout.policy_path} is invalid: {str(error.__cause__).replace('`$.', '`')}") from error
     rules = policy.get_rules(name)
     rules.check_donor_column(donor_column)
+    declared_lineages = parse_required_lineages(lineages)
     path, samples = collect_samples(paths or (), sheet_path, name_pattern)
     source = source_options.create_source_options(
         layer=layer,
@@ -101,6 +112,7 @@ def prepare_file(
         value_scale=value_scale,
         extra_genes=tuple(gene for _, gene in read_links(links_path)) if links_path else (),
         source=source,
+        lineages=declared_lineages,
     )
     with show_progress() as report_progress, source_options.draft_panel_on_error(source):
         registration = register_dataset(
@@ -118,9 +130,27 @@ def prepare_file(
     if withdrawn_names := [sample.name for sample in samples if sample not in registration.options.source.samples]:
         print(f"Left out these files of withdrawn donors: {', '.join(withdrawn_names)}.")
     print(f"The values were read as {registration.value_scale}; --value-scale overrides that.")
-    print(f"Prepared {name}: {info.cell_count:,} cells in {info.metacell_count:,} meta-cells; digest {info.digest}.")
+    _print_dataset(name, open_dataset(layout, info.digest))
     if not policy.is_published(name):
         print(f'To publish it, add "{name}" to datasets in {layout.policy_path}.')
+
+
+def _print_dataset(name: str, dataset: "PreparedDataset") -> None:
+    from fedmatch.datasets.composition import compute_composition
+
+    composition = compute_composition(dataset)
+    print(
+        f"Prepared {name}: {dataset.cell_count:,} cells, of which {dataset.shared_cell_count:,} are in "
+        f"{dataset.shared_metacell_count:,} shared meta-cells; digest {dataset.digest}."
+    )
+    print_lineage_table(composition.counts)
+    if local_count := dataset.cell_count - dataset.shared_cell_count:
+        print(
+            f"{local_count:,} cells ({local_count / dataset.cell_count:.1%}) stay local, because too few donors have "
+            "similar cells. Such a cell is matched only if it resembles a shared meta-cell."
+        )
+    for warning in composition.warnings:
+        print_warning(warning)
 
 
 @app.command("export", epilog="Example: fedmatch site export RUN_ID --directory site --output result.h5ad")
