@@ -105,8 +105,8 @@ def create_nodes(root):
         directory = root / "nodes" / side
         (directory / "policy.toml").write_text(POLICY)
         options = ("--directory", directory, "--side", side, "--name", "cells", "--donor-column", "donor")
-        run_command("site", "prepare", root / "sources" / f"{side}.h5ad", *options)
-    options = ("--directory", root / "nodes" / "protein", "--side", "protein", "--name", "table")
+        run_command("site", "prepare", root / "sources" / f"{side}.h5ad", *options, "--lineages", "T,NK,B,myeloid")
+    options = ("--directory", root / "nodes" / "protein", "--side", "protein", "--name", "table", "--lineages", "none")
     run_command("site", "prepare", root / "sources" / "protein.csv", *options, "--metacells", 20)
     run_command("site", "remove-dataset", "table", *options[:2])
     run_command("site", "prepare", root / "sources" / "protein.csv", *options)
@@ -159,7 +159,7 @@ def withdraw_donor(root, client):
     """Return the id of a run on a second RNA dataset, from which a donor is then withdrawn."""
     directory = root / "nodes" / "rna"
     options = ("--directory", directory, "--side", "rna", "--name", "cohort", "--donor-column", "donor")
-    run_command("site", "prepare", root / "sources" / "cohort.h5ad", *options)
+    run_command("site", "prepare", root / "sources" / "cohort.h5ad", *options, "--lineages", "T,NK,B,myeloid")
     (directory / "policy.toml").write_text(POLICY.replace('["cells"]', '["cells", "cohort"]'))
     wait_until(lambda: is_ready(client, rna_dataset="cohort"))
     status = client.wait_for_run(client.submit_run(*SIDES, rna_dataset="cohort").run_id)
