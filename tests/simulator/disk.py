@@ -6,7 +6,7 @@ entry unless the directory was synced.
 
 import errno
 import os
-from contextlib import nullcontext
+from contextlib import contextmanager, nullcontext
 from fnmatch import fnmatchcase
 from types import SimpleNamespace
 
@@ -142,6 +142,16 @@ class _Descriptor:
         self.path.node.reach_crash_point("before the fsync of", self.path)
         self.inode.sync_content()
         self.path.node.reach_crash_point("after the fsync of", self.path)
+
+
+@contextmanager
+def lock_memory_file(path, *, is_shared=False):
+    """A simulated site has one thread, so a lock only has to tell the site when another thread would wait."""
+    path.node.has_exclusive_lock = not is_shared
+    try:
+        yield
+    finally:
+        path.node.has_exclusive_lock = False
 
 
 MEMORY_OS = SimpleNamespace(

@@ -12,11 +12,11 @@ import msgspec
 from fedmatch.protocol.records import RunRecord, RunRequest, Signed
 from fedmatch.site.daemon import host, replays
 from fedmatch.site.governance import egress
-from fedmatch.site.storage import runs as storage
+from fedmatch.site.storage import mirror
 from fedmatch.storage import files
 from fedmatch.storage.ledger import LedgerError
 from tests.simulator.checker import RunChecker
-from tests.simulator.disk import MEMORY_OS, MEMORY_SHUTIL
+from tests.simulator.disk import MEMORY_OS, MEMORY_SHUTIL, lock_memory_file
 from tests.simulator.link import Link
 from tests.simulator.method import HashModel, ViolationError, create_spec
 from tests.simulator.node import CrashError
@@ -34,7 +34,8 @@ def patch_environment():
     """Give the production code the in-memory file system and the stand-in method."""
     with (
         patch.object(files, "os", MEMORY_OS),
-        patch.object(storage, "shutil", MEMORY_SHUTIL),
+        patch.object(files, "shutil", MEMORY_SHUTIL),
+        patch.object(mirror, "lock_file", lock_memory_file),
         patch.object(host, "create_model", HashModel),
         patch.object(egress, "check_message", lambda *_, **__: None),
         patch.object(replays, "time", SimpleNamespace(monotonic=lambda: _CLOCK.seconds)),

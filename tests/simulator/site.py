@@ -38,13 +38,14 @@ class Site(Node):
         """The kind of rejection with which the policy or the dataset currently answers every run."""
         self.is_faulty = False
         """Whether the next step returns other bytes."""
+        self.has_exclusive_lock = False
         self.concurrent_pull = None
         """A countdown of crash points, and the records that another thread then stores in the middle of a request."""
         data_directory, mirror_directory = MemoryPath(self, ("data",)), MemoryPath(self, ("mirror",))
         self.layout = SimpleNamespace(
             data_directory=data_directory,
             mirror_directory=mirror_directory,
-            release_directories=(data_directory / "releases", mirror_directory / "releases"),
+            directory=MemoryPath(self, ()),
             is_run_removed=lambda run_id: (mirror_directory / "removed-runs" / run_id).exists(),
         )
         self.host = self.queue = None
@@ -67,7 +68,7 @@ class Site(Node):
     def reach_crash_point(self, operation, target):
         super().reach_crash_point(operation, target)
         # A real thread would wait for the lock; the simulated one runs on this thread and would deadlock.
-        if self.concurrent_pull and self._run_id is not None and not self.host.storage._deletion_lock.locked():
+        if self.concurrent_pull and self._run_id is not None and not self.has_exclusive_lock:
             countdown, server = self.concurrent_pull
             self.concurrent_pull = (countdown - 1, server) if countdown else None
             if not countdown and not self.is_disk_full:

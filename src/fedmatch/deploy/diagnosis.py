@@ -23,6 +23,7 @@ from fedmatch.site.governance.inventory import list_dataset_statuses
 from fedmatch.site.governance.policy import Policy, load_policy
 from fedmatch.site.storage.catalog import list_registrations
 from fedmatch.site.storage.layout import load_layout
+from fedmatch.site.storage.stores import repair_stored_files
 from fedmatch.storage.files import create_directory
 from fedmatch.transport.config import NodeConfig, ServerAddress, load_node_config
 from fedmatch.transport.https import ServerEndpoint
@@ -108,6 +109,18 @@ def _check_datasets(directory: Path) -> Iterator[Finding]:
         yield Finding("datasets", False, str(error))
 
 
+def _check_copies(directory: Path) -> str:
+    """Verify and repair the mirrored files other than datasets. A repair is a problem too: a disk may be failing."""
+    damages, details = list(repair_stored_files(load_layout(directory))), []
+    if paths := [damage.paths[0] for damage in damages if damage.is_lost]:
+        details.append(f"{len(paths)} file(s), such as {paths[0]}, have no intact copy; restore them from a backup")
+    if paths := [path for damage in damages if not damage.is_lost for path in damage.paths]:
+        details.append(f"{len(paths)} file(s), such as {paths[0]}, were missing or damaged and have been repaired")
+    if details:
+        raise InputError("; ".join(details))
+    return "every copy of the run records, results, releases, columns, secret, tombstones and audit log is intact"
+
+
 def _check_server(directory: Path, config: NodeConfig, server: ServerAddress) -> str:
     """Post to the researcher API, because dialling as a site or shard would displace the running process."""
     proxy = select_proxy(server.url, config.proxy)
@@ -150,6 +163,7 @@ def diagnose_node(directory: Path, awaited_sites: Sequence[str], timeout_seconds
         yield _run_check("policy", partial(_check_policy, directory))
         yield _run_check("storage", partial(_check_storage, directory))
         yield from _check_datasets(directory)
+        yield _run_check("copies", partial(_check_copies, directory))
     if role != "server" and not config.servers:
         yield Finding("servers", False, "node.toml lists none")
     for server in config.servers:

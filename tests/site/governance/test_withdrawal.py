@@ -13,11 +13,11 @@ from fedmatch.errors import InputError, NotFoundError, UnavailableError
 from fedmatch.site.export import load_result
 from fedmatch.site.governance.audit import read_audit_entries
 from fedmatch.site.governance.erasure import complete_erasures, count_pending_erasures
-from fedmatch.site.governance.removal import read_record
 from fedmatch.site.governance.withdrawal import resume_withdrawals, withdraw_donor
 from fedmatch.site.storage.catalog import find_registration
 from fedmatch.site.storage.datasets import list_stored_directories, open_dataset, read_withdrawn_rows
 from fedmatch.site.storage.layout import load_layout
+from fedmatch.site.storage.records import read_site_record
 from fedmatch.site.storage.runs import RunStorage
 from fedmatch.site.storage.sources import open_verified_source
 from fedmatch.site.storage.tombstones import list_withdrawals
@@ -57,7 +57,7 @@ def assert_donors_are_erased(archive, layout, is_withdrawn):
     assert ((np.diff(dataset.cell_name_offsets) == 0) == is_withdrawn).all()
     for run_name in ("released", "succeeded"):
         run_id = archive.run_ids[run_name]
-        arrays = RunStorage(layout).read_result(run_id, read_record(layout, run_id).commits[-1].version)
+        arrays = RunStorage(layout).read_result(run_id, read_site_record(layout, run_id).commits[-1].version)
         assert (arrays["pair"][is_erased] == -1).all()
         copies = [(root / "results" / run_id).read_bytes() for root in (layout.data_directory, layout.mirror_directory)]
         assert copies[0] == copies[1]

@@ -14,6 +14,7 @@ from fedmatch.datasets.verified import DamagedDatasetError, VerifiedDataset
 from fedmatch.errors import FedmatchError
 from fedmatch.site.governance.erasure import is_redacted
 from fedmatch.site.storage.catalog import Registration, restore_dataset
+from fedmatch.site.storage.dataset_loss import record_preparation_failure
 from fedmatch.site.storage.datasets import get_dataset_directories, open_copies, repair_dataset
 from fedmatch.site.storage.layout import SiteLayout
 
@@ -117,7 +118,8 @@ class IntegrityMonitor:
         except DamagedDatasetError as error:
             state.is_lost = True
             _LOGGER.warning("%s; preparing dataset %s again from its source", error, registration.info.name)
-            restore_dataset(self._layout, registration, thread_count=self._thread_count)
+            with record_preparation_failure(self._layout, registration):
+                restore_dataset(self._layout, registration, thread_count=self._thread_count)
         except OSError:
             state.is_lost = False  # A copy cannot be written. Runs can still read the other one.
             raise

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import threading
 from collections import OrderedDict
 
 import msgspec
@@ -19,9 +20,9 @@ from fedmatch.releases.kinds import KINDS, validate_content
 from fedmatch.site.daemon.host import SiteHost
 from fedmatch.site.daemon.release_jobs import JobQueues, JobResult, QueueKey, ReleaseJob
 from fedmatch.site.governance.egress import PlainRelease
-from fedmatch.site.storage.deliveries import add_deliveries
+from fedmatch.site.storage.deliveries import add_deliveries, get_last_received_at
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.site.storage.releases import list_release_digests, read_releases, restore_release_copies, write_release
+from fedmatch.site.storage.releases import find_releases, list_release_digests, write_release
 
 _LOGGER = logging.getLogger(__name__)
 _MAX_KEY_COUNT = 1024
@@ -32,6 +33,7 @@ class ReleaseHandler:
         self._layout, self._host, self._jobs = layout, host, jobs
         self._private_keys: OrderedDict[ReleaseRequest, X25519PrivateKey] = OrderedDict()
         """Each decrypts one delivery, so a server cannot replace labels by replaying those from before an edit."""
+        self._write_lock = threading.Lock()
         self._recover_releases()
 
     async def handle_message(self, message: messages.ReleaseMessage, server: str) -> messages.SiteToServer:
@@ -125,22 +127,19 @@ class ReleaseHandler:
     def _store_release(self, request: ReleaseRequest, record: RunRecord, plaintext: bytes) -> None:
         content = msgspec.msgpack.decode(plaintext, type=ReleaseContent)
         validate_content(request, content, record)
-        write_release(self._layout, request, content)
-        (record,) = self._host.store_records([add_deliveries(record, [request])])
+        with self._write_lock:
+            header = write_release(self._layout, request, content, get_last_received_at(record, request))
+        (record,) = self._host.store_records([add_deliveries(record, [header])])
         # A removal that overlapped the write has missed the new files.
         self._host.storage.discard_obsolete_files(record)
 
     def _recover_releases(self) -> None:
-        """Restore lost copies, and list in their records the releases that a kill or release 0.1.0 left unlisted."""
+        """List in their records the releases that a kill or an earlier release of fedmatch left without a time."""
         for run_id, digests in list_release_digests(self._layout).items():
-            try:
-                restore_release_copies(self._layout, run_id)
-            except OSError as error:
-                _LOGGER.error("cannot restore the second copy of the releases of run %s: %s", run_id, error)
             record = self._host.ledger.read_record(run_id)
             if record is None:
                 continue
             self._host.storage.discard_obsolete_files(record)  # A removal may have overlapped the copy.
-            if record.has_result and digests - {delivery.digest for delivery in record.deliveries}:
-                releases = read_releases(self._layout, run_id, record.commits[-1].version)
-                self._host.store_records([add_deliveries(record, (release.request for release in releases))])
+            if record.has_result and digests - {item.digest for item in record.deliveries if item.received_at}:
+                headers = find_releases(self._layout, run_id, record.commits[-1].version)
+                self._host.store_records([add_deliveries(record, headers)])

@@ -15,7 +15,7 @@ from fedmatch.errors import FedmatchError, UnavailableError
 from fedmatch.protocol.records import RunRecord
 from fedmatch.protocol.spec import SIDES
 from fedmatch.site.governance.audit import list_audited_erasures, write_erasure_entry
-from fedmatch.site.governance.removal import list_runs, read_record, select_dataset_runs
+from fedmatch.site.governance.removal import list_runs, select_dataset_runs
 from fedmatch.site.storage.catalog import (
     get_registration_path,
     list_all_registrations,
@@ -33,6 +33,7 @@ from fedmatch.site.storage.datasets import (
     stage_dataset,
 )
 from fedmatch.site.storage.layout import SiteLayout
+from fedmatch.site.storage.records import read_site_record
 from fedmatch.site.storage.runs import RunStorage
 from fedmatch.site.storage.scratch import create_scratch_directory, remove_scratch_directories
 from fedmatch.site.storage.tombstones import (
@@ -47,8 +48,9 @@ from fedmatch.storage.files import delete_directory, delete_path, sync_path
 
 
 def _delete_removed_runs(layout: SiteLayout) -> None:
-    storage = RunStorage(layout)
-    for run_id in sorted(storage.list_run_ids() & read_removed_runs(layout).keys()):
+    storage, removed_runs = RunStorage(layout), read_removed_runs(layout)
+    storage.delete_temporary_results(removed_runs)
+    for run_id in sorted(storage.list_run_ids() & removed_runs.keys()):
         storage.delete_run_files(run_id)
 
 
@@ -122,7 +124,7 @@ def _audit_erasures(layout: SiteLayout) -> None:
     audited_ids = list_audited_erasures(layout)
     for run_id, time in read_removed_runs(layout).items():
         if run_id not in audited_ids:
-            record = read_record(layout, run_id)
+            record = read_site_record(layout, run_id)
             researcher = record.request.researcher if record and record.tombstone else None
             write_erasure_entry(layout, "run-removal", run_id, time, {}, run_id=run_id, researcher=researcher)
     for tombstone_id, removal in read_tombstones(layout, DatasetRemoval).items():

@@ -1,7 +1,6 @@
 """The steward's listing and removal of runs and datasets. A removal writes tombstones; `erasure.py` deletes files."""
 
 from collections.abc import Collection, Sequence
-from contextlib import closing
 
 from fedmatch.errors import InputError, NotFoundError
 from fedmatch.protocol.records import RunRecord
@@ -13,6 +12,7 @@ from fedmatch.site.storage.catalog import (
 )
 from fedmatch.site.storage.datasets import list_stored_directories, lock_datasets
 from fedmatch.site.storage.layout import SiteLayout
+from fedmatch.site.storage.records import list_site_records, list_site_run_ids
 from fedmatch.site.storage.runs import RunStorage
 from fedmatch.site.storage.tombstones import (
     DatasetRemoval,
@@ -22,26 +22,14 @@ from fedmatch.site.storage.tombstones import (
     write_run_tombstone,
     write_tombstone,
 )
-from fedmatch.storage.ledger import Ledger
 
-_NO_LIMIT = -1
 _MAX_REPORTED_RUNS = 10
-
-
-def _read_records(layout: SiteLayout) -> list[RunRecord]:
-    with closing(Ledger(layout.data_directory, is_owner=False)) as ledger:
-        return ledger.list_newest_records(_NO_LIMIT)
-
-
-def read_record(layout: SiteLayout, run_id: str) -> RunRecord | None:
-    with closing(Ledger(layout.data_directory, is_owner=False)) as ledger:
-        return ledger.read_record(run_id)
 
 
 def list_runs(layout: SiteLayout) -> list[RunRecord]:
     """Return the runs that neither their researcher nor the steward has removed, newest first."""
     removed_runs = read_removed_runs(layout)
-    return [record for record in _read_records(layout) if record.run_id not in removed_runs]
+    return [record for record in list_site_records(layout) if record.run_id not in removed_runs]
 
 
 def select_dataset_runs(records: Sequence[RunRecord], digests: Collection[str]) -> list[RunRecord]:
@@ -50,7 +38,7 @@ def select_dataset_runs(records: Sequence[RunRecord], digests: Collection[str]) 
 
 def remove_runs(layout: SiteLayout, run_ids: Sequence[str]) -> None:
     """Write the runs' tombstones. The site never computes for them again, so an unfinished one fails."""
-    known_ids = {record.run_id for record in _read_records(layout)}
+    known_ids = set(list_site_run_ids(layout))
     known_ids |= read_removed_runs(layout).keys() | RunStorage(layout).list_run_ids()
     if unknown_ids := [run_id for run_id in run_ids if run_id not in known_ids]:
         raise NotFoundError(f"this site has no run {', '.join(unknown_ids)}; `fedmatch site runs` lists its runs")

@@ -22,7 +22,9 @@ _LOCK_COUNT = 64
 
 def _get_mirrored_fields(record: RunRecord | None) -> tuple[object, ...] | None:
     """Return the fields whose change requires a write to the mirror."""
-    return record and (record.additions, record.outcome_stage, record.outcome, record.outcome and record.commits)
+    if record is None:
+        return None
+    return record.additions, record.outcome_stage, record.outcome, record.outcome and record.commits
 
 
 @dataclass(frozen=True, kw_only=True)

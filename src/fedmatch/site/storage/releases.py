@@ -1,8 +1,8 @@
 """The releases that a site has received. They cannot be recomputed without the sender, so each is also mirrored."""
 
+import math
 import time
 from functools import partial
-from itertools import permutations
 from pathlib import Path
 
 import msgspec
@@ -10,33 +10,46 @@ import msgspec
 from fedmatch.errors import UnavailableError
 from fedmatch.protocol.releases import ReleaseContent, ReleaseRequest
 from fedmatch.releases.interfaces import ReceivedRelease
-from fedmatch.site.storage.content import read_content, write_content
+from fedmatch.site.storage.content import read_content
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.storage.files import copy_file, create_directory
+from fedmatch.site.storage.mirror import HEX_NAME_PATTERN, MirroredStore, create_content_store
 
 
-class StoredRelease(msgspec.Struct, frozen=True):
+class ReleaseHeader(msgspec.Struct, frozen=True):
     request: ReleaseRequest
+    received_at: float
+    """It rises whenever the content of the request changes, even if the clock does not."""
+
+
+class StoredRelease(ReleaseHeader, frozen=True):
     content: ReleaseContent
-    received_at: float
 
 
-class _ReleaseHeader(msgspec.Struct, frozen=True):
-    """A `StoredRelease` without its content."""
+def create_release_store(layout: SiteLayout) -> MirroredStore[ReleaseHeader]:
+    """A name is the run id and the digest of the request. Of two intact copies, the one received later wins."""
+    return create_content_store(
+        layout,
+        "releases",
+        ReleaseHeader,
+        pattern=f"{HEX_NAME_PATTERN}/{HEX_NAME_PATTERN}",
+        merge_copies=lambda first, last: first if first.received_at > last.received_at else last,
+    )
 
-    request: ReleaseRequest
-    received_at: float
 
-
-def _get_directories(layout: SiteLayout, run_id: str) -> list[Path]:
-    return [root / run_id for root in layout.release_directories]
-
-
-def write_release(layout: SiteLayout, request: ReleaseRequest, content: ReleaseContent) -> None:
-    """Store a release durably, replacing an earlier delivery of the same request."""
-    release = StoredRelease(request, content, time.time())
-    for directory in _get_directories(layout, request.run_id):
-        write_content(directory / request.digest, release)
+def write_release(
+    layout: SiteLayout, request: ReleaseRequest, content: ReleaseContent, last_received_at: float = 0.0
+) -> ReleaseHeader:
+    """Store a release durably. `last_received_at` is that of the request's latest delivery in the run's record."""
+    store, name = create_release_store(layout), f"{request.run_id}/{request.digest}"
+    status = store.verify_file(name)
+    stored_at = status.content.received_at if status.content else 0.0
+    received_at = max(time.time(), math.nextafter(max(stored_at, last_received_at), math.inf))
+    if stored_at >= last_received_at and (path := store.find_intact_path(status)):
+        stored = read_content(path, StoredRelease)
+        if stored is not None and stored.content == content:  # A repetition must not outdate the backups.
+            received_at = stored.received_at
+    store.write_file(name, StoredRelease(request, received_at, content))
+    return ReleaseHeader(request, received_at)
 
 
 def _read_release_content(path: Path) -> ReleaseContent:
@@ -45,30 +58,23 @@ def _read_release_content(path: Path) -> ReleaseContent:
     return release.content
 
 
+def find_releases(layout: SiteLayout, run_id: str, version: str) -> dict[ReleaseHeader, ReceivedRelease]:
+    """Return the releases of `version` of a run that have an intact copy, newest first."""
+    store, releases = create_release_store(layout), {}
+    for status in map(store.verify_file, store.list_names(f"{run_id}/{HEX_NAME_PATTERN}")):
+        header, path = status.content, store.find_intact_path(status)
+        if header and path and header.request.version == version:
+            releases[header] = ReceivedRelease(header.request, partial(_read_release_content, path))
+    return dict(sorted(releases.items(), key=lambda item: -item[0].received_at))
+
+
 def read_releases(layout: SiteLayout, run_id: str, version: str) -> list[ReceivedRelease]:
-    """Return the releases of `version` of a run from whichever copy is intact and newer, newest first."""
-    paths = (path for directory in _get_directories(layout, run_id) for path in directory.glob("[0-9a-f]*"))
-    copies = [(header, path) for path in paths if (header := read_content(path, _ReleaseHeader))]
-    releases: dict[ReleaseRequest, ReceivedRelease] = {}
-    for header, path in sorted(copies, key=lambda copy: copy[0].received_at, reverse=True):
-        if header.request.version == version:
-            releases.setdefault(header.request, ReceivedRelease(header.request, partial(_read_release_content, path)))
-    return list(releases.values())
-
-
-def restore_release_copies(layout: SiteLayout, run_id: str) -> None:
-    """Copy each of the run's release files that only the data directory or only the mirror has to the other."""
-    for source, target in permutations(_get_directories(layout, run_id)):
-        for path in source.glob("[0-9a-f]*"):
-            if not (target / path.name).exists():
-                create_directory(target)
-                copy_file(path, target / path.name)
+    return list(find_releases(layout, run_id, version).values())
 
 
 def list_release_digests(layout: SiteLayout) -> dict[str, set[str]]:
     """Return the digests of the requests that have a file, by run."""
     digests: dict[str, set[str]] = {}
-    for root in layout.release_directories:
-        for path in root.glob("[0-9a-f]*/[0-9a-f]*"):
-            digests.setdefault(path.parent.name, set()).add(path.name)
+    for run_id, digest in (name.split("/") for name in create_release_store(layout).list_names()):
+        digests.setdefault(run_id, set()).add(digest)
     return digests

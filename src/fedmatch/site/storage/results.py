@@ -1,35 +1,29 @@
 """Opens the result of a run in a site's directory, whether or not the site is serving or has been migrated."""
 
-from contextlib import closing, suppress
+from contextlib import suppress
 from pathlib import Path
 
 from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.errors import InputError, NotFoundError, UnavailableError
 from fedmatch.pki.signatures import read_identity
-from fedmatch.protocol.api import MAX_LIST_COUNT
 from fedmatch.protocol.prefixes import expand_run_id
 from fedmatch.protocol.records import RunRecord
 from fedmatch.results.stored import StoredResult
 from fedmatch.results.version_1 import resolve_pair_slots
+from fedmatch.site.storage.dataset_loss import explain_dataset_loss
 from fedmatch.site.storage.datasets import open_dataset, read_withdrawn_rows
 from fedmatch.site.storage.layout import SiteLayout, load_layout
+from fedmatch.site.storage.records import list_site_run_ids, read_site_record
 from fedmatch.site.storage.replays import create_loss_error, find_replay_obstacle
 from fedmatch.site.storage.runs import RunStorage
-from fedmatch.storage.ledger import Ledger
 
 
 def expand_site_run_id(layout: SiteLayout, prefix: str) -> str:
-    def list_run_ids() -> list[str]:
-        with closing(Ledger(layout.data_directory, is_owner=False)) as ledger:
-            return [record.run_id for record in ledger.list_newest_records(MAX_LIST_COUNT)]
-
-    return expand_run_id(prefix, list_run_ids)
+    return expand_run_id(prefix, lambda: list_site_run_ids(layout))
 
 
 def read_record(layout: SiteLayout, run_id: str) -> RunRecord:
-    with closing(Ledger(layout.data_directory, is_owner=False)) as ledger:
-        record = ledger.read_record(run_id)
-    if record is not None:
+    if (record := read_site_record(layout, run_id)) is not None:
         return record
     if run_id in RunStorage(layout).list_run_ids():
         raise UnavailableError(f"the record of run {run_id} is lost; `fedmatch site serve` copies it from a server")
@@ -65,4 +59,5 @@ def load_stored_result(directory: Path, run_id: str) -> StoredResult:
     layout = load_layout(directory)
     record = _read_succeeded_record(layout, run_id)
     digest = record.request.spec.get_dataset(record.request.get_side(read_identity(directory).name))
-    return read_stored_result(layout, record, open_dataset(layout, digest))
+    with explain_dataset_loss(layout, digest):
+        return read_stored_result(layout, record, open_dataset(layout, digest))

@@ -1,10 +1,9 @@
 """Checkpoints and cell-level results on a site's disk."""
 
 import logging
-import shutil
-import threading
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 from contextlib import suppress
+from dataclasses import replace
 from pathlib import Path
 
 import msgspec
@@ -17,7 +16,9 @@ from fedmatch.results.encoding import decode_result, encode_result, redact_cells
 from fedmatch.results.version_1 import merge_final_state
 from fedmatch.site.storage.content import read_content, write_content
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.storage.files import create_directory, sync_path
+from fedmatch.site.storage.mirror import create_content_store
+from fedmatch.site.storage.releases import create_release_store
+from fedmatch.storage.files import create_directory, delete_path, sync_path
 
 _LOGGER = logging.getLogger(__name__)
 
@@ -35,32 +36,34 @@ class RunStorage:
     def __init__(self, layout: SiteLayout) -> None:
         directories = (layout.data_directory, layout.mirror_directory)
         self._checkpoint_roots = [directory / "checkpoints" for directory in directories]
-        self._result_roots = [directory / "results" for directory in directories]
-        self._run_roots = (*layout.release_directories, *self._checkpoint_roots)
-        """The directories that have a subdirectory for each run."""
+        self.result_store = replace(
+            create_content_store(layout, "results", _Result), read_copy=self._read_copy, restore_copy=self._convert_copy
+        )
+        self._release_store = create_release_store(layout)
+        self._roots = (*self.result_store.roots, *self._release_store.roots, *self._checkpoint_roots)
+        """The directories that have a file or a subdirectory for each run."""
         self._layout = layout
         self._replay_directory = layout.data_directory / "replay-requests"
-        self._deletion_lock = threading.Lock()
-        """Keeps a repair from writing back a result that another thread has deleted."""
 
     def recover_files(self) -> set[str]:
         """Complete what a killed process or a lost disk left incomplete, and return the ids of the runs with files.
 
         This also migrates the results of format version 1, because they have no copy in the mirror.
         """
-        for root in (*self._run_roots, *self._result_roots):
+        for root in self._roots:
             for path in root.rglob(".*.tmp"):
                 path.unlink(missing_ok=True)
             if root.is_dir():
                 sync_path(root.parent)
                 sync_path(root)
-        for run_id in sorted(_list_names(self._result_roots[:1]) ^ _list_names(self._result_roots[1:])):
+        for run_id in self.result_store.list_incomplete_names():
+            self._migrate_result(run_id)
             self._repair_result(run_id)
         return self.list_run_ids()
 
     def list_run_ids(self) -> set[str]:
         """Return the runs that have any file in the data directory or the mirror."""
-        return _list_names((*self._run_roots, *self._result_roots))
+        return _list_names(self._roots)
 
     def write_checkpoint(self, run_id: str, checkpoint: Checkpoint) -> None:
         for root in self._checkpoint_roots[: 2 if checkpoint.is_final else 1]:
@@ -78,70 +81,66 @@ class RunStorage:
         return tuple(version for version in sorted(versions) if self.read_checkpoint(run_id, version))
 
     def write_result(self, run_id: str, version: str, arrays: Arrays) -> None:
-        self._write_copies(run_id, _Result(version, encode_result(arrays), is_self_contained=True))
+        self.result_store.write_file(run_id, _Result(version, encode_result(arrays), is_self_contained=True))
 
-    def _write_copies(self, run_id: str, result: _Result) -> None:
-        for root in self._result_roots:  # The mirror is last, so its copy marks a completed migration.
-            write_content(root / run_id, result)
-
-    def _read_copy(self, root: Path, run_id: str) -> _Result | None:
-        result = read_content(root / run_id, _Result)
+    def _read_copy(self, path: Path) -> _Result | None:
+        """Return a copy of a result in the current format."""
+        result = read_content(path, _Result)
         if result is None or result.is_self_contained:
             return result
-        if (checkpoint := self.read_checkpoint(run_id, result.version)) is None:
+        if (checkpoint := self.read_checkpoint(path.name, result.version)) is None:
             return None
         arrays = merge_final_state(decode_arrays(result.arrays), decode_arrays(checkpoint.state))
         return _Result(result.version, encode_result(arrays), is_self_contained=True)
 
-    def _read_copies(self, run_id: str) -> list[_Result]:
-        """Return the intact copies of a result, in the current format. A read error never counts as a total loss."""
-        copies, errors = list[_Result](), list[OSError]()
-        for root in self._result_roots:
-            try:
-                copies += filter(None, [self._read_copy(root, run_id)])
-            except OSError as error:
-                errors.append(error)
-        if errors and not copies:
-            raise errors[0]
-        return copies
+    def _convert_copy(self, source: Path, target: Path) -> None:
+        if (result := self._read_copy(source)) is not None:
+            write_content(target, result)
+
+    def _migrate_result(self, run_id: str) -> None:
+        """Convert the data directory's copy. If that fails, the copy stays readable through its checkpoint."""
+        path = self.result_store.get_paths(run_id)[0]
+        with suppress(OSError, InputError):
+            if (result := read_content(path, _Result)) and not result.is_self_contained:
+                self._convert_copy(path, path)
 
     def read_result(self, run_id: str, version: str) -> Arrays | None:
         """Return the result from either copy. If only one is intact, ask the serving process to repair the other."""
-        copies = [copy for copy in self._read_copies(run_id) if copy.version == version]
-        if len(copies) == 1:
+        status = self.result_store.verify_file(run_id)
+        if status.content is None or status.content.version != version:
+            return None
+        if status.damaged_paths:
             with suppress(OSError):
                 self._request_recovery(run_id)
-        return decode_result(copies[0].arrays) if copies else None
+        return decode_result(status.content.arrays)
 
     def _repair_result(self, run_id: str) -> bool:
-        """Write both copies of a result again if only one is intact. Return False if neither is."""
+        """Return False if no copy of the result is intact."""
         try:
-            with self._deletion_lock:
-                if len(copies := self._read_copies(run_id)) == 1:
-                    self._write_copies(run_id, copies[0])
-                if self.is_removed(run_id):  # The steward's process may have missed the new files.
-                    self._delete_result(run_id)
+            status = self.result_store.repair_file(run_id)
+            if self.is_removed(run_id):  # A deletion may have been interrupted between the copies.
+                self.result_store.delete_file(run_id)
         except (OSError, InputError) as error:
             _LOGGER.error("cannot restore the second copy of the result of run %s: %s", run_id, error)
             return True
-        return bool(copies)
+        return status.content is not None
 
     def redact_result(self, run_id: str, cell_indices: Array) -> None:
         """Make the cells at `cell_indices`, in stored order, unmatched in both copies of a result."""
-        if copies := self._read_copies(run_id):
-            arrays = decode_result(copies[0].arrays)
-            redact_cells(arrays, cell_indices)
-            redacted = _Result(copies[0].version, encode_result(arrays), is_self_contained=True)
-            if copies != [redacted, redacted]:
-                self._write_copies(run_id, redacted)
-        else:
-            self._delete_result(run_id)
+        status = self.result_store.verify_file(run_id)
+        if status.content is None:
+            self.result_store.delete_file(run_id)
+            return
+        arrays = decode_result(status.content.arrays)
+        redact_cells(arrays, cell_indices)
+        if status.damaged_paths or encode_result(arrays) != status.content.arrays:
+            self.write_result(run_id, status.content.version, arrays)
 
     def has_result(self, run_id: str) -> bool:
-        return any((root / run_id).exists() for root in self._result_roots)
+        return self.result_store.has_file(run_id)
 
     def list_results(self) -> set[str]:
-        return _list_names(self._result_roots)
+        return set(self.result_store.list_names())
 
     def is_removed(self, run_id: str) -> bool:
         """Return whether the steward has removed the run from this site."""
@@ -153,7 +152,7 @@ class RunStorage:
 
     def request_replay(self, run_id: str) -> None:
         """Tell the serving process that neither copy of the run's result is usable."""
-        self._delete_result(run_id)
+        self.result_store.delete_file(run_id)
         self._request_recovery(run_id)
 
     def pop_replay_requests(self) -> set[str]:
@@ -163,23 +162,20 @@ class RunStorage:
             (self._replay_directory / run_id).unlink(missing_ok=True)
         return {run_id for run_id in sorted(run_ids) if not self._repair_result(run_id)}
 
-    def _delete_result(self, run_id: str) -> None:
-        for root in self._result_roots:
-            if paths := [*root.glob(run_id), *root.glob(f".{run_id}.*")]:
-                for path in paths:
-                    path.unlink(missing_ok=True)
-                sync_path(root)
+    def delete_temporary_results(self, run_ids: Container[str]) -> None:
+        """Delete what a killed process has left of the results of `run_ids`."""
+        for root in self.result_store.roots:
+            for path in root.glob(".*.tmp"):
+                if path.name.split(".")[1] in run_ids:
+                    delete_path(path)
 
     def delete_run_files(self, run_id: str) -> None:
         """Durably delete the run's result, releases and checkpoints from the data directory and the mirror."""
         (self._replay_directory / run_id).unlink(missing_ok=True)
-        with self._deletion_lock:
-            self._delete_result(run_id)
-        for root in self._run_roots:
-            while (root / run_id).exists():
-                with suppress(FileNotFoundError):  # Another thread or process is deleting the same files.
-                    shutil.rmtree(root / run_id)
-                sync_path(root)
+        self.result_store.delete_file(run_id)
+        self._release_store.delete_file(run_id)
+        for root in self._checkpoint_roots:
+            delete_path(root / run_id)
 
     def discard_obsolete_files(self, record: RunRecord) -> None:
         """Once both sites hold the outcome, keep only the final checkpoint and the result of a succeeded run."""

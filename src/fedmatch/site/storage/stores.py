@@ -1,14 +1,29 @@
 """Every mirrored store of a site. The serving site, `fedmatch check` and `fedmatch backup` repair all of them."""
 
 from collections.abc import Iterator
+from contextlib import closing
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import msgspec
 
+from fedmatch.datasets.prepared import MANIFEST_NAME
+from fedmatch.datasets.verified import DamagedDatasetError
+from fedmatch.site.storage.catalog import list_all_registrations
+from fedmatch.site.storage.datasets import (
+    create_dataset_store,
+    get_dataset_directories,
+    list_file_names,
+    open_copies,
+)
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.mirror import MirroredStore, create_content_store
+from fedmatch.site.storage.records import SiteLedger
+from fedmatch.site.storage.releases import create_release_store
+from fedmatch.site.storage.runs import RunStorage
 from fedmatch.site.storage.secret import create_secret_store
+from fedmatch.site.storage.segments import create_audit_store
+from fedmatch.site.storage.tombstones import DIRECTORY_NAMES, create_tombstone_store
 
 
 class Damage(NamedTuple):
@@ -19,17 +34,44 @@ class Damage(NamedTuple):
     """Whether no copy is intact. Otherwise the copies in `paths` have been repaired."""
 
 
-def list_stores(layout: SiteLayout) -> list[MirroredStore[Any]]:
+def list_stores(layout: SiteLayout, ledger: SiteLedger) -> list[MirroredStore[Any]]:
+    """Return the stores other than those of the datasets, the least replaceable first."""
     return [
+        *(create_tombstone_store(layout, name) for name in DIRECTORY_NAMES),
         create_secret_store(layout),
-        create_content_store(layout, "columns", msgspec.Raw, pattern="[0-9a-f]*/[a-z]*"),
-        create_content_store(layout, "results", msgspec.Raw),
+        create_content_store(layout, "columns", msgspec.Raw, pattern="[0-9a-f]*/[dm]*"),  # donors and masks-*
+        ledger.store,
+        create_audit_store(layout),
+        create_release_store(layout),
+        RunStorage(layout).result_store,
     ]
 
 
+def repair_stored_files(layout: SiteLayout) -> Iterator[Damage]:
+    """Read every copy of every file of `list_stores`, repair it if possible, and yield the damage."""
+    with closing(SiteLedger(layout, is_owner=False)) as ledger:
+        for store in list_stores(layout, ledger):
+            for status in map(store.repair_file, store.list_names()):
+                if status.damaged_paths:
+                    yield Damage(store.kind, status.name, status.damaged_paths, status.is_lost)
+
+
+def _repair_dataset_files(layout: SiteLayout, digest: str) -> Iterator[Damage]:
+    directories = get_dataset_directories(layout, digest)
+    try:
+        dataset = open_copies(directories)
+    except DamagedDatasetError:
+        paths = tuple(directory / MANIFEST_NAME for directory in directories)
+        yield Damage("datasets", f"{digest}/{MANIFEST_NAME}", paths, is_lost=True)
+        return
+    for status in map(create_dataset_store(layout, directories, dataset).repair_file, list_file_names(dataset)):
+        if status.damaged_paths or not status.content:
+            paths = status.damaged_paths or tuple(directory / status.name for directory in directories)
+            yield Damage("datasets", f"{digest}/{status.name}", paths, is_lost=not status.content)
+
+
 def repair_site_files(layout: SiteLayout) -> Iterator[Damage]:
-    """Read every copy of every mirrored file, repair it if possible, and yield the damage. Takes `lock_datasets`."""
-    for store in list_stores(layout):
-        for status in map(store.repair_file, store.list_names()):
-            if status.damaged_paths:
-                yield Damage(store.kind, status.name, status.damaged_paths, status.is_lost)
+    """Like `repair_stored_files`, and also for the registered datasets. Call it without `lock_datasets`."""
+    yield from repair_stored_files(layout)
+    for digest in sorted({registration.info.digest for registration in list_all_registrations(layout)}):
+        yield from _repair_dataset_files(layout, digest)

@@ -19,6 +19,7 @@ from fedmatch.arrays import Array, Arrays, decode_arrays, encode_arrays
 from fedmatch.errors import InputError
 from fedmatch.protocol.versions import compute_digest
 from fedmatch.site.storage.layout import REMOVED_RUNS, SiteLayout
+from fedmatch.site.storage.mirror import MirroredStore
 from fedmatch.storage.files import create_directory, replace_file, write_file
 
 
@@ -88,12 +89,21 @@ _DIRECTORY_NAMES: dict[type[Tombstone], str] = {DatasetRemoval: "removed-dataset
 DIRECTORY_NAMES = (REMOVED_RUNS, *_DIRECTORY_NAMES.values())
 
 
-def _list_copies(layout: SiteLayout, directory_name: str) -> dict[str, list[Path]]:
-    copies: dict[str, list[Path]] = {}
-    for root in layout.tombstone_roots:
-        for path in (root / directory_name).glob("[0-9a-f]*"):
-            copies.setdefault(path.name, []).append(path)
-    return copies
+def _read_copy(path: Path) -> bytes | None:
+    if path.parent.name == REMOVED_RUNS:
+        return b"" if path.exists() else None
+    return content if compute_digest(content := path.read_bytes()) == path.name else None
+
+
+def _copy_with_time(source: Path, target: Path) -> None:
+    with replace_file(target) as temporary_path:
+        shutil.copy2(source, temporary_path)
+
+
+def create_tombstone_store(layout: SiteLayout, directory_name: str) -> MirroredStore[bytes]:
+    roots = tuple(root / directory_name for root in layout.tombstone_roots)
+    lock_path = layout.directory / "tombstones.lock"
+    return MirroredStore("tombstones", roots, lock_path, _read_copy, restore_copy=_copy_with_time)
 
 
 def _write_first_copy(layout: SiteLayout, directory_name: str, name: str, content: bytes) -> None:
@@ -108,8 +118,9 @@ def write_run_tombstone(layout: SiteLayout, run_id: str) -> None:
 
 def read_removed_runs(layout: SiteLayout) -> dict[str, datetime]:
     """Return the time of each run's removal."""
-    copies = _list_copies(layout, REMOVED_RUNS)
-    return {run_id: datetime.fromtimestamp(paths[0].stat().st_mtime, UTC) for run_id, paths in copies.items()}
+    store = create_tombstone_store(layout, REMOVED_RUNS)
+    paths = (next(filter(Path.exists, store.get_paths(run_id))) for run_id in store.list_names())
+    return {path.name: datetime.fromtimestamp(path.stat().st_mtime, UTC) for path in paths}
 
 
 def write_tombstone(layout: SiteLayout, tombstone: Tombstone) -> None:
@@ -117,25 +128,17 @@ def write_tombstone(layout: SiteLayout, tombstone: Tombstone) -> None:
     _write_first_copy(layout, _DIRECTORY_NAMES[type(tombstone)], compute_digest(content), content)
 
 
-def _is_intact(path: Path) -> bool:
-    return path.exists() and (path.parent.name == REMOVED_RUNS or compute_digest(path.read_bytes()) == path.name)
-
-
-def _find_intact_copy(paths: tuple[Path, ...] | list[Path]) -> Path:
-    if (path := next(filter(_is_intact, paths), None)) is None:
-        raise InputError(f"every copy of the tombstone {paths[0]} is damaged; restore it from a backup")
-    return path
-
-
 @lru_cache(maxsize=1024)
-def _read_tombstone(paths: tuple[Path, ...], kind: type[_Tombstone]) -> _Tombstone:
-    return msgspec.json.decode(_find_intact_copy(paths).read_bytes(), type=kind)
+def _read_tombstone(store: MirroredStore[bytes], name: str, kind: type[_Tombstone]) -> _Tombstone:
+    if (content := store.read_file(name)) is None:
+        raise InputError(f"every copy of the tombstone {store.get_paths(name)[0]} is damaged; restore it from a backup")
+    return msgspec.json.decode(content, type=kind)
 
 
 def read_tombstones(layout: SiteLayout, kind: type[_Tombstone]) -> dict[str, _Tombstone]:
     """Return the tombstones of `kind` by their SHA-256, oldest first."""
-    copies = _list_copies(layout, _DIRECTORY_NAMES[kind])
-    tombstones = ((name, _read_tombstone(tuple(paths), kind)) for name, paths in copies.items())
+    store = create_tombstone_store(layout, _DIRECTORY_NAMES[kind])
+    tombstones = ((name, _read_tombstone(store, name, kind)) for name in store.list_names())
     return dict(sorted(tombstones, key=lambda item: item[1].time))
 
 
@@ -147,11 +150,6 @@ def list_withdrawals(layout: SiteLayout, digest: str | None = None) -> list[With
 def replicate_tombstones(layout: SiteLayout) -> None:
     """Copy each tombstone, with its modification time, to the directories that lack an intact copy."""
     for directory_name in DIRECTORY_NAMES:
-        for name, paths in _list_copies(layout, directory_name).items():
-            if directory_name == REMOVED_RUNS and len(paths) == len(layout.tombstone_roots):
-                continue
-            for root in layout.tombstone_roots:
-                if not _is_intact(target := root / directory_name / name):
-                    create_directory(target.parent)
-                    with replace_file(target) as temporary_path:
-                        shutil.copy2(_find_intact_copy(paths), temporary_path)
+        store = create_tombstone_store(layout, directory_name)
+        for name in store.list_incomplete_names() if directory_name == REMOVED_RUNS else store.list_names():
+            store.repair_file(name)
