@@ -9,11 +9,11 @@ import anndata
 import numpy as np
 import pandas as pd
 from scipy.sparse import csr_array, csr_matrix
+from sharing_records import create_record
 
 from fedmatch.datasets.options import PrepareOptions
 from fedmatch.datasets.preparation.pooling import pool_features
 from fedmatch.datasets.preparation.prepare import prepare_dataset
-from fedmatch.datasets.sharing import create_record
 from fedmatch.datasets.sources.formats import open_source
 from fedmatch.errors import InputError
 from fedmatch.synthetic.sites import SyntheticSite

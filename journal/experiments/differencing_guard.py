@@ -10,7 +10,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
-from fedmatch.datasets.sharing import WITHHELD_REGION, SharingRecord
+from sharing_records import WITHHELD_REGION, SharingRecord
 
 from fedmatch.arrays import Array
 from fedmatch.datasets.floors import Floors
