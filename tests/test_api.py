@@ -124,7 +124,7 @@ def test_inconclusive_run_raises_unless_it_is_accepted(directory, objects):
         ({"links": [("CD4", "CD4")]}, "too few links.* more with links"),
         ({"transfer_labels": "missing"}, "annotation column 'missing'"),
         ({"impute_genes": "missing"}, "no gene named 'missing'"),
-        ({"rna_where": "rna_type=missing"}, "no value 'missing'"),
+        ({"rna_where": "rna_type=missing"}, "column 'rna_type' cannot be used"),
         ({"rna_layer": "missing"}, "cannot read the rna AnnData: it has no layer 'missing'"),
         ({"protein_scale": "linear"}, "protein data.*'linear'"),
         ({"seed": -1}, "seed"),
