@@ -1,12 +1,11 @@
 """The researcher's client. The `fedmatch run` commands are thin wrappers around it."""
 
 import itertools
-import math
 import os
 import re
 import secrets
 import time
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from numbers import Integral
 from pathlib import Path
@@ -14,14 +13,14 @@ from typing import TYPE_CHECKING, Any, Literal, TypeVar
 
 import msgspec
 
-from fedmatch.errors import FedmatchError, InputError, NotFoundError, PolicyError, UnavailableError
-from fedmatch.pki.tls import create_client_context
+from fedmatch.errors import InputError, NotFoundError, PolicyError, UnavailableError
 from fedmatch.protocol import api
 from fedmatch.protocol.messages import DatasetInfo
 from fedmatch.protocol.ownership import rank_servers
 from fedmatch.protocol.prefixes import expand_run_id
 from fedmatch.protocol.records import RUN_ID_PATTERN, RunCommand, RunRecord, RunRequest, Signed, compute_run_id
 from fedmatch.protocol.releases import ReleaseKind, ReleaseRequest, create_release_request
+from fedmatch.protocol.replies import merge_statuses
 from fedmatch.protocol.spec import (
     DEFAULT_SAMPLE_SIZE,
     MAX_FILTER_VALUE_COUNT,
@@ -31,8 +30,8 @@ from fedmatch.protocol.spec import (
     Side,
     Spec,
 )
-from fedmatch.transport.config import load_node_config
-from fedmatch.transport.https import ServerEndpoint
+from fedmatch.transport.quorum_client import QuorumClient
+from fedmatch.transport.servers import combine_errors
 
 if TYPE_CHECKING:
     from fedmatch.links.resolve import ResolvedLinks
@@ -40,13 +39,9 @@ if TYPE_CHECKING:
 Where = str | tuple[str, Iterable[object]]
 _Reply = TypeVar("_Reply")
 _MAX_INTEGER = 2**63 - 1
-_TIMEOUT_SECONDS = 4.0
 _LONG_POLL_SECONDS = 1.5
 _RELAY_SECONDS = 60.0
 _RETRY_SECONDS = 0.2
-_AVOIDANCE_SECONDS = 30.0
-"""How long a server that gave no response is asked last."""
-_ERROR_TYPES: dict[int, type[FedmatchError]] = {404: NotFoundError, api.HIDDEN_STATUS_CODE: PolicyError}
 
 
 class RunPlan(msgspec.Struct, frozen=True):
@@ -67,75 +62,29 @@ class Client:
 
     def __init__(self, directory: str | os.PathLike[str]) -> None:
         self._directory = Path(directory)
-        config = load_node_config(self._directory)
-        if not config.servers:
-            raise InputError(f"the configuration in {directory} lists no servers")
-        context = create_client_context(self._directory)
-        self._servers = {server.name: ServerEndpoint(context, server, config.proxy) for server in config.servers}
-        self._server_cycle = itertools.cycle(rank_servers(secrets.token_hex(16), self._servers))
-        self._failure_times: dict[str, float] = {}
+        self._servers = QuorumClient(self._directory)
+        self._server_cycle = itertools.cycle(rank_servers(secrets.token_hex(16), self._servers.names))
         self._confirmed_requests: dict[str, list[api.SubmitRun | api.CommandRun]] = {}
-        """For each unfinished run that this client submitted: a copy in case both confirming nodes lose their disks."""
+        """For each unfinished run that this client submitted: a copy in case all confirming nodes lose their disks."""
 
-    def _is_avoided(self, server: str) -> bool:
-        return time.monotonic() < self._failure_times.get(server, -math.inf) + _AVOIDANCE_SECONDS
+    def _query_server(self, request: api.Request, reply_type: type[_Reply]) -> _Reply:
+        return self._servers.query_server(request, reply_type)
 
-    def _post_request(
-        self, server: str, request: api.Request, reply_type: type[_Reply], wait_seconds: float = 0.0
-    ) -> _Reply:
+    def _query_status(self, request: api.GetStatus | api.ResumeRun) -> api.RunStatus:
         try:
-            status, data = self._servers[server].post_request(
-                api.API_PATH, msgspec.msgpack.encode(request), timeout_seconds=_TIMEOUT_SECONDS + wait_seconds
-            )
-        except UnavailableError:
-            self._failure_times[server] = time.monotonic()
-            raise
-        if status != 200:
-            error_type = _ERROR_TYPES.get(status, UnavailableError if status >= 500 else InputError)
-            raise error_type(data.decode(errors="replace"))
-        self._failure_times.pop(server, None)
-        return msgspec.msgpack.decode(data, type=reply_type)
-
-    def _query_servers(
-        self, request: api.Request, reply_type: type[_Reply], key: str, wait_seconds: float = 0.0
-    ) -> Iterator[tuple[str, _Reply]]:
-        """Yield the name and reply of each server that answers, in the rendezvous order of `key`; at least one."""
-        errors = list[UnavailableError | NotFoundError]()
-        for name in sorted(rank_servers(key, self._servers), key=self._is_avoided):
-            try:
-                reply = self._post_request(name, request, reply_type, wait_seconds)
-            except (UnavailableError, NotFoundError) as error:
-                errors.append(error)
-            else:
-                yield name, reply
-        if len(errors) == len(self._servers):
-            missing = [error for error in errors if isinstance(error, NotFoundError)]
-            error_type = NotFoundError if len(missing) == len(errors) else UnavailableError
-            raise error_type("; ".join(dict.fromkeys(map(str, errors)))) from next(iter(missing), None)
-
-    def _query_server(self, request: api.Request, reply_type: type[_Reply], key: str | None = None) -> _Reply:
-        return next(self._query_servers(request, reply_type, key or secrets.token_hex(4)))[1]
-
-    def _query_owner(self, request: api.Request, run_id: str, wait_seconds: float = 0.0) -> api.RunStatus:
-        """Return the status from the server that drives the run, or else the most advanced one."""
-        statuses = []
-        try:
-            for name, status in self._query_servers(request, api.RunStatus, _validate_run_id(run_id), wait_seconds):
-                if status.is_terminal:
-                    self._confirmed_requests.pop(run_id, None)
-                if status.is_terminal or status.server == name:
-                    return status
-                statuses.append(status)
+            status = merge_statuses(self._servers.read_statuses(request, _validate_run_id(request.run_id)))
         except (NotFoundError, UnavailableError) as error:
-            return self._repeat_requests(run_id, error)
-        return max(statuses, key=lambda status: (status.rounds, -len(status.waiting_for)))
+            return self._repeat_requests(request.run_id, error)
+        if status.is_terminal:
+            self._confirmed_requests.pop(request.run_id, None)
+        return status
 
     def _repeat_requests(self, run_id: str, error: NotFoundError | UnavailableError) -> api.RunStatus:
         """Restore a run that is unknown to the servers that answered; otherwise, or without a copy, raise `error`."""
         requests = self._confirmed_requests.get(run_id)
         if requests is None or not isinstance(error.__cause__, NotFoundError):
             raise error
-        return [self._query_server(request, api.RunStatus, run_id) for request in requests][-1]
+        return [self._servers.write_request(request, run_id) for request in requests][-1]
 
     def _sign_statement(self, statement: RunRequest | RunCommand | ReleaseRequest) -> Signed:
         from fedmatch.pki.signatures import sign_message  # Slow to import, and `run status` does not need it.
@@ -146,7 +95,7 @@ class Client:
     def _balance_request(self, request: RunRequest) -> RunRequest:
         """Draw nonces until the first server of the run is the next in turn. Random ids load servers unevenly."""
         server = next(self._server_cycle)
-        while rank_servers(compute_run_id(msgspec.msgpack.encode(request)), self._servers)[0] != server:
+        while rank_servers(compute_run_id(msgspec.msgpack.encode(request)), self._servers.names)[0] != server:
             request = msgspec.structs.replace(request, nonce=secrets.token_hex(16))
         return request
 
@@ -200,10 +149,10 @@ class Client:
         return RunPlan(compute_run_id(signed_request.body), signed_request, resolved)
 
     def submit_plan(self, plan: RunPlan) -> api.RunStatus:
-        """Return once a server and one of the run's sites have stored the request durably."""
+        """Return once a majority of the run's sites and servers has stored the request durably."""
         request = api.SubmitRun(plan.signed_request)
         try:
-            status = self._query_server(request, api.RunStatus, plan.run_id)
+            status = self._servers.write_request(request, plan.run_id)
         except UnavailableError as error:
             raise UnavailableError(f"the submission of run {plan.run_id} is not confirmed: {error}") from error
         self._confirmed_requests.setdefault(plan.run_id, [request])
@@ -214,7 +163,7 @@ class Client:
         return self.submit_plan(self.plan_run(protein_site, rna_site, **options))
 
     def get_status(self, run_id: str) -> api.RunStatus:
-        return self._query_owner(api.GetStatus(run_id), run_id)
+        return self._query_status(api.GetStatus(run_id, allow_partial=True))
 
     def wait_for_run(
         self,
@@ -234,7 +183,7 @@ class Client:
             wait_seconds = min(max(deadline - start_time, 0.0), _LONG_POLL_SECONDS)
             known_rounds = None if on_progress is None else status.rounds if status else 0
             try:
-                status = self._query_owner(api.GetStatus(run_id, wait_seconds, known_rounds), run_id, wait_seconds)
+                status = self._query_status(api.GetStatus(run_id, wait_seconds, known_rounds, allow_partial=True))
             except (UnavailableError, NotFoundError) as error:
                 if status is None and (time.monotonic() >= deadline or isinstance(error, NotFoundError)):
                     raise
@@ -249,34 +198,30 @@ class Client:
     def cancel_run(self, run_id: str) -> api.RunStatus:
         """Stop the run's work. Unless the run has ended before, its state becomes `cancelled`.
 
-        That takes the agreement of both sites or, if one is unreachable, of all servers.
+        That takes the agreement of both sites or, if one is unreachable, of all the run's servers. After an
+        `UnavailableError` the run may still succeed.
         """
         command = api.CommandRun(self._sign_statement(RunCommand("cancel", _validate_run_id(run_id))))
         try:
             status = self._send_command(command, run_id)
-        except UnavailableError:
+        except UnavailableError as error:
             if stored_status := self._cancel_without_sites(command, run_id):
                 return stored_status
-            raise
-        return (status.waiting_for and self._cancel_without_sites(command, run_id)) or status
+            raise UnavailableError(
+                f"the cancellation is not confirmed, so run {run_id} may still succeed; repeat it: {error}"
+            ) from error
+        if status.waiting_for:
+            status = self._cancel_without_sites(command, run_id) or status
+        with suppress(UnavailableError):  # The run's owner may have committed a round that no site has heard of.
+            status = (
+                status if status.is_terminal else merge_statuses({"write": status, "read": self.get_status(run_id)})
+            )
+        return status
 
     def _cancel_without_sites(self, command: api.CommandRun, run_id: str) -> api.RunStatus | None:
-        """Return the status if all servers, or at least two, have stored the cancellation."""
-        replies = self._broadcast_cancellation(api.CancelWithoutSites(command.signed_command))
-        if len(replies) < min(len(self._servers), 2):
-            return None
-        self._confirmed_requests.get(run_id, []).append(command)
-        if len(replies) == len(self._servers) and all(reply.is_success_excluded for reply in replies):
-            request = api.CancelWithoutSites(command.signed_command, (*self._servers,), replies[0].status.run_seconds)
-            replies += self._broadcast_cancellation(request)
-        return max((reply.status for reply in replies), key=lambda status: status.is_terminal)
-
-    def _broadcast_cancellation(self, request: api.CancelWithoutSites) -> list[api.CancellationStored]:
-        replies = []
-        for server in self._servers:
-            with suppress(FedmatchError):
-                replies.append(self._post_request(server, request, api.CancellationStored))
-        return replies
+        if status := self._servers.cancel_without_sites(command.signed_command):
+            self._confirmed_requests.get(run_id, []).append(command)
+        return status
 
     def remove_run(self, run_id: str) -> api.RunStatus:
         """Remove an ended run from the run list, and its results from both sites."""
@@ -290,16 +235,16 @@ class Client:
 
     def _send_command(self, request: api.CommandRun, run_id: str) -> api.RunStatus:
         try:
-            status = self._query_server(request, api.RunStatus, run_id)
+            status = self._servers.write_request(request, run_id)
         except (NotFoundError, UnavailableError) as error:
             self._repeat_requests(run_id, error)
-            status = self._query_server(request, api.RunStatus, run_id)
+            status = self._servers.write_request(request, run_id)
         self._confirmed_requests.get(run_id, []).append(request)
         return status
 
     def resume_run(self, run_id: str) -> api.RunStatus:
         """Retry a paused run now instead of after its backoff."""
-        return self._query_owner(api.ResumeRun(run_id), run_id)
+        return self._query_status(api.ResumeRun(run_id))
 
     def transfer_labels(
         self, run_id: str, column: str, *, sender: Side = "rna", on_progress: Callable[[float], None] | None = None
@@ -332,7 +277,7 @@ class Client:
             self._sign_statement(create_release_request(run_id, run.version, sender, kind, names))
         )
         while True:
-            status = next(self._query_servers(request, api.ReleaseStatus, run_id, _RELAY_SECONDS))[1]
+            status = self._servers.query_server(request, api.ReleaseStatus, run_id, _RELAY_SECONDS)
             if status.reason is not None:
                 raise (PolicyError if status.state == "refused" else InputError)(status.reason)
             if on_progress is not None:
@@ -343,28 +288,14 @@ class Client:
 
     def get_record(self, run_id: str) -> RunRecord:
         """Return the run's request, and the version and report of each committed round."""
-        records = []
-        for _, record in self._query_servers(api.GetRecord(run_id), RunRecord, _validate_run_id(run_id)):
-            if record.is_settled:
-                return record
-            records.append(record)
-        return max(records, key=lambda record: len(record.commits))
+        return self._servers.read_record(_validate_run_id(run_id))
 
     def list_runs(self, count: int = 100, *, include_unfinished: bool = False) -> list[api.RunStatus]:
         """Return the `count` newest runs that the sites' policies let this researcher see, newest first.
 
         `include_unfinished` adds the older runs that have not ended.
         """
-        request = api.ListRuns(count, include_unfinished)
-        server, listed = next(self._query_servers(request, list[api.RunStatus], secrets.token_hex(4)))
-        statuses = {status.run_id: status for status in listed}
-        # Only the server that drives a run knows what it waits for.
-        for owner in self._servers.keys() & {status.server for status in listed} - {server}:
-            with suppress(FedmatchError):
-                if not self._is_avoided(owner):
-                    owned = self._post_request(owner, api.ListRuns(1, True), list[api.RunStatus])
-                    statuses |= {s.run_id: s for s in owned if s.server == owner and s.run_id in statuses}
-        return list(statuses.values())
+        return self._servers.list_runs(count, include_unfinished)
 
     def expand_run_id(self, prefix: str) -> str:
         """Return the id of the one listed run that starts with `prefix`. The other methods take full ids."""
@@ -374,8 +305,10 @@ class Client:
 
     def get_overviews(self) -> list[api.Overview]:
         """Return the sites and shards of each server that answers."""
-        overviews = [overview for _, overview in self._query_servers(api.GetOverview(), api.Overview, "")]
-        return sorted(overviews, key=lambda overview: overview.server)
+        overviews, errors = self._servers.broadcast_request(self._servers.names, api.GetOverview(), api.Overview)
+        if not overviews:
+            raise combine_errors(errors)
+        return sorted(overviews.values(), key=lambda overview: overview.server)
 
 
 def create_parameters(seed: int, sample_size: int | Literal["all"], accept_inconclusive: bool = False) -> Parameters:

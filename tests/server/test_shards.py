@@ -139,7 +139,8 @@ def test_solve_that_fails_everywhere_names_the_last_shard_and_blocks_no_other_so
 
 
 @pytest.mark.parametrize(
-    ("version", "outdated_node"), [(messages.NodeVersion(), "shard shard-1"), (messages.NodeVersion(9, 9), "server-1")]
+    ("version", "outdated_node"),
+    [(messages.NodeVersion(2, 2), "shard shard-1"), (messages.NodeVersion(9, 9), "server-1")],
 )
 def test_shard_of_another_version_is_not_used_and_the_older_node_is_named(version, outdated_node):
     async def scenario():

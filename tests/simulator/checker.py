@@ -130,6 +130,8 @@ class RunChecker:
         if stored is not None:
             is_extension = record.has_conflict or record.commits[: len(stored.commits)] == stored.commits
             require(is_extension and record.outcome_stage >= stored.outcome_stage, "the record at %s shrank", node)
+            if record.outcome_stage == stored.outcome_stage and not record.is_settled:
+                require(record.outcome == stored.outcome, "%s replaced its first outcome within a stage", node)
         for round_index, commit in enumerate(record.commits):
             if commit.version not in self.commits:
                 self._check_commit(node, round_index, commit)

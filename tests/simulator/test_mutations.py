@@ -54,6 +54,7 @@ MUTATIONS = {
     ),
     "resumption from the last commit": (driver._compute_rounds, "in held_versions", "is None", "was repeated"),
     "finish before success": (driver._compute_rounds, "report.failure is None", "report is None", "promise 4"),
+    "first outcome wins": (records.merge_records, "min(stored, received,", "min(received, stored,", "first outcome"),
     "higher stage wins": (records._rank_outcome, "(-record.outcome_stage,)", "(record.outcome_stage,)", "shrank"),
     "copy of the outcome at the RNA site": (
         records.advance_outcome,

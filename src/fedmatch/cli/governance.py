@@ -26,6 +26,7 @@ if TYPE_CHECKING:
 
 app = typer.Typer()
 app.command("withdraw", epilog=withdraw.EPILOG)(withdraw.withdraw_site_donor)
+app.command("confirm-withdrawals", epilog=withdraw.CONFIRM_EPILOG)(withdraw.confirm_site_withdrawals)
 
 
 def _print_erasure(entry: "AuditEntry") -> None:

@@ -1,5 +1,7 @@
-"""`fedmatch site withdraw`."""
+"""`fedmatch site withdraw` and `fedmatch site confirm-withdrawals`."""
 
+import sys
+from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
@@ -14,6 +16,7 @@ if TYPE_CHECKING:
     from fedmatch.site.storage.layout import SiteLayout
 
 EPILOG = "Example: fedmatch site withdraw --directory site --dataset blood --donor P017"
+CONFIRM_EPILOG = "Example: fedmatch site confirm-withdrawals --directory site"
 
 
 def withdraw_site_donor(
@@ -25,6 +28,7 @@ def withdraw_site_donor(
     ] = None,
 ) -> None:
     """Stop all use of a donor's cells, delete them for good, and prepare the dataset's successor without them."""
+    from fedmatch.site.governance.confirmation import publish_withdrawals
     from fedmatch.site.governance.erasure import complete_erasures
     from fedmatch.site.governance.withdrawal import withdraw_donor
     from fedmatch.site.storage.catalog import find_registration
@@ -32,6 +36,12 @@ def withdraw_site_donor(
 
     layout = load_layout(directory)
     scope = withdraw_donor(layout, find_registration(layout, dataset_name), donor, donor_column)
+    if not publish_withdrawals(layout):
+        print(
+            "warning: the withdrawal is in effect at this site, but too few servers answered to confirm it. Until the "
+            "serving site reaches them, restoring an older backup without the mirror would undo it; take a new backup.",
+            file=sys.stderr,
+        )
     complete_erasures(layout)
     _print_scope(layout, scope)
     _prepare_successors(layout, scope)
@@ -40,6 +50,28 @@ def withdraw_site_donor(
         raise InputError(
             f"the donor may remain in {len(scope.unsearched_digests)} dataset(s) that could not be searched"
         )
+
+
+def confirm_site_withdrawals(
+    directory: NodeDirectory,
+    is_confirmed: Annotated[bool, typer.Option("--yes", help="Confirm that the list is complete.")] = False,
+) -> None:
+    """List the withdrawn donors. With --yes, let a restored site send data although it has not caught up."""
+    from fedmatch.site.storage.layout import load_layout
+    from fedmatch.site.storage.tombstones import list_withdrawals
+    from fedmatch.storage.continuity import write_stamp
+
+    layout = load_layout(directory)
+    withdrawals = list_withdrawals(layout)
+    print(f"This site knows of {len(withdrawals)} withdrawal(s).")
+    for item in withdrawals:
+        print(f"  {item.time:%Y-%m-%d}  donor {item.donor!r}  dataset {item.dataset_name} ({item.digest[:12]})")
+    if not is_confirmed:
+        print("Repeat `fedmatch site withdraw` for each donor who is missing, and then this command with --yes.")
+        return
+    for path in filter(Path.exists, (layout.directory, layout.data_directory)):
+        write_stamp(path)
+    print("The list is confirmed, and the site may send data.")
 
 
 def _print_scope(layout: "SiteLayout", scope: "WithdrawalScope") -> None:

@@ -26,6 +26,7 @@ from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.scratch import SCRATCH_PREFIX, replace_output_file
 from fedmatch.site.storage.secret import load_site_secret
 from fedmatch.site.storage.tombstones import DIRECTORY_NAMES
+from fedmatch.storage.continuity import invalidate_stamp
 from fedmatch.storage.files import create_directory, replace_file, sync_path, write_file
 from fedmatch.storage.ledger import LEDGER_FILE_NAME
 from fedmatch.transport.config import CONFIG_FILE, NodeConfig, load_node_config, write_node_config
@@ -216,6 +217,7 @@ def restore_backup(
         write_file(marker_path, marker)
         for member, path in targets:
             _extract_member(archive, member, path)
+    invalidate_stamp(directory)
     # Without node.toml, no command accepts the directory.
     write_node_config(directory, config)
     marker_path.unlink()

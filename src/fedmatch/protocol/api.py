@@ -55,6 +55,8 @@ class GetStatus(Message, frozen=True):
     """How long the run's owner may wait for the run to end before it replies."""
     known_rounds: int | None = None
     """If given, the owner also replies as soon as more rounds than this are committed."""
+    allow_partial: bool = False
+    """Whether the client merges replies until it has a read quorum. Otherwise this server must have one alone."""
 
 
 class GetRecord(Message, frozen=True):
@@ -65,6 +67,8 @@ class ListRuns(Message, frozen=True):
     count: Annotated[int, msgspec.Meta(ge=1, le=MAX_LIST_COUNT)]
     include_unfinished: bool = False
     """Whether to add the older runs that have not ended."""
+    allow_partial: bool = False
+    """As in `GetStatus`. The reply is then a `RunList`."""
 
 
 class GetSites(Message, frozen=True):
@@ -100,11 +104,34 @@ class RunStatus(msgspec.Struct, frozen=True):
     """Set if a site has removed the run or withdrawn a donor from its dataset."""
     protein_dataset: str | None = None
     rna_dataset: str | None = None
-    """See `RunRequest.get_dataset_name`. A server of protocol version 1 sends no dataset names."""
+    """See `RunRequest.get_dataset_name`."""
+    common_lineages: tuple[str, ...] | None = None
+    unmatched_lineages: tuple[str, ...] = ()
 
     @property
     def is_terminal(self) -> bool:
         return self.state not in ("queued", "running", "paused")
+
+
+class StatusReply(RunStatus, frozen=True):
+    """One server's view of a run. A server of protocol version 2 sends the defaults."""
+
+    witnesses: frozenset[str] | None = None
+    """The nodes that have stored the request, or whose records the status includes; see `quorum.py`."""
+    is_current: bool = True
+    """Whether both sites are connected to this server, so that no other server knows of further additions."""
+
+
+class RunList(msgspec.Struct, frozen=True):
+    """One server's newest runs, and the sites for which it can vouch."""
+
+    statuses: list[RunStatus]
+    removed_run_ids: frozenset[str] = frozenset()
+    known_sites: frozenset[str] = frozenset()
+    expected_sites: frozenset[str] = frozenset()
+    reported_sites: frozenset[str] = frozenset()
+    caught_up_sites: frozenset[str] | None = None
+    """The sites that have reported since the server's ledger was replaced; None if it never was."""
 
 
 class CancellationStored(msgspec.Struct, frozen=True):
@@ -153,4 +180,6 @@ Request = (
     | GetSites
     | GetOverview
 )
-Reply = RunStatus | CancellationStored | ReleaseStatus | RunRecord | Overview | list[RunStatus] | list[SiteInfo]
+Reply = (
+    RunStatus | RunList | CancellationStored | ReleaseStatus | RunRecord | Overview | list[RunStatus] | list[SiteInfo]
+)

@@ -18,16 +18,18 @@ MAX_MESSAGE_BYTES = 128 << 20
 MAX_STEP_COUNT = 16
 PAGE_RECORD_COUNT = 200
 SITE_PATH, SHARD_PATH, SCAN_PATH = "/v1/site", "/v1/shard", "/v1/scan"
+WITHDRAWALS_PATH = "/v1/withdrawals"
+MAX_WITHDRAWAL_COUNT = 100_000
 
 
 class NodeVersion(msgspec.Struct, frozen=True, order=True):
-    """Nodes compute rounds together only if their versions are equal. The default is that of a peer that sends none."""
+    """Nodes compute rounds together only if their versions are equal."""
 
-    protocol: int = 1
-    algorithm: int = 1
+    protocol: int
+    algorithm: int
 
 
-NODE_VERSION = NodeVersion(2, ALGORITHM_VERSION)
+NODE_VERSION = NodeVersion(3, ALGORITHM_VERSION)
 ALL_RESEARCHERS = "*"
 
 
@@ -145,8 +147,7 @@ class Merged(Message, frozen=True):
     record: RunRecord
 
 
-# Releases: a server calls the receiving site, the sending site, and the receiving site again. The fields that default
-# to None are absent if the server has version 1, which the site then answers with the name of the node to upgrade.
+# Releases: a server calls the receiving site, the sending site, and the receiving site again.
 
 
 class GetReleaseKey(Message, frozen=True):
@@ -159,7 +160,7 @@ class ReleaseKey(Message, frozen=True):
 
 class ComputeRelease(Message, frozen=True):
     signed_release: Signed
-    signed_key: Signed | None = None
+    signed_key: Signed
 
 
 class ReleasePending(Message, frozen=True):
@@ -170,9 +171,9 @@ class Release(Message, frozen=True):
     """The sender's reply to `ComputeRelease`, and the request to the receiver."""
 
     signed_release: Signed
-    ciphertext: bytes = b""
+    ciphertext: bytes
     """A `ReleaseContent`; see `fedmatch.pki.encryption`."""
-    signature: Signed | None = None
+    signature: Signed
 
 
 class ReleaseStored(Message, frozen=True):
@@ -199,6 +200,20 @@ class Page(Message, frozen=True):
     records: Annotated[tuple[RunRecord, ...], msgspec.Meta(max_length=PAGE_RECORD_COUNT)]
     cursor: Cursor
     is_last: bool
+    is_caught_up: bool = True
+    """Whether the sender counts towards a read quorum; see `quorum.py`."""
+
+
+class WithdrawalKey(msgspec.Struct, frozen=True, order=True, array_like=True):
+    dataset_digest: Digest
+    token: Annotated[str, msgspec.Meta(max_length=64)]
+    """As in `SiteNotice`."""
+
+
+class Withdrawals(Message, frozen=True):
+    """A site's withdrawals. The server stores them, and replies with all that it holds for the site."""
+
+    keys: Annotated[frozenset[WithdrawalKey], msgspec.Meta(max_length=MAX_WITHDRAWAL_COUNT)]
 
 
 class RecordsChanged(Message, frozen=True):
@@ -214,6 +229,7 @@ class DatasetInfo(msgspec.Struct, frozen=True):
     linkable_features: tuple[str, ...]
     marker_genes: dict[str, tuple[str, ...]] = {}
     """The genes that the site's panel file gives its markers."""
+    lineages: tuple[str, ...] = ()
 
 
 class Catalog(Message, frozen=True):
@@ -223,7 +239,7 @@ class Catalog(Message, frozen=True):
     researchers: tuple[str, ...] = (ALL_RESEARCHERS,)
     """The researchers whom the site's policy lists for any dataset."""
     dataset_researchers: dict[Name, tuple[str, ...]] | None = None
-    """Who may see each dataset and its runs. None, from a site of protocol version 1, stands for `researchers`."""
+    """Who may see each dataset and its runs. None, as stored by release 0.1.0, stands for `researchers`."""
 
     def is_listed(self, researcher: str, dataset: str | None = None) -> bool:
         """Return whether the policy lists `researcher` for `dataset`, or for any dataset if that is None."""
@@ -242,7 +258,7 @@ class SiteStatus(Message, frozen=True):
     """Whether a disk operation, or the steps of all worker threads, have exceeded the round deadline."""
     missing_results: tuple[RunId, ...]
     """Succeeded runs whose result the site has lost and must restore."""
-    version: NodeVersion = NodeVersion()
+    version: NodeVersion
     is_disk_blocked: bool = False
     slow_runs: tuple[RunId, ...] = ()
     """The runs whose current step has exceeded the round deadline."""
@@ -256,7 +272,7 @@ class ServerStatus(Message, frozen=True):
 
     is_ready: bool
     """To a site: whether the server has the site's version and a working shard. To a shard: whether it can be used."""
-    version: NodeVersion = NodeVersion()
+    version: NodeVersion
     is_ledger_available: bool = True
     declined_runs: tuple[RunId, ...] = ()
     """Runs of the site that this server's shards have failed to solve, so that another server should try."""
@@ -268,7 +284,7 @@ class ServerStatus(Message, frozen=True):
 class ShardStatus(Message, frozen=True):
     url: str
     algorithm_version: int
-    protocol_version: int = 1
+    protocol_version: int
 
 
 class ShardAddress(msgspec.Struct, frozen=True):
@@ -315,8 +331,8 @@ RunMessage = Open | Step | Accept | Finish | Merge
 RunReply = Opened | StepOutput | Accepted | Finished | Merged | Rejected
 ReleaseMessage = GetReleaseKey | ComputeRelease | Release
 ReleaseReply = ReleaseKey | ReleasePending | Release | ReleaseStored
-ServerToSite = RunMessage | ReleaseMessage | Close | Pull | Page | RecordsChanged | ServerStatus
-SiteToServer = RunReply | ReleaseReply | Pull | Page | RecordsChanged | Catalog | SiteStatus
+ServerToSite = RunMessage | ReleaseMessage | Close | Pull | Page | RecordsChanged | Withdrawals | ServerStatus
+SiteToServer = RunReply | ReleaseReply | Pull | Page | RecordsChanged | Withdrawals | Catalog | SiteStatus
 ServerToShard = Solve | ServerStatus
 ShardToServer = Solved | ShardStatus
 LeadToShard = LoadProblem | Scan

@@ -194,7 +194,7 @@ class RunRecord(msgspec.Struct, frozen=True):
         """Why the matching of a succeeded run needs confirmation; None if its quality verdict is conclusive."""
         if not (self.outcome and self.has_result and self.commits):
             return None
-        # The outcome repeats the warning, because nodes of protocol version 1 drop that field of a report.
+        # A stored report lacks its warning if a node of release 0.1.0 has passed it on.
         if warning := self.outcome.reason or self.commits[-1].report.warning:
             return warning
         if self.request.spec.algorithm_version > 1:
@@ -242,7 +242,7 @@ def merge_records(stored: RunRecord | None, received: RunRecord) -> RunRecord:
     return RunRecord(
         signed_request=stored.signed_request,
         submitted_at=min(stored.submitted_at, received.submitted_at),
-        commits=decided.commits if is_divergent else max(stored.commits, received.commits, key=_rank_commits),
+        commits=decided.commits if is_divergent else max(stored.commits, received.commits, key=len),
         has_conflict=stored.has_conflict or received.has_conflict or is_divergent,
         cancellation=stored.cancellation or received.cancellation,
         outcome=decided.outcome,
@@ -258,11 +258,6 @@ def _rank_outcome(record: RunRecord) -> tuple[object, ...]:
     if record.outcome is not None and record.is_settled:
         return -record.outcome_stage, record.outcome.run_seconds, record.outcome.state, record.outcome.reason or ""
     return (-record.outcome_stage,)
-
-
-def _rank_commits(commits: tuple[Commit, ...]) -> tuple[int, bool]:
-    """More rounds come last, and then the copy whose warning no node of protocol version 1 has dropped."""
-    return len(commits), bool(commits and commits[-1].report.warning)
 
 
 def _merge_notices(stored: tuple[Signed, ...], received: tuple[Signed, ...]) -> tuple[Signed, ...]:

@@ -2,17 +2,19 @@
 
 import asyncio
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
 import msgspec
 from aiohttp import web
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from fedmatch.errors import FedmatchError, InputError, NotFoundError, PolicyError, UnavailableError
 from fedmatch.protocol import api, messages
+from fedmatch.protocol.quorum import is_read_quorum
 from fedmatch.protocol.records import RunCommand, RunRecord, Signed, settle_cancellation
 from fedmatch.protocol.releases import decode_release_request
+from fedmatch.protocol.replies import describe_list_gap
 from fedmatch.server.releases import relay_release
 from fedmatch.server.scheduler import Scheduler
 from fedmatch.server.status import get_run_status
@@ -24,29 +26,38 @@ _CATCH_UP_SECONDS = 2.5
 """How long a request waits for sites to report their records. Running sites redial within about 2 s."""
 _SITE_WRITE_SECONDS = 3.0
 """Below a client's timeout, so that the client learns which sites have not stored its request."""
+_SECOND_SITE_SECONDS = 1.0
+"""How long a write waits for its second site. Without it, the client has a second server store the request."""
 _POLL_SECONDS = 0.02
 _DECODER = msgspec.msgpack.Decoder(api.Request)
+
+
+async def create_response(get_reply: Callable[[], Awaitable[object]]) -> web.Response:
+    """Return the encoded result of `get_reply`, or its error with the matching status."""
+    try:
+        reply = await get_reply()
+    except NotFoundError as error:
+        return web.Response(status=404, text=str(error))
+    except PolicyError as error:
+        return web.Response(status=api.HIDDEN_STATUS_CODE, text=str(error))
+    except UnavailableError as error:
+        return web.Response(status=503, text=str(error))
+    except (FedmatchError, msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        return web.Response(status=400, text=str(error))
+    return web.Response(body=msgspec.msgpack.encode(reply))
 
 
 class ResearcherApi:
     def __init__(self, scheduler: Scheduler, verifier: RecordVerifier, expected_sites: tuple[str, ...]) -> None:
         self._scheduler, self._runs, self._sites = scheduler, scheduler.runs, scheduler.sites
         self._verifier, self._expected_sites = verifier, expected_sites
+        self._catch_up = scheduler.sites.catch_up
         self._site_calls: set[asyncio.Task[bool]] = set()
 
     async def handle_request(self, request: web.Request) -> web.Response:
         researcher = get_request_identity(request, "researcher")
-        try:
-            reply = await self._dispatch_request(researcher.name, _DECODER.decode(await request.read()))
-        except NotFoundError as error:
-            return web.Response(status=404, text=str(error))
-        except PolicyError as error:
-            return web.Response(status=api.HIDDEN_STATUS_CODE, text=str(error))
-        except UnavailableError as error:
-            return web.Response(status=503, text=str(error))
-        except (FedmatchError, msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
-            return web.Response(status=400, text=str(error))
-        return web.Response(body=msgspec.msgpack.encode(reply))
+        body = await request.read()
+        return await create_response(lambda: self._dispatch_request(researcher.name, _DECODER.decode(body)))
 
     async def _dispatch_request(self, researcher: str, request: api.Request) -> api.Reply:
         match request:
@@ -65,14 +76,17 @@ class ResearcherApi:
                 record = await self._find_record(researcher, decode_release_request(request.signed_release).run_id)
                 return await relay_release(self._sites, record, request.signed_release)
             case api.GetStatus():
-                return await self._wait_for_status(researcher, request)
+                status = await self._wait_for_status(researcher, request)
+                if not request.allow_partial:
+                    self._check_read_quorum(status)
+                return status
             case api.GetRecord():
                 record = await self._find_record(researcher, request.run_id)
                 if record.commits:
                     self._check_listed(researcher, record)
                 return record
             case api.ListRuns():
-                return [self._get_status(record) for record in await self._list_records(researcher, request)]
+                return await self._list_runs(researcher, request)
             case api.GetSites():
                 return await self._find_sites(researcher, request.names)
             case api.GetOverview():
@@ -83,8 +97,47 @@ class ResearcherApi:
                     tuple(api.ShardInfo(shard.address.name, shard.is_busy) for shard in shards),
                 )
 
-    def _get_status(self, record: RunRecord) -> api.RunStatus:
-        return get_run_status(record, self._scheduler)
+    def _get_status(self, record: RunRecord) -> api.StatusReply:
+        return api.StatusReply(
+            **asdict(get_run_status(record, self._scheduler)),
+            witnesses=frozenset(self._catch_up.list_witnesses(record)),
+            is_current=all(map(self._sites.is_current, record.request.sites))
+            and not self._runs.describe_ledger_fault(),
+        )
+
+    def _check_read_quorum(self, status: api.StatusReply) -> None:
+        sites, witnesses = (status.protein_site, status.rna_site), status.witnesses or frozenset()
+        if witnesses.isdisjoint(sites) or not is_read_quorum(witnesses, sites, self._sites.known_servers):
+            absent_sites = ", ".join(site for site in sites if site not in witnesses)
+            raise UnavailableError(f"these sites have not reported on run {status.run_id}: {absent_sites}")
+
+    async def _list_runs(self, researcher: str, request: api.ListRuns) -> api.RunList | list[api.RunStatus]:
+        await _wait_until(self._is_caught_up)
+        # Taken first: a site that reports while the ledger is read may have runs that the list lacks.
+        reported_sites, caught_up_sites = frozenset(self._catch_up.reported_sites), self._catch_up.caught_up_sites
+        records, name = await self._list_records(researcher, request), self._scheduler.name
+        is_truncated = len(records) >= request.count and not request.include_unfinished
+        removed_run_ids = await self._runs.worker.call(
+            self._runs.ledger.list_removed_run_ids,
+            records[-1].submitted_at if is_truncated else 0.0,
+            api.MAX_LIST_COUNT,
+        )
+        known_sites = {
+            site for site in self._sites.catalogs if site in self._expected_sites or not self._expected_sites
+        }
+        run_list = api.RunList(
+            [get_run_status(record, self._scheduler) for record in records],
+            removed_run_ids,
+            known_sites=frozenset(known_sites | self._sites.links.keys()),
+            expected_sites=frozenset(self._expected_sites),
+            reported_sites=reported_sites,
+            caught_up_sites=caught_up_sites,
+        )
+        if request.allow_partial:
+            return run_list
+        if gap := describe_list_gap({name: run_list}, self._sites.known_servers):
+            raise UnavailableError(gap)
+        return run_list.statuses
 
     def _check_listed(self, researcher: str, record: RunRecord) -> None:
         if site := find_hiding_site(self._sites.catalogs, researcher, record.request):
@@ -95,7 +148,6 @@ class ResearcherApi:
         def is_visible(record: RunRecord) -> bool:
             return is_status_visible(self._sites.catalogs, researcher, record.request)
 
-        await _wait_until(self._is_caught_up)
         if len(self._sites.known_servers) > 1 and (fault := self._runs.describe_ledger_fault()):
             raise UnavailableError(fault)  # The other servers know of newer runs.
         scanned_count = request.count
@@ -116,8 +168,8 @@ class ResearcherApi:
     def _is_caught_up(self) -> bool:
         """Whether every site that can be expected to report its records has done so."""
         if time.monotonic() - self._sites.catch_up_time > _CATCH_UP_SECONDS:
-            return self._sites.links.keys() <= self._sites.reported_sites
-        return bool(self._expected_sites) and self._list_known_sites() <= self._sites.reported_sites
+            return self._sites.links.keys() <= self._catch_up.pulled_sites
+        return bool(self._expected_sites) and self._list_known_sites() <= self._catch_up.reported_sites
 
     def _get_site(self, researcher: str, name: str) -> api.SiteInfo:
         catalog = self._sites.catalogs.get(name, messages.Catalog(()))
@@ -134,27 +186,24 @@ class ResearcherApi:
         return [self._get_site(researcher, name) for name in names]
 
     async def _find_record(self, researcher: str, run_id: str) -> RunRecord:
-        """Return the run's record, once it cannot be a stale one from an old disk, if `researcher` may see it."""
+        """Return the run's record if `researcher` may see it, after a short wait for sites that have not reported."""
         record = await self._runs.read_record(run_id)
-        if record is None or not (record.is_settled or self._sites.reported_sites.issuperset(record.request.sites)):
+        if record is None or not self._catch_up.reported_sites.issuperset(record.request.sites):
             await _wait_until(self._is_caught_up)
             record = await self._runs.read_record(run_id)
         if record is None:
             if fault := self._runs.describe_ledger_fault():
                 raise UnavailableError(fault)
-            absent_sites = ", ".join(sorted(self._list_known_sites() - self._sites.reported_sites))
+            absent_sites = ", ".join(sorted(self._list_known_sites() - self._catch_up.reported_sites))
             suffix = f"; these sites have not reported their runs: {absent_sites}" if absent_sites else ""
             raise NotFoundError(f"run {run_id} is unknown{suffix}")
         if researcher != record.request.researcher:
             if not self._sites.catalogs.keys() >= set(record.request.sites):
                 raise UnavailableError(f"a site of run {run_id} has not sent its catalog to this server")
             self._check_listed(researcher, record)
-        if not record.is_settled and self._sites.reported_sites.isdisjoint(record.request.sites):
-            sites = " nor ".join(record.request.sites)
-            raise UnavailableError(f"neither {sites} has reported on run {run_id} since this server started")
         return record
 
-    async def _wait_for_status(self, researcher: str, request: api.GetStatus) -> api.RunStatus:
+    async def _wait_for_status(self, researcher: str, request: api.GetStatus) -> api.StatusReply:
         record = await self._find_record(researcher, request.run_id)
         run = self._runs.active.get(request.run_id)
         if run is None or self._sites.select_owner(record) != self._scheduler.name:
@@ -210,25 +259,37 @@ class ResearcherApi:
         return calls
 
     async def _store_durably(self, record: RunRecord) -> api.RunStatus:
-        """Reply once this server and one of the run's sites have stored `record`, so that it survives a lost disk."""
+        """Store `record` here and at one or both of its sites. The reply's `witnesses` name the nodes that have it."""
         self._verifier.verify_record(record)
         sites = record.request.sites
         await _wait_until(lambda: any(map(self._sites.get_status, sites)) or self._is_caught_up())
         if not any(map(self._sites.get_status, sites)):
             raise UnavailableError(f"neither site {sites[0]} nor site {sites[1]} is connected to this server")
         record = await self._runs.store_record(record)
+        calls, deadline = self._start_site_writes(record), time.monotonic() + _SITE_WRITE_SECONDS
         with suppress(TimeoutError):
-            for is_stored in asyncio.as_completed(self._start_site_writes(record), timeout=_SITE_WRITE_SECONDS):
+            for is_stored in asyncio.as_completed(calls, timeout=_SITE_WRITE_SECONDS):
                 if await is_stored:
-                    return self._get_status(await self._runs.read_record(record.run_id) or record)
-        raise UnavailableError(
-            f"neither site {sites[0]} nor site {sites[1]} could write run {record.run_id} to its disk"
-        )
+                    await asyncio.wait(calls, timeout=min(_SECOND_SITE_SECONDS, deadline - time.monotonic()))
+                    break
+        if not (
+            stored_sites := {site for site, call in zip(sites, calls, strict=True) if call.done() and call.result()}
+        ):
+            raise UnavailableError(
+                f"neither site {sites[0]} nor site {sites[1]} could write run {record.run_id} to its disk"
+            )
+        status = self._get_status(await self._runs.read_record(record.run_id) or record)
+        return replace(status, witnesses=frozenset({self._scheduler.name, *stored_sites}))
 
     async def _store_at_site(self, site: str, record: RunRecord) -> bool:
+        """Return whether `site` has stored `record`. The site's own copy, which may have more rounds, is merged."""
         with suppress(FedmatchError):
-            if link := self._sites.links.get(site):
-                return isinstance(await link.connection.call(messages.Merge(record)), messages.Merged)
+            link = self._sites.links.get(site)
+            if link and isinstance(reply := await link.connection.call(messages.Merge(record)), messages.Merged):
+                if reply.record != record:
+                    self._verifier.verify_record(reply.record, site)
+                    await self._runs.store_record(reply.record)
+                return True
         return False
 
 

@@ -3,19 +3,22 @@
 import logging
 from pathlib import Path
 
+import msgspec
 from aiohttp import web
 
 from fedmatch.pki.signatures import read_identity
 from fedmatch.protocol import api, messages
-from fedmatch.server.api import ResearcherApi
+from fedmatch.server.api import ResearcherApi, create_response
+from fedmatch.server.catch_up import detect_replaced_ledger
 from fedmatch.server.scheduler import Scheduler
 from fedmatch.storage.ledger import Ledger
 from fedmatch.storage.replication import RecordVerifier
 from fedmatch.transport.config import load_node_config
 from fedmatch.transport.connection import LinkOptions
-from fedmatch.transport.endpoints import accept, start_listener
+from fedmatch.transport.endpoints import accept, get_request_identity, start_listener
 
 _LOGGER = logging.getLogger(__name__)
+_MAX_WITHDRAWALS_BYTES = 140 * messages.MAX_WITHDRAWAL_COUNT
 _SITE_LINK = LinkOptions(messages.SiteToServer, messages.MAX_MESSAGE_BYTES, heartbeat_seconds=1.0)
 _SHARD_LINK = LinkOptions(messages.ShardToServer, messages.MAX_MESSAGE_BYTES, heartbeat_seconds=1.0)
 
@@ -23,8 +26,10 @@ _SHARD_LINK = LinkOptions(messages.ShardToServer, messages.MAX_MESSAGE_BYTES, he
 async def serve_server(directory: Path) -> None:
     config = load_node_config(directory)
     verifier = RecordVerifier(directory)
-    ledger = Ledger(directory / config.data_directory)
+    data_directory = directory / config.data_directory
+    ledger = Ledger(data_directory)
     name = read_identity(directory).name
+    await ledger.retry_until_available(lambda: detect_replaced_ledger(directory, data_directory, ledger))
     scheduler = await ledger.retry_until_available(
         lambda: Scheduler(name, ledger, verifier, config.round_deadline_seconds)
     )
@@ -39,11 +44,18 @@ async def serve_server(directory: Path) -> None:
         await scheduler.shards.serve_shard(connection)
         return connection.response
 
+    async def store_withdrawals(request: web.Request) -> web.Response:
+        site = get_request_identity(request, "site").name
+        body = await request.clone(client_max_size=_MAX_WITHDRAWALS_BYTES).read()
+        decode = msgspec.msgpack.Decoder(messages.Withdrawals).decode
+        return await create_response(lambda: scheduler.sites.merge_withdrawals(site, decode(body)))
+
     researcher_api = ResearcherApi(scheduler, verifier, config.sites)
     application = web.Application(client_max_size=api.MAX_REQUEST_BYTES)
     application.router.add_get(messages.SITE_PATH, accept_site)
     application.router.add_get(messages.SHARD_PATH, accept_shard)
     application.router.add_post(api.API_PATH, researcher_api.handle_request)
+    application.router.add_post(messages.WITHDRAWALS_PATH, store_withdrawals)
     listener = await start_listener(directory, application, config.listen_host, config.listen_port)
     _LOGGER.info("listening", extra={"port": listener.port})
     try:

@@ -4,7 +4,8 @@ import asyncio
 import logging
 import time
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from contextlib import suppress
+from dataclasses import dataclass, field
 from functools import partial
 
 from msgspec.structs import replace
@@ -14,6 +15,7 @@ from fedmatch.protocol import messages
 from fedmatch.protocol.ownership import select_owner
 from fedmatch.protocol.records import RunRecord
 from fedmatch.protocol.spec import ALGORITHM_VERSION
+from fedmatch.server.catch_up import CatchUp
 from fedmatch.server.runs import RunTable
 from fedmatch.storage.ledger import LedgerError
 from fedmatch.storage.replication import RecordPuller, RecordVerifier
@@ -26,7 +28,8 @@ _LOGGER = logging.getLogger(__name__)
 class SiteLink:
     connection: Connection
     puller: RecordPuller
-    pull_task: asyncio.Task[None]
+    pull_task: asyncio.Task[None] = field(init=False)
+    has_reported: bool = False
     status: messages.SiteStatus | None = None
     sent_status: messages.ServerStatus | None = None
 
@@ -38,8 +41,7 @@ class SiteRegistry:
         """Every server that a site has mentioned to this process."""
         self.links: dict[str, SiteLink] = {}
         self.catalogs = runs.ledger.read_catalogs()
-        self.reported_sites: set[str] = set()
-        """The sites whose records this process has merged at least once."""
+        self.catch_up = CatchUp(server, runs.ledger)
         self._start_time = self.catch_up_time = time.monotonic()
         self._runs, self._verifier, self._on_change = runs, verifier, on_change
         self._disconnect_times: dict[str, float] = {}
@@ -50,7 +52,7 @@ class SiteRegistry:
 
     def _restart_catch_up(self) -> None:
         """Answer for no run until its sites have redialled and reported again, as after a start with an empty disk."""
-        self.reported_sites.clear()
+        self.catch_up.reset_sites()
         self.catalogs.clear()
         self.catch_up_time = time.monotonic()
         for link in self.links.values():
@@ -61,6 +63,10 @@ class SiteRegistry:
         """Return the status of `site`, or None if it is not connected."""
         link = self.links.get(site)
         return link.status if link and not link.connection.is_closed else None
+
+    def is_current(self, site: str) -> bool:
+        """Return whether `site` is connected and has reported on this connection."""
+        return self.get_status(site) is not None and self.links[site].has_reported
 
     def get_absence_seconds(self, site: str) -> float:
         return time.monotonic() - self._disconnect_times.get(site, self._start_time)
@@ -125,27 +131,38 @@ class SiteRegistry:
 
     def _announce_record(self, record: RunRecord) -> None:
         for site in record.request.sites:
-            if (status := self.get_status(site)) and status.version.protocol > 1:
-                self.links[site].connection.notify(messages.RecordsChanged())
+            if link := self.links.get(site):
+                link.connection.notify(messages.RecordsChanged())
 
     async def serve_site(self, connection: Connection) -> None:
         site = connection.peer.name
         if previous := self.links.get(site):
             previous.connection.close("replaced by a new connection")
         puller = RecordPuller(connection, site, self._runs.ledger, self._verifier, self._runs.store_records)
-        pull_task = asyncio.create_task(puller.pull_continuously(lambda: self.reported_sites.add(site)))
-        link = self.links[site] = SiteLink(connection, puller, pull_task)
+        link = self.links[site] = SiteLink(connection, puller)
+        link.pull_task = asyncio.create_task(puller.pull_continuously(partial(self._finish_pull, link)))
         self._send_status(link)
         try:
             await connection.serve(lambda _, message: self._handle_message(link, message))
         finally:
-            pull_task.cancel()
+            link.pull_task.cancel()
             if self.links.get(site) is link:
                 del self.links[site]
                 self._disconnect_times[site] = time.monotonic() - connection.silence_seconds
             self._on_change()
 
-    async def _handle_message(self, link: SiteLink, message: messages.SiteToServer) -> messages.Page | None:
+    def _finish_pull(self, link: SiteLink, is_caught_up: bool) -> None:
+        link.has_reported |= is_caught_up
+        if self.catch_up.add_site(link.connection.peer.name, is_caught_up):
+            with suppress(LedgerError):  # The next process then waits for the site again.
+                self._runs.worker.start_operation(self.catch_up.store_sites)
+
+    async def merge_withdrawals(self, site: str, message: messages.Withdrawals) -> messages.Withdrawals:
+        return messages.Withdrawals(
+            await self._runs.worker.call(self._runs.ledger.merge_withdrawals, site, message.keys)
+        )
+
+    async def _handle_message(self, link: SiteLink, message: messages.SiteToServer) -> messages.ServerToSite | None:
         site = link.connection.peer.name
         match message:
             case messages.SiteStatus():
@@ -158,7 +175,11 @@ class SiteRegistry:
             case messages.RecordsChanged():
                 link.puller.request_pull()
             case messages.Pull():
-                return await self._runs.worker.call(self._runs.ledger.read_page, message.cursor, site)
+                sites = self.catch_up.caught_up_sites
+                page = await self._runs.worker.call(self._runs.ledger.read_page, message.cursor, site)
+                return replace(page, is_caught_up=sites is None or site in sites)
+            case messages.Withdrawals():
+                return await self.merge_withdrawals(site, message)
             case _:
                 link.connection.close(f"{type(message).__name__} is not a request", logging.WARNING)
         return None

@@ -14,8 +14,9 @@ from typing import TypeVar
 import msgspec
 
 from fedmatch.errors import InputError, UnavailableError
-from fedmatch.protocol.messages import PAGE_RECORD_COUNT, Catalog, Cursor, Page
+from fedmatch.protocol.messages import PAGE_RECORD_COUNT, Catalog, Cursor, Page, WithdrawalKey
 from fedmatch.protocol.records import RunRecord, merge_records
+from fedmatch.storage.continuity import invalidate_stamp
 from fedmatch.storage.files import create_directory, sync_path
 from fedmatch.storage.ledger_format import (
     FORMAT_VERSION,
@@ -89,6 +90,8 @@ class Ledger:
         database.executescript("PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;")
         # The owner may still be a process of the earlier release, and a reader's queries fit every version.
         if version == 0 or (version < FORMAT_VERSION and self._is_owner):
+            if version == 0:
+                invalidate_stamp(self._path.parent)
             migrate_database(database, version)
             sync_path(self._path.parent)
         if self._is_owner:
@@ -151,6 +154,11 @@ class Ledger:
         with self._open_transaction() as database:
             return _select_records(database, "NOT is_removed ORDER BY submitted_at DESC LIMIT ?", count)
 
+    def list_removed_run_ids(self, min_submitted_at: float, count: int) -> frozenset[str]:
+        query = "SELECT run_id FROM runs WHERE is_removed AND submitted_at >= ? ORDER BY submitted_at DESC LIMIT ?"
+        with self._open_transaction() as database:
+            return frozenset(run_id for (run_id,) in database.execute(query, (min_submitted_at, count)))
+
     def list_unsettled_records(self) -> list[RunRecord]:
         with self._open_transaction() as database:
             return _select_records(database, "NOT is_settled ORDER BY submitted_at")
@@ -198,6 +206,35 @@ class Ledger:
                 return {site: msgspec.msgpack.decode(data, type=Catalog) for site, data in rows}
             except msgspec.DecodeError as error:
                 raise CorruptionError("a catalog is corrupt") from error
+
+    def read_setting(self, name: str, value_type: type[_Result]) -> _Result | None:
+        with self._open_transaction() as database:
+            return _select_setting(database, name, value_type)
+
+    def store_setting(self, name: str, value: object) -> None:
+        with self._open_transaction() as database:
+            _replace_setting(database, name, value)
+
+    def merge_withdrawals(self, site: str, keys: frozenset[WithdrawalKey]) -> frozenset[WithdrawalKey]:
+        """Add `keys` to the withdrawals of `site`, and return all of them."""
+        name = f"withdrawals/{site}"
+        with self._open_transaction() as database:
+            stored = _select_setting(database, name, frozenset[WithdrawalKey]) or frozenset()
+            if not keys <= stored:
+                _replace_setting(database, name, stored | keys)
+        return stored | keys
+
+
+def _select_setting(database: sqlite3.Connection, name: str, value_type: type[_Result]) -> _Result | None:
+    for checksum, data in database.execute("SELECT checksum, value FROM settings WHERE name = ?", (name,)).fetchall():
+        verify_checksum(checksum, data)
+        return msgspec.msgpack.decode(data, type=value_type)
+    return None
+
+
+def _replace_setting(database: sqlite3.Connection, name: str, value: object) -> None:
+    data = msgspec.msgpack.encode(value)
+    database.execute("REPLACE INTO settings VALUES (?, ?, ?)", (name, zlib.crc32(data), data))
 
 
 def _decode_record(checksum: int, data: bytes) -> RunRecord:

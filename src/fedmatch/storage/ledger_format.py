@@ -32,6 +32,11 @@ MIGRATIONS = (
     """,
     # The earlier release dropped the fields that it did not know from the records of upgraded peers: pull them again.
     "DELETE FROM cursors;",
+    """
+    DELETE FROM cursors;
+    CREATE INDEX IF NOT EXISTS removed_runs ON runs (submitted_at, run_id) WHERE is_removed;
+    CREATE TABLE IF NOT EXISTS settings (name TEXT PRIMARY KEY, checksum INTEGER NOT NULL, value BLOB NOT NULL);
+    """,
 )
 """Script i turns format version i into i + 1. Append a script to change the tables; a new ledger runs them all."""
 
@@ -98,6 +103,8 @@ def verify_database(database: sqlite3.Connection, version: int) -> None:
     if not has_columns or database.execute("PRAGMA integrity_check(1)").fetchone() != ("ok",):
         raise CorruptionError("the database fails its integrity check")
     for checksum, data in database.execute("SELECT checksum, record FROM runs"):
+        verify_checksum(checksum, data)
+    for checksum, data in database.execute("SELECT checksum, value FROM settings") if version >= 3 else ():
         verify_checksum(checksum, data)
 
 

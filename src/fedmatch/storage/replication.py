@@ -65,20 +65,20 @@ class RecordPuller:
     def request_pull(self) -> None:
         self._is_requested.set()
 
-    async def pull_continuously(self, on_caught_up: Callable[[], None] = lambda: None) -> None:
-        """Pull now, on request and periodically, until cancelled."""
+    async def pull_continuously(self, on_pulled: Callable[[bool], None]) -> None:
+        """Pull now, on request and periodically, until cancelled. `on_pulled` gets the peer's `is_caught_up`."""
         while True:
             self._is_requested.clear()
             try:
-                await self._pull_pages()
+                is_caught_up = await self._pull_pages()
             except (UnavailableError, OSError) as error:
                 _LOGGER.warning("cannot catch up with %s: %s", self._connection.peer, error)
                 await asyncio.sleep(_RETRY_SECONDS)
                 continue
-            on_caught_up()
+            on_pulled(is_caught_up)
             await wait_for_event(self._is_requested, _PULL_INTERVAL_SECONDS)
 
-    async def _pull_pages(self) -> None:
+    async def _pull_pages(self) -> bool:
         peer = self._connection.peer.name
         while True:
             page = await self._connection.call(Pull(await asyncio.to_thread(self._ledger.read_cursor, peer)))
@@ -87,7 +87,7 @@ class RecordPuller:
             if page.records:
                 await self._store_records(await asyncio.to_thread(self._select_valid, page), (peer, page.cursor))
             if page.is_last:
-                return
+                return page.is_caught_up
 
     def _select_valid(self, page: Page) -> list[RunRecord]:
         records = []

@@ -3,21 +3,23 @@
 import logging
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
 import msgspec
 
 from fedmatch.errors import FedmatchError
 from fedmatch.pki.signatures import sign_message
-from fedmatch.protocol.messages import Cursor
+from fedmatch.protocol.messages import Cursor, WithdrawalKey
 from fedmatch.protocol.records import OutcomeStage, RunRecord, Signed, SiteNotice
+from fedmatch.site.daemon.catch_up import CatchUp
 from fedmatch.site.daemon.changes import POLL_SECONDS, ChangeDetector
 from fedmatch.site.daemon.host import SiteHost
+from fedmatch.site.governance.confirmation import read_withdrawal_keys
 from fedmatch.site.governance.erasure import complete_erasures, is_redacted, redact_result
 from fedmatch.site.governance.withdrawal import repeat_withdrawal, resume_withdrawals
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.site.storage.tombstones import DIRECTORY_NAMES, list_withdrawals, read_removed_runs, write_run_tombstone
+from fedmatch.site.storage.tombstones import DIRECTORY_NAMES, read_removed_runs, write_run_tombstone
 
 _LOGGER = logging.getLogger(__name__)
 _RETRY_SECONDS = 60.0
@@ -42,8 +44,8 @@ class ErasureWorker:
     then restores a tombstone that was written after the site's last backup.
     """
 
-    def __init__(self, layout: SiteLayout, host: SiteHost) -> None:
-        self._layout, self._host = layout, host
+    def __init__(self, layout: SiteLayout, host: SiteHost, catch_up: CatchUp, on_change: Callable[[], None]) -> None:
+        self._layout, self._host, self._catch_up, self._on_change = layout, host, catch_up, on_change
         self._changes = ChangeDetector([layout.directory / name for name in DIRECTORY_NAMES])
         self._cursor = Cursor()
         self._next_sweep_time = 0.0
@@ -52,7 +54,7 @@ class ErasureWorker:
         """The withdrawals from each dataset digest."""
         self._pending_run_ids: set[str] = set()
         """The runs to update at the next sweep."""
-        self._failed_tokens: dict[str, float] = {}
+        self._retry_times: dict[WithdrawalKey, float] = {}
         """When to try again to restore the tombstone of each withdrawal."""
 
     def start_thread(self) -> None:
@@ -67,6 +69,7 @@ class ErasureWorker:
             time.sleep(POLL_SECONDS)
 
     def _run_pass(self) -> None:
+        has_quorum = self._catch_up.has_withdrawal_quorum()  # First, so that the pass covers what the quorum sent.
         if is_sweep := self._changes.poll_paths() or time.monotonic() >= self._next_sweep_time:
             self._next_sweep_time = time.monotonic() + _SWEEP_INTERVAL_SECONDS
             self._read_tombstones()
@@ -77,6 +80,14 @@ class ErasureWorker:
             self._cursor = page.cursor
             if page.is_last:
                 break
+        missing_keys = self._catch_up.reported_withdrawals - (self._catch_up.local_withdrawals or frozenset())
+        for key in sorted(missing_keys):
+            with _log_errors():
+                self._repeat_withdrawal(key)
+        is_searching = any(self._layout.pending_withdrawal_directory.glob("[0-9a-f]*"))
+        with _log_errors():
+            if self._catch_up.update_stamps(has_quorum and not missing_keys and not is_searching):
+                self._on_change()
         if is_sweep:
             self._sweep_files()
             for run_id in sorted(self._pending_run_ids):
@@ -93,25 +104,27 @@ class ErasureWorker:
     def _read_tombstones(self) -> None:
         run_ids = set(read_removed_runs(self._layout))
         tokens: dict[str, set[str]] = {}
-        for withdrawal in list_withdrawals(self._layout):
-            tokens.setdefault(withdrawal.digest, set()).add(withdrawal.token)
+        for key in (keys := read_withdrawal_keys(self._layout)):
+            tokens.setdefault(key.dataset_digest, set()).add(key.token)
         if tokens != self._tokens:
             self._cursor = Cursor()
         self._pending_run_ids |= run_ids - self._removed_run_ids
         self._removed_run_ids, self._tokens = run_ids, tokens
+        with _log_errors():
+            self._catch_up.set_local_withdrawals(keys)
+        self._on_change()
 
     def _update_run(self, record: RunRecord) -> None:
         digest = record.request.spec.get_dataset(record.request.get_side(self._host.site))
         self._pending_run_ids.add(record.run_id)
         with _log_errors():
             self._add_notices(record, digest)
-            is_restored = self._restore_tombstones(record, digest)
+            self._restore_tombstones(record, digest)
             if digest in self._tokens:
                 if not is_redacted(self._layout, digest):
                     return
                 redact_result(self._layout, record)
-            if is_restored:
-                self._pending_run_ids.discard(record.run_id)
+            self._pending_run_ids.discard(record.run_id)
 
     def _add_notices(self, record: RunRecord, digest: str) -> None:
         if record.tombstone is not None:
@@ -127,19 +140,19 @@ class ErasureWorker:
         if updated != record:
             self._host.store_records([updated])
 
-    def _restore_tombstones(self, record: RunRecord, digest: str) -> bool:
-        """Write the tombstones that `record` implies, and return whether all of them exist."""
+    def _restore_tombstones(self, record: RunRecord, digest: str) -> None:
+        """Write the run's tombstone if `record` implies one, and report the withdrawals that it names."""
         notices = [notice for notice in record.notices if notice.site == self._host.site]
         is_removed = record.tombstone is not None and record.outcome_stage >= OutcomeStage.COPIED
         if record.run_id not in self._removed_run_ids and (is_removed or any(n.kind == "removed" for n in notices)):
             write_run_tombstone(self._layout, record.run_id)
-        tokens = {notice.token for notice in notices if notice.kind == "withdrawn"} - self._tokens.get(digest, set())
-        for token in sorted(tokens):
-            self._host.registry.suspended_digests.add(digest)
-            if time.monotonic() < self._failed_tokens.get(token, 0.0):
-                return False
-            self._failed_tokens[token] = time.monotonic() + _RETRY_SECONDS
-            repeat_withdrawal(self._layout, digest, token)
-            del self._failed_tokens[token]
+        self._catch_up.reported_withdrawals |= {
+            WithdrawalKey(digest, n.token) for n in notices if n.kind == "withdrawn"
+        }
+
+    def _repeat_withdrawal(self, key: WithdrawalKey) -> None:
+        self._host.registry.suspended_digests.add(key.dataset_digest)
+        if time.monotonic() >= self._retry_times.get(key, 0.0):
+            self._retry_times[key] = time.monotonic() + _RETRY_SECONDS
+            repeat_withdrawal(self._layout, key.dataset_digest, key.token)
             complete_erasures(self._layout)
-        return True

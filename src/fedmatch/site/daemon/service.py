@@ -11,11 +11,12 @@ from typing import Any, TypeVar
 
 from msgspec.structs import replace
 
-from fedmatch.errors import InputError
+from fedmatch.errors import InputError, UnavailableError
 from fedmatch.method.self_test import check_kernels
 from fedmatch.pki.signatures import read_identity
 from fedmatch.protocol import messages
 from fedmatch.protocol.records import RunRecord
+from fedmatch.site.daemon.catch_up import CatchUp
 from fedmatch.site.daemon.erasures import ErasureWorker
 from fedmatch.site.daemon.host import SiteHost
 from fedmatch.site.daemon.registry import DatasetRegistry
@@ -41,6 +42,7 @@ _STATUS_INTERVAL_SECONDS = 1.0
 _MIN_STATUS_INTERVAL_SECONDS = 0.05
 _BLOCKED_DISK_SECONDS = 10.0
 """A disk operation that takes this long, or half the round deadline, frees the capacity that the site's runs hold."""
+_UNKNOWN_STATUS = messages.ServerStatus(False, messages.NodeVersion(0, 0))
 _Result = TypeVar("_Result")
 
 
@@ -48,7 +50,10 @@ _Result = TypeVar("_Result")
 class _ServerLink:
     connection: Connection
     puller: RecordPuller
-    server_status: messages.ServerStatus = field(default_factory=lambda: messages.ServerStatus(is_ready=False))
+    server_status: messages.ServerStatus = _UNKNOWN_STATUS
+    are_withdrawals_due: asyncio.Event = field(default_factory=asyncio.Event)
+    stored_withdrawals: frozenset[messages.WithdrawalKey] | None = None
+    is_catch_up_announced: bool = False
     is_catalog_pending: bool = True
     sent_catalog: messages.Catalog | None = None
     sent_status: messages.SiteStatus | None = None
@@ -82,11 +87,13 @@ class _Site:
             cell_executor=ThreadPoolExecutor(thread_count),
             selections=SelectionResolver(layout, jobs),
         )
+        self._catch_up = CatchUp(layout, site, ledger)
         self._releases = ReleaseHandler(layout, self._host, jobs)
         self._queue = RunQueue(self._host, thread_count)
         ledger.on_quarantine = lambda: self._call_on_loop(self._restart_catch_up)
 
     def _restart_catch_up(self) -> None:
+        self._catch_up.reset_records()
         for link in self._links.values():
             link.connection.close("the ledger was replaced")
 
@@ -100,7 +107,9 @@ class _Site:
         self._is_changed.set()
 
     async def serve(self) -> None:
-        ErasureWorker(self._layout, self._host).start_thread()
+        ErasureWorker(
+            self._layout, self._host, self._catch_up, lambda: self._call_on_loop(self._is_changed.set)
+        ).start_thread()
         self._host.registry.start_threads(lambda: self._call_on_loop(self._are_files_changed.set))
         check_kernels()
         try:
@@ -151,6 +160,10 @@ class _Site:
                 if link.sent_status != status and (status.is_disk_blocked or not link.is_catalog_pending):
                     link.sent_status = status
                     self._notify_server(link, status)
+                if link.stored_withdrawals not in (None, self._catch_up.local_withdrawals or frozenset()):
+                    link.are_withdrawals_due.set()
+                if not link.is_catch_up_announced and self._is_caught_up(link):
+                    link.is_catch_up_announced = link.has_unannounced_records = True
                 if link.has_unannounced_records:
                     link.has_unannounced_records = False
                     self._notify_server(link, messages.RecordsChanged())
@@ -191,11 +204,44 @@ class _Site:
     async def _store_records(self, records: Sequence[RunRecord], peer_cursor: tuple[str, messages.Cursor]) -> None:
         await asyncio.to_thread(self._host.store_records, records, peer_cursor)
 
+    def _is_caught_up(self, link: _ServerLink) -> bool:
+        """Return whether the server of `link` lacks no confirmed write of this site once it has pulled."""
+        withdrawals = self._catch_up.local_withdrawals
+        return withdrawals is not None and link.stored_withdrawals == withdrawals and self._catch_up.is_complete()
+
+    async def _exchange_withdrawals(self, link: _ServerLink) -> None:
+        """Wait until an exchange is due, and repeat it until it succeeds."""
+        await link.are_withdrawals_due.wait()
+        keys = self._catch_up.local_withdrawals or frozenset()
+        while link.server_status.version.protocol > 2:  # An older server has withdrawals only as notices of runs.
+            with suppress(UnavailableError):
+                message = self._host.egress.authorize_message(messages.Withdrawals(keys), link.connection.peer.name)
+                if isinstance(reply := await link.connection.call(message), messages.Withdrawals):
+                    self._catch_up.reported_withdrawals |= reply.keys
+                    self._host.registry.suspended_digests |= {key.dataset_digest for key in reply.keys}
+                    break
+            await asyncio.sleep(_STATUS_INTERVAL_SECONDS)
+        link.stored_withdrawals = keys
+        link.are_withdrawals_due.clear()
+        self._is_changed.set()
+
+    async def _replicate_continuously(self, link: _ServerLink) -> None:
+        def finish_pull(is_caught_up: bool) -> None:
+            self._catch_up.add_server(link.connection.peer.name, is_caught_up)
+            if not link.is_catch_up_announced:
+                self._is_changed.set()
+
+        await self._exchange_withdrawals(link)
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(link.puller.pull_continuously(finish_pull))
+            while True:
+                await self._exchange_withdrawals(link)
+
     async def _serve_server(self, connection: Connection) -> None:
         host = self._host
         puller = RecordPuller(connection, host.site, host.ledger, host.verifier, self._store_records)
         link = self._links[connection.peer.name] = _ServerLink(connection, puller)
-        pull_task = asyncio.create_task(puller.pull_continuously())
+        pull_task = asyncio.create_task(self._replicate_continuously(link))
         self._are_files_changed.set()
         try:
             await connection.serve(lambda _, message: self._handle_message(link, message))
@@ -209,6 +255,8 @@ class _Site:
         match message:
             case messages.ServerStatus():
                 link.server_status = message
+                if link.stored_withdrawals is None:
+                    link.are_withdrawals_due.set()
                 self._is_changed.set()
             case messages.Close():
                 self._queue.close_run(link.connection, message)
@@ -217,24 +265,32 @@ class _Site:
             case messages.RecordsChanged():
                 link.puller.request_pull()
             case messages.Pull():
+                is_caught_up = self._is_caught_up(link)
+                link.is_catch_up_announced &= is_caught_up
                 page = await self._call_disk(self._host.ledger.read_page, message.cursor, self._host.site)
+                page = replace(page, is_caught_up=is_caught_up)
                 return self._host.egress.authorize_message(page, link.connection.peer.name)
+            case messages.Step() | messages.Accept() | messages.Finish() | messages.ComputeRelease() if (
+                rejection := self._catch_up.find_rejection()
+            ):
+                return self._host.egress.authorize_message(rejection, link.connection.peer.name)
             case messages.GetReleaseKey() | messages.ComputeRelease() | messages.Release():
                 return await self._releases.handle_message(message, link.connection.peer.name)
-            case messages.Page():
-                link.connection.close("Page is not a request", logging.WARNING)
+            case messages.Page() | messages.Withdrawals():
+                link.connection.close(f"{type(message).__name__} is not a request", logging.WARNING)
             case _:
-                return _reject_outdated_server(link, await self._queue.handle_message(link.connection, message))
+                rejection = _reject_outdated_server(link) or self._catch_up.find_rejection()
+                reply = await self._queue.handle_message(link.connection, message)
+                is_accepted = isinstance(reply, messages.Opened) and reply.rejection is None
+                return replace(reply, rejection=rejection) if is_accepted else reply
         return None
 
 
-def _reject_outdated_server(link: _ServerLink, reply: messages.SiteToServer) -> messages.SiteToServer:
+def _reject_outdated_server(link: _ServerLink) -> messages.Rejected | None:
     """An older server can settle an outcome with this site, but cannot drive its rounds."""
-    is_outdated = link.server_status.version < messages.NODE_VERSION
-    if is_outdated and isinstance(reply, messages.Opened) and reply.rejection is None:
-        reason = messages.describe_upgrade(f"server {link.connection.peer.name}")
-        return replace(reply, rejection=messages.Rejected("unavailable", reason))
-    return reply
+    if link.server_status.version < messages.NODE_VERSION:
+        return messages.Rejected("unavailable", messages.describe_upgrade(f"server {link.connection.peer.name}"))
+    return None
 
 
 async def _wait_for_change(is_changed: asyncio.Event) -> None:

@@ -1,0 +1,25 @@
+"""The catch-up rule: which nodes confirm a write, and which a node must hear from before it answers or sends.
+
+The holders of a run's record are its two sites and its servers; those of a withdrawal are its site and that site's
+servers. A write quorum is a majority of the holders, or all the servers. A read quorum is at least half of the holders,
+or all the servers. Both include a server, so every read quorum intersects every write quorum.
+
+A holder whose disk is empty or restored is no member of a read quorum until it has caught up.
+"""
+
+from collections.abc import Collection, Set
+
+
+def _is_quorum(nodes: Set[str], sites: Collection[str], servers: Collection[str], min_count: int) -> bool:
+    server_count, site_count = (sum(name in nodes for name in names) for names in (servers, sites))
+    return server_count > 0 and (server_count == len(servers) or server_count + site_count >= min_count)
+
+
+def is_write_quorum(nodes: Set[str], sites: Collection[str], servers: Collection[str]) -> bool:
+    """Return whether a write that `nodes` have stored is confirmed, if its holders are `sites` and `servers`."""
+    return _is_quorum(nodes, sites, servers, (len(sites) + min(len(servers), 3)) // 2 + 1)
+
+
+def is_read_quorum(nodes: Set[str], sites: Collection[str], servers: Collection[str]) -> bool:
+    """Return whether `nodes` together know every confirmed write whose holders are `sites` and `servers`."""
+    return _is_quorum(nodes, sites, servers, (len(sites) + min(len(servers), 3) + 1) // 2)

@@ -1,0 +1,72 @@
+"""Merges the replies of several servers into the answer that a client returns."""
+
+import itertools
+from collections import defaultdict
+from collections.abc import Collection, Mapping
+
+from msgspec.structs import replace
+
+from fedmatch.protocol.api import RunList, RunStatus
+from fedmatch.protocol.quorum import is_read_quorum
+
+
+def merge_statuses(statuses: Mapping[str, RunStatus]) -> RunStatus:
+    """Return everything that the servers, the keys of `statuses`, know about one run."""
+
+    def rank_server(server: str) -> tuple[float, ...]:
+        """The earlier of two outcomes wins, as in a merge of records. Only a run's owner knows what it waits for."""
+        status = statuses[server]
+        if status.is_terminal:
+            return 1, -status.run_seconds
+        return 0, status.server == server, status.rounds, -len(status.waiting_for)
+
+    best = statuses[max(statuses, key=rank_server)]
+    longest = max(best, *statuses.values(), key=lambda status: status.rounds)
+    notices = (text for status in statuses.values() if status.notice for text in status.notice.split("; "))
+    return replace(
+        RunStatus(*(getattr(best, name) for name in RunStatus.__struct_fields__)),
+        rounds=longest.rounds,
+        version=longest.version,
+        is_cancel_requested=any(status.is_cancel_requested for status in statuses.values()),
+        notice="; ".join(dict.fromkeys(notices)) or None,
+    )
+
+
+def merge_run_lists(run_lists: Mapping[str, RunList], count: int, include_unfinished: bool) -> list[RunStatus]:
+    """Return the `count` newest runs of the servers' `run_lists`, newest first."""
+    removed_run_ids = {run_id for run_list in run_lists.values() for run_id in run_list.removed_run_ids}
+    copies = defaultdict[str, dict[str, RunStatus]](dict)
+    for server, run_list in run_lists.items():
+        for status in run_list.statuses:
+            if status.run_id not in removed_run_ids:
+                copies[status.run_id][server] = status
+    statuses = sorted(map(merge_statuses, copies.values()), key=lambda status: -status.submitted_at)
+    return statuses[:count] + [status for status in statuses[count:] if include_unfinished and not status.is_terminal]
+
+
+def describe_list_gap(run_lists: Mapping[str, RunList], servers: Collection[str]) -> str | None:
+    """Return why `run_lists` may omit a confirmed run that `servers` hold, or None if they are a read quorum."""
+    replies = {server: run_lists[server] for server in servers if server in run_lists}
+    if not replies:
+        return f"none of {', '.join(sorted(servers))} has answered"
+    sites = set[str]().union(*(reply.known_sites for reply in replies.values()))
+    if all(reply.caught_up_sites is not None for reply in replies.values()):
+        sites.update(*(reply.expected_sites for reply in replies.values()))  # A lost ledger may have known them.
+        if not sites:
+            return "no site has reported its runs since the ledger was replaced"
+    witnesses = _list_site_witnesses(replies, sites)
+    for pair in itertools.combinations(witnesses, 2):
+        if not is_read_quorum(witnesses[pair[0]] | witnesses[pair[1]], pair, servers):
+            absent_sites = sites.difference(*(reply.reported_sites for reply in replies.values()))
+            return f"these sites have not reported their runs: {', '.join(sorted(absent_sites))}"
+    return None
+
+
+def _list_site_witnesses(replies: Mapping[str, RunList], sites: set[str]) -> dict[str, frozenset[str]]:
+    """Sites with equal witnesses are interchangeable, so two of each kind stand for all pairs."""
+    reported_sites = set[str]().union(*(reply.reported_sites for reply in replies.values()))
+    kinds = defaultdict[tuple[bool, frozenset[str]], list[str]](list)
+    for site in sites:
+        servers = (s for s, reply in replies.items() if reply.caught_up_sites is None or site in reply.caught_up_sites)
+        kinds[site in reported_sites, frozenset(servers)].append(site)
+    return {site: names | ({site} & reported_sites) for (_, names), kind in kinds.items() for site in kind[:2]}

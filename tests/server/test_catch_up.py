@@ -1,0 +1,189 @@
+"""Nodes that return with an empty or restored disk, or that missed a write. The tests run in order."""
+
+import shutil
+
+import anndata
+import pytest
+
+from fedmatch.client import Client
+from fedmatch.deploy.backup import restore_backup, write_backup
+from fedmatch.errors import UnavailableError
+from fedmatch.protocol.spec import SIDES
+from fedmatch.site.governance.audit import read_audit_entries
+from fedmatch.site.storage.layout import load_layout
+from fedmatch.synthetic.writer import simulate_pair
+from tests.faults.cluster import RecordedCluster
+from tests.system.commands import run_command, wait_until
+
+SERVERS = ("server-1", "server-2", "server-3")
+
+
+@pytest.fixture(scope="module")
+def sources(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("catch-up") / "sources"
+    simulate_pair(directory, 4000, 1, "balanced", thread_count=1)
+    return directory
+
+
+@pytest.fixture(scope="module")
+def shared_cluster(sources):
+    with RecordedCluster(sources.parent, SIDES, len(SERVERS), 1, launcher="gate") as cluster:
+        for side in SIDES:
+            cluster.prepare_site(side, side, sources / f"{side}.h5ad", donor_column="donor")
+        yield cluster
+
+
+@pytest.fixture
+def cluster(shared_cluster):
+    shared_cluster.start_processes()
+    shared_cluster.client = Client(shared_cluster.directory)
+    return shared_cluster
+
+
+def kill_nodes(cluster, *names):
+    for name in names:
+        cluster.nodes[name].kill_process()
+
+
+def start_nodes(cluster, *names):
+    for name in names:
+        cluster.nodes[name].start_process()
+
+
+def call_until_available(function):
+    def call_function():
+        try:
+            return [function()]
+        except UnavailableError:
+            return None
+
+    return wait_until(call_function)[0]
+
+
+def wait_for_sites(cluster, servers, sites):
+    def list_links():
+        overviews = call_until_available(Client(cluster.directory).get_overviews)
+        return {overview.server: {site.name for site in overview.sites if site.is_connected} for overview in overviews}
+
+    wait_until(lambda: list_links() == {server: set(sites) for server in servers})
+
+
+def restore_node(cluster, name, backup_path):
+    shutil.rmtree(cluster.nodes[name].directory)
+    restore_backup(backup_path, cluster.nodes[name].directory)
+
+
+def complete_run(cluster):
+    return cluster.wait_for_end(cluster.client.submit_run(*SIDES).run_id)
+
+
+def test_restarted_nodes_with_intact_disks_need_only_one_server(cluster):
+    complete_run(cluster)
+    kill_nodes(cluster, *SERVERS, *SIDES)
+    start_nodes(cluster, "server-3", *SIDES)
+    wait_for_sites(cluster, ["server-3"], SIDES)
+    assert complete_run(cluster).state == "succeeded"
+    assert len(cluster.client.list_runs()) == 2
+
+
+def test_cancellation_is_confirmed_only_if_no_server_can_complete_the_run(cluster):
+    kill_nodes(cluster, "rna")
+    run_id = cluster.client.submit_run(*SIDES).run_id
+    wait_until(lambda: any(event["run"] == run_id for event in cluster.read_events("server-3", "store-request")))
+    kill_nodes(cluster, "protein", "server-3")
+    output = run_command("run", "cancel", run_id, "--cluster", cluster.directory, expected_code=3)
+    assert "not confirmed" in output.stderr
+    start_nodes(cluster, "server-3")
+    assert call_until_available(lambda: cluster.client.cancel_run(run_id)).state == "cancelled"
+    kill_nodes(cluster, "server-1", "server-2")
+    start_nodes(cluster, *SIDES)
+    wait_for_sites(cluster, ["server-3"], SIDES)
+    assert call_until_available(lambda: cluster.client.get_status(run_id)).state == "cancelled"
+
+
+def test_submit_needs_three_of_the_five_holders(cluster):
+    plan = cluster.client.plan_run(*SIDES)
+    kill_nodes(cluster, "rna", "server-1", "server-2")
+    with pytest.raises(UnavailableError, match="not confirmed"):
+        cluster.client.submit_plan(plan)
+    start_nodes(cluster, "server-2")
+    assert call_until_available(lambda: cluster.client.submit_plan(plan)).waiting_for == ("rna",)
+    assert cluster.client.cancel_run(plan.run_id).is_cancel_requested
+    assert cluster.client.list_runs(1)[0].run_id == plan.run_id
+
+
+@pytest.mark.parametrize("absent_sites", [("rna",), SIDES])
+def test_cancel_reply_has_the_committed_rounds(cluster, absent_sites):
+    with cluster.nodes["rna"].hold_messages("request", "Accept", 2) as list_held_runs:
+        run_ids = [cluster.client.submit_run(*SIDES).run_id for _ in SERVERS]
+        wait_until(lambda: set(list_held_runs()) >= set(run_ids))
+        kill_nodes(cluster, *absent_sites)
+    wait_for_sites(cluster, SERVERS, set(SIDES) - set(absent_sites))
+    assert [cluster.client.cancel_run(run_id).rounds for run_id in run_ids] == [2, 2, 2]
+
+
+def test_emptied_server_shortens_no_list(cluster):
+    complete_run(cluster)
+    expected = [status.run_id for status in cluster.client.list_runs()]
+    kill_nodes(cluster, "server-3", *SIDES)
+    shutil.rmtree(cluster.nodes["server-3"].data_directory)
+    start_nodes(cluster, "server-3")
+    wait_for_sites(cluster, SERVERS, ())
+    assert all([s.run_id for s in Client(cluster.directory).list_runs()] == expected for _ in range(15))
+    kill_nodes(cluster, "server-1", "server-2")
+    with pytest.raises(UnavailableError, match="have not reported their runs: protein, rna"):
+        cluster.client.list_runs()
+
+
+def test_restored_server_hides_no_removal(cluster, tmp_path):
+    run_ids, removed_id = [complete_run(cluster).run_id for _ in SERVERS], complete_run(cluster).run_id
+    write_backup(cluster.nodes["server-3"].directory, tmp_path / "server.zip")
+    run_command("site", "remove-run", *run_ids, "--directory", cluster.nodes["rna"].directory)
+    cluster.client.remove_run(removed_id)
+    kill_nodes(cluster, "server-3")
+    wait_until(lambda: all(cluster.client.get_status(run_id).notice for run_id in run_ids))
+    wait_until(lambda: cluster.client.list_runs(1)[0].run_id != removed_id)
+    kill_nodes(cluster, *SIDES)
+    restore_node(cluster, "server-3", tmp_path / "server.zip")
+    start_nodes(cluster, "server-3")
+    wait_for_sites(cluster, SERVERS, ())
+    client = Client(cluster.directory)
+    assert all(client.get_status(run_id).notice and client.get_record(run_id).notices for run_id in run_ids)
+    assert [status.run_id for status in client.list_runs(3) if status.notice] == run_ids[::-1]
+    kill_nodes(cluster, "server-1", "server-2")
+    with pytest.raises(UnavailableError, match="have not caught up: protein, rna"):
+        client.get_status(run_ids[0])
+
+
+def test_steward_lets_a_restored_site_send_with_one_server(cluster, tmp_path):
+    directory = cluster.nodes["protein"].directory
+    write_backup(directory, tmp_path / "site.zip")
+    kill_nodes(cluster, "protein", "server-1", "server-2")
+    restore_node(cluster, "protein", tmp_path / "site.zip")
+    start_nodes(cluster, "protein")
+    wait_for_sites(cluster, ["server-3"], SIDES)
+    run_id = cluster.client.submit_run(*SIDES).run_id
+    wait_until(lambda: "not caught up with server-1 or server-2" in (cluster.client.get_status(run_id).reason or ""))
+    run_command("site", "confirm-withdrawals", "--directory", directory, "--yes")
+    assert cluster.wait_for_end(run_id).state == "succeeded"
+
+
+def test_restored_site_sends_nothing_of_a_donor_whose_withdrawal_its_only_server_missed(cluster, sources, tmp_path):
+    directory = cluster.nodes["protein"].directory
+    donor = anndata.read_h5ad(sources / "protein.h5ad").obs["donor"].iloc[0]
+    write_backup(directory, tmp_path / "site.zip")
+    plan = cluster.client.plan_run(*SIDES)
+    kill_nodes(cluster, "server-3", "protein")
+    output = run_command("site", "withdraw", "--directory", directory, "--dataset", "cells", "--donor", donor)
+    assert "too few servers" not in output.stderr
+    restore_node(cluster, "protein", tmp_path / "site.zip")
+    kill_nodes(cluster, "server-1", "server-2")  # The shard moves to server-3.
+    start_nodes(cluster, "server-3", "protein")
+    wait_for_sites(cluster, ["server-3"], SIDES)
+    cluster.client.submit_plan(plan)
+    status = wait_until(lambda: (s := cluster.client.get_status(plan.run_id)).state != "queued" and s)
+    assert (status.state, "has not caught up" in status.reason) == ("paused", True)
+    start_nodes(cluster, "server-2")
+    status = cluster.wait_for_end(plan.run_id)
+    assert (status.state, "withdrawn" in status.reason) == ("failed", True)
+    assert not [entry for entry in read_audit_entries(load_layout(directory)) if entry.run_id == plan.run_id]
