@@ -26,6 +26,9 @@ from fedmatch.system import count_cores
 PARTS = {
     "real": real.REAL,
     "overlap": overlap.OVERLAP,
+    "undeclared": overlap.UNDECLARED,
+    "one-too-many": overlap.ONE_TOO_MANY,
+    "one-too-few": overlap.ONE_TOO_FEW,
     "filters": overlap.FILTERS,
     "wrong-links": links.WRONG_LINKS,
     "few-links": links.FEW_LINKS,

@@ -1,7 +1,10 @@
 """The public datasets: their lineages, their value scales and the figures of other methods."""
 
+from collections import Counter
+from collections.abc import Iterable
 from typing import NamedTuple
 
+from fedmatch.lineages.names import LINEAGES
 from fedmatch.protocol.spec import SIDES, Side
 
 
@@ -14,7 +17,7 @@ class Peer(NamedTuple):
 
 
 class RealDataset(NamedTuple):
-    peer: Peer
+    peer: Peer | None
     lineages: dict[str, tuple[str, ...]]
     """The labels of each lineage (model-labelled). A label that is not listed has an unknown lineage."""
     arcsinh_cofactor: float | None = None
@@ -24,6 +27,8 @@ class RealDataset(NamedTuple):
     """Their lineage counts as unknown."""
     patient_specific_labels: tuple[str, ...] = ()
     """Populations that differ between patients, which may stay unmatched."""
+    donor_sides: tuple[Side, ...] = ()
+    """The sides whose file has a column `donor` with three or more donors."""
 
 
 def _list_clusters(*numbers: int) -> tuple[str, ...]:
@@ -54,6 +59,20 @@ REAL_DATASETS = {
             "stroma": ("Mesenchymal", "Endothelial"),
         },
         patient_specific_labels=("Tumour",),
+        donor_sides=("protein",),
+    ),
+    "mibi_dcis": RealDataset(
+        None,
+        {
+            "tumour": ("Epithelial", "Myoepithelial"),
+            "T": ("CD4 T", "CD8 T"),
+            "NK": ("NK cells",),
+            "myeloid": ("Myeloid", "Neutrophil", "Mast"),
+            "B": ("B", "Plasmablasts"),
+            "stroma": ("Mesenchymal", "Endothelial"),
+        },
+        patient_specific_labels=("Epithelial",),
+        donor_sides=SIDES,
     ),
     "codex_spleen_stvea": RealDataset(
         Peer("Harmony", 0.85, 0.39),
@@ -97,6 +116,26 @@ REAL_DATASETS = {
     "mimitou": RealDataset(Peer("MaxFuse", 0.64, 0.50), _MIMITOU_LINEAGES, arcsinh_cofactor=5),
     "mimitou_shifted": RealDataset(Peer("MaxFuse", 0.47, 0.37), _MIMITOU_LINEAGES, arcsinh_cofactor=5),
 }
+
+
+_DECLARED_NAMES = {
+    "T/NK": ("T", "NK"),
+    "Mesenchymal": ("stromal",),
+    "Endothelial": ("endothelial",),
+    "tumour": ("epithelial",),
+    "exocrine": (),
+    "endocrine": (),
+}
+"""The names in a declaration, by label or else by scored lineage, where they differ from the latter."""
+
+
+def list_declared_lineages(dataset_name: str, labels: Iterable[str]) -> list[str]:
+    """Return what a steward who knows the `labels` of the cells would declare, the most frequent lineage first."""
+    lineages, counts = get_lineages(dataset_name, "rna"), Counter[str]()
+    for label, count in Counter(labels).items():
+        if lineage := lineages.get(label):
+            counts.update(dict.fromkeys(_DECLARED_NAMES.get(label, _DECLARED_NAMES.get(lineage, (lineage,))), count))
+    return sorted(counts, key=lambda name: (-counts[name], LINEAGES.index(name)))
 
 
 def get_lineages(dataset_name: str, side: Side) -> dict[str, str]:

@@ -3,17 +3,18 @@
 import hashlib
 import shutil
 import tempfile
+import zlib
 from dataclasses import dataclass
 from functools import cache
 from pathlib import Path
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 import anndata
 import numpy as np
 import pandas as pd
 
 import fedmatch
-from benchmarks.accuracy.datasets import get_lineages
+from benchmarks.accuracy.datasets import get_lineages, list_declared_lineages
 from benchmarks.accuracy.independent_generator import simulate_independent_pair
 from benchmarks.accuracy.modifications import modify_table
 from fedmatch.arrays import Array
@@ -21,11 +22,12 @@ from fedmatch.datasets.options import PrepareOptions
 from fedmatch.datasets.preparation.prepare import prepare_dataset
 from fedmatch.datasets.prepared import PreparedDataset, load_dataset
 from fedmatch.errors import InputError
+from fedmatch.lineages.names import LINEAGES
 from fedmatch.links.resolve import read_links
 from fedmatch.protocol.spec import SIDES, Side
 from fedmatch.site.governance.policy import DEFAULT_MIN_DONOR_COUNT
 from fedmatch.synthetic.sites import DONOR_COLUMN, describe_pair
-from fedmatch.synthetic.truth import TYPE_NAMES, generate_labels, get_links
+from fedmatch.synthetic.truth import TYPE_NAMES, generate_labels, get_links, list_lineages
 from fedmatch.synthetic.writer import write_site
 
 _PREPARATION_PACKAGES = ("datasets", "links", "numerics", "synthetic")
@@ -33,6 +35,10 @@ _INPUT_MODULES = ("datasets.py", "independent_generator.py", "inputs.py", "modif
 _CACHED_VERSION_COUNT = 4
 _REFUSAL_NAME = "refusal.txt"
 _SHIFT_FACTOR = 20
+
+
+Declaration = Literal["undeclared", "declared", "one too many", "one too few"]
+"""Declarations come from the scoring labels. Only real datasets have the erroneous ones."""
 
 
 class Simulation(NamedTuple):
@@ -67,7 +73,8 @@ class Input:
     """A key of `modifications.MODIFICATIONS`."""
     modification_seed: int = 0
     has_donors: bool = False
-    """Whether preparation receives the donor column and the default floor, as at a site. `fedmatch match` has none."""
+    """Whether preparation receives the donor column and the default floor, as at a site."""
+    declaration: Declaration = "undeclared"
 
 
 class PreparedInput(NamedTuple):
@@ -131,6 +138,7 @@ class InputCache:
                 extra_genes=tuple(gene for _, gene in links) if site_input.side == "rna" else (),
                 donor_column=DONOR_COLUMN if site_input.has_donors else None,
                 min_metacell_donors=DEFAULT_MIN_DONOR_COUNT if site_input.has_donors else 1,
+                lineages=self._declare_lineages(site_input, labels),
             )
             try:
                 dataset = prepare_dataset(path, output_directory / "dataset", options, thread_count=thread_count)
@@ -139,6 +147,21 @@ class InputCache:
                 (output_directory / _REFUSAL_NAME).write_text(str(error))
             if not self.has_input(site_input):  # Another invocation may share the cache.
                 output_directory.rename(self._get_directory(site_input))
+
+    def _declare_lineages(self, site_input: Input, labels: Array) -> tuple[str, ...] | None:
+        """The surplus lineage is the tissue's most frequent absent one, if any. The omitted one is drawn at random."""
+        source, side = site_input.source, site_input.side
+        if site_input.declaration == "undeclared":
+            return None
+        if not isinstance(source, str):
+            return list_lineages(describe_pair(source.cell_count, source.seed, source.scenario)[SIDES.index(side)])
+        lineages = list_declared_lineages(source, labels)
+        if site_input.declaration == "one too many" and lineages:
+            tissue = list_declared_lineages(source, read_labels(self.data_directory, source, side))
+            lineages.append(next(name for name in (*tissue, *LINEAGES) if name not in lineages))
+        elif site_input.declaration == "one too few" and len(lineages) > 1:
+            del lineages[zlib.crc32(repr(site_input).encode()) % len(lineages)]
+        return tuple(lineages)
 
     def _write_source(
         self, site_input: Input, scratch_directory: Path, thread_count: int

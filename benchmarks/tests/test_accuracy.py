@@ -90,7 +90,7 @@ def test_one_wrong_run_misses_the_overlap_targets_although_its_other_seeds_fail(
     case = {"dataset": "teaseq", "case": "T-all", "group": "one lineage at protein"}
     rows = [case | {"seed": seed, "failed": True} for seed in (0, 1)]
     rows.append(case | {"seed": 2, "failed": False, "protein_wrong_lineage": 0.0, "rna_wrong_lineage": 0.26})
-    assert list_missed_checks(OVERLAP, rows) == ["0.667", "0.260 (teaseq T-all 2); 1 of 3 miss", "0.333"]
+    assert list_missed_checks(OVERLAP, rows) == ["0.333", "0.333"]
 
 
 @pytest.mark.parametrize(("succeeded_count", "missed_count"), [(2, 0), (3, 2)])

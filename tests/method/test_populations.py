@@ -1,10 +1,12 @@
 """Sites whose populations differ, and filters."""
 
 import dataclasses
+import re
 
 import anndata
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from fedmatch.arrays import encode_arrays
 from fedmatch.datasets.preparation.prepare import prepare_dataset
@@ -51,13 +53,14 @@ def judge_lineages(run, datasets, labels, side_index):
 
 
 @pytest.mark.parametrize("side_index", range(2))
-def test_a_lineage_that_the_partner_lacks_stays_unmatched(site_only_case, spec, tmp_path, side_index):
+def test_a_lineage_that_the_partner_lacks_has_no_support(site_only_case, spec, tmp_path, side_index):
     datasets, labels = list(site_only_case.datasets), list(site_only_case.labels)
     other = 1 - side_index
     datasets[other], labels[other] = prepare_subset(
         datasets[other], labels[other], LINEAGES[labels[other]] != "B", tmp_path
     )
-    run = run_in_process(*datasets, spec)
+    run = run_in_process(*datasets, replace(spec, parameters=replace(spec.parameters, accept_inconclusive=True)))
+    assert re.search(r"they seem to be [\w, ]*\bB\b", run.reports[-1].warning)
     is_matched, is_correct = judge_lineages(run, datasets, labels, side_index)
     is_missing = LINEAGES[labels[side_index]] == "B"
     assert is_missing.mean() > 0.1
@@ -108,6 +111,10 @@ def test_local_metacells_are_matched_and_change_no_message(small_case, spec):
             protein,
             linkable_values=np.hstack([protein.linkable_values, factor * protein.linkable_values]),
             metacell_components=np.vstack([protein.metacell_components, factor * protein.metacell_components]),
+            metacell_lineages=np.append(protein.metacell_lineages, protein.metacell_lineages[::factor]),
+            metacell_lineage_masks=np.hstack(
+                [protein.metacell_lineage_masks, protein.metacell_lineage_masks * (factor > 0)]
+            ),
             neighbors=np.vstack([protein.neighbors, protein.neighbors + count]),
             metacell_offsets=np.append(protein.metacell_offsets, protein.metacell_offsets[1:] + protein.cell_count),
             cell_components=np.vstack([protein.cell_components, factor * protein.cell_components]),

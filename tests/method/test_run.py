@@ -88,7 +88,8 @@ def test_the_maximum_link_count_is_supported(small_case, spec):
 def first_round(small_case, spec):
     """Return the protein site's suspended round 0, both summaries and the protein assignment."""
     rounds = [model.run_round(0, {}) for model in create_models(*small_case.datasets, spec).values()]
-    summaries = [next(steps).arrays for steps in rounds]
+    headers = [next(steps).arrays for steps in rounds]
+    summaries = [steps.send(header).arrays for steps, header in zip(rounds, headers[::-1], strict=True)]
     return rounds[0], summaries, solve_round(spec.parameters, [], *summaries).protein_assignment
 
 
@@ -99,11 +100,13 @@ def first_round(small_case, spec):
         ("links", lambda values: values.astype(np.float32)),
         ("masses", lambda values: values[1:]),
         ("masses", lambda values: values * 0),
+        ("lineages", lambda values: values + 512),
+        ("lineage_counts", lambda values: -values),
     ],
 )
 def test_the_lead_refuses_a_malformed_summary(first_round, spec, name, corrupt):
     _, (protein, rna), _ = first_round
-    with pytest.raises(InputError, match=r"links|mass"):
+    with pytest.raises(InputError, match=r"links|mass|lineage"):
         solve_round(spec.parameters, [], protein, rna | {name: corrupt(rna[name])})
 
 

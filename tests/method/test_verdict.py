@@ -6,10 +6,13 @@ import numpy as np
 import pytest
 
 from fedmatch.datasets.preparation.prepare import prepare_dataset
+from fedmatch.lineages.overlap import Overlap, SiteLineages
 from fedmatch.method.shard.link_test import LinkTest, run_link_test
 from fedmatch.method.shard.verdict import decide_verdict
-from fedmatch.protocol.spec import Link, Parameters
+from fedmatch.protocol.spec import SIDES, Link, Parameters
 from tests.method.harness import run_in_process
+
+FULL_OVERLAP = Overlap(dict.fromkeys(SIDES, SiteLineages(("T",), True, True, {"T": 1.0}, {})))
 
 
 def assert_failed_in_first_round(run, reason="no better than shuffled links"):
@@ -59,7 +62,7 @@ def test_links_that_agree_only_in_their_ranges_fail():
     links = [(ranges * generator.random((64, 30))).astype(np.float32) for _ in range(2)]
     link_test = run_link_test([shares, shares], links)
     assert link_test.p_value <= link_test.max_p_value
-    assert "had no types" in decide_verdict(link_test, 10, (0.0, 0.0), False).failure
+    assert "had no types" in decide_verdict(FULL_OVERLAP, link_test, 10, (0.0, 0.0), False).failure
 
 
 def test_twelve_correct_links_pass(small_case, spec):
@@ -87,6 +90,8 @@ def test_an_inconclusive_run_fails_unless_it_is_accepted(small_case, spec):
     ],
 )
 def test_the_verdict_after_a_passed_link_test(pair_count, doubtful_shares, accept_inconclusive, failure, warning):
-    verdict = decide_verdict(LinkTest(5, 0, 2.5, 0.005, 0.0075, 8), pair_count, doubtful_shares, accept_inconclusive)
+    verdict = decide_verdict(
+        FULL_OVERLAP, LinkTest(5, 0, 2.5, 0.005, 0.0075, 8), pair_count, doubtful_shares, accept_inconclusive
+    )
     for expected, actual in zip((failure, warning), verdict, strict=True):
         assert actual is None if expected is None else expected in actual

@@ -11,7 +11,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fedmatch.arrays import decode_arrays, encode_arrays
-from fedmatch.method.site.model import Message
+from fedmatch.method.site.rounds import Message
 from fedmatch.protocol import messages
 from fedmatch.protocol.records import Commit
 from fedmatch.protocol.spec import PARTNER_SIDES, SIDES, Parameters, RoundReport, Spec

@@ -6,6 +6,7 @@ from itertools import product
 
 import pandas as pd
 
+from benchmarks.accuracy.datasets import REAL_DATASETS
 from benchmarks.accuracy.inputs import Input, Simulation
 from benchmarks.accuracy.parts.base import (
     Check,
@@ -26,15 +27,13 @@ from fedmatch.synthetic.sites import TISSUE_SCENARIOS
 _BIOLOGY_SEEDS = (1, 2, 3, 4, 5)
 _COMPLETE_SCENARIOS = ("imaging", "tumour")
 """Both sites have every lineage."""
-_REAL_COHORT = "mibi_breast"
-"""The only real dataset with three or more donors, which are all at its protein site."""
 
 
 def _list_simulated_trials(settings: Settings, scenarios: tuple[str, ...] = TISSUE_SCENARIOS) -> Iterator[Trial]:
-    """The sites are prepared without their donor column, as by `fedmatch match`."""
+    """The sites are declared, and prepared without their donor column."""
     scenarios = tuple(scenario for scenario in scenarios if scenario in settings.scenarios)
     for cell_count, scenario, biology_seed in product(settings.cell_counts, scenarios, _BIOLOGY_SEEDS):
-        inputs = [Input(Simulation(scenario, cell_count, biology_seed), side) for side in SIDES]
+        inputs = [Input(Simulation(scenario, cell_count, biology_seed), side, declaration="declared") for side in SIDES]
         for seed in range(settings.seed_count):
             yield Trial(f"{scenario} {cell_count}", f"biology {biology_seed}", Run(*inputs, seed), scenario)
 
@@ -56,12 +55,13 @@ def _summarize_tissue(results: pd.DataFrame) -> Iterator[Table | Check]:
 
 def _list_donor_trials(settings: Settings) -> Iterator[Trial]:
     trials = list(_list_simulated_trials(settings, _COMPLETE_SCENARIOS))
-    if _REAL_COHORT in settings.datasets and settings.data_directory.is_dir():
-        inputs = [Input(_REAL_COHORT, side) for side in SIDES]
-        trials += [Trial(_REAL_COHORT, "", Run(*inputs, seed)) for seed in range(settings.seed_count)]
+    for name in settings.datasets if settings.data_directory.is_dir() else ():
+        if REAL_DATASETS[name].donor_sides:
+            inputs = [Input(name, side, declaration="declared") for side in SIDES]
+            trials += [Trial(name, "", Run(*inputs, seed)) for seed in range(settings.seed_count)]
     for trial in trials:
-        protein = replace(trial.run.protein, has_donors=True)
-        rna = replace(trial.run.rna, has_donors=trial.dataset != _REAL_COHORT)
+        donor_sides = REAL_DATASETS[trial.dataset].donor_sides if trial.dataset in REAL_DATASETS else SIDES
+        protein, rna = (replace(trial.run.get_input(side), has_donors=side in donor_sides) for side in SIDES)
         yield trial._replace(case="without donors")
         yield trial._replace(case="with donors", run=replace(trial.run, protein=protein, rna=rna))
 

@@ -1,6 +1,7 @@
 """Runs whose links are wrong, which must fail, and runs with few correct links, which must succeed."""
 
 from collections.abc import Iterator
+from dataclasses import replace
 from itertools import product
 
 import pandas as pd
@@ -22,6 +23,7 @@ def _list_link_counts(settings: Settings, dataset_name: str, link_counts: tuple[
 
 
 def _list_wrong_trials(settings: Settings) -> Iterator[Trial]:
+    """Every other draw has declared lineages."""
     for name, draw in product(settings.datasets, range(settings.draw_count)):
         protein, rna = Input(name, "protein"), Input(name, "rna")
         inputs = {
@@ -31,7 +33,10 @@ def _list_wrong_trials(settings: Settings) -> Iterator[Trial]:
             "permuted marker values": (Input(name, "protein", None, "permuted-values", draw), rna),
         }
         for link_count, (kind, pair) in product(_list_link_counts(settings, name, _WRONG_LINK_COUNTS), inputs.items()):
-            run = Run(*pair, draw, link_count, has_shuffled_links=pair == (protein, rna))
+            declared = [replace(site_input, declaration="declared") for site_input in pair]
+            run = Run(
+                *(declared if draw % 2 == 0 else pair), draw, link_count, has_shuffled_links=pair == (protein, rna)
+            )
             yield Trial(name, f"{link_count or 'all'} links", run, kind)
 
 

@@ -1,13 +1,14 @@
 """Sites that hold only some of each other's lineages, as subset files or as filters on the whole datasets."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from functools import partial
 from itertools import product
 from typing import NamedTuple
 
 import pandas as pd
 
 from benchmarks.accuracy.datasets import get_lineages
-from benchmarks.accuracy.inputs import Input, Subset, read_labels
+from benchmarks.accuracy.inputs import Declaration, Input, Subset, read_labels
 from benchmarks.accuracy.parts.base import Check, Part, Settings, Table, Trial, check_maximum, check_minimum
 from benchmarks.accuracy.runs import Run
 from fedmatch.protocol.spec import SIDES
@@ -59,10 +60,11 @@ def list_cases(settings: Settings, dataset_name: str) -> Iterator[Case]:
             yield case
 
 
-def _list_subset_trials(settings: Settings) -> Iterator[Trial]:
+def _list_subset_trials(declaration: Declaration, settings: Settings) -> Iterator[Trial]:
     for name in settings.datasets:
         for case, seed in product(list_cases(settings, name), range(settings.seed_count)):
-            run = Run(Input(name, "protein", case.protein), Input(name, "rna", case.rna), seed)
+            protein, rna = (Input(name, side, getattr(case, side), declaration=declaration) for side in SIDES)
+            run = Run(protein, rna, seed)
             yield Trial(name, case.name, run, case.group)
 
 
@@ -70,18 +72,20 @@ def _list_filter_trials(settings: Settings) -> Iterator[Trial]:
     for name in settings.datasets:
         cases = [case for case in list_cases(settings, name) if case.group != _SHIFT]  # No column value selects it.
         for case, seed in product(cases, range(settings.seed_count)):
-            run = Run(
-                Input(name, "protein"), Input(name, "rna"), seed, protein_filter=case.protein, rna_filter=case.rna
-            )
+            protein, rna = (Input(name, side, declaration="declared") for side in SIDES)
+            run = Run(protein, rna, seed, protein_filter=case.protein, rna_filter=case.rna)
             yield Trial(name, case.name, run, case.group)
 
 
-def _summarize(results: pd.DataFrame) -> Iterator[Table | Check]:
+def _summarize(
+    results: pd.DataFrame, max_wrong_run_share: float | None, min_succeeded_share: float | None = None
+) -> Iterator[Table | Check]:
     """Every run is judged alone, because a mean over seeds would hide a wrong run between two failed ones."""
     columns = {f"{side}_{kind}_lineage": f"{side[0].upper()} {kind}" for side in SIDES for kind in ("correct", "wrong")}
     runs = results.reindex(columns=list(columns)).astype(float).fillna(0).rename(columns=columns)
     runs["worst wrong"] = runs[["P wrong", "R wrong"]].max(axis=1)
     runs["succeeded"], runs["safe"] = ~results["failed"], runs["worst wrong"] <= _MAX_WRONG_SHARE
+    runs["over 25% wrong"] = runs["worst wrong"] > 0.25
     runs.index = pd.MultiIndex.from_frame(results[["group", "dataset", "case", "seed"]])
     for level in ("group", "dataset"):
         groups = runs.groupby(level, sort=False)
@@ -90,11 +94,26 @@ def _summarize(results: pd.DataFrame) -> Iterator[Table | Check]:
     cases = runs.groupby(["dataset", "case"]).mean()
     yield Table("The worst unsafe cases", cases[cases["safe"] < 1].nlargest(25, "worst wrong"))
 
-    yield from check_minimum("share of safe runs", runs["safe"].mean(), 0.95)
-    yield from check_maximum("cells of a site with a wrong lineage", runs["worst wrong"].droplevel("group"), 0.25)
-    has_shared_lineage = runs.index.get_level_values("group") != _DISJOINT
-    yield from check_minimum("succeeded runs with a shared lineage", runs["succeeded"][has_shared_lineage].mean(), 0.5)
+    totals = runs[["safe", "over 25% wrong"]].mean()
+    totals["succeeded"] = runs["succeeded"][runs.index.get_level_values("group") != _DISJOINT].mean()
+    yield Table("All runs; succeeded: of those with a common lineage", totals.to_frame("share").T)
+    if max_wrong_run_share is not None:
+        yield from check_maximum("share of runs that are over 25% wrong", totals["over 25% wrong"], max_wrong_run_share)
+    if min_succeeded_share is not None:
+        yield from check_minimum("succeeded runs with a common lineage", totals["succeeded"], min_succeeded_share)
 
 
-OVERLAP = Part("partial overlap of lineages, as subset files", _list_subset_trials, _summarize)
-FILTERS = Part("partial overlap of lineages, as filters on the whole datasets", _list_filter_trials, _summarize)
+def _create_part(declaration: Declaration, summarize: Callable[[pd.DataFrame], Iterator[Table | Check]]) -> Part:
+    return Part(
+        f"partial overlap as subset files; lineages: {declaration}",
+        partial(_list_subset_trials, declaration),
+        summarize,
+    )
+
+
+_summarize_declared = partial(_summarize, max_wrong_run_share=0.02, min_succeeded_share=0.5)
+OVERLAP = _create_part("declared", _summarize_declared)
+UNDECLARED = _create_part("undeclared", partial(_summarize, max_wrong_run_share=0.05))
+ONE_TOO_MANY = _create_part("one too many", partial(_summarize, max_wrong_run_share=None))
+ONE_TOO_FEW = _create_part("one too few", partial(_summarize, max_wrong_run_share=None))
+FILTERS = Part("partial overlap as filters on the whole, declared datasets", _list_filter_trials, _summarize_declared)

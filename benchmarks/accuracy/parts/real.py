@@ -1,11 +1,12 @@
 """The real datasets as they are."""
 
 from collections.abc import Iterator
+from itertools import product
 
 import pandas as pd
 
-from benchmarks.accuracy.datasets import REAL_DATASETS
-from benchmarks.accuracy.inputs import Input
+from benchmarks.accuracy.datasets import REAL_DATASETS, Peer
+from benchmarks.accuracy.inputs import Declaration, Input
 from benchmarks.accuracy.parts.base import (
     MAX_LOSS,
     SCORE_COLUMNS,
@@ -22,9 +23,11 @@ from benchmarks.accuracy.parts.base import (
     select_columns,
 )
 from benchmarks.accuracy.runs import Run
+from fedmatch.protocol.spec import SIDES
 
 UNMODIFIED = "unmodified"
-_MIN_ACCURACIES = {"codex_spleen_stvea": 0.85, "mibi_breast": 0.68}
+_DECLARATIONS: tuple[Declaration, ...] = ("declared", "undeclared")
+_MIN_ACCURACIES = {"codex_spleen_stvea": 0.85, "mibi_breast": 0.78}
 
 
 def list_unmodified_trials(settings: Settings) -> Iterator[Trial]:
@@ -33,14 +36,25 @@ def list_unmodified_trials(settings: Settings) -> Iterator[Trial]:
             yield Trial(name, UNMODIFIED, Run(Input(name, "protein"), Input(name, "rna"), seed))
 
 
+def _list_trials(settings: Settings) -> Iterator[Trial]:
+    for trial, declaration in product(list_unmodified_trials(settings), _DECLARATIONS):
+        protein, rna = (Input(trial.dataset, side, declaration=declaration) for side in SIDES)
+        yield trial._replace(run=Run(protein, rna, trial.run.seed), group=declaration)
+
+
 def _append_mean(table: pd.DataFrame) -> pd.DataFrame:
     return pd.concat([table, table.mean().to_frame("mean").T])
 
 
 def _summarize(results: pd.DataFrame) -> Iterator[Table | Check]:
+    undeclared = average_seeds(results[results["group"] == "undeclared"], ["dataset"])
+    details = select_columns(undeclared, ("accuracy", "macro_recall", "wrong_lineage")).join(undeclared["failed"])
+    yield Table("Without declarations; the other tables are with them", _append_mean(details))
+    results = results[results["group"] == "declared"]
     figures = average_seeds(results, ["dataset", "case"])
     reference, figures = read_reference(figures.index).droplevel("case"), figures.droplevel("case")
-    peers = pd.DataFrame([REAL_DATASETS[name].peer for name in figures.index], figures.index)
+    compared = [name for name in figures.index if REAL_DATASETS[name].peer]
+    peers = pd.DataFrame([REAL_DATASETS[name].peer for name in compared], compared, Peer._fields)
     names = ("accuracy", "macro_recall")
     columns = {
         "current": select_columns(figures, names),
@@ -59,8 +73,10 @@ def _summarize(results: pd.DataFrame) -> Iterator[Table | Check]:
 
     yield check_no_failure(results)
     if len(figures) == len(REAL_DATASETS):
-        yield from check_minimum("mean P accuracy", figures["protein_accuracy"].mean(), 0.77)
-        yield from check_minimum("mean P macro recall", figures["protein_macro_recall"].mean(), 0.7)
+        for declaration, table in zip(_DECLARATIONS, (figures.loc[compared], undeclared.loc[compared]), strict=True):
+            scope = f"of the datasets with a peer, {declaration}"
+            yield from check_minimum(f"mean P accuracy {scope}", table["protein_accuracy"].mean(), 0.77)
+            yield from check_minimum(f"mean P macro recall {scope}", table["protein_macro_recall"].mean(), 0.7)
         for column, aurocs in select_columns(figures, ["auroc"]).items():
             yield from check_minimum(f"mean {column} of match_score", aurocs.mean(), 0.78)
     for name in names:
@@ -75,4 +91,4 @@ def _summarize(results: pd.DataFrame) -> Iterator[Table | Check]:
     yield from check_minimum("AUROC of match_score", get_both_sides("auroc"), 0.65)
 
 
-REAL = Part("the real datasets in both directions", list_unmodified_trials, _summarize, has_reference=True)
+REAL = Part("the real datasets in both directions", _list_trials, _summarize, has_reference=True)

@@ -6,6 +6,10 @@ from typing import NamedTuple
 from fedmatch.lineages.names import CALL_NAMES, LINEAGES, decode_lineages
 from fedmatch.protocol.spec import PARTNER_SIDES, SIDES, Side
 
+OVERLAP_METRICS = tuple(
+    f"{side}_{name}" for side in SIDES for name in ("lineages", "lineage_shares", "lineage_unshared")
+)
+
 
 class SiteLineages(NamedTuple):
     lineages: tuple[str, ...]

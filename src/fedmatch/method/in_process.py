@@ -5,7 +5,8 @@ from typing import NamedTuple
 
 from fedmatch.arrays import Arrays, decode_arrays, encode_arrays
 from fedmatch.method.shard.lead import solve_round
-from fedmatch.method.site.model import Message, SiteModel, finish_round
+from fedmatch.method.site.model import SiteModel
+from fedmatch.method.site.rounds import Message, finish_round
 from fedmatch.protocol.spec import PARTNER_SIDES, SIDES, Parameters, RoundReport, Side
 
 ObserveMessage = Callable[[Side, int, int, Message], None]

@@ -7,13 +7,7 @@ from dataclasses import dataclass
 class MethodParameters:
     """A change of any value changes results, and so needs a new `ALGORITHM_VERSION`."""
 
-    # Populations and samples
-    population_count: int = 64
-    """Finer than cell types, so that a population is rarely mixed; 40 lost rare types."""
-    min_population_size: int = 3
-    """The mean number of meta-cells in a population of a small dataset."""
-    mass_exponent: float = 0.74
-    """At 1 all populations would weigh the same. Less keeps similar compositions as evidence for a matching."""
+    # Samples
     own_weight: float = 0.9
     """Of a meta-cell itself when it is smoothed on the graph. More smoothing merges subtypes."""
     regression_weight: float = 0.48
@@ -84,6 +78,16 @@ class MethodParameters:
     score_link_slope: float = 1.5
     score_support_slope: float = 0.4
     """The logistic regression that gives `match_score`; see journal/method-support.md."""
+
+    # Lineages; see journal/method-lineages.md
+    max_unshared_share: float = 0.1
+    """From this share of meta-cells without a lineage at the partner on, an undeclared run is inconclusive."""
+    min_metacell_count: int = 20
+    """Of the common lineages, at each site; as many as the smallest dataset has."""
+    lineage_share: float = 0.25
+    """Of the permitted lineages in an early dot product."""
+    lineage_conflict_penalty: float = 0.5
+    """A cell's bias for a population of the partner falls by this times its share of conflicting lineages."""
 
     # Support and verdict
     max_p_value: float = 0.0075

@@ -2,8 +2,12 @@
 
 from typing import NamedTuple
 
+import numpy as np
+
 from fedmatch.arrays import Arrays
 from fedmatch.errors import InputError
+from fedmatch.lineages.names import CALL_NAMES
+from fedmatch.method.lineages import LineageHeader
 from fedmatch.numerics.embedding import DIMENSION_COUNT
 
 FINAL_ROUND_INDEX = 8
@@ -20,7 +24,10 @@ class Field(NamedTuple):
 Schema = dict[str, Field]
 
 _SCORES: Schema = {"scores": Field("int16", ("rows", DIMENSION_COUNT))}
-_SAMPLE: Schema = {"masses": Field("uint16", ("rows",)), "links": Field("int8", ("rows", "links"))}
+_HEADER: Schema = {"lineage_header": Field("uint16", (len(LineageHeader._fields),))}
+_OVERLAP = _HEADER | {"lineage_counts": Field("int32", (2, len(CALL_NAMES)))}
+_LINEAGES: Schema = {"lineages": Field("uint16", ("rows",))}
+_SAMPLE = _LINEAGES | {"masses": Field("uint16", ("rows",)), "links": Field("int8", ("rows", "links"))}
 _FILTER: Schema = {"selection_digest": Field("uint8", (32,))}
 _POPULATIONS: Schema = {
     "population_shares": Field("int16", ("populations",)),
@@ -31,7 +38,7 @@ _EMBEDDING: Schema = {
     "correlations": Field("int16", (DIMENSION_COUNT,)),
     "link_agreement": Field("int16", ("links",)),
 }
-_FINAL_SUMMARY = (_EMBEDDING | _POPULATIONS) | {
+_FINAL_SUMMARY = (_EMBEDDING | _POPULATIONS | _LINEAGES) | {
     "population_signatures": Field("int8", ("populations", "links")),
     "population_vectors": Field("int8", ("populations", DIMENSION_COUNT)),
     "population_selection": Field("int8", ("populations",)),
@@ -43,12 +50,21 @@ _FINAL_SUMMARY = (_EMBEDDING | _POPULATIONS) | {
 def get_schemas(round_index: int) -> tuple[Schema, ...]:
     """Return the schema of each step of a round. The last step is the summary; the others go to the partner."""
     if round_index == 0:
-        return (_SAMPLE | _POPULATIONS,)
+        return _HEADER, _SAMPLE | _POPULATIONS | _OVERLAP
     if round_index < FINAL_ROUND_INDEX:
         return _SCORES, _SCORES, _SAMPLE | _EMBEDDING
     if round_index == FINAL_ROUND_INDEX:
         return _SCORES, _SCORES, _FINAL_SUMMARY
     return ()
+
+
+def create_empty_summary(link_count: int) -> Arrays:
+    """Return a valid summary of round 0 that holds no data, for a site that has nothing to match."""
+    lengths: dict[int | str, int] = {"rows": 1, "populations": 1, "links": link_count}
+    return {
+        name: np.ones([lengths.get(length) or int(length) for length in shape], data_type)
+        for name, (data_type, shape) in get_schemas(0)[-1].items()
+    }
 
 
 def check_message(
@@ -59,7 +75,7 @@ def check_message(
     if not 0 <= step_index < len(schemas) or is_summary != (step_index == len(schemas) - 1):
         raise InputError(f"round {round_index} has no step {step_index} with is_summary={is_summary}")
     schema = schemas[step_index]
-    if round_index == 0 and _FILTER.keys() <= arrays.keys():
+    if round_index == 0 and is_summary and _FILTER.keys() <= arrays.keys():
         schema = schema | _FILTER
     if arrays.keys() != schema.keys():
         raise InputError(f"the message has the arrays {sorted(arrays)}; expected {sorted(schema)}")

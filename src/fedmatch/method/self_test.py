@@ -8,11 +8,13 @@ import msgspec
 import numpy as np
 
 from fedmatch.arrays import Array, encode_arrays
+from fedmatch.lineages.names import LINEAGES
+from fedmatch.lineages.stored import DatasetLineages, LineageMasks
 from fedmatch.method.in_process import run_rounds
 from fedmatch.method.site.model import SiteModel
 from fedmatch.protocol.spec import SIDES, Link, Parameters, Side, Spec
 
-_EXPECTED_DIGEST = "a768c5bf6c6519ae"
+_EXPECTED_DIGEST = "0b565a06d9c8064f"
 _METACELL_COUNT, _TYPE_COUNT, _COMPONENT_COUNT = 120, 6, 20
 _FEATURES = tuple("abcdefghijkl")
 
@@ -29,6 +31,10 @@ class _Dataset:
     metacell_offsets: Array
     cell_components: Array
     component_scales: Array
+    lineages: DatasetLineages
+    metacell_lineages: Array
+    metacell_lineage_masks: Array
+    cell_lineage_masks: Array
     secret: bytes = b""
     linkable_features: tuple[str, ...] = _FEATURES
     empty_cell_count: int = 0
@@ -42,11 +48,20 @@ def _generate_integers(name: str, *shape: int) -> Array:
 
 
 def _create_dataset(side: Side) -> _Dataset:
-    """Return meta-cells of two cells each. Both sides have the same types, which follow each other in turn."""
+    """Return meta-cells of two cells each. Both sides have the same types, which follow each other in turn.
+
+    The sides disagree on the lineage of the last type, so that the run leaves it out.
+    """
     metacells, ones = np.arange(_METACELL_COUNT, dtype=np.int32), np.ones(len(_FEATURES), np.float32)
     centers = _generate_integers("types", _TYPE_COUNT, _COMPONENT_COUNT)[np.repeat(metacells % _TYPE_COUNT, 2)]
     cells = centers + _generate_integers(side, *centers.shape) // 4
     components = (cells[::2] + cells[1::2]).astype(np.float32) / 256
+    type_lineages = np.array([0, 0, 2, 2, 3, 4 + SIDES.index(side)], np.uint8)
+    lineages, names = (
+        type_lineages[metacells % _TYPE_COUNT],
+        tuple(LINEAGES[index] for index in np.unique(type_lineages)),
+    )
+    masks = 1 << lineages.astype(np.uint16)
     return _Dataset(
         side=side,
         linkable_values=components.T[: len(_FEATURES)],
@@ -58,6 +73,10 @@ def _create_dataset(side: Side) -> _Dataset:
         metacell_offsets=2 * np.arange(_METACELL_COUNT + 1),
         cell_components=cells,
         component_scales=np.full(_COMPONENT_COUNT, 1 / 128, np.float32),
+        lineages=DatasetLineages(names, names, True, True, names, LINEAGES),
+        metacell_lineages=lineages,
+        metacell_lineage_masks=np.stack(LineageMasks(masks, masks, masks)),
+        cell_lineage_masks=np.repeat(masks, 2),
     )
 
 

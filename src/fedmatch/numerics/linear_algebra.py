@@ -7,6 +7,7 @@ import numpy as np
 
 from fedmatch.arrays import Array
 from fedmatch.numerics.kernels import compile_kernel
+from fedmatch.numerics.vectors import compute_mean, divide_safely, transform_rows
 
 _MAX_JACOBI_SWEEPS = 60
 
@@ -85,3 +86,9 @@ def sum_rows(matrix: Array) -> Array:
         for value in matrix[row]:
             sums[row] += value
     return sums
+
+
+def compute_whitening(centered: Array, ridge: float) -> Array:
+    """Return the matrix that whitens `centered.T @ centered` after adding `ridge` times its mean eigenvalue."""
+    variances, axes = decompose_symmetric(transform_rows(centered.T, centered))
+    return divide_safely(axes, np.sqrt(np.maximum(variances, 0) + ridge * compute_mean(variances)))

@@ -91,7 +91,7 @@ def compute_moments(blocks: list[Block], feature_count: int) -> FeatureMoments:
     return FeatureMoments(means, np.maximum(sums[:, 1] / row_count - means * means, 0), sums[:, 2])
 
 
-def _linearize_values(values: Array, log_parameters: Array) -> Array:
+def linearize_values(values: Array, log_parameters: Array) -> Array:
     if len(log_parameters) == 0:
         return values
     origin, slope, minimum_weight = log_parameters
@@ -99,7 +99,7 @@ def _linearize_values(values: Array, log_parameters: Array) -> Array:
 
 
 def _subtract_baselines(block: Block, normalization: Normalization) -> Block:
-    values = _linearize_values(expand_block(block, len(normalization.feature_factors)), normalization.log_parameters)
+    values = linearize_values(expand_block(block, len(normalization.feature_factors)), normalization.log_parameters)
     return compress_matrix(np.maximum(values - normalization.feature_baselines, 0))
 
 
@@ -179,7 +179,7 @@ def _fit_markers(sample: list[Block], feature_count: int, value_scale: ValueScal
     is_centered, log_parameters = np.count_nonzero(values < 0) > _MAX_NOISE_SHARE * values.size, np.zeros(0, np.float32)
     if value_scale in _TRANSFORMED_SCALES:
         log_parameters = _fit_exponential(values)
-    values = _linearize_values(values, log_parameters)
+    values = linearize_values(values, log_parameters)
     baselines, ceilings = np.quantile(values, [_BASELINE_QUANTILE, _CEILING_QUANTILE], axis=0, method="higher")
     baselines = baselines if is_centered else np.maximum(baselines, 0)
     values = np.maximum(values - baselines, 0)

@@ -24,6 +24,7 @@ from fedmatch.datasets.preparation.donors import (
     read_donors,
     remove_donor_offsets,
 )
+from fedmatch.datasets.preparation.lineages import LineageInput, call_lineages, find_lineage_features
 from fedmatch.datasets.preparation.metacells import build_metacells, regroup_metacells, remove_strays
 from fedmatch.datasets.preparation.mixing import compute_donor_penalty
 from fedmatch.datasets.preparation.noise import CLUSTER_COUNT, DonorNoise
@@ -50,6 +51,7 @@ from fedmatch.errors import InputError
 from fedmatch.links.resolve import select_linkable_genes
 from fedmatch.numerics.clustering import cluster_rows
 from fedmatch.numerics.linear_algebra import multiply_matrices
+from fedmatch.numerics.structure import Structure
 from fedmatch.protocol.spec import Side
 from fedmatch.storage.files import create_directory, sync_path
 
@@ -286,11 +288,18 @@ def _write_arrays(
     membership = create_membership(
         metacells, cell_order, cells.row_donors, floors.min_donor_count, neighbors[:shared_count], noise
     )
-    means, shifts = _average_features(source, model, linkable_indices, membership, workers)
+    features = np.union1d(linkable_indices, find_lineage_features(source.feature_names, options.side))
+    means, shifts = _average_features(source, model, features, membership, workers)
+    metacell_components = (centroids + shifts).astype(np.float32)
+    structure = Structure(metacell_components, neighbors, shared_count)
+    lineage_input = LineageInput(features, means.values, value_scale, structure, cell_order)
+    lineages, lineage_arrays = call_lineages(source, options, model.normalization, lineage_input, workers)
+    is_linkable = np.isin(features, linkable_indices)
     store_arrays(
-        linkable_values=means.values,
-        linkable_deviations=means.deviations,
-        metacell_components=(centroids + shifts).astype(np.float32),
+        linkable_values=means.values[is_linkable],
+        linkable_deviations=means.deviations[is_linkable],
+        metacell_components=metacell_components,
+        **lineage_arrays,
     )
     description = Description(
         side=options.side,
@@ -305,6 +314,7 @@ def _write_arrays(
         source_hash=cells.source_hash,
         feature_names=source.feature_names,
         donor_names=cells.donor_names,
+        lineages=lineages,
         noise_secret=noise.secret if noise else b"",
     )
     return description, secret

@@ -6,6 +6,8 @@ import numpy as np
 
 from fedmatch.arrays import Array, Arrays
 from fedmatch.assignment.tasks import ScanPool
+from fedmatch.lineages.names import FULL_MASK, unpack_masks
+from fedmatch.method.lineages import get_masks
 from fedmatch.method.links import compute_first_directions, compute_weighted_directions, select_links
 from fedmatch.method.parameters import METHOD
 from fedmatch.method.schema import FINAL_ROUND_INDEX
@@ -35,9 +37,21 @@ def _compute_vectors(summaries: list[Arrays], links: list[Array], round_index: i
     ]
 
 
+def _append_lineages(vectors: list[Array], summaries: list[Arrays]) -> list[Array]:
+    """Add each row's permitted lineages as a unit vector. The masks are zero in a run that does not use lineages."""
+    masks = [get_masks(summary, "lineages", len(summary["masses"])) for summary in summaries]
+    if not all(values.any() for values in masks):
+        return vectors
+    directions = normalize_rows(unpack_masks(np.arange(FULL_MASK + 1)).astype(np.float32))
+    return [
+        np.hstack([math.sqrt(1 - METHOD.lineage_share) * rows, math.sqrt(METHOD.lineage_share) * directions[values]])
+        for rows, values in zip(vectors, masks, strict=True)
+    ]
+
+
 def match_samples(summaries: list[Arrays], parameters: Parameters, round_index: int, pool: ScanPool | None) -> Matching:
     links = decode_both(summaries, "links", LINK_SCALE)
-    vectors = _compute_vectors(summaries, links, round_index)
+    vectors = _append_lineages(_compute_vectors(summaries, links, round_index), summaries)
     samples = [Sample(values, summary["masses"]) for values, summary in zip(vectors, summaries, strict=True)]
     rows, mean_gap = couple_samples(samples, parameters, round_index, pool)
     agreement = correlate_columns(links[0][rows[0]], links[1][rows[1]])

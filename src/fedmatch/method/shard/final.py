@@ -92,7 +92,7 @@ def match_all_metacells(summaries: list[Arrays], pool: ScanPool | None) -> Match
             "pivot_count": np.array([pivot_count], np.int32),
             "support": encode_values(supports[own_index] * is_matched[own_index], FRACTION_SCALE, np.int16),
         }
-        for name in ("vectors", "compactness", "populations"):
+        for name in ("vectors", "compactness", "populations", "lineages"):
             arrays[f"partner_{name}"] = summaries[partner_index][name][slots[partner_index]]
         # The site learns nothing about the partner's populations that have no counterpart.
         is_known = supports[partner_index] >= METHOD.min_support

@@ -9,11 +9,13 @@ from fedmatch.arrays import Arrays
 from fedmatch.assignment.solver import MAX_SIZE
 from fedmatch.assignment.tasks import ScanPool
 from fedmatch.errors import InputError
+from fedmatch.lineages.overlap import OVERLAP_METRICS, read_overlap
 from fedmatch.method.schema import FINAL_ROUND_INDEX, check_message, get_schemas
 from fedmatch.method.shard.early import match_samples
 from fedmatch.method.shard.final import match_all_metacells
 from fedmatch.method.shard.link_test import LinkTest, run_link_test
-from fedmatch.method.shard.matching import decode_both
+from fedmatch.method.shard.matching import Metrics, decode_both
+from fedmatch.method.shard.overlap import find_empty_overlap, measure_overlap
 from fedmatch.method.shard.verdict import decide_verdict
 from fedmatch.method.wire import FRACTION_SCALE, LINK_SCALE, decode_values, get_array
 from fedmatch.protocol.spec import Parameters, RoundReport
@@ -38,23 +40,31 @@ def solve_round(
     """Match the two summaries of round `len(previous_reports)`."""
     round_index, summaries = len(previous_reports), [protein_summary, rna_summary]
     _check_summaries(summaries, round_index)
+    first_metrics = previous_reports[0].metrics if round_index else _round_metrics(measure_overlap(summaries))
+    if (overlap := read_overlap(first_metrics)) is None:
+        raise InputError("the report of round 0 has no lineages")
     if round_index == 0:
+        if failure := find_empty_overlap(summaries, overlap):
+            return RoundSolution({}, {}, RoundReport(0, 0, True, failure, first_metrics))
         link_test = run_link_test(
             decode_both(summaries, "population_shares", FRACTION_SCALE),
             decode_both(summaries, "population_links", LINK_SCALE),
         )
     else:
-        link_test = LinkTest(*(value for name in _LINK_TEST_METRICS for value in previous_reports[0].metrics[name]))
+        link_test = LinkTest(*(value for name in _LINK_TEST_METRICS for value in first_metrics[name]))
     is_last = round_index == FINAL_ROUND_INDEX
     matching = (
         match_all_metacells(summaries, pool) if is_last else match_samples(summaries, parameters, round_index, pool)
     )
-    verdict = decide_verdict(link_test, matching.pair_count, matching.doubtful_shares, parameters.accept_inconclusive)
+    verdict = decide_verdict(
+        overlap, link_test, matching.pair_count, matching.doubtful_shares, parameters.accept_inconclusive
+    )
 
     is_final = is_last or verdict.failure is not None
     metrics = dict(matching.metrics)
     if round_index == 0 or is_final:
         metrics |= {name: list(link_test)[fields] for name, fields in _LINK_TEST_METRICS.items()}
+        metrics |= {name: first_metrics[name] for name in OVERLAP_METRICS}
     if not is_final:
         del metrics["link_agreement"]
     if round_index:
@@ -64,14 +74,18 @@ def solve_round(
         matching.pivot_count,
         is_final,
         verdict.failure,
-        {
-            name: tuple(round(float(value), 7 if name == "certified_gap" else 4) for value in values)
-            for name, values in metrics.items()
-        },
+        _round_metrics(metrics),
         verdict.warning if is_final else None,
     )
     protein, rna = ({}, {}) if verdict.failure else matching.assignments
     return RoundSolution(protein, rna, report)
+
+
+def _round_metrics(metrics: Metrics) -> dict[str, tuple[float, ...]]:
+    return {
+        name: tuple(round(float(value), 7 if name == "certified_gap" else 4) for value in values)
+        for name, values in metrics.items()
+    }
 
 
 def _check_summaries(summaries: list[Arrays], round_index: int) -> None:

@@ -19,5 +19,12 @@ class Matching(NamedTuple):
     """Each side's share of cells that are matched with doubtful support."""
 
 
+class Doubt(NamedTuple):
+    """Why a run is inconclusive, and what the user can do."""
+
+    cause: str
+    remedy: str
+
+
 def decode_both(summaries: list[Arrays], name: str, scale: float) -> list[Array]:
     return [decode_values(summary[name], scale) for summary in summaries]

@@ -3,6 +3,7 @@
 from typing import NamedTuple, Protocol
 
 from fedmatch.arrays import Array
+from fedmatch.lineages.stored import DatasetLineages
 from fedmatch.protocol.spec import Side
 
 
@@ -44,3 +45,16 @@ class SiteDataset(Protocol):
     def empty_cell_count(self) -> int: ...
     @property
     def shared_metacell_count(self) -> int: ...
+
+
+class CalledDataset(SiteDataset, Protocol):
+    """A whole dataset, with its lineage calls."""
+
+    @property
+    def lineages(self) -> DatasetLineages | None: ...
+    @property
+    def metacell_lineages(self) -> Array | None: ...
+    @property
+    def metacell_lineage_masks(self) -> Array | None: ...
+    @property
+    def cell_lineage_masks(self) -> Array | None: ...

@@ -6,11 +6,11 @@ from fedmatch.arrays import Array
 from fedmatch.method.links import compute_directions, compute_first_directions
 from fedmatch.method.parameters import METHOD
 from fedmatch.method.site.dataset import SiteDataset
-from fedmatch.method.site.pls import compute_whitening
-from fedmatch.method.site.structure import Structure
 from fedmatch.method.wire import encode_values
 from fedmatch.numerics.elementary import compute_exponential, compute_logarithm, compute_power
+from fedmatch.numerics.linear_algebra import compute_whitening
 from fedmatch.numerics.sampling import draw_sample
+from fedmatch.numerics.structure import Structure
 from fedmatch.numerics.vectors import (
     average_columns,
     compute_deviations,

@@ -7,23 +7,16 @@ from fedmatch.method.parameters import METHOD
 from fedmatch.method.wire import encode_values
 from fedmatch.numerics.blas import limit_blas_threads
 from fedmatch.numerics.kernels import compile_kernel
-from fedmatch.numerics.linear_algebra import decompose_symmetric, sum_rows
+from fedmatch.numerics.linear_algebra import compute_whitening, decompose_symmetric, sum_rows
 from fedmatch.numerics.vectors import (
     average_columns,
     compute_deviations,
-    compute_mean,
     correlate_columns,
     divide_safely,
     transform_rows,
 )
 
 SCORE_TYPE = np.int16
-
-
-def compute_whitening(centered: Array, ridge: float) -> Array:
-    """Return the matrix that whitens `centered.T @ centered` after adding `ridge` times its mean eigenvalue."""
-    variances, axes = decompose_symmetric(transform_rows(centered.T, centered))
-    return divide_safely(axes, np.sqrt(np.maximum(variances, 0) + ridge * compute_mean(variances)))
 
 
 @compile_kernel

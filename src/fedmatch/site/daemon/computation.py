@@ -7,7 +7,8 @@ import numpy as np
 from fedmatch.arrays import Arrays, decode_arrays, encode_arrays
 from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.method.site.dataset import Selection
-from fedmatch.method.site.model import SiteModel, finish_round
+from fedmatch.method.site.model import SiteModel
+from fedmatch.method.site.rounds import finish_round
 from fedmatch.protocol.instructions import RejectionError
 from fedmatch.protocol.spec import Spec
 

@@ -11,7 +11,8 @@ from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.errors import NotFoundError, PolicyError
 from fedmatch.links.table import index_genes, infer_species, normalize_gene_name
 from fedmatch.method.in_process import run_rounds
-from fedmatch.method.site.model import Message, SiteModel
+from fedmatch.method.site.model import SiteModel
+from fedmatch.method.site.rounds import Message
 from fedmatch.pki.signatures import read_identity
 from fedmatch.protocol import messages
 from fedmatch.protocol.instructions import RejectionError

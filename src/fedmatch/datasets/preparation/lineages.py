@@ -1,0 +1,82 @@
+"""The lineage calls of a dataset. Those of meta-cells read only means that meet the floors, by population."""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from fedmatch.arrays import Array, Arrays
+from fedmatch.datasets.options import PrepareOptions
+from fedmatch.datasets.preparation.blocks import expand_block, get_block_ranges, read_block
+from fedmatch.datasets.preparation.normalization import Normalization, linearize_values
+from fedmatch.datasets.preparation.workers import Workers
+from fedmatch.datasets.sources.base import CellSource, ValueScale
+from fedmatch.lineages.calls import call_cells, call_populations
+from fedmatch.lineages.evidence import MarkerPanel, compute_gene_evidence
+from fedmatch.lineages.names import normalize_lineages
+from fedmatch.lineages.stored import DatasetLineages
+from fedmatch.lineages.tables import find_program_genes
+from fedmatch.numerics.elementary import compute_exponential
+from fedmatch.numerics.structure import Structure
+from fedmatch.numerics.vectors import divide_safely
+from fedmatch.protocol.spec import Side
+
+
+class LineageInput(NamedTuple):
+    feature_indices: Array
+    """Ascending; they include those of `find_lineage_features`."""
+    values: Array
+    """float32[feature, meta-cell]: what `linkable_values` would hold for those features."""
+    value_scale: ValueScale
+    structure: Structure
+    cell_order: Array
+
+
+def _find_program_features(feature_names: Sequence[str]) -> list[list[int]]:
+    indices = {name: index for index, name in enumerate(feature_names)}
+    return [[indices[gene] for gene in genes] for genes in find_program_genes(feature_names)]
+
+
+def find_lineage_features(feature_names: Sequence[str], side: Side) -> Array:
+    """Return the ascending indices of the features that the calls read."""
+    if side == "protein":
+        return np.arange(len(feature_names))
+    programs = _find_program_features(feature_names)
+    return np.array(sorted({index for program in programs for index in program}), np.int64)
+
+
+def _call_source_rows(
+    source: CellSource, normalization: Normalization, panel: MarkerPanel, declared: tuple[str, ...], workers: Workers
+) -> Array:
+    def call_rows(rows: slice) -> Array:
+        values = expand_block(read_block(source, rows), len(source.feature_names))
+        levels = linearize_values(values, normalization.log_parameters) - np.minimum(normalization.feature_baselines, 0)
+        return call_cells(panel.compute_ratios(levels), declared)
+
+    return np.concatenate(list(workers.map_items(call_rows, get_block_ranges(source), "Calling lineages")))
+
+
+def call_lineages(
+    source: CellSource, options: PrepareOptions, normalization: Normalization, inputs: LineageInput, workers: Workers
+) -> tuple[DatasetLineages, Arrays]:
+    """Return the dataset's lineages and the arrays that it stores."""
+    structure, declared, arrays = inputs.structure, normalize_lineages(options.lineages or ()), {}
+    means, sizes = structure.average_populations(inputs.values.T), np.bincount(structure.populations)
+    shared_count = structure.shared_population_count
+    if options.side == "rna":
+        programs = _find_program_features(source.feature_names)
+        has_levels = inputs.value_scale != "scaled"
+        program_means = [means[:, np.isin(inputs.feature_indices, program) & has_levels] for program in programs]
+        evidence = compute_gene_evidence(program_means, shared_count)
+    else:
+        levels = divide_safely(np.maximum(compute_exponential(means) - 1, 0), normalization.feature_factors)
+        panel = MarkerPanel(source.feature_names, levels + np.maximum(normalization.feature_baselines, 0), shared_count)
+        evidence = panel.compute_evidence(sizes)
+        if declared:
+            masks = _call_source_rows(source, normalization, panel, declared, workers)
+            arrays["cell_lineage_masks"] = masks[inputs.cell_order]
+    calls = call_populations(evidence, options.side, declared, sizes[:shared_count])
+    return calls.dataset, arrays | {
+        "metacell_lineages": calls.indices[structure.populations],
+        "metacell_lineage_masks": np.stack(calls.masks)[:, structure.populations],
+    }

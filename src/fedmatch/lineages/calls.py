@@ -1,0 +1,71 @@
+"""The lineages of populations, of cells and of a dataset, from their evidence. See journal/method-lineages.md."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from fedmatch.arrays import Array
+from fedmatch.lineages.evidence import EVIDENT_RATIO, Evidence
+from fedmatch.lineages.names import UNKNOWN_INDEX, decode_lineages, encode_lineages, pack_masks, unpack_masks
+from fedmatch.lineages.stored import DatasetLineages, LineageMasks
+from fedmatch.protocol.spec import Side
+
+_MIN_KNOWN_RATIO = 1.2
+_LIKELY_FACTOR, _PERMITTED_FACTOR = 0.8, 0.5
+"""Of the best ratio."""
+_HIDING_UNKNOWN_SHARE = 0.05
+"""From this share of unknown meta-cells on, an undeclared dataset may hold any lineage that it cannot test."""
+_MAX_UNKNOWN_SHARES: dict[Side, float] = {"protein": 0.9, "rna": 0.3}
+"""Above it, the tables do not describe the dataset. Spillover leaves most of some images unknown."""
+
+
+class PopulationCalls(NamedTuple):
+    dataset: DatasetLineages
+    indices: Array
+    """uint8[population]: an index into `CALL_NAMES`."""
+    masks: LineageMasks
+
+
+def _get_names(flags: Array) -> tuple[str, ...]:
+    return decode_lineages(int(pack_masks(flags)))
+
+
+def call_populations(evidence: Evidence, side: Side, declared: tuple[str, ...], shared_sizes: Array) -> PopulationCalls:
+    """Choose among the `declared` lineages or, without any, the detected ones.
+
+    `shared_sizes` has the number of meta-cells of each shared population; the local populations follow them.
+    """
+    shared, is_candidate = slice(len(shared_sizes)), np.empty(evidence.ratios.shape, bool)
+    is_present = unpack_masks(encode_lineages(declared)) if declared else evidence.is_detected
+    is_candidate[:] = is_present if declared else evidence.is_detected_anywhere
+    is_candidate[shared] = is_present
+    ratios = evidence.ratios * is_candidate
+    best = ratios.max(axis=1, keepdims=True)
+    is_unknown = best < _MIN_KNOWN_RATIO
+    is_likely, is_permitted = ratios >= _LIKELY_FACTOR * best, ratios >= _PERMITTED_FACTOR * best
+
+    unknown_share = shared_sizes[is_unknown[shared, 0]].sum() / shared_sizes.sum()
+    is_callable = bool(unknown_share <= _MAX_UNKNOWN_SHARES[side])
+    if declared and is_callable:
+        is_present = is_present & ((is_likely & ~is_unknown)[shared].any(axis=0) | ~evidence.is_testable)
+    may_hide_lineages = not declared and unknown_share >= _HIDING_UNKNOWN_SHARE
+    dataset = DatasetLineages(
+        shared=_get_names(is_present),
+        possible=_get_names(is_present | (~evidence.is_testable & may_hide_lineages)),
+        is_declared=bool(declared),
+        is_callable=is_callable,
+        detected=_get_names(evidence.is_detected_anywhere),
+        testable=_get_names(evidence.is_testable),
+    )
+    return PopulationCalls(
+        dataset,
+        np.where(is_unknown[:, 0], UNKNOWN_INDEX, ratios.argmax(axis=1)).astype(np.uint8),
+        LineageMasks(*map(pack_masks, (is_likely | is_unknown, ratios >= EVIDENT_RATIO, is_permitted | is_unknown))),
+    )
+
+
+def call_cells(ratios: Array, declared: tuple[str, ...]) -> Array:
+    """Return the mask of the lineages that each cell's `ratios` permit: all, unless a `declared` one is evident."""
+    ratios = ratios * unpack_masks(encode_lineages(declared))
+    best = ratios.max(axis=1, keepdims=True)
+    return pack_masks((ratios >= _PERMITTED_FACTOR * best) | (best <= EVIDENT_RATIO))

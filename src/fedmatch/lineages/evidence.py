@@ -1,0 +1,105 @@
+"""The evidence for each lineage: the ratio of the level of its own features to that of features it cannot express."""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from fedmatch.arrays import Array
+from fedmatch.lineages.names import LINEAGES
+from fedmatch.lineages.tables import DEFINING_MARKERS, GENE_PROGRAMS, TOLERATED_MARKERS, find_markers
+from fedmatch.numerics.elementary import compute_exponential, compute_logarithm
+from fedmatch.numerics.vectors import average_columns, divide_safely, transform_rows
+
+EVIDENT_RATIO = 1.5
+_RATIO_OFFSET = 0.05
+_PANEL_WEIGHT = 0.3
+"""Of the panel's upper quartile in a marker's divisor, so that a marker that no population has stays low."""
+_SPILLOVER_FACTOR = 5.5
+"""The ratio that a lineage needs if its populations have the markers of the largest lineage in full."""
+_PROGRAM_GENE_COUNT = 3
+_CYTOTOXIC_SHARE = 0.5
+"""Of the T program's level, which is subtracted from the NK program's: cytotoxic T cells express both."""
+_MIN_FOREIGN_GENE_LEVEL = 0.15
+
+
+class Evidence(NamedTuple):
+    """The last axis of each array is the lineage."""
+
+    ratios: Array
+    """float32[population, lineage]"""
+    is_testable: Array
+    is_detected: Array
+    """Among the shared populations."""
+    is_detected_anywhere: Array
+
+
+def _divide_levels(own: Array, foreign: Array) -> Array:
+    return (own + _RATIO_OFFSET) / (foreign + _RATIO_OFFSET)
+
+
+def compute_gene_evidence(program_means: Sequence[Array], shared_count: int) -> Evidence:
+    """`program_means` has, for each of `GENE_PROGRAMS`, each population's mean normalised value of each gene."""
+    levels = np.zeros((len(LINEAGES), len(program_means[0])), np.float32)
+    is_testable = np.zeros(len(LINEAGES), bool)
+    for program, means in zip(GENE_PROGRAMS, program_means, strict=True):
+        if means.shape[1] >= _PROGRAM_GENE_COUNT:
+            index, highest = LINEAGES.index(program.lineage), np.sort(means)[:, -_PROGRAM_GENE_COUNT:]
+            program_levels = average_columns(1 - compute_exponential(-np.maximum(highest, 0)).T)
+            levels[index], is_testable[index] = np.maximum(levels[index], program_levels), True
+    nk_levels = levels[LINEAGES.index("NK")]
+    nk_levels[:] = np.maximum(nk_levels - _CYTOTOXIC_SHARE * levels[LINEAGES.index("T")], 0)
+    second, first = np.sort(levels, axis=0)[-2:]
+    ratios = _divide_levels(levels, np.maximum(np.where(levels == first, second, first), _MIN_FOREIGN_GENE_LEVEL)).T
+    return Evidence(
+        ratios, is_testable, ratios[:shared_count].max(axis=0) >= EVIDENT_RATIO, ratios.max(axis=0) >= EVIDENT_RATIO
+    )
+
+
+class MarkerPanel:
+    """The marker tables on the `channel_names` of a dataset. `levels` has each population's linear mean intensities."""
+
+    def __init__(self, channel_names: Sequence[str], levels: Array, shared_count: int) -> None:
+        is_defining, is_tolerated = np.zeros((2, len(LINEAGES), len(channel_names)), bool)
+        for flags, table in ((is_defining, DEFINING_MARKERS), (is_tolerated, TOLERATED_MARKERS)):
+            for lineage, channels in find_markers(channel_names, table).items():
+                flags[LINEAGES.index(lineage), channels] = True
+        is_expressed = is_defining | is_tolerated
+        self._is_defining, self._is_foreign = is_defining, is_expressed.any(axis=0) & ~is_expressed
+        self._levels, self._shared_count = levels, shared_count
+        maxima = levels[:shared_count].max(axis=0)
+        self._divisors = maxima + _PANEL_WEIGHT * np.sort(maxima)[None, round(0.75 * (len(maxima) - 1))]
+
+    def compute_ratios(self, levels: Array) -> Array:
+        """Return the ratio of each lineage for each row of linear intensities."""
+        columns = np.ascontiguousarray(np.clip(divide_safely(levels, self._divisors), 0, 1).T)
+        own, foreign = (
+            np.column_stack([columns[channels].max(axis=0, initial=0) for channels in flags])
+            for flags in (self._is_defining, self._is_foreign)
+        )
+        return _divide_levels(own, foreign)
+
+    def compute_evidence(self, sizes: Array) -> Evidence:
+        """`sizes` has the number of meta-cells of each population."""
+        ratios = self.compute_ratios(self._levels)
+        shared, anywhere = (
+            self._detect_lineages(ratios[:count], sizes[:count]) for count in (self._shared_count, None)
+        )
+        return Evidence(ratios, self._is_defining.max(axis=1), shared, shared | anywhere)
+
+    def _detect_lineages(self, ratios: Array, sizes: Array) -> Array:
+        """Spillover from neighbours adds markers to a cell but removes none of its own.
+
+        A lineage therefore needs a higher ratio the more its populations retain of the largest lineage's markers.
+        """
+        weights = np.zeros(ratios.shape[::-1], np.int64)
+        weights[ratios.argmax(axis=1), np.arange(len(ratios))] = sizes * (ratios.max(axis=1) > 1)
+        totals = weights.sum(axis=1)
+        weights, largest = divide_safely(weights, totals[:, None]), totals.argmax()
+        levels = divide_safely(self._levels[: len(ratios)], self._divisors)
+        distinguishing = transform_rows(levels, (self._is_defining[largest] & ~self._is_defining).T)
+        signals = transform_rows(weights, distinguishing) + 1e-3
+        min_ratios = np.maximum(_SPILLOVER_FACTOR * signals.diagonal() / signals[largest], EVIDENT_RATIO)
+        min_ratios[largest] = 0
+        mean_ratios = compute_exponential(transform_rows(weights, compute_logarithm(ratios))).diagonal()
+        return (totals > 0) & (mean_ratios >= min_ratios)

@@ -1,0 +1,44 @@
+"""What two sites tell each other of their lineages before the first summary."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from fedmatch.arrays import Array, Arrays
+from fedmatch.lineages.names import FULL_MASK, encode_lineages
+from fedmatch.lineages.stored import DatasetLineages
+from fedmatch.method.parameters import METHOD
+from fedmatch.method.wire import get_indices
+
+
+class LineageHeader(NamedTuple):
+    """The fields of `DatasetLineages` that may leave a site, with masks for the lists."""
+
+    shared: int
+    possible: int
+    is_declared: int
+    is_callable: int
+
+
+def create_header(lineages: DatasetLineages) -> LineageHeader:
+    masks = encode_lineages(lineages.shared), encode_lineages(lineages.possible)
+    return LineageHeader(*masks, lineages.is_declared, lineages.is_callable)
+
+
+def encode_header(header: LineageHeader) -> Arrays:
+    return {"lineage_header": np.array(header, np.uint16)}
+
+
+def decode_header(arrays: Arrays) -> LineageHeader:
+    return LineageHeader(*get_masks(arrays, "lineage_header", len(LineageHeader._fields)).tolist())
+
+
+def has_too_few_metacells(lineage_counts: Array) -> bool:
+    """`lineage_counts` has a row for a site's shared meta-cells, and one for those without a lineage at the partner."""
+    total, unshared_count = lineage_counts.sum(axis=1)
+    return bool(total - unshared_count < min(METHOD.min_metacell_count, total))
+
+
+def get_masks(arrays: Arrays, name: str, length: int) -> Array:
+    """Return the received lineage masks `name`."""
+    return get_indices(arrays, name, FULL_MASK + 1, length, np.uint16)

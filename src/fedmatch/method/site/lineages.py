@@ -1,0 +1,55 @@
+"""The part of a dataset that has a lineage at the partner. It needs only the masks that preparation has stored."""
+
+import numpy as np
+
+from fedmatch.arrays import Array, Arrays
+from fedmatch.errors import InputError
+from fedmatch.lineages.names import CALL_NAMES
+from fedmatch.lineages.reasons import MATCHED, MISSING_LINEAGE, UNCLEAR_LINEAGE
+from fedmatch.lineages.stored import LineageMasks
+from fedmatch.method.lineages import LineageHeader, create_header, encode_header
+from fedmatch.method.parameters import METHOD
+from fedmatch.method.site.dataset import CalledDataset
+
+
+class LineageCalls:
+    def __init__(self, dataset: CalledDataset) -> None:
+        if dataset.lineages is None or dataset.metacell_lineages is None or dataset.metacell_lineage_masks is None:
+            raise InputError(
+                "the dataset has no lineage calls, because an earlier version prepared it; prepare it again"
+            )
+        self.header, self.masks = create_header(dataset.lineages), LineageMasks(*dataset.metacell_lineage_masks)
+        self._indices, self._shared_count = dataset.metacell_lineages, dataset.shared_metacell_count
+
+    def find_unshared_metacells(self, partner: LineageHeader) -> Array:
+        """Return the uint8 reason why each meta-cell has no lineage at the `partner`, or `MATCHED` if it has one.
+
+        If much of a dataset has none, its unclear meta-cells probably have none either.
+        """
+        reasons = np.full(len(self._indices), MATCHED, np.uint8)
+        if not self.header.is_callable or not (partner.is_declared or partner.is_callable):
+            return reasons
+        is_missing, is_unclear = self.masks.likely & partner.possible == 0, self.masks.evident & partner.possible == 0
+        # Local meta-cells must not affect the decision on shared ones.
+        for counted, decided in (
+            (slice(self._shared_count), slice(None)),
+            (slice(None), slice(self._shared_count, None)),
+        ):
+            if np.count_nonzero(is_missing[counted]) >= METHOD.max_unshared_share * len(reasons[counted]):
+                reasons[decided][is_unclear[decided]] = UNCLEAR_LINEAGE
+        reasons[is_missing] = MISSING_LINEAGE
+        return reasons
+
+    def find_excluded_metacells(self, partner: LineageHeader) -> Array:
+        """Return the reasons of the meta-cells that the run leaves out. Without both declarations, only local ones."""
+        reasons = self.find_unshared_metacells(partner)
+        if not (self.header.is_declared and partner.is_declared):
+            reasons[: self._shared_count] = MATCHED
+        return reasons
+
+    def summarize_overlap(self, partner: LineageHeader) -> Arrays:
+        """Return the lineage arrays of the first summary."""
+        indices = self._indices[: self._shared_count]
+        is_unshared = self.find_unshared_metacells(partner)[: self._shared_count] != MATCHED
+        counts = [np.bincount(values, minlength=len(CALL_NAMES)) for values in (indices, indices[is_unshared])]
+        return encode_header(self.header) | {"lineage_counts": np.array(counts, np.int32)}

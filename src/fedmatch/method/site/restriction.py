@@ -1,0 +1,81 @@
+"""A view of some of a dataset's meta-cells. It reads the arrays of cells and of features only on demand."""
+
+from collections.abc import Callable
+from typing import Any, cast
+
+import numpy as np
+
+from fedmatch.arrays import Array
+from fedmatch.method.site.dataset import SiteDataset
+from fedmatch.numerics.vectors import compute_deviations
+
+_CELLS_PER_READ = 2**17
+"""Bounds the memory of a read across cells that are not in the view."""
+
+
+class _LazyRows:
+    def __init__(self, row_count: int, read_rows: Callable[[Any], Array]) -> None:
+        self._row_count, self._read_rows = row_count, read_rows
+
+    def __len__(self) -> int:
+        return self._row_count
+
+    def __getitem__(self, rows: Any) -> Array:
+        return self._read_rows(rows)
+
+
+def _restrict_neighbors(neighbors: Array, is_kept: Array) -> Array:
+    """Renumber the kept rows. One that loses neighbours repeats its others in turn, or itself if none remains."""
+    restricted = np.where(is_kept, np.cumsum(is_kept, dtype=np.int32) - 1, np.int32(-1))[neighbors[is_kept]]
+    rows = np.flatnonzero((restricted < 0).any(axis=1))
+    is_lost = restricted[rows] < 0
+    remaining = np.take_along_axis(restricted[rows], np.argsort(is_lost, axis=1, kind="stable"), axis=1)
+    counts = np.count_nonzero(~is_lost, axis=1)[:, None]
+    repeated = np.take_along_axis(remaining, np.arange(neighbors.shape[1]) % np.maximum(counts, 1), axis=1)
+    restricted[rows] = np.where(counts > 0, repeated, rows[:, None])
+    return restricted
+
+
+class RestrictedDataset:
+    """The `SiteDataset` of the meta-cells with `is_kept`, in their order."""
+
+    def __init__(self, dataset: SiteDataset, is_kept: Array) -> None:
+        self._dataset, self._is_kept = dataset, is_kept
+        self.side, self.secret, self.linkable_features = dataset.side, dataset.secret, dataset.linkable_features
+        self.feature_baselines, self.feature_factors = dataset.feature_baselines, dataset.feature_factors
+        self.component_scales = dataset.component_scales
+        self.metacell_components = dataset.metacell_components[is_kept]
+        self.neighbors = _restrict_neighbors(dataset.neighbors, is_kept)
+        self.metacell_offsets = np.append(0, np.cumsum(np.diff(dataset.metacell_offsets)[is_kept]))
+        self.empty_cell_count = dataset.empty_cell_count if is_kept[-1] else 0
+        self.shared_metacell_count = int(np.count_nonzero(is_kept[: dataset.shared_metacell_count]))
+        self._cell_shifts = dataset.metacell_offsets[:-1][is_kept] - self.metacell_offsets[:-1]
+
+    @property
+    def linkable_values(self) -> Array:
+        return cast(Array, _LazyRows(len(self.linkable_features), self._read_values))
+
+    @property
+    def linkable_deviations(self) -> Array:
+        return cast(Array, _LazyRows(len(self.linkable_features), self._compute_deviations))
+
+    @property
+    def cell_components(self) -> Array:
+        return cast(Array, _LazyRows(int(self.metacell_offsets[-1]), self._read_cells))
+
+    def _read_values(self, features: list[int]) -> Array:
+        return self._dataset.linkable_values[features][:, self._is_kept]
+
+    def _compute_deviations(self, features: list[int]) -> Array:
+        """Keep the variance within the shared meta-cells, and replace that between them."""
+        dataset = self._dataset
+        values = dataset.linkable_values[features].T[: dataset.shared_metacell_count]
+        within = np.square(dataset.linkable_deviations[features]) - np.square(compute_deviations(values))
+        return np.sqrt(np.maximum(within, 0) + np.square(compute_deviations(values[self._is_kept[: len(values)]])))
+
+    def _read_cells(self, cells: slice) -> Array:
+        sizes = np.diff(np.clip(self.metacell_offsets, cells.start, cells.stop))
+        rows = np.arange(cells.start, cells.stop) + np.repeat(self._cell_shifts, sizes)
+        groups = np.split(rows, np.flatnonzero(np.diff((rows - rows[0]) // _CELLS_PER_READ)) + 1)
+        components = self._dataset.cell_components
+        return np.concatenate([components[group[0] : group[-1] + 1].take(group - group[0], axis=0) for group in groups])
