@@ -300,8 +300,8 @@ def test_replays_that_cannot_proceed_do_not_block_the_others():
             server.schedule_runs()
             simulation.execute_events()
         assert rna.export_result(records[-1].run_id)
-        expected_reason = "site protein-1: the site's steward has removed the run"
-        assert rna.host.replays.get_failure_reasons() == dict.fromkeys(removed_run_ids, expected_reason)
+        expected = messages.Rejected("failed", "site protein-1: the site's steward has removed the run")
+        assert rna.host.replays.get_rejections() == dict.fromkeys(removed_run_ids, expected)
 
 
 def test_withdrawal_fails_an_unfinished_run_and_reaches_the_partner():

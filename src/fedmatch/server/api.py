@@ -73,8 +73,7 @@ class ResearcherApi:
                     run.retry_time, run.failure_count = 0.0, 0
                 return self._get_status(record)
             case api.RequestRelease():
-                record = await self._find_record(researcher, decode_release_request(request.signed_release).run_id)
-                return await relay_release(self._sites, record, request.signed_release)
+                return await self._request_release(researcher, request.signed_release)
             case api.GetStatus():
                 status = await self._wait_for_status(researcher, request)
                 if not request.allow_partial:
@@ -235,6 +234,15 @@ class ResearcherApi:
         if record.is_settled:
             return self._get_status(record)
         return await self._store_durably(replace(record, cancellation=signed_command))
+
+    async def _request_release(self, researcher: str, signed_release: Signed) -> api.ReleaseStatus:
+        """Confirm a delivery once this server and both sites list it, so that the receiver can notice any loss."""
+        record = await self._find_record(researcher, decode_release_request(signed_release).run_id)
+        status = await relay_release(self._sites, record, signed_release)
+        for site in (status.receiver, status.sender) if status.state == "delivered" else ():
+            if not await self._store_at_site(site, await self._runs.read_record(record.run_id) or record):
+                raise UnavailableError(f"site {site} has not confirmed the delivery in the record of the run")
+        return status
 
     async def _cancel_without_sites(self, researcher: str, request: api.CancelWithoutSites) -> api.CancellationStored:
         """See "Cancellation" in docs/architecture.md for why the confirmation of every server suffices."""

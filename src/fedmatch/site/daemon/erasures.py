@@ -19,12 +19,16 @@ from fedmatch.site.governance.confirmation import read_withdrawal_keys
 from fedmatch.site.governance.erasure import complete_erasures, is_redacted, redact_result
 from fedmatch.site.governance.withdrawal import repeat_withdrawal, resume_withdrawals
 from fedmatch.site.storage.layout import SiteLayout
+from fedmatch.site.storage.scratch import remove_scratch_directories
 from fedmatch.site.storage.tombstones import DIRECTORY_NAMES, read_removed_runs, write_run_tombstone
 
 _LOGGER = logging.getLogger(__name__)
 _RETRY_SECONDS = 60.0
-_SWEEP_INTERVAL_SECONDS = 10.0
-"""Bounds the life of the files of a killed export, and of a backup that is restored while the site serves."""
+_CLEANUP_INTERVAL_SECONDS = 10.0
+"""Bounds the life of the files of a killed export, and the delay before a failed erasure is repeated."""
+_SWEEP_DELAY_PER_CPU_SECOND = 1000.0
+"""A sweep lists every run, to find erased files that a backup tool has put back. This limits it to 0.1% of a core."""
+_MAX_SWEEP_DELAY_SECONDS = 3600.0
 
 
 @contextmanager
@@ -48,7 +52,7 @@ class ErasureWorker:
         self._layout, self._host, self._catch_up, self._on_change = layout, host, catch_up, on_change
         self._changes = ChangeDetector([layout.directory / name for name in DIRECTORY_NAMES])
         self._cursor = Cursor()
-        self._next_sweep_time = 0.0
+        self._next_cleanup_time = self._next_sweep_time = 0.0
         self._removed_run_ids: set[str] = set()
         self._tokens: dict[str, set[str]] = {}
         """The withdrawals from each dataset digest."""
@@ -59,6 +63,7 @@ class ErasureWorker:
 
     def start_thread(self) -> None:
         """Complete the erasures, so that the site connects without erased data, and continue in the background."""
+        self._complete_killed_commands()
         self._sweep_files()
         threading.Thread(target=self._run_continuously, daemon=True).start()
 
@@ -70,8 +75,12 @@ class ErasureWorker:
 
     def _run_pass(self) -> None:
         has_quorum = self._catch_up.has_withdrawal_quorum()  # First, so that the pass covers what the quorum sent.
-        if is_sweep := self._changes.poll_paths() or time.monotonic() >= self._next_sweep_time:
-            self._next_sweep_time = time.monotonic() + _SWEEP_INTERVAL_SECONDS
+        is_changed, now = self._changes.poll_paths(), time.monotonic()
+        if is_changed:
+            self._next_sweep_time = 0.0
+        if is_cleanup := is_changed or now >= self._next_cleanup_time:
+            self._next_cleanup_time = now + _CLEANUP_INTERVAL_SECONDS
+        if is_sweep := is_cleanup and now >= self._next_sweep_time:
             self._read_tombstones()
         while True:
             page = self._host.ledger.read_page(self._cursor, self._host.site)
@@ -88,18 +97,27 @@ class ErasureWorker:
         with _log_errors():
             if self._catch_up.update_stamps(has_quorum and not missing_keys and not is_searching):
                 self._on_change()
-        if is_sweep:
-            self._sweep_files()
+        if is_cleanup:
+            self._complete_killed_commands()
+            if is_sweep:
+                self._sweep_files()
             for run_id in sorted(self._pending_run_ids):
                 if stored := self._host.ledger.read_record(run_id):
                     self._update_run(stored)
                 else:
                     self._pending_run_ids.discard(run_id)
 
-    def _sweep_files(self) -> None:
-        for complete in (resume_withdrawals, complete_erasures):
+    def _complete_killed_commands(self) -> None:
+        for complete in (resume_withdrawals, remove_scratch_directories):
             with _log_errors():
                 complete(self._layout)
+
+    def _sweep_files(self) -> None:
+        start_cpu_seconds = time.thread_time()
+        with _log_errors():
+            complete_erasures(self._layout)
+            delay_seconds = _SWEEP_DELAY_PER_CPU_SECOND * (time.thread_time() - start_cpu_seconds)
+            self._next_sweep_time = time.monotonic() + min(delay_seconds, _MAX_SWEEP_DELAY_SECONDS)
 
     def _read_tombstones(self) -> None:
         run_ids = set(read_removed_runs(self._layout))

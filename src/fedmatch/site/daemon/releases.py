@@ -42,12 +42,10 @@ class ReleaseHandler:
             match message:
                 case messages.GetReleaseKey():
                     reply = await self._create_key(message.signed_release)
-                case messages.ComputeRelease(signed_release, Signed() as signed_key):
+                case messages.ComputeRelease(signed_release, signed_key):
                     return await self._send_release(signed_release, signed_key, server)
-                case messages.Release(signed_release, ciphertext, Signed() as signature):
+                case messages.Release(signed_release, ciphertext, signature):
                     reply = await self._receive_release(signed_release, ciphertext, signature)
-                case _:
-                    reply = messages.Rejected("unavailable", messages.describe_upgrade(f"server {server}"))
         except RejectionError as error:
             reply = messages.Rejected(error.kind, str(error))
         except StaleKeyError as error:

@@ -2,8 +2,8 @@
 
 import threading
 import time
-from collections import Counter
 from dataclasses import dataclass
+from itertools import islice
 
 from fedmatch.protocol.messages import Rejected
 
@@ -16,8 +16,6 @@ _MAX_FAILED_RETRY_SECONDS = 600.0
 
 @dataclass
 class _Replay:
-    partner: str
-    failure_reason: str | None = None
     delay_seconds: float = 0.0
     retry_time: float = 0.0
 
@@ -26,37 +24,44 @@ class ReplayQueue:
     """Thread-safe and without I/O. Neither an absent partner nor a replay that keeps failing delays the others."""
 
     def __init__(self) -> None:
-        self._replays: dict[str, _Replay] = {}
+        self._replays: dict[str, dict[str, _Replay]] = {}
+        """The queue of each partner."""
+        self._partners: dict[str, str] = {}
+        self._rejections: dict[str, Rejected] = {}
         self._lock = threading.Lock()
 
     def add_run(self, run_id: str, partner: str) -> None:
         """Queue the run. If it is queued already, end its backoff."""
         with self._lock:
-            self._replays.setdefault(run_id, _Replay(partner)).retry_time = 0.0
+            self._partners[run_id] = partner
+            self._replays.setdefault(partner, {}).setdefault(run_id, _Replay()).retry_time = 0.0
 
     def remove_run(self, run_id: str) -> None:
         with self._lock:
-            self._replays.pop(run_id, None)
+            if partner := self._partners.pop(run_id, None):
+                del self._replays[partner][run_id]
+                self._rejections.pop(run_id, None)
 
     def defer_run(self, run_id: str, rejection: Rejected) -> None:
         """Move a run whose replay has failed to the end of the queue, with a backoff."""
         with self._lock:
-            if replay := self._replays.pop(run_id, None):
+            if partner := self._partners.get(run_id):
+                replay = self._replays[partner].pop(run_id)
                 max_seconds = _MAX_FAILED_RETRY_SECONDS if rejection.kind == "failed" else _MAX_RETRY_SECONDS
                 delay_seconds = min(max(2 * replay.delay_seconds, _MIN_RETRY_SECONDS), max_seconds)
-                retry_time = time.monotonic() + delay_seconds
-                self._replays[run_id] = _Replay(replay.partner, rejection.reason, delay_seconds, retry_time)
+                self._replays[partner][run_id] = _Replay(delay_seconds, time.monotonic() + delay_seconds)
+                self._rejections[run_id] = rejection
 
     def list_due_runs(self) -> tuple[str, ...]:
         """Return the first few runs of each partner that are not in a backoff."""
-        now, counts, run_ids = time.monotonic(), Counter[str](), []
+        now, run_ids = time.monotonic(), list[str]()
         with self._lock:
-            for run_id, replay in self._replays.items():
-                if replay.retry_time <= now and counts[replay.partner] < _MAX_REPLAYS_PER_PARTNER:
-                    counts[replay.partner] += 1
-                    run_ids.append(run_id)
+            for _, replays in sorted(self._replays.items()):
+                due_ids = (run_id for run_id, replay in replays.items() if replay.retry_time <= now)
+                run_ids += islice(due_ids, _MAX_REPLAYS_PER_PARTNER)
         return tuple(run_ids)
 
-    def get_failure_reasons(self) -> dict[str, str]:
+    def get_rejections(self) -> dict[str, Rejected]:
+        """Return why the last replay of each queued run has failed."""
         with self._lock:
-            return {run_id: replay.failure_reason for run_id, replay in self._replays.items() if replay.failure_reason}
+            return dict(self._rejections)

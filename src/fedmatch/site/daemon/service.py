@@ -23,13 +23,15 @@ from fedmatch.site.daemon.registry import DatasetRegistry
 from fedmatch.site.daemon.release_jobs import JobQueues
 from fedmatch.site.daemon.releases import ReleaseHandler
 from fedmatch.site.daemon.runs import RunQueue
+from fedmatch.site.daemon.scrubber import Scrubber
 from fedmatch.site.daemon.selection import SelectionResolver
 from fedmatch.site.governance.audit import AuditLog
 from fedmatch.site.governance.egress import Egress
 from fedmatch.site.storage.layout import SiteLayout, load_layout
+from fedmatch.site.storage.records import SiteLedger
 from fedmatch.site.storage.replays import write_replay_failures
 from fedmatch.site.storage.runs import RunStorage
-from fedmatch.storage.ledger import Ledger
+from fedmatch.site.storage.stores import list_stores
 from fedmatch.storage.replication import RecordPuller, RecordVerifier
 from fedmatch.system import get_default_thread_count
 from fedmatch.transport.connection import Connection, LinkOptions
@@ -65,29 +67,31 @@ class _ServerLink:
 
 
 class _Site:
-    def __init__(self, layout: SiteLayout, ledger: Ledger) -> None:
+    def __init__(self, layout: SiteLayout, ledger: SiteLedger) -> None:
+        ledger.restore_records()
         self._layout = layout
         self._links: dict[str, _ServerLink] = {}
         self._is_changed, self._are_files_changed = asyncio.Event(), asyncio.Event()
-        self._written_replay_failures: dict[str, str] | None = None
+        self._written_replay_failures: dict[str, messages.Rejected] | None = None
         self._loop = asyncio.get_running_loop()
         thread_count = layout.config.thread_count or get_default_thread_count()
         site = read_identity(layout.directory).name
         registry = DatasetRegistry(layout, site, thread_count)
-        self._audit_log = AuditLog(layout)
         jobs = JobQueues(layout.directory)
         self._host = SiteHost(
             site,
             ledger,
             RunStorage(layout),
             registry,
-            Egress(layout.directory, site, registry, self._audit_log),
+            Egress(layout.directory, site, registry, AuditLog(layout)),
             RecordVerifier(layout.directory),
             on_announcement=lambda: self._call_on_loop(self._mark_records_changed),
             cell_executor=ThreadPoolExecutor(thread_count),
             selections=SelectionResolver(layout, jobs),
         )
         self._catch_up = CatchUp(layout, site, ledger)
+        self._scrubber = Scrubber(list_stores(layout, ledger))
+        self._scrubber.restore_missing_copies()
         self._releases = ReleaseHandler(layout, self._host, jobs)
         self._queue = RunQueue(self._host, thread_count)
         ledger.on_quarantine = lambda: self._call_on_loop(self._restart_catch_up)
@@ -112,10 +116,7 @@ class _Site:
         ).start_thread()
         self._host.registry.start_threads(lambda: self._call_on_loop(self._are_files_changed.set))
         check_kernels()
-        try:
-            self._audit_log.restore_segments()
-        except OSError as error:
-            _LOGGER.error("cannot restore the audit log from its other copy: %s", error)
+        self._scrubber.start_thread()
         directory, config = self._layout.directory, self._layout.config
         await asyncio.gather(
             self._report_continuously(),
@@ -186,9 +187,9 @@ class _Site:
 
     def _exchange_replay_files(self) -> None:
         self._host.poll_replay_requests()
-        if (reasons := self._host.replays.get_failure_reasons()) != self._written_replay_failures:
-            write_replay_failures(self._layout.data_directory, reasons)
-            self._written_replay_failures = reasons
+        if (rejections := self._host.replays.get_rejections()) != self._written_replay_failures:
+            write_replay_failures(self._layout.data_directory, rejections)
+            self._written_replay_failures = rejections
 
     async def _publish_catalog(self, link: _ServerLink, catalog: messages.Catalog) -> None:
         if link.sent_catalog == catalog:
@@ -302,6 +303,6 @@ async def serve_site(directory: Path) -> None:
     layout = load_layout(directory)
     if not layout.config.servers:
         raise InputError(f"the configuration in {directory} lists no servers")
-    ledger = Ledger(layout.data_directory)
+    ledger = SiteLedger(layout)
     site = await ledger.retry_until_available(lambda: _Site(layout, ledger))
     await site.serve()

@@ -66,9 +66,6 @@ class AuditLog:
         self._segment_bytes = 0
         self._flush_executor = ThreadPoolExecutor()
 
-    def restore_segments(self) -> None:
-        self._store.repair_files()
-
     def append_entry(self, entry: AuditEntry) -> None:
         """Return once both copies are durable. The flushes of both, and those of other threads' entries, overlap."""
         with ExitStack() as stack:

@@ -1,0 +1,82 @@
+import errno
+import shutil
+from contextlib import closing
+
+import pytest
+from msgspec.structs import replace
+
+from fedmatch.protocol.messages import Cursor
+from fedmatch.site.storage import content
+from fedmatch.site.storage.layout import SiteLayout
+from fedmatch.site.storage.records import SiteLedger, read_site_record
+from fedmatch.storage.ledger import Ledger, LedgerError
+from fedmatch.transport.config import NodeConfig
+from tests.protocol.test_records import COMMITS, RECORD, SETTLED
+
+
+@pytest.fixture
+def layout(tmp_path):
+    return SiteLayout(tmp_path, NodeConfig(mirror_directory="mirror"))
+
+
+@pytest.fixture
+def ledger(layout):
+    with closing(SiteLedger(layout)) as ledger:
+        ledger.store_records([RECORD])
+        ledger.restore_records()
+        yield ledger
+
+
+def fill_mirror(monkeypatch):
+    def raise_disk_full(*_):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    monkeypatch.setattr(content, "write_file", raise_disk_full)
+
+
+def test_a_commit_does_not_write_to_the_mirror(ledger, monkeypatch):
+    fill_mirror(monkeypatch)
+    ledger.store_records([replace(RECORD, commits=COMMITS)])
+    assert ledger.read_record(RECORD.run_id).commits == COMMITS
+
+
+def test_no_outcome_is_stored_without_its_mirrored_copy(ledger, monkeypatch):
+    fill_mirror(monkeypatch)
+    with pytest.raises(OSError, match="No space"):
+        ledger.store_records([SETTLED])
+    assert ledger.read_record(RECORD.run_id) == RECORD
+
+
+def test_a_full_mirror_does_not_prevent_a_removal(ledger, monkeypatch):
+    ledger.store_records([SETTLED])
+    fill_mirror(monkeypatch)
+    ledger.store_records([replace(SETTLED, tombstone=RECORD.signed_request)])
+    assert ledger.read_record(RECORD.run_id).tombstone
+
+
+def test_an_old_ledger_is_updated_from_the_mirror(layout, ledger):
+    ledger.store_records([SETTLED])
+    ledger.close()
+    shutil.rmtree(layout.data_directory)
+    with closing(Ledger(layout.data_directory)) as old_ledger:
+        old_ledger.store_records([RECORD])
+    assert read_site_record(layout, RECORD.run_id) == SETTLED
+    with closing(SiteLedger(layout)) as restored_ledger:
+        restored_ledger.restore_records()
+        assert restored_ledger.read_record(RECORD.run_id) == SETTLED
+
+
+def test_a_quarantined_ledger_is_refilled_before_a_peer_reads_it(ledger):
+    with ledger._open_transaction() as database:
+        database.execute("UPDATE runs SET checksum = checksum + 1")
+    with pytest.raises(LedgerError):
+        ledger.read_record(RECORD.run_id)
+    assert ledger.read_page(Cursor(), RECORD.request.rna_site).records == (RECORD,)
+
+
+def test_a_record_that_only_the_ledger_has_updated_is_mirrored_by_a_repair(layout, ledger):
+    Ledger.store_records(ledger, [SETTLED])
+    assert ledger.store.repair_file(RECORD.run_id).damaged_paths
+    ledger.close()
+    shutil.rmtree(layout.data_directory)
+    assert read_site_record(layout, RECORD.run_id) == SETTLED
