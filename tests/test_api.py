@@ -44,6 +44,8 @@ def test_every_field_equals_the_commands(directory, objects, tmp_path):
     status = run_json_command(
         *("match", "--protein", directory / "protein.h5ad", "--rna", directory / "rna.h5ad", "--output", tmp_path),
         *("--links", directory / "links.csv", "--seed", 3, "--sample-size", 200, "--protein-where", where),
+        *("--protein-lineages", "T,NK,B,myeloid", "--rna-lineages", "T,NK", "--rna-lineages", "B,myeloid"),
+        *("--protein-donor-column", "donor", "--rna-donor-column", "donor"),
         *("--transfer-label", "rna_type", "--transfer-label", "protein_type", "--impute-genes", ",".join(genes)),
     )
     summary = fedmatch.match(
@@ -53,6 +55,10 @@ def test_every_field_equals_the_commands(directory, objects, tmp_path):
         seed=3,
         sample_size=200,
         protein_where=where,
+        protein_lineages="T,NK,B,myeloid",
+        rna_lineages=["T", "NK", "B", "myeloid"],
+        protein_donor_column="donor",
+        rna_donor_column="donor",
         transfer_labels=["rna_type", "protein_type"],
         impute_genes=genes,
     )
@@ -136,3 +142,10 @@ def test_invalid_argument_is_named_and_leaves_nothing(objects, options, expected
         fedmatch.match(**dict(zip(SIDES, objects, strict=True)) | options)
     assert not any("match" in data.uns for data in objects)
     assert list(tmp_path.iterdir()) == []
+
+
+@pytest.mark.parametrize("side", SIDES)
+def test_a_donor_column_changes_the_matching_and_must_exist(objects, default_version, side):
+    assert fedmatch.match(*objects, **{f"{side}_donor_column": "donor"}).version != default_version
+    with pytest.raises(InputError, match=f"{side} input.*patient"):
+        fedmatch.match(*objects, **{f"{side}_donor_column": "patient"})

@@ -139,6 +139,7 @@ def show_dry_run(
 @app.command("datasets", epilog="Example: fedmatch site datasets --directory site")
 def list_datasets(directory: NodeDirectory, as_json: JsonFlag = False) -> None:
     """List the prepared datasets, whether the policy publishes each, its runs, and what keeps new runs from it."""
+    from fedmatch.datasets.composition import describe_local_cells
     from fedmatch.site.governance.inventory import list_dataset_statuses
     from fedmatch.site.governance.policy import load_policy
     from fedmatch.site.storage.layout import load_layout
@@ -155,6 +156,10 @@ def list_datasets(directory: NodeDirectory, as_json: JsonFlag = False) -> None:
             f"{status.side}  {status.cell_count:,} cells  {status.metacell_count:,} meta-cells  " if status.side else ""
         )
         print(f"{status.name}  {sizes}{state}  {status.run_count} runs  {status.source or ''}".rstrip())
+        if status.lineages:
+            print(f"  Shared lineages: {', '.join(status.lineages)}")
+        if local_cells := describe_local_cells(status.lineage_counts):
+            print(f"  {local_cells}")
         if status.problem:
             print(f"  Problem: {status.problem}")
     for notice in policy.list_notices({status.name: status.side for status in statuses if status.side}):

@@ -36,7 +36,7 @@ app.command("report", epilog=report.EPILOG)(report.write_report)
 _CANCEL_WAIT_SECONDS = 3.0
 _STATUS_FIELDS = (
     *("run_id", "state", "datasets", "seed", "researcher", "rounds", "version", "run_seconds"),
-    *("reason", "warning", "notice", "waiting_for"),
+    *("common_lineages", "unmatched_lineages", "reason", "warning", "notice", "waiting_for"),
 )
 _DatasetName = Annotated[str | None, typer.Option(help="Needed only if the site publishes several datasets.")]
 
@@ -57,6 +57,8 @@ def _print_status(status: RunStatus, as_json: bool) -> None:
         return
     fields = msgspec.structs.asdict(status) | {"waiting_for": ", ".join(status.waiting_for)}
     fields["datasets"] = _describe_datasets(status)
+    fields["common_lineages"] = ", ".join(status.common_lineages or ())
+    fields["unmatched_lineages"] = "; ".join(status.unmatched_lineages)
     for name in _STATUS_FIELDS:
         if fields[name] not in (None, ""):
             print(f"{name}: {fields[name]}")

@@ -139,8 +139,9 @@ def _print_dataset(name: str, dataset: "PreparedDataset") -> None:
     from fedmatch.datasets.composition import compute_composition
 
     composition = compute_composition(dataset)
+    donors = f" of {len(dataset.donor_names):,} donor(s)" if dataset.donor_names else ""
     print(
-        f"Prepared {name}: {dataset.cell_count:,} cells, of which {dataset.shared_cell_count:,} are in "
+        f"Prepared {name}: {dataset.cell_count:,} cells{donors}, of which {dataset.shared_cell_count:,} are in "
         f"{dataset.shared_metacell_count:,} shared meta-cells; digest {dataset.digest}."
     )
     print_lineage_table(composition.counts)

@@ -21,6 +21,7 @@ class Dataset(msgspec.Struct, frozen=True):
     name: str
     side: Side
     cell_count: int
+    lineages: tuple[str, ...]
 
 
 class Site(msgspec.Struct, frozen=True):
@@ -103,7 +104,9 @@ def merge_overviews(server_names: Sequence[str], overviews: Sequence[Overview]) 
             shards[shard.name] = Shard(shard.name, "busy" if shard.is_busy else "idle", overview.server)
         for site in overview.sites:
             if site.is_connected or not datasets.get(site.name):  # The catalog of a disconnected site may be outdated.
-                datasets[site.name] = [Dataset(info.name, info.side, info.cell_count) for info in site.datasets]
+                datasets[site.name] = [
+                    Dataset(info.name, info.side, info.cell_count, info.lineages) for info in site.datasets
+                ]
     sites = []
     for name, site_datasets in datasets.items():
         count = connection_counts[name]

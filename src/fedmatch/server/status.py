@@ -3,6 +3,7 @@
 import time
 from typing import NamedTuple
 
+from fedmatch.lineages.overlap import read_overlap
 from fedmatch.protocol.api import RunState, RunStatus
 from fedmatch.protocol.records import RunRecord
 from fedmatch.server.scheduler import Scheduler
@@ -24,6 +25,7 @@ def get_run_status(record: RunRecord, scheduler: Scheduler) -> RunStatus:
     else:
         owner, run_seconds = scheduler.sites.select_owner(record), max(time.time() - record.submitted_at, 0.0)
         state, reason, waiting_for = _get_unsettled_state(record, scheduler, owner)
+    overlap = read_overlap(record.commits[0].report.metrics) if record.commits else None
     return RunStatus(
         run_id=record.run_id,
         state=state,
@@ -43,6 +45,8 @@ def get_run_status(record: RunRecord, scheduler: Scheduler) -> RunStatus:
         notice=record.notice_text,
         protein_dataset=request.get_dataset_name("protein"),
         rna_dataset=request.get_dataset_name("rna"),
+        common_lineages=overlap.common_lineages if overlap and overlap.is_declared else None,
+        unmatched_lineages=tuple(overlap.describe_exclusions()) if overlap else (),
     )
 
 

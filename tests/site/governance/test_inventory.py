@@ -38,7 +38,7 @@ def test_old_dataset_names_the_command_that_replaces_it_and_stays_for_its_runs(a
     assert not finding.is_ok
     assert "format version 1" in finding.detail
     assert finding.detail in run_command("site", "datasets", "--directory", layout.directory).stdout
-    run_command(*shlex.split(finding.detail.partition(": fedmatch ")[2]))
+    run_command(*shlex.split(finding.detail.partition(": fedmatch ")[2].replace("NAME,...", "T,NK,B,myeloid")))
     rows = run_json_command("site", "datasets", "--directory", layout.directory)
     states = [(row["state"], row["run_count"] > 0, row["problem"]) for row in rows if row["name"] == "cells"]
     assert states == [("published", False, None), ("superseded", True, None)]

@@ -138,7 +138,8 @@ function renderDatasetOptions(side, sites) {
 
 function renderNodes({ sites, shards }) {
   const describeDataset = (dataset) =>
-    `${dataset.name} (${dataset.side === "rna" ? "RNA" : "protein"}, ${dataset.cell_count.toLocaleString()} cells)`;
+    `${dataset.name} (${dataset.side === "rna" ? "RNA" : "protein"}, ${dataset.cell_count.toLocaleString()} cells` +
+    `${dataset.lineages.length ? ": " : ""}${dataset.lineages.join(", ")})`;
   renderTable(
     "sites",
     sortNodes(sites).map(({ name, state, datasets }) => ({ id: name, state, datasets: datasets.map(describeDataset).join(", ") })),

@@ -6,6 +6,7 @@ from typing import Literal
 
 import msgspec
 
+from fedmatch.datasets.composition import LineageCount, compute_composition
 from fedmatch.datasets.prepared import FORMAT_VERSION
 from fedmatch.datasets.verified import DamagedDatasetError
 from fedmatch.errors import PolicyError
@@ -37,6 +38,10 @@ class DatasetStatus(msgspec.Struct, frozen=True):
     problem: str | None
     """Why new runs cannot use the dataset or what is damaged, with the remedy."""
     is_intact: bool
+    lineages: tuple[str, ...] = ()
+    """Those of the catalog entry."""
+    lineage_counts: list[LineageCount] = []
+    """Unlike `cell_count`, these include the local cells."""
 
 
 def _get_source_name(registration: Registration) -> str:
@@ -49,7 +54,11 @@ def _format_prepare_command(layout: SiteLayout, registration: Registration, poli
     words += ["--side", info.side, "--name", info.name]
     if column is not None or policy.get_rules(info.name).min_metacell_donors > 1:
         words += ["--donor-column", column or "COLUMN"]
-    return f"prepare it again under the same name, adding any other option that it had: {shlex.join(words)}"
+    lineages = registration.options.lineages
+    words += ["--lineages", "NAME,..." if lineages is None else ",".join(lineages) or "none"]
+    return (
+        f"prepare it again under the same name, with its lineages and any other option that it had: {shlex.join(words)}"
+    )
 
 
 def _find_obstacle(layout: SiteLayout, registration: Registration, policy: Policy) -> str | None:
@@ -98,8 +107,9 @@ def list_dataset_statuses(layout: SiteLayout, policy: Policy, *, verifies_conten
             damage = _find_damage(layout, version) if verifies_content else None
             try:
                 obstacle = _find_obstacle(layout, version, policy) if is_current else None
+                counts = compute_composition(open_dataset(layout, info.digest)).counts if is_current else []
             except DamagedDatasetError:
-                damage, obstacle = _describe_loss(layout, version), None
+                damage, obstacle, counts = _describe_loss(layout, version), None, []
             statuses.append(
                 DatasetStatus(
                     info.name,
@@ -112,6 +122,8 @@ def list_dataset_statuses(layout: SiteLayout, policy: Policy, *, verifies_conten
                     _get_source_name(version),
                     "; and ".join(filter(None, (damage, obstacle))) or None,
                     is_intact=damage is None,
+                    lineages=info.lineages,
+                    lineage_counts=counts,
                 )
             )
     for digest in sorted(list_stored_directories(layout).keys() - {status.digest for status in statuses}):

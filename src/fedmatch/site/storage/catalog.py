@@ -116,8 +116,15 @@ def find_registration(layout: SiteLayout, name: str) -> Registration:
 def describe_dataset(name: str, dataset: PreparedDataset) -> DatasetInfo:
     counts = dataset.shared_cell_count, dataset.shared_metacell_count
     marker_genes = dataset.options.source.get_marker_genes()
+    lineages = dataset.lineages.shared if dataset.lineages and dataset.lineages.is_declared else ()
     return DatasetInfo(
-        name, dataset.digest, dataset.side, *counts, dataset.linkable_features, marker_genes=marker_genes
+        name,
+        dataset.digest,
+        dataset.side,
+        *counts,
+        dataset.linkable_features,
+        marker_genes=marker_genes,
+        lineages=lineages,
     )
 
 
