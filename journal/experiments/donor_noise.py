@@ -86,19 +86,17 @@ def measure_errors(path, metacell_count):
     )
     errors = np.abs(actual - expected)[expected > 0.1] / expected[expected > 0.1]
     print(f"{len(values) // count} cells per meta-cell: bias at 10%, 50%, 90% {np.quantile(bias, [0.1, 0.5, 0.9])}")
-    print(
-        f"  noise of a cluster's mean at 50%, 90% {np.quantile(errors, [0.5, 0.9])}, {len(dataset.donor_names)} donors"
-    )
+    print(f"  noise of clusters at 50%, 90% {np.quantile(errors, [0.5, 0.9])}, {len(dataset.donor_names)} donors")
 
 
 with tempfile.TemporaryDirectory() as name:
-    for donor_count in (6, 8, 20):
-        for size_factor in (1, 8):
-            measure_differences(Path(name), donor_count, size_factor)
+    cohorts = [(donor_count, size_factor) for donor_count in (6, 8, 20) for size_factor in (1, 8)]
+    for donor_count, size_factor in cohorts:
+        measure_differences(Path(name), donor_count, size_factor)
     print("Without noise:")
     with disable_noise():
-        for size_factor in (1, 8):
-            measure_differences(Path(name), 8, size_factor)
+        for donor_count, size_factor in cohorts:
+            measure_differences(Path(name), donor_count, size_factor)
     measure_bright_cells(Path(name))
     write_site(SyntheticSite("rna", 20_000, 1, 1, "balanced"), Path(name, "rna.h5ad"), thread_count=1)
     for metacell_count in (2000, 400):
