@@ -17,13 +17,13 @@ change below fixes its own inputs and no others.
 
 ## Zero-filled markers
 
-The file need not have a batch column, so the rule uses only the pattern of zeros. I zeroed every third marker of 15
+The file need not have a batch column, so the rule uses only the pattern of zeros. I zeroed every third marker of 16
 public protein files, in scattered or in consecutive cells. No unmodified file is refused by either version.
 
 | Rule | Scattered | Consecutive |
 |---|---|---|
-| A batch is the zeros of one marker; the absent markers are non-zero in 95% of the other cells | 9 files fully, 1 partly | 11 |
-| A batch is the joint zeros of coinciding markers; 70% suffices for three markers in consecutive cells | 11 | 12 |
+| A batch is the zeros of one marker; the absent markers are non-zero in 95% of the other cells | 10 files fully, 1 partly | 12 |
+| A batch is the joint zeros of coinciding markers; 70% suffices for three markers in consecutive cells | 12 | 13 |
 
 The first rule missed `mimitou`, the reported file: each marker's natural zeros diluted the batch. It also refused a single
 marker that is zero in the first image, which an existing test rightly forbids, because a tumour marker can be. Still
@@ -32,8 +32,8 @@ missed are two files with under 300 cells, `mibi_dcis` (82% zeros), and scattere
 ## Channel values
 
 Binned arcsinh values are integers, so they were counts. Their tail is short (0.03 to 0.32 on these files, against 0.32 to
-0.78 for linear values), but that of small counts can be too, so the medians must also be far from zero. Of the 15 files,
-none is taken for channel values after linear scaling to integers, and 10 are recognised after an arcsinh and binning.
+0.78 for linear values), but that of small counts can be too, so the medians must also be far from zero. Of the 16 files,
+none is taken for channel values after linear scaling to integers, and 11 are recognised after an arcsinh and binning.
 
 ## Spreadsheet variants
 
