@@ -1,15 +1,19 @@
 """`fedmatch backup` and `fedmatch restore` on nodes that are not running."""
 
 import shutil
+import sqlite3
 import stat
+import tracemalloc
 import zipfile
+from contextlib import closing
+from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
 
 from fedmatch.cli.governance import remove_site_runs
 from fedmatch.deploy.backup import restore_backup, write_backup
-from fedmatch.errors import InputError
+from fedmatch.errors import InputError, UnavailableError
 from fedmatch.site.export import load_result
 from fedmatch.site.governance.audit import read_audit_entries
 from fedmatch.site.storage.layout import load_layout
@@ -65,7 +69,7 @@ def test_surviving_mirror_contributes_later_removals(archive, directory, tmp_pat
     restore_backup(tmp_path / "site.zip", tmp_path / "site", mirror_directory=mirror)
     assert_exports_are_restored(archive, tmp_path / "site")
     paths = (*mirror.rglob(removed_id), *(tmp_path / "site").rglob(removed_id))
-    assert {path.parent.name for path in paths} == {"removed-runs"}
+    assert {path.parent.name for path in paths} == {"removed-runs", "records"}  # The latter mirrors the ledger.
 
 
 @pytest.mark.parametrize("name", ["server-1", "shard-1", None], ids=["server", "shard", "researcher"])
@@ -124,3 +128,98 @@ def test_nothing_else_is_overwritten(archive, directory, backup_path):
         write_backup(directory, archive.directory / "sources" / "protein.h5ad")
     with pytest.raises(InputError, match="outside"):
         write_backup(directory, directory / "mirror" / "site.zip")
+
+
+def corrupt_file(path):
+    path.write_bytes(b"?" * path.stat().st_size)
+
+
+@pytest.mark.parametrize("damage_file", [corrupt_file, Path.unlink])
+@pytest.mark.parametrize(
+    "pattern",
+    [
+        "*/results/*",
+        "*/releases/*/*",
+        "*/datasets/*/cell_order*",
+        "*/audit/*.jsonl",
+        "**/secrets/site",
+        "key.pem",
+        "policy.toml",
+        "catalog/*.json",
+    ],
+)
+def test_backup_of_a_damaged_site_replaces_nothing(directory, backup_path, pattern, damage_file):
+    content = backup_path.read_bytes()
+    for path in list(directory.glob(pattern)):
+        damage_file(path)
+    with pytest.raises(InputError, match=r"not replaced|catalog"):
+        write_backup(directory, backup_path)
+    assert backup_path.read_bytes() == content
+
+
+def test_backup_of_a_damaged_site_to_a_new_file_reports_the_loss(archive, directory, tmp_path):
+    name = f"results/{archive.run_ids['succeeded']}"
+    for path in directory.glob(f"*/{name}"):
+        corrupt_file(path)
+    assert (
+        name in run_command("backup", "--directory", directory, "--output", tmp_path / "a.zip", expected_code=1).stderr
+    )
+    restore_backup(tmp_path / "a.zip", tmp_path / "site")
+    assert_exports_are_restored(archive, tmp_path / "site")
+
+
+def test_repairable_damage_and_removals_are_no_losses(archive, directory, backup_path, tmp_path):
+    remove_site_runs([archive.run_ids["succeeded"]], directory)
+    for path in directory.glob("data/releases/*/*"):
+        corrupt_file(path)
+    assert write_backup(directory, backup_path).losses == []
+    restore_backup(backup_path, tmp_path / "site")
+    shutil.rmtree(tmp_path / "site/mirror")
+    assert_exports_are_restored(archive, tmp_path / "site")
+    remove_site_runs(list(archive.run_ids.values()), directory)
+    for path in list(directory.glob("catalog/*.json")):
+        run_command("site", "remove-dataset", path.stem, "--directory", directory)
+    assert write_backup(directory, backup_path).losses == []
+
+
+@pytest.mark.parametrize("member", ["node/key.pem", "node/policy.toml", "data/ledger.sqlite"])
+@pytest.mark.parametrize("is_emptied", [False, True])
+def test_incomplete_backup_creates_nothing(backup_path, tmp_path, member, is_emptied):
+    with zipfile.ZipFile(backup_path) as source, zipfile.ZipFile(tmp_path / "incomplete.zip", "w") as target:
+        for name in source.namelist():
+            if name != member or is_emptied:
+                target.writestr(name, b"" if name == member else source.read(name))
+    with pytest.raises(InputError, match=member):
+        restore_backup(tmp_path / "incomplete.zip", tmp_path / "site")
+    assert not (tmp_path / "site").exists()
+
+
+def edit_ledger(directory, statement):
+    with closing(sqlite3.connect(directory / "data/ledger.sqlite")) as database, database:
+        return database.execute(statement).fetchall()
+
+
+@pytest.mark.parametrize("statement", ["UPDATE runs SET checksum = checksum + 1", "DELETE FROM runs"])
+def test_backup_of_a_damaged_ledger_replaces_nothing(archive, tmp_path, statement):
+    directory, path = archive.get_node_directory("server-1"), tmp_path / "server.zip"
+    write_backup(directory, path)
+    content = path.read_bytes()
+    edit_ledger(directory, statement)
+    with pytest.raises((InputError, UnavailableError), match="run record"):
+        write_backup(directory, path)
+    assert path.read_bytes() == content
+
+
+def test_ledger_is_streamed(archive, tmp_path):
+    directory = archive.get_node_directory("server-1")
+    columns = "protein_site, rna_site, submitted_at, is_settled, is_removed, has_result, checksum, record"
+    while (directory / "data/ledger.sqlite").stat().st_size < 2**24:
+        edit_ledger(directory, f"INSERT INTO runs SELECT NULL, hex(randomblob(16)), {columns} FROM runs")
+    tracemalloc.start()
+    try:
+        write_backup(directory, tmp_path / "server.zip")
+        assert tracemalloc.get_traced_memory()[1] < 2**23
+    finally:
+        tracemalloc.stop()
+    restore_backup(tmp_path / "server.zip", tmp_path / "restored")
+    assert edit_ledger(tmp_path / "restored", "SELECT * FROM runs") == edit_ledger(directory, "SELECT * FROM runs")

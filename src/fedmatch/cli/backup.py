@@ -6,6 +6,7 @@ from typing import Annotated
 import typer
 
 from fedmatch.cli.options import NodeDirectory
+from fedmatch.errors import FedmatchError
 
 BACKUP_EPILOG = "Example: fedmatch backup --directory site --output /backups/site.zip"
 RESTORE_EPILOG = "Example: fedmatch restore /backups/site.zip --directory site --mirror /mnt/second-disk/fedmatch"
@@ -17,10 +18,16 @@ def back_up_node(
 ) -> None:
     """Write a node's keys, configuration and stored data to one file. The node may be running."""
     from fedmatch.deploy.backup import write_backup
+    from fedmatch.deploy.backup_format import format_names
 
     manifest = write_backup(directory, output_path)
     content = "private key and cell-level data, but not its source files" if manifest.role == "site" else "private key"
     print(f"Wrote {output_path}. It is not encrypted, and holds the {manifest.role}'s {content}.")
+    if manifest.losses:
+        raise FedmatchError(
+            f"the node is damaged, so the backup has no intact copy of {format_names(manifest.losses)}; "
+            "keep the earlier backups"
+        )
 
 
 def restore_node(

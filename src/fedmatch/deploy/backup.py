@@ -8,6 +8,7 @@ import filecmp
 import os
 import shutil
 import sqlite3
+import tempfile
 import zipfile
 from collections.abc import Iterator
 from contextlib import ExitStack, closing, suppress
@@ -17,37 +18,33 @@ from pathlib import Path, PurePosixPath
 import msgspec
 from msgspec.structs import replace
 
+from fedmatch.deploy.backup_format import (
+    FORMAT_VERSION,
+    MANIFEST_NAME,
+    Manifest,
+    format_names,
+    get_checksums,
+    open_archive,
+    read_manifest,
+    verify_members,
+)
+from fedmatch.deploy.backup_losses import list_new_losses, repair_node
 from fedmatch.errors import InputError, UnavailableError
-from fedmatch.pki.identity import Role
+from fedmatch.pki.identity import Identity, Role
 from fedmatch.pki.signatures import read_identity
 from fedmatch.site.governance.erasure import complete_erasures
 from fedmatch.site.storage.datasets import lock_datasets
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.scratch import SCRATCH_PREFIX, replace_output_file
-from fedmatch.site.storage.secret import load_site_secret
 from fedmatch.site.storage.tombstones import DIRECTORY_NAMES
 from fedmatch.storage.continuity import invalidate_stamp
 from fedmatch.storage.files import create_directory, replace_file, sync_path, write_file
 from fedmatch.storage.ledger import LEDGER_FILE_NAME
-from fedmatch.transport.config import CONFIG_FILE, NodeConfig, load_node_config, write_node_config
+from fedmatch.storage.ledger_format import CorruptionError, read_format_version, verify_database
+from fedmatch.transport.config import CONFIG_FILE, load_node_config, write_node_config
 
-FORMAT_VERSION = 1
-_MANIFEST_NAME = "backup.json"
 _MARKER_NAME = "restore.incomplete"
 _BUFFER_BYTES = 1 << 20
-
-
-class _Header(msgspec.Struct, frozen=True):
-    format_version: int
-
-
-class Manifest(_Header, frozen=True):
-    name: str
-    role: Role
-    time: datetime
-    config: NodeConfig
-    mirrored_paths: list[str]
-    """The files below `data/` that the mirror has too."""
 
 
 def _list_files(root: Path) -> Iterator[str]:
@@ -77,12 +74,21 @@ def _add_file(archive: zipfile.ZipFile, member: str, path: Path) -> bool:
     return True
 
 
-def _add_ledger(archive: zipfile.ZipFile, path: Path) -> None:
+def _add_ledger(archive: zipfile.ZipFile, path: Path, scratch_directory: Path) -> int:
+    """Add a verified snapshot of the ledger, and return its number of runs."""
     try:
-        with closing(sqlite3.connect(path)) as ledger, closing(sqlite3.connect(":memory:")) as snapshot:
-            ledger.backup(snapshot)
-            archive.writestr(f"data/{LEDGER_FILE_NAME}", snapshot.serialize())
-    except sqlite3.Error as error:
+        with tempfile.TemporaryDirectory(prefix=".ledger-", dir=scratch_directory) as directory:
+            snapshot_path = Path(directory, LEDGER_FILE_NAME)
+            with closing(sqlite3.connect(path)) as ledger, closing(sqlite3.connect(snapshot_path)) as snapshot:
+                snapshot.execute("PRAGMA synchronous = OFF")
+                ledger.backup(snapshot)
+                verify_database(snapshot, version := read_format_version(snapshot))
+                run_count: int = snapshot.execute("SELECT count(*) FROM runs").fetchone()[0] if version else 0
+            _add_file(archive, f"data/{LEDGER_FILE_NAME}", snapshot_path)
+            return run_count
+    except sqlite3.OperationalError as error:
+        raise UnavailableError(f"cannot copy the ledger {path} to {scratch_directory}: {error}") from error
+    except (sqlite3.Error, CorruptionError) as error:
         raise UnavailableError(f"cannot read the ledger {path}: {error}; start the node, which rebuilds it") from error
 
 
@@ -111,23 +117,29 @@ def _check_output_path(path: Path, layout: SiteLayout, role: Role) -> None:
         for root in (layout.directory, layout.data_directory, layout.mirror_directory)
     ):
         raise InputError(f"the output {path} must lie outside the site's node, data and mirror directories")
-    if path.exists():
-        with _open_archive(path, "; choose another output") as archive:
-            previous, identity = _read_manifest(archive), read_identity(layout.directory)
-        if (previous.name, previous.role) != identity:
-            raise InputError(f"{path} is a backup of {previous.role} {previous.name}; choose another output")
+
+
+def _read_previous_manifest(path: Path, identity: Identity) -> Manifest | None:
+    if not path.exists():
+        return None
+    with open_archive(path, "; choose another output") as archive:
+        previous = read_manifest(archive)
+    if (previous.name, previous.role) != identity:
+        raise InputError(f"{path} is a backup of {previous.role} {previous.name}; choose another output")
+    return previous
 
 
 def write_backup(directory: Path, output_path: Path) -> Manifest:
-    """Write the backup of the node in `directory`. It replaces an existing file only if that is one of this node."""
+    """Write the backup of the node in `directory`. It replaces only its own backup, and none from before a loss."""
     layout, identity = SiteLayout(directory, load_node_config(directory)), read_identity(directory)
     _check_output_path(output_path, layout, identity.role)
+    previous = _read_previous_manifest(output_path, identity)
     is_site, time = identity.role == "site", datetime.now(UTC)
+    if is_site:
+        complete_erasures(layout)
+    losses = list(repair_node(layout, identity.role))
     with ExitStack() as stack:
         if is_site:
-            complete_erasures(layout)
-            with suppress(InputError):  # A lost secret must not prevent a backup of the other files.
-                load_site_secret(layout)  # Otherwise a site restored from this backup could create a second one.
             stack.enter_context(lock_datasets(layout))
         path = stack.enter_context(replace_output_file(layout, output_path) if is_site else replace_file(output_path))
         archive = stack.enter_context(zipfile.ZipFile(path, "w"))
@@ -135,33 +147,19 @@ def write_backup(directory: Path, output_path: Path) -> Manifest:
             if file.name != CONFIG_FILE:
                 _add_file(archive, f"node/{file.name}", file)
         # First, because a site writes a result before the record that reports it.
-        if (ledger_path := layout.data_directory / LEDGER_FILE_NAME).exists():
-            _add_ledger(archive, ledger_path)
+        ledger_path = layout.data_directory / LEDGER_FILE_NAME
+        run_count = _add_ledger(archive, ledger_path, output_path.parent) if ledger_path.exists() else 0
         mirrored_paths = _add_site_files(archive, layout) if is_site else []
-        manifest = Manifest(FORMAT_VERSION, *identity, time, layout.config, mirrored_paths)
-        archive.writestr(_MANIFEST_NAME, msgspec.json.encode(manifest))
+        manifest = Manifest(
+            FORMAT_VERSION, *identity, time, layout.config, mirrored_paths, get_checksums(archive), run_count, losses
+        )
+        if previous and (new_losses := list_new_losses(layout, previous, manifest)):
+            raise InputError(
+                f"{output_path} was not replaced, because the node is damaged: it has no intact copy of "
+                f"{format_names(new_losses)}. Repair or restore the node, or choose another output"
+            )
+        archive.writestr(MANIFEST_NAME, msgspec.json.encode(manifest))
     return manifest
-
-
-def _open_archive(path: Path, advice: str = "") -> zipfile.ZipFile:
-    try:
-        archive = zipfile.ZipFile(path)
-    except (OSError, zipfile.BadZipFile) as error:
-        raise InputError(f"{path} is not a complete backup: {error}{advice}") from error
-    if _MANIFEST_NAME not in archive.namelist():
-        archive.close()
-        raise InputError(f"{path} is not an output of `fedmatch backup`{advice}")
-    return archive
-
-
-def _read_manifest(archive: zipfile.ZipFile) -> Manifest:
-    try:
-        content = archive.read(_MANIFEST_NAME)
-        if (version := msgspec.json.decode(content, type=_Header).format_version) > FORMAT_VERSION:
-            raise InputError(f"{archive.filename} has format version {version}; this release reads {FORMAT_VERSION}")
-        return msgspec.json.decode(content, type=Manifest)
-    except (zipfile.BadZipFile, msgspec.DecodeError) as error:
-        raise InputError(f"the backup {archive.filename} is damaged: {error}") from error
 
 
 def _list_targets(archive: zipfile.ZipFile, manifest: Manifest, layout: SiteLayout) -> list[tuple[str, Path]]:
@@ -170,7 +168,7 @@ def _list_targets(archive: zipfile.ZipFile, manifest: Manifest, layout: SiteLayo
     if manifest.role == "site":
         roots["mirror"] = layout.mirror_directory
     members = archive.namelist()
-    names = [(member, member) for member in members if member != _MANIFEST_NAME]
+    names = [(member, member) for member in members if member != MANIFEST_NAME]
     names += [(f"data/{path}", f"mirror/{path}") for path in manifest.mirrored_paths]
     targets = []
     for member, name in sorted(names, key=lambda names: not names[0].startswith("node/")):
@@ -199,8 +197,8 @@ def restore_backup(
 ) -> Manifest:
     """Create the node `directory` from a backup. A site's mirror may have survived; its files are then kept."""
     marker_path = directory / _MARKER_NAME
-    with _open_archive(backup_path) as archive:
-        manifest = _read_manifest(archive)
+    with open_archive(backup_path) as archive:
+        manifest = read_manifest(archive)
         config = manifest.config
         config = replace(
             config, data_directory=_select_directory(directory, config.data_directory, data_directory, "--data")
@@ -212,9 +210,11 @@ def restore_backup(
         targets = _list_targets(archive, manifest, layout)
         if not (marker_path.exists() and marker_path.read_bytes() == marker):
             _check_directories(layout, manifest, [path for _, path in targets])
-        _verify_members(archive)
+        verify_members(archive, manifest)
         create_directory(directory)
         write_file(marker_path, marker)
+        for parent in sorted({path.parent for _, path in targets}):
+            _create_target_directory(parent)
         for member, path in targets:
             _extract_member(archive, member, path)
     invalidate_stamp(directory)
@@ -235,19 +235,14 @@ def _check_directories(layout: SiteLayout, manifest: Manifest, paths: list[Path]
         raise InputError(f"{layout.mirror_directory} is neither empty nor the mirror of site {manifest.name}")
 
 
-def _verify_members(archive: zipfile.ZipFile) -> None:
-    try:
-        member = archive.testzip()
-    except (EOFError, NotImplementedError, RuntimeError, ValueError) as error:
-        raise InputError(f"the backup {archive.filename} is damaged: {error}") from error
-    if member is not None:
-        raise InputError(f"the backup {archive.filename} is damaged: {member} fails its checksum")
+def _create_target_directory(directory: Path) -> None:
+    """Also delete the temporary files of an interrupted restore."""
+    create_directory(directory)
+    for temporary_path in filter(Path.is_file, directory.glob(".*.tmp")):
+        temporary_path.unlink()
 
 
 def _extract_member(archive: zipfile.ZipFile, member: str, path: Path) -> None:
-    create_directory(path.parent)
-    for temporary_path in path.parent.glob(f".{path.name}.*.tmp"):
-        temporary_path.unlink()
     if not path.exists():
         with archive.open(member) as source, replace_file(path) as temporary_path, temporary_path.open("wb") as target:
             shutil.copyfileobj(source, target, _BUFFER_BYTES)
