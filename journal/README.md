@@ -7,14 +7,14 @@ here date from the decision; the current ones are in [benchmarks](../docs/benchm
 | Area | Entries |
 |---|---|
 | Reference | [The baseline commit](baseline.md), [the accuracy measure](synthetic-accuracy-measure.md), [the synthetic generator](synthetic-generator.md), [simulated tissue](synthetic-tissue.md), [the real-data benchmark](accuracy-benchmark.md), version 1 against its targets: [accuracy](version-1-accuracy.md) and [speed](version-1-speed.md) |
-| Input | [Readers](input-readers.md), [built-in links](input-links.md), [classifying columns](input-columns.md) |
+| Input | [Readers](input-readers.md), [built-in links](input-links.md), [classifying columns](input-columns.md), [further misreads](input-misreads.md) |
 | Preparation | [Meta-cell purity](prepare-purity.md), [scale](prepare-scale.md), [donors](prepare-donors.md), [contributor floor](prepare-floors.md), [differencing](prepare-differencing.md) |
 | Method | [Populations, and the choice of the defaults](method-tuning.md), [support, the verdict and `match_score`](method-support.md) |
 | Method, version 1 | [The refinement loop](method-refinement.md), [from pairs to cells](method-finish.md), [confidence](method-confidence.md), [site-only populations](method-site-only.md), [the verdict](method-verdict.md) |
 | Assignment | [The auction](assignment-auction.md), [the scan kernel](assignment-kernel.md), [pruning](assignment-pruning.md), [ties](assignment-ties.md), [the kernel cache](kernel-cache.md) |
 | Speed | [The roofline](speed-roofline.md), [CPU time and memory at the sites](speed-sites.md), [scans on several shards](speed-fan-out.md), [queues and flushes](speed-queues.md), [many machines](scale.md), [version 2 against version 1](speed-version-2.md) |
 | Protocol | [State machines](protocol-state-machines.md), [who decides the outcome](protocol-outcome.md), [ledger catch-up](ledger-catch-up.md), [nodes that hang](protocol-stalls.md) |
-| Custody | [One mirrored store](mirrored-store.md), [damaged and lost datasets](dataset-integrity.md), [removal, withdrawal and backup](erasure.md) |
+| Custody | [One mirrored store](mirrored-store.md), [damaged and lost datasets](dataset-integrity.md), [removal, withdrawal and backup](erasure.md), [verified backups](backup-verification.md) |
 | Privacy | [Measuring disclosure](privacy-measurements.md), [columns that describe donors, edits and masks](release-attributes.md) |
 | Transport | [Framing](transport-framing.md), [certificates](transport-certificates.md), [DNS, the pool and other Python builds](transport-environments.md) |
 | Fault tests | [The simulator](simulator.md), [the checker](faults-checker.md), [requests, removals and stalls](faults-requests-and-stalls.md), [bugs found](faults-bugs.md) |
