@@ -54,13 +54,24 @@ class IntegrityMonitor:
         self, layout: SiteLayout, list_registrations: Callable[[], Sequence[Registration]], thread_count: int
     ) -> None:
         self._layout, self._list_registrations, self._thread_count = layout, list_registrations, thread_count
-        self._states: dict[str, _State] = {}
+        self._states: dict[tuple[str, str], _State] = {}
+        """By digest and directory name. A withdrawal changes that name."""
 
     def _get_state(self, digest: str) -> _State:
-        directories, state = get_dataset_directories(self._layout, digest), self._states.get(digest)
-        if state is None or state.directories != directories:
-            state = self._states[digest] = _State(directories)
-        return state
+        directories = get_dataset_directories(self._layout, digest)
+        return self._states.setdefault((digest, directories[0].name), _State(directories))
+
+    def close_erased_datasets(self) -> set[str]:
+        """Close the datasets with a removal or a withdrawal since they were opened, and return their digests."""
+        digests = {registration.info.digest for registration in self._list_registrations()}
+        erased_keys = [
+            (digest, name)
+            for digest, name in self._states.copy()
+            if digest not in digests or name != get_dataset_directories(self._layout, digest)[0].name
+        ]
+        for key in erased_keys:
+            del self._states[key]
+        return {digest for digest, _ in erased_keys}
 
     @staticmethod
     def _open_dataset(state: _State) -> VerifiedDataset:
@@ -81,8 +92,6 @@ class IntegrityMonitor:
     def _repair_continuously(self) -> None:
         while True:
             registrations = {registration.info.digest: registration for registration in self._list_registrations()}
-            for digest in self._states.copy().keys() - registrations.keys():
-                del self._states[digest]
             for registration in registrations.values():
                 try:
                     self._repair_if_due(registration)

@@ -61,6 +61,9 @@ class DatasetRegistry:
     def _list_versions(self) -> list[Registration]:
         return [version for registration in self._registrations for version in registration.list_versions()]
 
+    def close_erased_datasets(self) -> set[str]:
+        return self._monitor.close_erased_datasets()
+
     def read_policy(self) -> Policy:
         return load_policy(self._layout.policy_path)
 

@@ -69,9 +69,16 @@ class JobQueues:
         if not state.task.done():
             return ReleasePending(state.progress)
         self._forget_job(job, state)
+        if state.task.cancelled():
+            raise RejectionError("failed", "the dataset has been removed, or a donor has been withdrawn from it")
         if isinstance(result := state.task.result(), Rejected):
             raise RejectionError(result.kind, result.reason)
         return result
+
+    def cancel_jobs(self, dataset_digests: set[str]) -> None:
+        """Kill the workers of these datasets, and discard their results."""
+        for job in [job for job in self._states if job.dataset_digest in dataset_digests]:
+            self._states.pop(job).task.cancel()
 
     def _start_job(self, job: Job, queue: QueueKey) -> _JobState:
         if sum(state.queue == queue for state in self._states.values()) >= _MAX_QUEUE_LENGTH:

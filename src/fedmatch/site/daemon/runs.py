@@ -57,6 +57,14 @@ class RunQueue:
                 run.leases.discard(connection)
                 self._free_unused_run(open_run_id)
 
+    async def reset_runs(self, dataset_digests: set[str]) -> None:
+        """Discard the model and the round in progress of each run on these datasets, once its current request ends."""
+        for run in list(self._runs.values()):
+            request = run.context.participant.record.request
+            if request.spec.get_dataset(side := request.get_side(self._host.site)) in dataset_digests:
+                async with run.lock:
+                    run.context = RunContext(Participant(run.context.participant.record, side))
+
     def _free_unused_run(self, run_id: str) -> None:
         run = self._runs[run_id]
         if not run.leases and not run.request_count:

@@ -19,6 +19,7 @@ from fedmatch.protocol.records import RunRecord
 from fedmatch.site.daemon.catch_up import CatchUp
 from fedmatch.site.daemon.erasures import ErasureWorker
 from fedmatch.site.daemon.host import SiteHost
+from fedmatch.site.daemon.memory import free_erased_datasets
 from fedmatch.site.daemon.registry import DatasetRegistry
 from fedmatch.site.daemon.release_jobs import JobQueues
 from fedmatch.site.daemon.releases import ReleaseHandler
@@ -77,7 +78,7 @@ class _Site:
         thread_count = layout.config.thread_count or get_default_thread_count()
         site = read_identity(layout.directory).name
         registry = DatasetRegistry(layout, site, thread_count)
-        jobs = JobQueues(layout.directory)
+        self._jobs = jobs = JobQueues(layout.directory)
         self._host = SiteHost(
             site,
             ledger,
@@ -121,6 +122,7 @@ class _Site:
         await asyncio.gather(
             self._report_continuously(),
             self._follow_files(),
+            free_erased_datasets(self._host.registry, self._queue, self._jobs),
             *(
                 maintain_connection(
                     directory, [server], messages.SITE_PATH, _SERVER_LINK, self._serve_server, config.proxy
