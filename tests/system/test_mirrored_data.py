@@ -54,7 +54,7 @@ def test_audit_expands_a_prefix_and_refuses_an_unknown_run(layout, first_run):
 
 def test_corrupt_release_is_reported_and_repaired(cluster, client, layout, first_run):
     client.transfer_labels(first_run.run_id, "label", sender="rna")
-    data_path, mirror_path = (next(root.glob("*/*")) for root in layout.release_directories)
+    data_path, mirror_path = sorted(layout.directory.glob("*/releases/*/*"))
     expected = data_path.read_bytes()
     corrupt_file(data_path)
     wait_until(lambda: data_path.read_bytes() == expected, REPAIR_TIMEOUT_SECONDS)

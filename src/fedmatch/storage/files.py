@@ -65,13 +65,6 @@ def copy_file(source: Path, target: Path) -> None:
         shutil.copyfile(source, temporary_path)
 
 
-def delete_directory(directory: Path) -> None:
-    """Delete `directory` with its content durably, if it exists."""
-    if directory.exists():
-        shutil.rmtree(directory)
-        sync_path(directory.parent)
-
-
 def delete_path(path: Path) -> None:
     """Delete a file or a directory durably, if it exists. Other threads and processes may be deleting it too."""
     while path.exists():

@@ -49,7 +49,7 @@ def test_a_lost_file_differs_from_an_absent_one(store):
 def test_different_copies_are_replaced_by_their_merge(store):
     store = replace(store, merge_copies=lambda first, last: Item(first.values | last.values))
     write_content(store.get_paths("a")[0], Item(frozenset({2})))
-    store.repair_files()
+    store.repair_file("a")
     assert [read_content(path, Item).values for path in store.get_paths("a")] == [{1, 2}, {1, 2}]
 
 

@@ -44,7 +44,7 @@ from fedmatch.site.storage.tombstones import (
     read_tombstones,
     replicate_tombstones,
 )
-from fedmatch.storage.files import delete_directory, delete_path, sync_path
+from fedmatch.storage.files import delete_path, sync_path
 
 
 def _delete_removed_runs(layout: SiteLayout) -> None:
@@ -72,7 +72,7 @@ def _delete_removed_datasets(layout: SiteLayout) -> None:
         for digest in _list_removed_digests(layout):
             delete_columns(layout, digest)
             for directory in directories.get(digest, ()):
-                delete_directory(directory)
+                delete_path(directory)
 
 
 def _delete_sharing_records(layout: SiteLayout) -> None:
@@ -117,7 +117,7 @@ def _redact_dataset(layout: SiteLayout, digest: str) -> None:
         for record in select_dataset_runs(list_runs(layout), {digest}):
             redact_result(layout, record)
         for directory in outdated_directories:
-            delete_directory(directory)
+            delete_path(directory)
 
 
 def _audit_erasures(layout: SiteLayout) -> None:

@@ -17,10 +17,10 @@ from fedmatch.datasets.verified import DamagedDatasetError, VerifiedDataset, rai
 from fedmatch.errors import InputError
 from fedmatch.protocol.versions import compute_digest
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.site.storage.mirror import MirroredStore
+from fedmatch.site.storage.mirror import MirroredStore, create_content_store
 from fedmatch.site.storage.scratch import create_scratch_directory
 from fedmatch.site.storage.tombstones import list_withdrawals
-from fedmatch.storage.files import copy_file, create_directory, delete_directory, lock_file, sync_path
+from fedmatch.storage.files import copy_file, create_directory, lock_file, sync_path
 
 _LOGGER = logging.getLogger(__name__)
 
@@ -155,5 +155,4 @@ def stage_dataset(layout: SiteLayout, directory: Path) -> Iterator[Callable[[str
 
 
 def delete_columns(layout: SiteLayout, digest: str) -> None:
-    for root in layout.column_directories:
-        delete_directory(root / digest)
+    create_content_store(layout, "columns", object).delete_file(digest)

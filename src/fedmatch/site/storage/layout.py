@@ -42,10 +42,6 @@ class SiteLayout:
         return mirror_directory
 
     @property
-    def release_directories(self) -> tuple[Path, Path]:
-        return self.data_directory / "releases", self.mirror_directory / "releases"
-
-    @property
     def dataset_roots(self) -> tuple[Path, Path]:
         return self.data_directory / "datasets", self.mirror_directory / "datasets"
 

@@ -133,11 +133,6 @@ class MirroredStore(Generic[_Content]):
                     self.restore_copy(source, path)
         return status
 
-    def repair_files(self, pattern: str | None = None) -> None:
-        """Repair the files that match `pattern`, by default all."""
-        for name in self.list_names(pattern):
-            self.repair_file(name)
-
 
 def create_content_store(
     layout: SiteLayout,
