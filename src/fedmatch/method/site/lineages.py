@@ -29,7 +29,8 @@ class LineageCalls:
         reasons = np.full(len(self._indices), MATCHED, np.uint8)
         if not self.header.is_callable or not (partner.is_declared or partner.is_callable):
             return reasons
-        is_missing, is_unclear = self.masks.likely & partner.possible == 0, self.masks.evident & partner.possible == 0
+        common = self.header.possible & partner.possible  # The partner leaves out a lineage that is only local here.
+        is_missing, is_unclear = self.masks.likely & common == 0, self.masks.evident & common == 0
         # Local meta-cells must not affect the decision on shared ones.
         for counted, decided in (
             (slice(self._shared_count), slice(None)),
