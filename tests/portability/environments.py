@@ -24,7 +24,7 @@ def _install_project(python, *options, **variables):
     run_command(
         *install, "--reinstall-package", "fedmatch", *options, "--requirement", "pyproject.toml", ".", **variables
     )
-    run_command(*install, "pytest", "hypothesis")
+    run_command(*install, "pytest", "hypothesis", "flowio")
     return python
 
 
