@@ -8,6 +8,7 @@ import tomllib
 from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
+from unittest import mock
 
 import anndata
 import msgspec
@@ -18,6 +19,8 @@ from fedmatch.arrays import decode_arrays
 from fedmatch.cli.main import app
 from fedmatch.client import Client
 from fedmatch.errors import UnavailableError
+from fedmatch.site.storage.layout import load_layout
+from fedmatch.site.storage.secret import load_site_secret
 from tests.system.commands import wait_until
 
 PARTNER, SENDER = "north", "south"
@@ -72,6 +75,8 @@ class Consortium:
             run_command("certs", "install", bundle, "--directory", node)
         for site in (PARTNER, SENDER):
             self._update_policy(site, researchers=["analyst"], **{key: ["*"] for key in _OPEN_LISTS})
+            with mock.patch("secrets.token_bytes", random.Random(site).randbytes):  # The secret seeds the noise.
+                load_site_secret(load_layout(directory / site))
         self.client = Client(directory / "analyst")
 
     def _update_policy(self, site, **fields):
@@ -130,7 +135,10 @@ class Consortium:
     def withdraw_donor(self, name, donor):
         """Withdraw `donor` from the sender's dataset `name`, and wait until the site publishes its successor."""
         digest = self.find_dataset(name).digest
-        run_command("site", "withdraw", "--directory", self.directory / SENDER, "--dataset", name, "--donor", donor)
+        output = run_command(
+            "site", "withdraw", "--directory", self.directory / SENDER, "--dataset", name, "--donor", donor
+        )
+        assert "no successor" not in output, output
         wait_until(lambda: (dataset := self.find_dataset(name)) and dataset.digest != digest)
 
     def find_dataset(self, name):

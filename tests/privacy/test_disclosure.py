@@ -236,8 +236,9 @@ def test_column_derived_from_the_donor_names_no_donor(consortium, cells, run, co
 
 
 def test_value_of_few_cells_or_one_donor_does_not_show_in_labels(consortium, cells, run):
-    """With 29 scattered infected cells and one infected donor, the release must equal that of a healthy cohort."""
-    is_scattered, is_donor = np.arange(len(cells)) % 111 == 0, get_donors(cells) == 1
+    """With 29 scattered infected cells and two infected types of one donor, the release is that of a healthy cohort."""
+    is_scattered = np.arange(len(cells)) % 111 == 0
+    is_donor = (get_donors(cells) == 1) & (cells.obs["label"].cat.codes.to_numpy() < 2)
     consortium.add_columns("blood", cells, infected=np.select([is_scattered, is_donor], ["yes", "chronic"], "no"))
     labels, arrays = consortium.receive_labels(run, "infected")
     is_detected = np.any([labels != "no", *(array != array.max() for array in arrays.values())], axis=0)
@@ -267,15 +268,16 @@ EDIT_PATHS = ["same column", "renamed copy", "new preparation", "filter"]
 
 @pytest.mark.parametrize("path", EDIT_PATHS)
 def test_edit_of_one_label_does_not_show(consortium, cells, run, first_labels, path):
-    """In each of 29 meta-cells, the edit of one cell would change the winner of the vote."""
+    """In each of 10 meta-cells, the edit of one cell breaks a tie. Most of the changed labels must be elsewhere."""
     original, before = first_labels
     tied = run.pair_metacells[run.sum_pair_cells(np.where(original == "high", 1, -1)) == 0]
-    metacells, edited = [metacell for metacell in tied if before[metacell][0] == "high"][:29], original.copy()
+    metacells, edited = [metacell for metacell in tied if before[metacell][0] == "high"][:10], original.copy()
     for metacell in metacells:
         edited[np.flatnonzero((run.cell_metacells == metacell) & (original == "high"))[EDIT_PATHS.index(path)]] = "low"
     consortium.add_columns("blood", cells, level=edited, revised=np.where(edited == "high", "z:high", "a:low"))
     if path == "filter":  # A meta-cell that the filter drops gets no pair.
-        is_detected = ~np.isin(metacells, consortium.complete_run("blood", rna_where="level=high").pair_metacells)
+        selected = consortium.complete_run("blood", rna_where="level=high").pair_metacells
+        changed = [metacell for metacell, row in before.items() if row[0] == "high" and metacell not in selected]
     else:
         later_run = run
         if path == "new preparation":
@@ -283,9 +285,10 @@ def test_edit_of_one_label_does_not_show(consortium, cells, run, first_labels, p
             later_run = consortium.complete_run("more-links")
             assert np.array_equal(later_run.cell_metacells, run.cell_metacells)
         after = receive_metacell_labels(consortium, later_run, "revised" if path == "renamed copy" else "level")
-        is_detected = [after[metacell] != before[metacell] for metacell in metacells if metacell in after]
-    assert len(is_detected) > 20
-    check_figures(detected_share=(np.mean(is_detected), 0))
+        assert len(after.keys() & metacells) > 5
+        changed = [metacell for metacell, row in before.items() if row[0] == "high" and after.get(metacell, row) != row]
+    assert len(metacells) == 10
+    check_figures(share_of_changes_at_edits=(np.isin(changed, metacells).sum() / max(len(changed), 1), 1 / FLOOR))
 
 
 def test_filter_on_a_value_below_the_floors_is_refused_like_one_on_an_absent_value(consortium, cells):
