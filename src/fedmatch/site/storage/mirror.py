@@ -125,7 +125,7 @@ class MirroredStore(Generic[_Content]):
             status = self.verify_file(name)
             source = self.find_intact_path(status)
             for path in () if status.is_lost else status.damaged_paths:
-                _LOGGER.warning("restoring %s from another copy", path)
+                _LOGGER.log(logging.WARNING if path.exists() else logging.INFO, "restoring %s from another copy", path)
                 create_directory(path.parent)
                 if source is None:
                     self.write_copy(path, status.content)
