@@ -5,6 +5,7 @@ import re
 import tempfile
 import warnings
 from collections.abc import Iterable
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, TypeAlias
 
@@ -116,7 +117,7 @@ def match(
     -------
     MatchSummary
         The numbers of the run report, such as ``quality_check``, ``links``, ``populations`` and ``version``, with
-        ``unlinked_markers``, ``value_scales`` and ``compositions``.
+        ``unlinked_markers``, ``value_scales`` and ``lineage_counts``.
 
     Raises
     ------
@@ -180,14 +181,12 @@ def match(
                 imputed_genes=genes,
                 parameters=parameters,
                 filters=filters,
+                report_warning=partial(warnings.warn, stacklevel=4),  # The caller of `match`.
             )
         except (InputError, RunError) as error:
             names = _PARAMETER_NAMES | {str(paths[side]): f"the {side} AnnData" for side in SIDES}
             message = re.sub("|".join(map(re.escape, names)), lambda found: names[found[0]], str(error))
             raise (RunError if isinstance(error, RunError) else InputError)(message) from None
-    for side, composition in summary.compositions.items():
-        for warning in composition.warnings:
-            warnings.warn(f"{side}_lineages: {warning}", stacklevel=2)
     if summary.warning:
         warnings.warn(summary.warning, stacklevel=2)
     for side in SIDES:

@@ -153,7 +153,9 @@ def list_datasets(directory: NodeDirectory, as_json: JsonFlag = False) -> None:
     for status in statuses:
         state = f"{status.state} {status.digest}" if status.state == "superseded" else status.state
         sizes = (
-            f"{status.side}  {status.cell_count:,} cells  {status.metacell_count:,} meta-cells  " if status.side else ""
+            f"{status.side}  {status.cell_count:,} shared cells  {status.metacell_count:,} meta-cells  "
+            if status.side
+            else ""
         )
         print(f"{status.name}  {sizes}{state}  {status.run_count} runs  {status.source or ''}".rstrip())
         if status.lineages:

@@ -135,19 +135,18 @@ def match_datasets(
             protein_where=protein_where,
             rna_where=rna_where,
             report_progress=report_progress,
+            report_warning=print_warning,
         )
-    for side, (value_scale, composition) in inputs.items():
+    for side, (value_scale, _) in inputs.items():
         typer.echo(f"The {side} values were read as {value_scale}; --{side}-scale overrides that.", err=True)
-        for warning in composition.warnings:
-            print_warning(f"{side} input: {warning}")
     print_links(plan.links)
     print_warning(status.warning)
     if as_json:
         print_json(status)
     else:
-        for side, (_, composition) in inputs.items():
+        for side, (_, lineage_counts) in inputs.items():
             print(f"The {side} cells:")
-            print_lineage_table(composition.counts)
+            print_lineage_table(lineage_counts)
         for exclusion in status.unmatched_lineages:
             print(f"Unmatched: {exclusion}.")
         print(f"Matched in {status.rounds} rounds and {status.run_seconds:.2f} s; version {status.version}.")

@@ -73,7 +73,7 @@ def _list_warnings(dataset: PreparedDataset, counts: Sequence[LineageCount]) -> 
         (
             undetected,
             "declared but not detected: {}. A rare or dim lineage can be missed; if the data has no such cells, "
-            "remove the name, or the partner's cells of it can be matched to another lineage",
+            "remove the name, or a partner's cells of that lineage get wrong matches",
         ),
         (untestable, f"declared, but the data has no {features} that identify it: {{}}"),
         (local, "declared, but too few of its cells can be shared, so runs leave it unmatched: {}"),

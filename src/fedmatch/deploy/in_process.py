@@ -2,7 +2,7 @@
 
 import time
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple
@@ -11,10 +11,10 @@ import anndata
 import msgspec
 
 from fedmatch.arrays import Arrays, encode_arrays
-from fedmatch.datasets.composition import Composition, compute_composition
+from fedmatch.datasets.composition import LineageCount
 from fedmatch.datasets.options import PrepareOptions
 from fedmatch.datasets.prepared import PreparedDataset
-from fedmatch.deploy.inputs import check_names, register_inputs
+from fedmatch.deploy.inputs import check_declarations, check_names, register_inputs
 from fedmatch.deploy.nodes import RESEARCHER_NAME
 from fedmatch.errors import RunError
 from fedmatch.links.resolve import resolve_links
@@ -44,7 +44,7 @@ class MatchSummary(RunSummary, frozen=True):
 
     unlinked_markers: tuple[str, ...]
     value_scales: dict[Side, str]
-    compositions: dict[Side, Composition]
+    lineage_counts: dict[Side, list[LineageCount]]
 
     def __repr__(self) -> str:
         """Return a few lines, because a notebook displays them after the call."""
@@ -124,12 +124,14 @@ def match_in_process(
     imputed_genes: tuple[str, ...],
     parameters: Parameters,
     filters: Mapping[Side, CellFilter | None],
+    report_warning: Callable[[str], None],
 ) -> MatchOutput:
     """Prepare both files in `scratch_directory`, match them and apply the releases. The output refers to no file."""
     options, label_senders = check_names(paths, options, links, label_columns, imputed_genes, filters)
     layouts = {side: SiteLayout(scratch_directory / side, NodeConfig(mirror_directory="mirror")) for side in SIDES}
     registrations = register_inputs(layouts, paths, options, lambda stage, fraction: None)
     datasets = {side: open_dataset(layouts[side], registrations[side].info.digest) for side in SIDES}
+    lineage_counts = check_declarations(datasets, report_warning)
     protein, rna = (registrations[side].info for side in SIDES)
     resolved = resolve_links(protein.linkable_features, rna.linkable_features, links, protein.marker_genes)
     spec = Spec(
@@ -152,7 +154,7 @@ def match_in_process(
         **msgspec.structs.asdict(summarize_run(record)),
         unlinked_markers=resolved.unlinked_markers,
         value_scales={side: datasets[side].value_scale for side in SIDES},
-        compositions={side: compute_composition(datasets[side]) for side in SIDES},
+        lineage_counts=lineage_counts,
     )
     results = {side: StoredResult(record, datasets[side], arrays[side]) for side in SIDES}
     return MatchOutput(summary, _export_results(layouts, results, releases))

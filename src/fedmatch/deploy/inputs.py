@@ -1,12 +1,14 @@
 """Checks and prepares the two files of a custodian who holds both datasets."""
 
 import threading
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from concurrent.futures import CancelledError, ThreadPoolExecutor
 from pathlib import Path
 
 import msgspec
 
+from fedmatch.datasets.composition import LineageCount, compute_composition
+from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.errors import InputError
 from fedmatch.links.resolve import resolve_links
 from fedmatch.protocol.spec import MIN_LINK_COUNT, SIDES, CellFilter, Side
@@ -97,3 +99,14 @@ def register_inputs(
             return {side: future.result() for side, future in futures.items()}
         finally:
             is_cancelled.set()
+
+
+def check_declarations(
+    datasets: Mapping[Side, PreparedDataset], report_warning: Callable[[str], None]
+) -> dict[Side, list[LineageCount]]:
+    """Report the warnings about each side's declared lineages, and return its cells by lineage."""
+    compositions = {side: compute_composition(dataset) for side, dataset in datasets.items()}
+    for side, composition in compositions.items():
+        for warning in composition.warnings:
+            report_warning(f"{side} lineages: {warning}")
+    return {side: composition.counts for side, composition in compositions.items()}

@@ -1,7 +1,7 @@
 """One run from files to files, for a custodian who holds both datasets."""
 
 import tempfile
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
@@ -10,8 +10,8 @@ from typing import Literal
 import msgspec
 
 from fedmatch.client import Client, RunPlan, Where, create_filter, create_parameters
-from fedmatch.datasets.composition import Composition, compute_composition
-from fedmatch.deploy.inputs import check_names, register_inputs
+from fedmatch.datasets.composition import LineageCount
+from fedmatch.deploy.inputs import check_declarations, check_names, register_inputs
 from fedmatch.deploy.local import LocalCluster
 from fedmatch.deploy.nodes import get_node_directory, write_open_policy
 from fedmatch.errors import InputError, RunError
@@ -42,10 +42,11 @@ def match_files(
     protein_where: Where | None = None,
     rna_where: Where | None = None,
     report_progress: ReportProgress,
-) -> tuple[RunPlan, RunStatus, dict[Side, tuple[str, Composition]]]:
+    report_warning: Callable[[str], None],
+) -> tuple[RunPlan, RunStatus, dict[Side, tuple[str, list[LineageCount]]]]:
     """Start a cluster, run one job, export both results and stop the cluster. On failure, write nothing.
 
-    Returns the plan, the final status and the value scale and composition of each file.
+    Returns the plan, the final status and the value scale and lineages of each file.
     """
     create_parameters(seed, sample_size)
     filters: dict[Side, CellFilter | None] = {
@@ -64,6 +65,8 @@ def match_files(
             for side in SIDES:  # Nothing leaves the custodian, so no donors are needed.
                 write_open_policy(layouts[side].directory, options[side].min_metacell_donors)
             registrations = register_inputs(layouts, paths, options, report_progress)
+            datasets = {side: open_dataset(layouts[side], registrations[side].info.digest) for side in SIDES}
+            lineage_counts = check_declarations(datasets, report_warning)
             cluster.start_processes()
             cluster.wait_until_ready()
             client = Client(cluster.directory)
@@ -91,8 +94,7 @@ def match_files(
         finally:
             cluster.stop_processes()
         _export_results(cluster, status, output_directory)
-        datasets = {side: open_dataset(layouts[side], registrations[side].info.digest) for side in SIDES}
-        return plan, status, {side: (item.value_scale, compute_composition(item)) for side, item in datasets.items()}
+    return plan, status, {side: (registrations[side].value_scale, lineage_counts[side]) for side in SIDES}
 
 
 def _get_output_path(output_directory: Path, side: Side) -> Path:
