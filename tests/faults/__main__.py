@@ -35,7 +35,7 @@ import tempfile
 from pathlib import Path
 
 from fedmatch.protocol.spec import DEFAULT_SAMPLE_SIZE
-from tests.faults.checker import print_report
+from tests.faults.checker import OPERATION_TOTALS, print_report
 from tests.faults.defects import DEFECTS
 from tests.faults.experiment import Experiment, run_experiment
 from tests.faults.injector import ALL_FAULTS, STALL_FAULTS, create_faults
@@ -102,6 +102,8 @@ def main():
         directory = (options.directory or Path(temporary_directory)).absolute()
         records = [run_experiment(experiment, directory / name) for name, experiment in experiments.items()]
         required_totals = ["sampled_summaries"] + ["scans"] * ("scans" in experiments)
+        if "burst" in experiments and len(experiments["burst"].faults) >= 2 * len(ALL_FAULTS) and not options.kind:
+            required_totals += OPERATION_TOTALS
         sys.exit(print_report(records, required_totals=required_totals))
 
 

@@ -14,7 +14,10 @@ from tests.faults.checks import CHECKS
 from tests.faults.checks.stalls import list_overdue_replies
 from tests.faults.history import History
 from tests.faults.record import load_record
+from tests.faults.researcher import Job
 
+OPERATION_TOTALS = ("lists", "filtered_exports", "column_edits", "restores", "repaired_files", "confirmed_withdrawals")
+"""Each must be positive after an experiment with every kind of fault."""
 _MAX_PRINTED_VIOLATIONS = 5
 _MID_ROUND_SECONDS = 0.5
 
@@ -66,7 +69,18 @@ def count_coverage(history):
         steward_removals=len(history.list_events("injector", "removal")),
         killed_commands=sum(event["is_killed"] for event in history.list_events("injector", "command")),
         replies_past_deadline=sum(1 for _ in list_overdue_replies(history)),
-        rolled_back_runs=sum(map(history.was_rolled_back, run_ids)),
+        lists=len(history.list_events("client", "list")),
+        filtered_exports=sum(bool(Job(*history.plans[e["run"]]["job"]).filtered_side) for e in history.exports),
+        refused_exports=sum(
+            history.outcomes.get(event["run"], {}).get("state") == "succeeded"
+            for event in history.list_events("collector", "export-refusal")
+        ),
+        column_edits=sum(len(history.list_events("injector", name)) for name in ("filter-edit", "label-correction")),
+        restores=sum(e["name"] == "restore" and not e["code"] for e in history.list_events("injector", "command")),
+        repaired_files=sum(event["file_count"] for event in history.list_events("injector", "repair")),
+        confirmed_withdrawals=sum(
+            event["is_confirmed"] and not event["code"] for event in history.list_events("injector", "withdrawal")
+        ),
         runs_lost_with_all_copies=sum(
             history.was_lost_with_all_copies("submit", r) for r in run_ids - {*history.outcomes}
         ),

@@ -142,12 +142,12 @@ class RecordedCluster:
         sites = describe_sites([cell_count] * len(self.list_nodes("site")), seed=1)
         prepare_sites(self.local, sites, metacell_count=60_000)
 
-    def prepare_site(self, name, side, path, **options):
+    def prepare_site(self, name, side, path, dataset_name="cells", **options):
         layout = load_layout(self.nodes[name].directory)
         options = PrepareOptions(
             side, min_metacell_donors=load_policy(layout.policy_path).min_metacell_donors, **options
         )
-        register_dataset(layout, "cells", str(path), options, thread_count=2)
+        register_dataset(layout, dataset_name, str(path), options, thread_count=2)
 
     def start_processes(self):
         """Start the nodes that are not running, and wait until all are ready."""

@@ -11,6 +11,7 @@ import logging
 import os
 import re
 import time
+from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 from pathlib import Path
@@ -22,9 +23,10 @@ from fedmatch.pki.signatures import read_identity
 from fedmatch.protocol.api import MAX_LIST_COUNT
 from fedmatch.site.governance.audit import read_audit_entries
 from fedmatch.site.governance.removal import list_runs
-from fedmatch.site.storage.catalog import list_registrations
+from fedmatch.site.storage.catalog import list_all_registrations
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.storage.ledger import Ledger
+from tests.faults.file_datasets import CORRECTION_PREFIX, DONOR_PREFIX
 from tests.faults.record import RecordWriter, compute_short_digest, shorten_digest
 from tests.faults.recorder import get_audit_id
 from tests.faults.researcher import Researcher
@@ -32,27 +34,42 @@ from tests.faults.researcher import Researcher
 _QUIET_SECONDS = 3.0
 """How long no new run must have appeared in the site's ledger."""
 _RELEASE_FIELD_PREFIXES = {"labels": "match_label", "genes": "match_imputed"}
+_CELL_FIELDS = ("names", "match_pair", "match_status", "match_score")
 _RUN_ID = re.compile(r"(?<![0-9a-f])[0-9a-f]{24}(?![0-9a-f])")
 _DATASET_DIGEST = re.compile(r"(?:datasets|columns)/[^/]*?([0-9a-f]{64})")
-_KEPT_DIRECTORY = re.compile(r"/(removed-[a-z]+|audit)$")
+_KEPT_DIRECTORY = re.compile(r"/(removed-[a-z]+|audit|records)$")
+_STAMP_NAMES = (".anchor", ".caught-up")
 _LOST_RELEASE = re.compile(r"release\(s\) of (labels|genes)")
-_FINAL_REFUSAL = re.compile("has no matching|removed")
+
+
+def _encode_field(values):
+    array = np.asarray(values)
+    return "\n".join(map(str, array.flat)).encode() if array.dtype == object else array.tobytes()
 
 
 def describe_export(export):
-    """Return the export's version, and a digest of the fields of its matching and of each kind of release in it."""
+    """Return the export's version, and a digest of the fields of its matching and of each kind of release in it.
+
+    A correction of the labels changes no digest, and the withdrawal of the first donor not that of "other donors".
+    """
     fields = {"names": export.obs_names, "pairs": export.uns["match"]["pair_metacells"], **export.obs, **export.obsm}
-    contents = {}
+    contents, is_first_donor = defaultdict(bytes), export.obs_names.str.startswith(DONOR_PREFIX)
     for name, values in sorted(fields.items()):
         kind = next((k for k, prefix in _RELEASE_FIELD_PREFIXES.items() if name.startswith(prefix)), "matching")
-        array = np.asarray(values)
-        contents[kind] = contents.get(kind, b"") + (array.astype(str) if array.dtype == object else array).tobytes()
-    digests = {kind: compute_short_digest(content) for kind, content in contents.items()}
-    return {"version": shorten_digest(export.uns["match"]["version"]), "digests": digests}
+        contents[kind] += _encode_field(values)
+        if name in _CELL_FIELDS:
+            contents["other donors"] += _encode_field(values[~is_first_donor])
+    prefix = CORRECTION_PREFIX.encode()
+    return {
+        "version": shorten_digest(export.uns["match"]["version"]),
+        "digests": {kind: compute_short_digest(content.replace(prefix, b"")) for kind, content in contents.items()},
+        "has_corrected_labels": prefix in contents.get("labels", b""),
+        "has_first_donor": bool(is_first_donor.any()),
+    }
 
 
 def list_data_files(directory):
-    """Return the relative paths of the site's files, except for tombstones, the audit log and empty files."""
+    """Return the relative paths of non-empty files, except for tombstones, run records and the audit log."""
     paths = []
     for parent, _, names in os.walk(directory):
         for path in (Path(parent, name) for name in names if not _KEPT_DIRECTORY.search(parent)):
@@ -80,9 +97,10 @@ def collect_inventory(directory, writer):
     writer.write_event(
         "inventory",
         site=read_identity(directory).name,
-        listed=[record.run_id for record in list_runs(layout)] + [r.info.digest for r in list_registrations(layout)],
+        listed=[record.run_id for record in list_runs(layout)]
+        + [r.info.digest for r in list_all_registrations(layout)],
         stored={name: path for path in paths for name in _RUN_ID.findall(path) + _DATASET_DIGEST.findall(path)},
-        temporary_files=[path for path in paths if "/." in f"/{path}"],
+        temporary_files=[path for path in paths if "/." in f"/{path}" and Path(path).name not in _STAMP_NAMES],
     )
 
 
@@ -119,7 +137,10 @@ class ExportCollector:
         except FedmatchError as error:
             if kinds := _LOST_RELEASE.findall(str(error)):
                 self._repetitions[run_id] = self._executor.submit(self._repeat_releases, run_id, kinds)
-            return str(error) if isinstance(error, UnavailableError) or not _FINAL_REFUSAL.search(str(error)) else None
+            if kinds or isinstance(error, UnavailableError):
+                return str(error)
+            self._writer.write_event("export-refusal", site=self._site, run=run_id, text=str(error))
+            return None
         except Exception as error:  # A violation to report with the others, not a reason to end the experiment.
             self._writer.write_event("export-crash", site=self._site, run=run_id, text=repr(error))
             return None

@@ -1,5 +1,7 @@
 """Backups, losses and corruption of a node's disks."""
 
+import itertools
+import re
 import shutil
 import subprocess
 from contextlib import suppress
@@ -34,6 +36,50 @@ def replace_disks(node, *, includes_mirror, from_backup):
         if from_backup and (backup := _get_backup_directory(node) / disk.name).exists():
             subprocess.run(["cp", "--archive", "--no-target-directory", backup, disk], check=True)
     (node.data_directory / MARKER_FILE_NAME).unlink(missing_ok=True)
+
+
+def delete_mirror(node):
+    shutil.rmtree(get_mirror_directory(node), ignore_errors=True)
+
+
+def _read_copies(node, name):
+    """Return the content of the file `name` in the data directory and in the mirror; empty where it is missing."""
+    contents = [b"", b""]
+    for index, disk in enumerate((node.data_directory, get_mirror_directory(node))):
+        with suppress(FileNotFoundError, IsADirectoryError):
+            contents[index] = (disk / name).read_bytes()
+    return contents
+
+
+def read_mirrored_files(node):
+    """Return the content of each file of a stopped site that has two equal copies, by its relative path.
+
+    Checkpoints are left out, because the site can recompute them.
+    """
+    mirror_directory = get_mirror_directory(node)
+    names = sorted(str(path.relative_to(mirror_directory)) for path in mirror_directory.rglob("*"))
+    copies = {name: _read_copies(node, name) for name in names if not re.search(r"^checkpoints/|(^|/)\.", name)}
+    return {name: first for name, (first, second) in copies.items() if first and first == second}
+
+
+def list_unrepaired_files(node, contents):
+    """Return the names in `contents` whose copies differ, other than by what the site is appending."""
+    copies = {name: _read_copies(node, name) for name in contents}
+    return [
+        name
+        for name, (first, second) in copies.items()
+        if first != second and not (first.startswith(contents[name]) and second.startswith(contents[name]))
+    ]
+
+
+def corrupt_single_copies(node, generator):
+    """Corrupt one copy of a file in each mirrored directory of a stopped site. Return their earlier contents."""
+    contents, damaged_contents = read_mirrored_files(node), {}
+    for _, names in itertools.groupby(contents, key=lambda name: name.partition("/")[0]):
+        name, disk = generator.choice(list(names)), generator.choice([node.data_directory, get_mirror_directory(node)])
+        _damage_files([disk / name], generator.choice([corrupt_file, truncate_file]), generator, 1)
+        damaged_contents[name] = contents[name]
+    return {name: contents[name] for name in list_unrepaired_files(node, damaged_contents)}
 
 
 def damage_stopped_node(node, damage_file, generator):

@@ -88,6 +88,7 @@ def run_experiment(experiment, directory):
         injector = Injector(cluster, writer, client_writer, jobs, ROUND_DEADLINE_SECONDS)
         print_stage("running each job without faults")
         wait_for_tool(start_tool("client", *load_arguments, "--references"))
+        injector.prepare_scenarios(experiment.faults, experiment.seed)
         collect_exports("--references")
         print_stage(f"injecting {len(experiment.faults)} faults")
         injector.save_reference_state()

@@ -12,8 +12,10 @@ RECOVERY_SECONDS = 10.0
 """How long after a fault its target may still be starting or catching up."""
 _LOSS_WINDOW_SECONDS = 30.0
 """Disk losses that are further apart leave time to copy a record, because nodes pull at this interval."""
-_LEDGER_LOSS = re.compile("^(old-disk|empty-disk|corrupt-files$|truncated-files)")
-_STEWARD_KIND = re.compile("removal|export")
+_LEDGER_LOSS = re.compile("^(old-disk|restored-disk|empty-disk|corrupt-files$|truncated-files)")
+LOSS_OF_BOTH_COPIES = re.compile("disk-and-mirror|corrupt-files|corrupt-dataset|truncated-files")
+"""The faults that can destroy both copies of a site's file."""
+_STEWARD_KIND = re.compile("removal|export|^withdrawal")
 
 
 def get_position(event, step_offset=0):
@@ -36,7 +38,12 @@ class History:
                     self._events[process.role, event["event"], event["type"]].append(event)
         self.plans = {event["run"]: event for event in self.list_events("client", "plan")}
         self.faults = self.list_events("injector", "fault")
-        self.statuses = self.list_events("client", "status") + self.list_events("client", "reply")
+        self.client_statuses = list(self.list_events("client", "status"))
+        """What a client returned for one run or in a list, unlike the replies of single servers."""
+        for event in self.list_events("client", "list"):
+            fields = {name: event[name] for name in ("time", "start_time", "node")}
+            self.client_statuses += [status | fields for status in event["statuses"]]
+        self.statuses = self.client_statuses + self.list_events("client", "reply")
         self.final_lists = {}
         """For each server, the status of each run that it lists in the end."""
         for event in self.list_events("client", "final-list"):
@@ -145,21 +152,28 @@ class History:
         faults = self.list_faults(node, start_time - RECOVERY_SECONDS, end_time)
         return all(_STEWARD_KIND.search(fault["kind"]) for fault in faults)
 
-    def was_rolled_back(self, run_id):
-        """Whether both sites were restored to before the run's end, and then reached only a server that missed it."""
-        outcome, sites = self.outcomes.get(run_id), list(self.get_sites(run_id))
-        faults = (fault for fault in self.faults if outcome and fault.get("sites") == sites)
-        return any(
-            f["start_time"] - 1.0 < outcome["time"] and self.plans[run_id]["time"] < f["end_time"] for f in faults
-        )
+    def find_dataset_event(self, event, run_id, site):
+        """Return the "withdrawal", "filter-edit" or "label-correction" of the run's dataset at `site`, or None."""
+        events = self.list_events("injector", event)
+        return next((e for e in events if e["site"] == site and e["dataset"] in self.plans[run_id]["job"]), None)
 
-    def get_final_outcome(self, run_id):
-        """Return the first outcome; for a run that was rolled back, the one that the servers list in the end."""
-        listed = [statuses[run_id] for statuses in self.final_lists.values() if run_id in statuses]
-        return listed[0] if listed and self.was_rolled_back(run_id) else self.outcomes.get(run_id, {})
+    def was_dataset_changed(self, event, run_id, time=math.inf):
+        """Whether `find_dataset_event` finds one at either site that began before `time`."""
+        events = (self.find_dataset_event(event, run_id, site) for site in self.get_sites(run_id))
+        return any(found and found["start_time"] < time for found in events)
+
+    def was_filter_lost(self, run_id, site, time=math.inf):
+        """Whether, before `time`, the column of the run's filter at `site` was edited and the site lost both disks."""
+        edit = self.find_dataset_event("filter-edit", run_id, site)
+        return edit and edit["start_time"] < time and self.list_faults(site, 0, time, "disk-and-mirror")
+
+    def must_export_include(self, export, event):
+        """Whether `export` began after `event`, at a site that had not lost both disks since or that had caught up."""
+        is_catching_up = self.list_faults(export["site"], event["time"], export["time"], "disk-and-mirror")
+        return export["start_time"] > event["time"] and (export["is_final"] or not is_catching_up)
 
     def was_lost_with_all_copies(self, action, run_id):
-        """Whether a server and a site had stored the request, and all holders lost their ledgers together."""
+        """Whether a server and a site had stored the request, and all holders lost all their copies together."""
         store_times, losses = {}, []
         for role in ("server", "site"):
             events = [e for e in self.list_events(role, "store-request") if (e["action"], e["run"]) == (action, run_id)]
@@ -167,7 +181,8 @@ class History:
                 return False
             store_times |= {event["node"]: event["time"] for event in events}
         for node, store_time in store_times.items():
-            if not (faults := self.list_faults(node, store_time, math.inf, _LEDGER_LOSS)):
+            kind_pattern = "disk-and-mirror" if node in self.get_sites(run_id) else _LEDGER_LOSS
+            if not (faults := self.list_faults(node, store_time, math.inf, kind_pattern)):
                 return False
             losses.append(min(faults, key=lambda fault: fault["start_time"]))
         return max(f["start_time"] for f in losses) - min(f["end_time"] for f in losses) < _LOSS_WINDOW_SECONDS

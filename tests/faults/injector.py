@@ -1,5 +1,6 @@
 """Injects a seeded sequence of overlapping faults into a recorded cluster, while a steward exports results."""
 
+import itertools
 import random
 import re
 import threading
@@ -8,13 +9,16 @@ from concurrent.futures import ThreadPoolExecutor
 
 from fedmatch.protocol.api import MAX_LIST_COUNT
 from tests.faults.disks import back_up_disks
+from tests.faults.file_datasets import prepare_file_dataset
 from tests.faults.node_faults import NODE_FAULTS, Fault
 from tests.faults.researcher import Researcher
-from tests.faults.scenarios import SCENARIOS
+from tests.faults.scenarios import SCENARIOS, Scenario
 from tests.faults.steward import Steward
+from tests.faults.storage_faults import STORAGE_FAULTS
 
+_SINGLE_NODE_FAULTS = NODE_FAULTS | STORAGE_FAULTS
 ALL_FAULTS = (
-    *((kind, role) for kind, (_, roles) in NODE_FAULTS.items() for role in roles),
+    *((kind, role) for kind, (_, roles) in _SINGLE_NODE_FAULTS.items() for role in roles),
     *((kind, "site") for kind in SCENARIOS),
 )
 STALL_FAULTS = (
@@ -26,7 +30,7 @@ STALL_FAULTS = (
 """Their checks demand the most when all other nodes are healthy, which is rare among overlapping faults."""
 _MAX_CONCURRENT_FAULTS = 5
 _TARGET_TIMEOUT_SECONDS = 20.0
-_SCENARIO_TIMEOUT_SECONDS = 25.0
+_REFERENCE_TIMEOUT_SECONDS = 240.0
 _EXPORT_INTERVAL_SECONDS = 2.0
 _ROUND_MESSAGE = re.compile(rb'"time":([0-9.]+),[^\n]*"type":"(?:Step|Solve|Scan)"')
 
@@ -44,7 +48,31 @@ class Injector:
         self._cluster, self._writer, self._client_writer = cluster, writer, client_writer
         self._jobs, self._deadline_seconds = jobs, deadline_seconds
         self._steward = Steward(cluster, writer)
-        self._active_faults = {}
+        self._active_faults, self._datasets = {}, {}
+
+    def _create_researcher(self, timeout_seconds):
+        deadline = time.monotonic() + timeout_seconds
+        return Researcher(self._cluster.directory, self._client_writer, lambda: time.monotonic() > deadline)
+
+    def prepare_scenarios(self, faults, seed):
+        """Prepare a dataset, with a reference run, for each scenario in `faults` that changes one."""
+
+        def prepare_scenario(index):
+            kind, generator = SCENARIOS[faults[index][0]], random.Random(f"{seed}/{index}")
+            side, researcher = generator.choice(kind.dataset_sides), self._create_researcher(_REFERENCE_TIMEOUT_SECONDS)
+            job = generator.choice(self._jobs)._replace(filtered_side=side if kind.has_filter else None)
+            dataset = prepare_file_dataset(self._cluster, index, job, side)
+            status = researcher.complete_job(dataset.job, is_reference=True)
+            if status is None or status.state != "succeeded":
+                raise RuntimeError(f"the reference run of {dataset.job} did not succeed: {status}")
+            dataset.reference_run_id = status.run_id
+            if kind.has_labels:
+                researcher.request_release("labels", status.run_id)
+            return index, dataset
+
+        indices = [i for i, (kind, _) in enumerate(faults) if kind in SCENARIOS and SCENARIOS[kind].dataset_sides]
+        with ThreadPoolExecutor(4) as executor:
+            self._datasets = dict(executor.map(prepare_scenario, indices))
 
     def save_reference_state(self):
         """Back up every node, and exempt the runs so far from the steward's commands."""
@@ -60,7 +88,8 @@ class Injector:
             try:
                 for index, (kind, role) in enumerate(faults):
                     time.sleep(generator.uniform(0, 2 * interval_seconds))
-                    self._start_fault(kind, role, random.Random(generator.random()), executor, index < isolated_count)
+                    fault_generator, dataset = random.Random(generator.random()), self._datasets.get(index)
+                    self._start_fault(kind, role, fault_generator, executor, index < isolated_count, dataset)
                     if index < isolated_count:
                         self._wait_for_faults()
                 self._wait_for_faults()
@@ -88,24 +117,29 @@ class Injector:
             if statuses := [status for status in self._steward.list_runs(site) if status.state == "succeeded"]:
                 self._steward.export_run(site, generator.choice(statuses[:20]).run_id)
 
-    def _start_fault(self, kind, role, generator, executor, is_isolated):
+    def _start_fault(self, kind, role, generator, executor, is_isolated, dataset):
         def create_fault(node):
             return Fault(
                 kind, node, generator, self._cluster, self._steward, self._writer, self._deadline_seconds, is_isolated
             )
 
         if kind in SCENARIOS:
-            servers = self._cluster.list_nodes("server")
-            groups = [[*map(self._cluster.nodes.get, job[:2]), server] for job in self._jobs for server in servers]
-            nodes = self._select_nodes(groups, generator.random())
-            job = next(job for job in self._jobs if job[:2] == (nodes[0].name, nodes[1].name))
-            deadline = time.monotonic() + _SCENARIO_TIMEOUT_SECONDS
-            researcher = Researcher(self._cluster.directory, self._client_writer, lambda: time.monotonic() > deadline)
-            future = executor.submit(SCENARIOS[kind], *map(create_fault, nodes), job, researcher)
+            nodes, job = self._select_scenario_nodes(SCENARIOS[kind].server_count, dataset, generator.random())
+            protein, rna, *servers = map(create_fault, nodes)
+            researcher = self._create_researcher(SCENARIOS[kind].timeout_seconds)
+            future = executor.submit(SCENARIOS[kind].inject, Scenario(protein, rna, servers, job, researcher, dataset))
         else:
             nodes = self._select_nodes([[node] for node in self._cluster.list_nodes(role)], generator.random())
-            future = executor.submit(NODE_FAULTS[kind][0], create_fault(nodes[0]))
+            future = executor.submit(_SINGLE_NODE_FAULTS[kind][0], create_fault(nodes[0]))
         self._active_faults.update(dict.fromkeys((node.name for node in nodes), future))
+
+    def _select_scenario_nodes(self, server_count, dataset, draw):
+        """Return the two sites of a job followed by `server_count` servers, and that job."""
+        jobs, servers = [dataset.job] if dataset else self._jobs, self._cluster.list_nodes("server")
+        server_groups = [servers] if server_count is None else list(itertools.combinations(servers, server_count))
+        groups = [[*map(self._cluster.nodes.get, job[:2]), *group] for job in jobs for group in server_groups]
+        nodes = self._select_nodes(groups, draw)
+        return nodes, next(job for job in jobs if job[:2] == (nodes[0].name, nodes[1].name))
 
     def _select_nodes(self, groups, draw):
         """Wait for a group of nodes that has no active fault and whose first node is in a round."""

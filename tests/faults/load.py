@@ -8,6 +8,7 @@ runs in flight have --drain-seconds to end.
 """
 
 import argparse
+import itertools
 import random
 import signal
 import time
@@ -23,7 +24,7 @@ from fedmatch.protocol.spec import DEFAULT_SAMPLE_SIZE, SIDES
 from fedmatch.transport.config import load_node_config
 from fedmatch.transport.https import ServerEndpoint
 from tests.faults.record import RecordWriter
-from tests.faults.researcher import Researcher, describe_status, record_replies
+from tests.faults.researcher import Job, Researcher, describe_status, record_replies
 
 _CANCEL_PROBABILITY = 0.1
 _REMOVE_PROBABILITY = 0.1
@@ -31,12 +32,14 @@ _REPEATED_SUBMIT_PROBABILITY = 0.1
 _RELEASE_PROBABILITIES = {"labels": 0.5, "genes": 0.25}
 _RELEASE_JOB_INTERVAL = 4
 """Only every fourth job has releases, because each one costs about as much as a run."""
+_FILTERED_SIDES = (None, None, None, "protein", "rna")
+_LIST_COUNT, _LIST_INTERVAL_SECONDS = 150, 1.0
 _AGREEMENT_SECONDS = 45.0
 """How long the servers' run lists may differ at the end. They pull every 30 s."""
 
 
 def create_jobs(client, job_count, seed, sample_size):
-    """Return each job's sites, seed and sample size. Site popularity follows Zipf's law with exponent 1."""
+    """Site popularity follows Zipf's law with exponent 1."""
     generator = random.Random(seed)
     sides = {site.name: d.side for overview in client.get_overviews() for site in overview.sites for d in site.datasets}
     columns = []
@@ -44,7 +47,7 @@ def create_jobs(client, job_count, seed, sample_size):
         names = sorted(name for name in sides if sides[name] == side)
         columns.append(generator.choices(names, [1 / rank for rank in range(1, len(names) + 1)], k=job_count))
     sample_sizes = [sample_size if index % 2 else DEFAULT_SAMPLE_SIZE for index in range(job_count)]
-    return list(zip(*columns, range(job_count), sample_sizes, strict=True))
+    return list(map(Job, *columns, range(job_count), sample_sizes, itertools.cycle(_FILTERED_SIDES)))
 
 
 class Load:
@@ -74,7 +77,7 @@ class Load:
         if not (status := researcher.wait_for_end(run_id)):
             return
         self._ended_run_ids.append(run_id)
-        if status.state == "succeeded" and job[2] % _RELEASE_JOB_INTERVAL == 0 and not self._options.no_releases:
+        if status.state == "succeeded" and job.seed % _RELEASE_JOB_INTERVAL == 0 and not self._options.no_releases:
             for kind, probability in _RELEASE_PROBABILITIES.items():
                 if is_reference or generator.random() < probability:
                     researcher.request_release(kind, run_id)
@@ -91,6 +94,11 @@ class Load:
             if self._ended_run_ids:
                 run_id = generator.choice(self._ended_run_ids[-200:])
                 researcher.call_client("status", run_id, lambda run_id=run_id: researcher.client.get_status(run_id))
+
+    def _record_lists(self):
+        while time.monotonic() < self._stop_time:
+            self._researcher.record_list(_LIST_COUNT)
+            time.sleep(_LIST_INTERVAL_SECONDS)
 
     def _list_runs_of_each_server(self):
         config, context = load_node_config(self._options.cluster), create_client_context(self._options.cluster)
@@ -114,8 +122,10 @@ class Load:
             time.sleep(1.0)
 
     def execute_load(self):
-        with ThreadPoolExecutor(self._options.concurrency) as executor:
+        with ThreadPoolExecutor(self._options.concurrency + 1) as executor:
+            lists = executor.submit(self._record_lists)
             list(executor.map(self._execute_jobs, range(self._options.concurrency)))
+        lists.result()
         if not self._options.references:
             self._stop_time = time.monotonic()  # The lists are evidence also after the drain time has expired.
             self._record_final_lists()

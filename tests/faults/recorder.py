@@ -184,10 +184,11 @@ class Recorder:
         with path.open("rb") as file:
             offset = file.seek(self._audit_offsets.get(path, 0))
             *lines, _ = file.read(max(size - offset, 0)).split(b"\n")
-        for entry in map(msgspec.json.decode, lines):
-            self._flushed_audit_directories[entry["run_id"], get_audit_id(entry["kind"], entry["digest"])].add(
-                path.parent
-            )
+        for line in lines:
+            with suppress(ValueError, KeyError, TypeError):  # A fault may have corrupted the line.
+                entry = msgspec.json.decode(line)
+                key = entry["run_id"], get_audit_id(entry["kind"], entry["digest"])
+                self._flushed_audit_directories[key].add(path.parent)
         self._audit_offsets[path] = offset + sum(len(line) + 1 for line in lines)
 
     def record_synchronous_level(self, database):

@@ -3,6 +3,7 @@
 import math
 import time
 from contextlib import suppress
+from typing import NamedTuple
 
 import msgspec
 
@@ -17,6 +18,20 @@ RETRY_SECONDS = 0.3
 _LOSS_SECONDS = 20.0
 """How long every server must deny a run before the researcher gives up on it."""
 _GENES = ("CD3E", "CD19")
+LABEL_COLUMN = "label"
+FILTER_VALUES = ("CD4 naive", "B naive", "Monocyte classical")
+
+
+class Job(NamedTuple):
+    """All runs of a job have one spec."""
+
+    protein_site: str
+    rna_site: str
+    seed: int
+    sample_size: int
+    filtered_side: str | None = None
+    protein_dataset: str = DATASET_NAME
+    rna_dataset: str = DATASET_NAME
 
 
 def describe_status(status):
@@ -29,6 +44,7 @@ def describe_status(status):
         "waiting_for": status.waiting_for,
         "owner": status.server,
         "is_cancel_requested": status.is_cancel_requested,
+        "has_notice": status.notice is not None,
     }
 
 
@@ -69,23 +85,45 @@ class Researcher:
                 time.sleep(RETRY_SECONDS)
         return None
 
-    def submit_job(self, job, *, is_reference=False, is_repeated=False):
-        """Return the id of a confirmed run of `job`, or None. A repeated submit follows the first one at once."""
-        protein_site, rna_site, seed, sample_size = job
-        options = {"seed": seed, "sample_size": sample_size, "accept_inconclusive": True}
-        options |= {"protein_dataset": DATASET_NAME, "rna_dataset": DATASET_NAME}
-        if not (plan := self.retry_call(lambda: self._submit_client.plan_run(protein_site, rna_site, **options))):
+    def plan_job(self, job, *, is_reference=False):
+        """Return a signed request for a run of `job`, or None."""
+        options = job._asdict() | {"accept_inconclusive": True}
+        if side := options.pop("filtered_side"):
+            options[f"{side}_where"] = LABEL_COLUMN, FILTER_VALUES
+        if plan := self.retry_call(lambda: self._submit_client.plan_run(**options)):
+            self._writer.write_event("plan", run=plan.run_id, job=job, is_reference=is_reference)
+        else:
             self._writer.write_event("abandoned", job=job)
-            return None
-        self._writer.write_event("plan", run=plan.run_id, job=job, is_reference=is_reference)
+        return plan
 
-        def submit_plan():
+    def submit_plan(self, plan, *, is_repeated=False):
+        """Return the run's id once it is confirmed, or None. A repeated submit follows the first one at once."""
+
+        def send_request():
             return self.call_client("submit", plan.run_id, lambda: self._submit_client.submit_plan(plan))
 
-        status = self.retry_call(submit_plan)
+        status = self.retry_call(send_request)
         if is_repeated:
-            submit_plan()
+            send_request()
         return status and plan.run_id
+
+    def submit_job(self, job, *, is_reference=False, is_repeated=False):
+        plan = self.plan_job(job, is_reference=is_reference)
+        return plan and self.submit_plan(plan, is_repeated=is_repeated)
+
+    def complete_job(self, job, *, is_reference=False):
+        """Return the terminal status of a new run of `job`, or None."""
+        run_id = self.submit_job(job, is_reference=is_reference)
+        return run_id and self.wait_for_end(run_id)
+
+    def record_list(self, count):
+        start_time = time.time()
+        with suppress(UnavailableError):
+            statuses = self.client.list_runs(count)
+            oldest_time = min(status.submitted_at for status in statuses) if len(statuses) >= count else 0.0
+            self._writer.write_event(
+                "list", start_time=start_time, oldest_time=oldest_time, statuses=list(map(describe_status, statuses))
+            )
 
     def send_command(self, action, run_id):
         send = {"cancel": self.client.cancel_run, "remove": self.client.remove_run}[action]
@@ -101,7 +139,7 @@ class Researcher:
 
     def request_release(self, kind, run_id):
         """Record the end of a release of `kind`: its delivery, its refusal, or the expiry of the time."""
-        error_text = "it stayed pending"
+        start_time, error_text = time.time(), "it stayed pending"
 
         def check_expiry(_progress):
             if self._is_expired():
@@ -111,7 +149,7 @@ class Researcher:
             nonlocal error_text
             try:
                 if kind == "labels":
-                    self.client.transfer_labels(run_id, "label", on_progress=check_expiry)
+                    self.client.transfer_labels(run_id, LABEL_COLUMN, on_progress=check_expiry)
                 else:
                     self.client.impute_genes(run_id, _GENES, on_progress=check_expiry)
             except FedmatchError as error:
@@ -123,7 +161,12 @@ class Researcher:
 
         state = self.retry_call(send_request) or "pending"
         self._writer.write_event(
-            "release", run=run_id, kind=kind, state=state, text=state != "delivered" and error_text
+            "release",
+            start_time=start_time,
+            run=run_id,
+            kind=kind,
+            state=state,
+            text=state != "delivered" and error_text,
         )
 
 

@@ -1,5 +1,6 @@
 """A site's steward, whose commands are recorded and can be killed before a chosen file operation."""
 
+import re
 import shutil
 import subprocess
 import threading
@@ -9,13 +10,17 @@ from contextlib import suppress
 
 import anndata
 
+from fedmatch.deploy.local import LOG_NAME
 from fedmatch.errors import FedmatchError
 from fedmatch.site.storage.catalog import list_registrations
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.synthetic.sites import DONOR_COLUMN, SyntheticSite
 from fedmatch.synthetic.writer import write_site
+from fedmatch.transport.config import CONFIG_FILE
 from tests.faults.cluster import start_module
 from tests.faults.collector import describe_export, list_data_files
+from tests.faults.disks import get_mirror_directory
+from tests.faults.recorder import MARKER_FILE_NAME
 
 _COMMAND_TIMEOUT_SECONDS = 120.0
 _DELETION_SECONDS = 5.0
@@ -30,7 +35,7 @@ class Steward:
         self._source_path = self._directory / "spare.h5ad"
         write_site(SyntheticSite("protein", 2000, 0, 0), self._source_path, thread_count=1)
         self.reference_run_ids = set()
-        self.disk_locks = {name: threading.Lock() for name in cluster.nodes}
+        self.disk_locks = {name: threading.RLock() for name in cluster.nodes}
         """Held during a command, because nobody replaces a disk that is in use."""
 
     def list_runs(self, site):
@@ -41,19 +46,58 @@ class Steward:
         return []
 
     def _run_command(self, site, *arguments, kill_operation=0):
-        """Return the exit code of `fedmatch site ARGUMENTS`, which is killed before operation `kill_operation`."""
-        command = ["command", kill_operation, "site", *arguments, "--directory", site.directory]
-        with start_module(*command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True) as process:
+        """Return the exit code of `fedmatch site ARGUMENTS`."""
+        return self._run_fedmatch(site, "site", *arguments, kill_operation=kill_operation)[0]
+
+    def _run_fedmatch(self, node, *arguments, kill_operation=0):
+        """Return the exit code and output of `fedmatch ARGUMENTS`, killed before operation `kill_operation`."""
+        command = ["command", kill_operation, *arguments, "--directory", node.directory]
+        with start_module(*command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as process:
             try:
-                errors = process.communicate(timeout=_COMMAND_TIMEOUT_SECONDS)[1]
+                output = process.communicate(timeout=_COMMAND_TIMEOUT_SECONDS)[0]
             except subprocess.TimeoutExpired:
                 process.terminate()
-                errors = "Traceback: the command timed out"
+                output = "Traceback: the command timed out"
         is_killed = kill_operation > 0 and process.returncode == -9
-        is_crashed = not is_killed and (process.returncode < 0 or "Traceback" in errors)
-        fields = {"code": process.returncode, "is_killed": is_killed, "is_crashed": is_crashed, "text": errors[-600:]}
-        self._writer.write_event("command", site=site.name, name=arguments[0], **fields)
-        return process.returncode
+        is_crashed = not is_killed and (process.returncode < 0 or "Traceback" in output)
+        fields = {"code": process.returncode, "is_killed": is_killed, "is_crashed": is_crashed, "text": output[-600:]}
+        self._writer.write_event("command", site=node.name, name=arguments[arguments[0] == "site"], **fields)
+        return process.returncode, output
+
+    def back_up_node(self, node):
+        """Return the path of a new backup, or None. A backup that the command reports as incomplete counts."""
+        path = self._directory / f"{node.name}.zip"
+        self._run_fedmatch(node, "backup", "--output", path)
+        return path if path.exists() else None
+
+    def restore_node(self, node, backup_path, *, keeps_mirror):
+        """Replace the node's directory, except for its log. If `fedmatch restore` fails, put the old one back."""
+        old_directory = node.directory.rename(self._directory / node.name)
+        old_mirror_directory = old_directory / get_mirror_directory(node).name
+        if self._run_fedmatch(node, "restore", backup_path, *("--mirror", old_mirror_directory) * keeps_mirror)[0]:
+            shutil.rmtree(node.directory, ignore_errors=True)
+            old_directory.rename(node.directory)
+        else:
+            for name in (LOG_NAME, *(CONFIG_FILE, old_mirror_directory.name) * keeps_mirror):
+                (old_directory / name).rename(node.directory / name)
+            shutil.rmtree(old_directory)
+        (node.data_directory / MARKER_FILE_NAME).unlink(missing_ok=True)
+        backup_path.unlink()
+
+    def check_damaged_site(self, site):
+        code, output = self._run_fedmatch(site, "check")
+        is_reported = bool(code and re.search("damaged|repaired", output))
+        self._writer.write_event("damage-report", site=site.name, is_reported=is_reported, text=output)
+
+    def withdraw_donor(self, site, dataset, kill_operation=0):
+        """Withdraw the donor of the `FileDataset`, after a killed attempt if `kill_operation` is set."""
+        arguments = "site", "withdraw", "--dataset", dataset.name, "--donor", dataset.donor
+        fields = {"site": site.name, "dataset": dataset.name, "start_time": time.time()}
+        if kill_operation:
+            self._run_fedmatch(site, *arguments, kill_operation=kill_operation)
+        code, output = self._run_fedmatch(site, *arguments)
+        is_confirmed = "too few servers" not in output
+        self._writer.write_event("withdrawal", **fields, code=code, is_confirmed=is_confirmed, text=output[-600:])
 
     def export_run(self, site, run_id, kill_operation=0):
         """Export to a new directory, after a killed attempt if `kill_operation` is set."""
@@ -76,6 +120,7 @@ class Steward:
     def prepare_and_remove_dataset(self, site, kill_operation):
         name = f"spare-{uuid.uuid4().hex[:8]}"
         options = "--name", name, "--side", "protein", "--donor-column", DONOR_COLUMN, "--threads", 1
+        options += "--lineages", "none"
         with self.disk_locks[site.name]:
             if self._run_command(site, "prepare", self._source_path, *options) == 0:
                 registrations = list_registrations(load_layout(site.directory))

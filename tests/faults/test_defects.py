@@ -7,7 +7,7 @@ from tests.faults.cluster import RecordedCluster, list_site_names
 from tests.faults.defects import DEFECTS, DEFECTS_FILE_NAME
 from tests.faults.history import CLOCK_TOLERANCE_SECONDS, History
 from tests.faults.record import RecordWriter, load_record
-from tests.faults.researcher import Researcher
+from tests.faults.researcher import Job, Researcher
 
 
 def test_ignored_cancellation_and_early_confirmation_are_found(tmp_path):
@@ -20,7 +20,7 @@ def test_ignored_cancellation_and_early_confirmation_are_found(tmp_path):
         cluster.start_processes()
         researcher = Researcher(cluster.directory, RecordWriter("client", "client", record.fileno()), lambda: False)
         cluster.nodes["shard-1"].stop_process()  # The run cannot end before its cancellation.
-        run_id = researcher.submit_job(("protein-1", "rna-1", 0, 200))
+        run_id = researcher.submit_job(Job("protein-1", "rna-1", 0, 200))
         researcher.send_command("cancel", run_id)
         time.sleep(2 * CLOCK_TOLERANCE_SECONDS)
         cluster.nodes["shard-1"].continue_process()

@@ -4,8 +4,20 @@ import copy
 
 import pytest
 
-from tests.faults.checker import count_coverage, find_violations, list_mid_round_faults
-from tests.faults.checks import CHECKS, commits, exports, outcomes, privacy, requests, rounds, stalls
+from tests.faults.checker import OPERATION_TOTALS, count_coverage, find_violations, list_mid_round_faults
+from tests.faults.checks import (
+    CHECKS,
+    answers,
+    commits,
+    exports,
+    outcomes,
+    privacy,
+    requests,
+    rounds,
+    stalls,
+    storage,
+    withdrawals,
+)
 from tests.faults.experiment import Experiment, run_experiment
 from tests.faults.history import History
 from tests.faults.record import load_record
@@ -25,6 +37,9 @@ FAULTS = [
     ("empty-disk-and-mirror", "site"),
     ("empty-disk", "server"),
     ("old-disk", "site"),
+    ("withdrawal-during-run", "site"),
+    ("corrupt-single-copies", "site"),
+    ("restore-after-label-correction", "site"),
 ]
 OTHER_DIGEST = "0" * 12
 LOST_RELEASE = {"event": "release", "kind": "other", "state": "delivered"}
@@ -55,6 +70,7 @@ def test_promises_hold_under_faults(record):
     totals = count_coverage(history)
     assert totals["faults"] == len(FAULTS)
     assert totals["sampled_summaries"] and totals["delivered_releases"]
+    assert all(totals[name] for name in OPERATION_TOTALS), totals
     assert {fault["role"] for fault in list_mid_round_faults(history)} == {"site", "server", "shard"}
 
 
@@ -237,11 +253,73 @@ def remove_terminal_statuses(editor):
     for status in editor.history.statuses:
         if status["run"] == editor.run_id:
             status["state"] = "paused"
-    for event in editor.history.list_events("client", "final-list"):
+    for event in editor.history.list_events("client", "list") + editor.history.list_events("client", "final-list"):
         event["statuses"] = []
 
 
+def append_injector_event(event, **fields):
+    return lambda editor: editor.append_event(editor.history.faults[0], event=event, site="shard-1", text="", **fields)
+
+
+def list_removed_run(editor):
+    editor.append_event(editor.find_outcome(), operation="remove", time=editor.find_outcome()["time"])
+
+
+def drop_notice(editor):
+    editor.append_event(editor.find_outcome())
+    editor.find_outcome()["has_notice"] = True
+
+
+def drop_cancellation(editor):
+    editor.append_event(editor.find_outcome(), operation="cancel")
+    editor.append_stalled_status()
+
+
+def send_after_withdrawal(message_type):
+    def change_record(editor):
+        history = editor.history
+        outputs = history.list_events("site", "send", "StepOutput")
+        output = next(e for e in outputs if history.find_dataset_event("withdrawal", e["run"], e["node"]))
+        editor.append_event(output, type=message_type, time=LATE_TIME)
+
+    return change_record
+
+
+def change_exports(event, **fields):
+    """Change the final exports of the runs whose dataset has the injector's `event`."""
+
+    def change_record(editor):
+        for export in editor.history.exports:
+            if export["is_final"] and editor.history.was_dataset_changed(event, export["run"]):
+                export.update(fields)
+
+    return change_record
+
+
 DOCTORED_RECORDS = [
+    (
+        answers.check_lists_are_complete,
+        lambda d: d.append_event(d.find_outcome(), event="list", oldest_time=0, statuses=[]),
+    ),
+    (answers.check_lists_are_complete, list_removed_run),
+    (answers.check_statuses_keep_cancellations_and_notices, drop_notice),
+    (answers.check_statuses_keep_cancellations_and_notices, drop_cancellation),
+    (withdrawals.check_withdrawals_succeed, append_injector_event("withdrawal", code=2)),
+    (withdrawals.check_withdrawn_datasets_send_nothing, send_after_withdrawal("StepOutput")),
+    (withdrawals.check_withdrawn_datasets_send_nothing, send_after_withdrawal("Release")),
+    (withdrawals.check_withdrawn_donors_are_not_exported, change_exports("withdrawal", has_first_donor=True)),
+    (
+        exports.check_exports_equal_their_references,
+        change_exports("withdrawal", digests={"other donors": OTHER_DIGEST}),
+    ),
+    (
+        exports.check_corrected_labels_replace_earlier_ones,
+        change_exports("label-correction", has_corrected_labels=False),
+    ),
+    (storage.check_single_copies_are_repaired, append_injector_event("repair", unrepaired_files=["results/0"])),
+    (storage.check_damage_is_reported, append_injector_event("damage-report", is_reported=False)),
+    (storage.check_backups_are_written_and_restored, append_injector_event("command", name="backup", code=2)),
+    (storage.check_backups_are_written_and_restored, append_injector_event("command", name="restore", code=2)),
     (
         commits.check_commits_are_acknowledged,
         lambda d: d.remove_events("site", "send", "Accepted", round=1, node=d.site),
@@ -331,9 +409,9 @@ DOCTORED_RECORDS = [
     (outcomes.check_runs_resume_from_the_last_commit, repeat_committed_round),
     (outcomes.check_every_run_ends, remove_terminal_statuses),
     (outcomes.check_outcomes_never_change, lambda d: d.append_event(d.find_outcome(), state="cancelled")),
-    (outcomes.check_answers_are_current, lambda d: d.append_event(d.find_outcome(), state="running", start_time=4e9)),
+    (answers.check_answers_are_current, lambda d: d.append_event(d.find_outcome(), state="running", start_time=4e9)),
     (
-        outcomes.check_answers_are_current,
+        answers.check_answers_are_current,
         lambda d: d.append_event(d.find_outcome(), event="error", type="NotFoundError", text="the run is unknown"),
     ),
     (requests.check_cancellations_stop_the_work, acknowledge_after_cancellation),

@@ -3,11 +3,22 @@
 docs/guarantees.md states the promises. The checks use only the messages and files that the processes produced.
 """
 
-from tests.faults.checks import commits, exports, outcomes, privacy, requests, rounds, stalls
+from tests.faults.checks import (
+    answers,
+    commits,
+    exports,
+    outcomes,
+    privacy,
+    requests,
+    rounds,
+    stalls,
+    storage,
+    withdrawals,
+)
 
 CHECKS = [
     function
-    for module in (commits, rounds, outcomes, requests, exports, stalls, privacy)
+    for module in (commits, rounds, outcomes, answers, requests, exports, storage, stalls, privacy, withdrawals)
     for name, function in vars(module).items()
     if name.startswith("check_")
 ]

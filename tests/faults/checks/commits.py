@@ -98,8 +98,6 @@ def check_results_come_from_the_last_commit(history):
             if finish_times.get((site, *list_commits(status)), math.inf) > status["time"] + CLOCK_TOLERANCE_SECONDS:
                 yield f"run {run_id} succeeded before {site} held its result of version {status['version']}"
     for export in history.exports:
-        if history.was_rolled_back(export["run"]) and not export["is_final"]:
-            continue
-        status = history.get_final_outcome(export["run"])
+        status = history.outcomes.get(export["run"], {})
         if (status.get("state"), status.get("version")) != ("succeeded", export["version"]):
             yield f"{export['site']} exported version {export['version']} of a run whose status is {status}"

@@ -2,6 +2,8 @@
 
 import math
 
+from tests.faults.history import LOSS_OF_BOTH_COPIES
+
 
 def check_exports_equal_their_references(history):
     references = {}
@@ -9,22 +11,41 @@ def check_exports_equal_their_references(history):
         references.setdefault((export["run"], export["site"]), export["digests"])
     for export in history.exports:
         expected = references.get((history.get_reference(export["run"]), export["site"]), {})
+        withdrawal = history.find_dataset_event("withdrawal", export["run"], export["site"])
+        is_erased = withdrawal and withdrawal["start_time"] < export["time"] and not export["has_first_donor"]
         for kind, digest in export["digests"].items():
-            if digest != expected.get(kind):
+            if digest != expected.get(kind) and not (is_erased and kind == "matching"):
                 yield f"run {export['run']} at {export['site']} differs from its reference in the {kind}"
 
 
+def _is_unrecoverable(history, run_id, site):
+    """Whether `site` may have lost its result, and a removal, a withdrawal or an edit prevents the replay."""
+    period, partner = (history.plans[run_id]["time"], math.inf), history.get_partner(run_id, site)
+    if history.was_disk_damaged(site, *period) and history.is_removed_at(run_id, partner):
+        return True
+    is_filter_lost = history.was_filter_lost(run_id, site) or history.was_filter_lost(run_id, partner)
+    is_lost = history.list_faults(site, *period, LOSS_OF_BOTH_COPIES)
+    return is_lost and (is_filter_lost or history.was_dataset_changed("withdrawal", run_id))
+
+
 def check_every_result_is_exported(history):
-    """A lost result may stay lost only if the partner has removed the run, and the export must then say so at once."""
+    """The export of a result that cannot be recovered must end with a final error."""
     exported = {(export["run"], export["site"]) for export in history.exports if export["is_final"]}
-    for run_id in history.outcomes:
-        for site in history.get_sites(run_id) if history.get_final_outcome(run_id)["state"] == "succeeded" else ():
-            is_damaged = history.was_disk_damaged(site, history.plans[run_id]["time"], math.inf)
-            is_unrecoverable = is_damaged and history.is_removed_at(run_id, history.get_partner(run_id, site))
-            if not ((run_id, site) in exported or history.is_removed_at(run_id, site) or is_unrecoverable):
-                yield f"{site} exported no result of the succeeded run {run_id}"
+    refusals = {(e["run"], e["site"]): e["text"] for e in history.list_events("collector", "export-refusal")}
+    for run_id, outcome in history.outcomes.items():
+        for site in history.get_sites(run_id) if outcome["state"] == "succeeded" else ():
+            key = run_id, site
+            if not (key in exported or history.is_removed_at(*key) or _is_unrecoverable(history, *key)):
+                yield f"{site} exported no result of the succeeded run {run_id}: {refusals.get(key)}"
     for event in history.list_events("collector", "export-timeout"):
         yield f"{event['site']} did not catch up with run {event['run']}: {event['text']}"
+
+
+def _is_release_prevented(history, release):
+    """Either site may refuse a run that it has removed or withdrawn. A scenario does not wait for a delivery."""
+    run_id, is_abandoned = release["run"], release["node"] == "injector" and release["state"] == "pending"
+    is_removed = any(history.is_removed_at(run_id, site) for site in history.removals.get(run_id, ()))
+    return is_abandoned or is_removed or history.was_dataset_changed("withdrawal", run_id, release["time"])
 
 
 def check_releases_are_delivered_and_kept(history):
@@ -39,17 +60,27 @@ def check_releases_are_delivered_and_kept(history):
     for release in history.list_events("client", "release") + history.list_events("collector", "release"):
         run_id, kind = release["run"], release["kind"]
         receiver, sender = history.get_sites(run_id)
-        if release["state"] != "delivered":
-            if run_id not in history.removals and not history.was_rolled_back(run_id):
-                yield f"the release of {kind} for run {run_id} ended as {release['state']}: {release['text']}"
-            continue
-        for export in history.exports:
-            is_later = (export["run"], export["site"]) == (run_id, receiver) and export["start_time"] > release["time"]
-            if is_later and kind not in export["digests"]:
-                is_catching_up = history.list_faults(receiver, release["time"], export["time"], "disk-and-mirror")
-                is_reported = export.get("has_lost_releases") and history.is_removed_at(run_id, sender)
-                if not is_reported and (export["is_final"] or not is_catching_up):
-                    yield f"{receiver} exported run {run_id} without the {kind} that had been delivered"
+        if release["state"] != "delivered" and not _is_release_prevented(history, release):
+            yield f"the release of {kind} for run {run_id} ended as {release['state']}: {release['text']}"
+        for export in _list_later_exports(history, release):
+            is_reported = export.get("has_lost_releases") and history.is_removed_at(run_id, sender)
+            if kind not in export["digests"] and not is_reported:
+                yield f"{receiver} exported run {run_id} without the {kind} that had been delivered"
+
+
+def _list_later_exports(history, release):
+    """Return the exports that must have `release`."""
+    key = release["run"], history.get_sites(release["run"])[0]
+    exports = (export for export in history.exports if (export["run"], export["site"]) == key)
+    return [e for e in exports if release["state"] == "delivered" and history.must_export_include(e, release)]
+
+
+def check_corrected_labels_replace_earlier_ones(history):
+    for release in history.list_events("client", "release") + history.list_events("collector", "release"):
+        is_corrected = history.was_dataset_changed("label-correction", release["run"], release["start_time"])
+        for export in _list_later_exports(history, release) if is_corrected else ():
+            if not export["has_corrected_labels"]:
+                yield f"{export['site']} exported run {export['run']} without the corrected labels"
 
 
 def check_removals_are_complete(history):

@@ -2,9 +2,6 @@
 
 from tests.faults.history import TERMINAL_STATES, get_position
 
-CATCH_UP_SECONDS = 10.0
-"""How long after a run's end a client may still be told, without a reason, that it has not ended."""
-
 
 def check_runs_equal_their_references(history):
     versions = {(run_id, round_index): version for run_id, round_index, version in history.acknowledgements}
@@ -17,7 +14,10 @@ def check_runs_equal_their_references(history):
         is_equal = all(status[name] == reference_status.get(name) for name in ("state", "rounds", "version"))
         is_cancelled = status["state"] == "cancelled" and run_id in cancelled_run_ids
         is_removed = status["state"] == "failed" and run_id in history.removals and "removed" in status["reason"]
-        if not (is_equal or is_cancelled or is_removed):
+        is_withdrawn = status["state"] in ("failed", "refused") and history.was_dataset_changed(
+            "withdrawal", run_id, status["time"]
+        )
+        if not (is_equal or is_cancelled or is_removed or is_withdrawn):
             yield f"run {run_id} ended as {status}, but its reference as {reference_status}"
 
 
@@ -37,30 +37,13 @@ def check_runs_resume_from_the_last_commit(history):
 def check_outcomes_never_change(history):
     for status in history.statuses:
         outcome = history.outcomes.get(status["run"])
-        is_changed = status["state"] in TERMINAL_STATES and status["state"] != outcome["state"]
-        if is_changed and not history.was_rolled_back(status["run"]):
+        if status["state"] in TERMINAL_STATES and status["state"] != outcome["state"]:
             yield f"run {status['run']} was {outcome['state']}, and later {status['state']}"
     for event in history.list_events("site", "send") + history.list_events("server", "send"):
         for record in event.get("records", ()):
             outcome = history.outcomes.get(record["run"])
-            is_changed = outcome and record.get("is_settled") and record["outcome"] != outcome["state"]
-            if is_changed and not history.was_rolled_back(record["run"]):
+            if outcome and record.get("is_settled") and record["outcome"] != outcome["state"]:
                 yield f"{event['node']} holds {record}, but a client was told {outcome['state']}"
-
-
-def check_answers_are_current(history):
-    """A server that may be behind says which sites it has not heard from; it does not answer from stale records."""
-    for status in history.list_events("client", "status"):
-        outcome = history.outcomes.get(status["run"])
-        is_late = outcome and history.get_elapsed_seconds(outcome["time"], status["start_time"]) > CATCH_UP_SECONDS
-        is_unexplained = status["state"] not in TERMINAL_STATES and not (status["waiting_for"] or status["reason"])
-        if is_late and is_unexplained and not history.was_rolled_back(status["run"]):
-            yield f"{status['start_time'] - outcome['time']:.0f} s after run {status['run']} ended, it was {status}"
-    for error in history.list_events("client", "error"):
-        is_unknown = error["type"] == "NotFoundError" and "have not reported" not in error["text"]
-        is_unknown = is_unknown and not history.was_lost_with_all_copies("submit", error["run"])
-        if is_unknown or error["type"] not in ("NotFoundError", "UnavailableError"):
-            yield f"{error['operation']} of the confirmed run {error['run']} failed: {error['text']}"
 
 
 def check_every_run_ends(history):
@@ -80,7 +63,7 @@ def check_servers_agree_in_the_end(history):
         statuses = history.final_lists.get(server, {})
         for run_id in history.outcomes:
             state = statuses.get(run_id, {}).get("state")
-            expected = None if history.is_removed_by_researcher(run_id) else history.get_final_outcome(run_id)["state"]
+            expected = None if history.is_removed_by_researcher(run_id) else history.outcomes[run_id]["state"]
             if state != expected:
                 yield f"in the end {server} lists run {run_id} as {state}, expected {expected}"
 
@@ -92,4 +75,4 @@ def check_processes_keep_running(history):
         yield f"the export of run {event['run']} at {event['site']} raised {event['text']}"
     for event in history.list_events("injector", "command"):
         if event["is_crashed"]:
-            yield f"`site {event['name']}` at {event['site']} crashed with code {event['code']}: {event['text']}"
+            yield f"`{event['name']}` at {event['site']} crashed with code {event['code']}: {event['text']}"

@@ -13,10 +13,9 @@ def check_sites_send_only_aggregates(history):
         sizes[event["node"]].update(map(tuple, event.get("datasets", {}).values()))
     for event in history.list_events("site", "send"):
         for data_type, shape in event.get("shapes", ()):
-            is_aggregate = any(
-                cell_count not in shape and (math.prod(shape) <= MAX_TOTAL_COUNT or max(shape) <= metacell_count)
-                for cell_count, metacell_count in sizes[event["node"]]
-            )
+            cell_counts, metacell_counts = zip(*sizes[event["node"]], strict=True)
+            is_small = math.prod(shape) <= MAX_TOTAL_COUNT or max(shape) <= max(metacell_counts)
+            is_aggregate = is_small and max(shape, default=0) < min(cell_counts)
             if data_type[1] not in "iu" or not is_aggregate:
                 yield f"{event['node']} sent a {data_type} array of shape {shape} in {event['type']}"
         for name in event.get("identifiers", ()):

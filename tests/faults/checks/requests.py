@@ -1,6 +1,5 @@
 """A researcher's confirmed submit, cancellation or removal is durable and takes effect."""
 
-import math
 from collections import defaultdict
 
 from tests.faults.history import CLOCK_TOLERANCE_SECONDS, REQUEST_FLAGS, TERMINAL_STATES, get_position
@@ -37,15 +36,11 @@ def check_confirmed_cancellations_have_two_copies(history):
 
 
 def check_cancellations_take_effect(history):
-    """A cancelled run may succeed only if a site had acknowledged the final round before the confirmation."""
+    """A cancelled run may succeed only if the reply to the cancellation showed its final round as committed."""
     for run_id, status in history.confirmations["cancel"].items():
         outcome = history.outcomes.get(run_id)
-        if status["state"] in TERMINAL_STATES or not outcome or outcome["state"] != "succeeded":
-            continue
-        times = history.acknowledgements[run_id, outcome["rounds"] - 1, outcome["version"]].values()
-        is_late = min(times, default=math.inf) > status["time"] + CLOCK_TOLERANCE_SECONDS
-        period = status["start_time"], outcome["time"]
-        if is_late and not any(history.was_disk_damaged(site, *period) for site in history.get_sites(run_id)):
+        is_continued = outcome and outcome["state"] == "succeeded" and outcome["rounds"] > status["rounds"]
+        if is_continued and not history.was_lost_with_all_copies("cancel", run_id):
             yield f"run {run_id} succeeded, although its cancellation was confirmed after {status['rounds']} rounds"
 
 

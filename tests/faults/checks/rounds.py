@@ -27,7 +27,10 @@ def check_solves_use_one_round(history):
 def check_sites_get_scores_of_their_round(history):
     """A site that rejoins must neither send nor be given scores of another round or parent version."""
     outputs = _index_outputs(history)
-    yield from (f"{key} has several outputs: {digests}" for key, digests in outputs.items() if len(digests) > 1)
+    for (site, position, _), digests in outputs.items():
+        # The summary of round 0 has a digest of the filter's cells, by which a replay notices that they have changed.
+        if len(digests) > 1 and not (position[1] == 0 and history.was_filter_lost(position[0], site)):
+            yield f"{site} has several outputs at {position}: {digests}"
     for event in history.list_events("site", "receive", "Step"):
         partner = history.get_partner(event["run"], event["node"])
         if event["step"] > 0 and event.get("partner_arrays") not in outputs[partner, get_position(event, -1), False]:

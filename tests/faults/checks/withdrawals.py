@@ -1,0 +1,32 @@
+"""Once `site withdraw` has succeeded, nothing of the dataset leaves the site, and no export has the donor's cells."""
+
+from tests.faults.history import CLOCK_TOLERANCE_SECONDS, LOSS_OF_BOTH_COPIES
+
+
+def _find_effective_withdrawal(history, run_id, site, time):
+    """Only a restore without the mirror may undo a withdrawal, and only if the command warned of that."""
+    withdrawal = history.find_dataset_event("withdrawal", run_id, site)
+    if not withdrawal or withdrawal["code"] or time < withdrawal["time"] + CLOCK_TOLERANCE_SECONDS:
+        return None
+    is_restored = history.list_faults(site, withdrawal["time"], time, "restored-disk-and-mirror")
+    return withdrawal if withdrawal["is_confirmed"] or not is_restored else None
+
+
+def check_withdrawals_succeed(history):
+    for withdrawal in history.list_events("injector", "withdrawal"):
+        is_damaged = history.list_faults(withdrawal["site"], 0, withdrawal["time"], LOSS_OF_BOTH_COPIES)
+        if withdrawal["code"] and not is_damaged:
+            yield f"`site withdraw` at {withdrawal['site']} exited with code {withdrawal['code']}: {withdrawal['text']}"
+
+
+def check_withdrawn_datasets_send_nothing(history):
+    for event in history.list_events("site", "send", "StepOutput") + history.list_events("site", "send", "Release"):
+        if _find_effective_withdrawal(history, event["run"], event["node"], event["time"]):
+            yield f"{event['node']} sent {event['type']} for run {event['run']} after the withdrawal of a donor"
+
+
+def check_withdrawn_donors_are_not_exported(history):
+    for export in history.exports:
+        withdrawal = _find_effective_withdrawal(history, export["run"], export["site"], export["time"])
+        if withdrawal and history.must_export_include(export, withdrawal) and export["has_first_donor"]:
+            yield f"{export['site']} exported the cells of a withdrawn donor in run {export['run']}"
