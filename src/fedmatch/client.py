@@ -1,6 +1,5 @@
 """The researcher's client. The `fedmatch run` commands are thin wrappers around it."""
 
-import itertools
 import os
 import re
 import secrets
@@ -16,7 +15,6 @@ import msgspec
 from fedmatch.errors import InputError, NotFoundError, PolicyError, UnavailableError
 from fedmatch.protocol import api
 from fedmatch.protocol.messages import DatasetInfo
-from fedmatch.protocol.ownership import rank_servers
 from fedmatch.protocol.prefixes import expand_run_id
 from fedmatch.protocol.records import RUN_ID_PATTERN, RunCommand, RunRecord, RunRequest, Signed, compute_run_id
 from fedmatch.protocol.releases import ReleaseKind, ReleaseRequest, create_release_request
@@ -55,7 +53,7 @@ class RunPlan(msgspec.Struct, frozen=True):
 class Client:
     """A thread-safe client for the consortium whose addresses and researcher credentials are in `directory`.
 
-    Every call tries the servers in turn. It raises `InputError` if the request is invalid, `NotFoundError` for an
+    Every call tries a run's servers in turn. It raises `InputError` if the request is invalid, `NotFoundError` for an
     unknown run or site, `PolicyError` for one that a site's policy hides, and `UnavailableError` if no server can
     answer.
     """
@@ -63,12 +61,8 @@ class Client:
     def __init__(self, directory: str | os.PathLike[str]) -> None:
         self._directory = Path(directory)
         self._servers = QuorumClient(self._directory)
-        self._server_cycle = itertools.cycle(rank_servers(secrets.token_hex(16), self._servers.names))
         self._confirmed_requests: dict[str, list[api.SubmitRun | api.CommandRun]] = {}
         """For each unfinished run that this client submitted: a copy in case all confirming nodes lose their disks."""
-
-    def _query_server(self, request: api.Request, reply_type: type[_Reply]) -> _Reply:
-        return self._servers.query_server(request, reply_type)
 
     def _query_status(self, request: api.GetStatus | api.ResumeRun) -> api.RunStatus:
         try:
@@ -92,10 +86,12 @@ class Client:
         body = msgspec.msgpack.encode(statement)
         return Signed(body, *sign_message(self._directory, body))
 
-    def _balance_request(self, request: RunRequest) -> RunRequest:
-        """Draw nonces until the first server of the run is the next in turn. Random ids load servers unevenly."""
-        server = next(self._server_cycle)
-        while rank_servers(compute_run_id(msgspec.msgpack.encode(request)), self._servers.names)[0] != server:
+    def _place_request(self, request: RunRequest, server: str) -> RunRequest:
+        """Draw nonces until `server`, which has just answered, is one of the run's. All three could be down."""
+        placement = self._servers.members.placement
+        while server in placement.all_servers:
+            if server in placement.get_holders(compute_run_id(msgspec.msgpack.encode(request))):
+                break
             request = msgspec.structs.replace(request, nonce=secrets.token_hex(16))
         return request
 
@@ -126,7 +122,7 @@ class Client:
         protein_filter, rna_filter = create_filter(protein_where, "protein"), create_filter(rna_where, "rna")
         if protein_site == rna_site:
             raise InputError(f"protein_site and rna_site must differ, but both are {protein_site}")
-        sites = self._query_server(api.GetSites((protein_site, rna_site)), list[api.SiteInfo])
+        server, sites = self._servers.query_server(api.GetSites((protein_site, rna_site)), list[api.SiteInfo])
         protein, rna = (
             _select_dataset(sites[0], "protein", protein_dataset),
             _select_dataset(sites[1], "rna", rna_dataset),
@@ -145,7 +141,7 @@ class Client:
         request = _validate_fields(
             RunRequest(secrets.token_hex(16), researcher, protein_site, rna_site, spec, (protein.name, rna.name))
         )
-        signed_request = self._sign_statement(self._balance_request(request))
+        signed_request = self._sign_statement(self._place_request(request, server))
         return RunPlan(compute_run_id(signed_request.body), signed_request, resolved)
 
     def submit_plan(self, plan: RunPlan) -> api.RunStatus:
@@ -219,7 +215,7 @@ class Client:
         return status
 
     def _cancel_without_sites(self, command: api.CommandRun, run_id: str) -> api.RunStatus | None:
-        if status := self._servers.cancel_without_sites(command.signed_command):
+        if status := self._servers.cancel_without_sites(command.signed_command, run_id):
             self._confirmed_requests.get(run_id, []).append(command)
         return status
 
@@ -277,7 +273,7 @@ class Client:
             self._sign_statement(create_release_request(run_id, run.version, sender, kind, names))
         )
         while True:
-            status = self._servers.query_server(request, api.ReleaseStatus, run_id, _RELAY_SECONDS)
+            _, status = self._servers.query_server(request, api.ReleaseStatus, run_id, _RELAY_SECONDS)
             if status.reason is not None:
                 raise (PolicyError if status.state == "refused" else InputError)(status.reason)
             if on_progress is not None:
@@ -300,7 +296,7 @@ class Client:
     def expand_run_id(self, prefix: str) -> str:
         """Return the id of the one listed run that starts with `prefix`. The other methods take full ids."""
         return expand_run_id(
-            prefix, lambda: (status.run_id for status in self.list_runs(api.MAX_LIST_COUNT, include_unfinished=True))
+            prefix, lambda: (status.run_id for status in self._servers.list_runs(api.MAX_LIST_COUNT, True, prefix))
         )
 
     def get_overviews(self) -> list[api.Overview]:

@@ -140,7 +140,8 @@ class Server(Node):
 
     def _select_owner(self, record):
         views = (self.links[site].site.links for site in record.request.sites)
-        return select_owner(record.run_id, *({name: not v[name].server.is_disk_full for name in v} for v in views))
+        readiness = ({name: not view[name].server.is_disk_full for name in view} for view in views)
+        return select_owner(record.run_id, frozenset(server.name for server in self.simulation.servers), *readiness)
 
     def cancel_without_sites(self, checker, confirming_servers):
         """Handle `CancelWithoutSites` as `ResearcherApi` does, and start the client's second phase."""

@@ -55,7 +55,7 @@ class Site(Node):
         super().start_process()
         self._run_id = None
         egress = Egress(None, self.name, registry=self, audit_log=self)
-        self.host = SiteHost(self.name, self.ledger, RunStorage(self.layout), self, egress, _VERIFIER, lambda: None)
+        self.host = SiteHost(self.name, self.ledger, RunStorage(self.layout), self, egress, _VERIFIER, lambda _: None)
         self.queue = _SynchronousQueue(self.host, 1)
         self.queue.max_open_runs = self._max_open_runs
         for checker in self.simulation.checkers.values():

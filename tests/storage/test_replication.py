@@ -23,7 +23,7 @@ def test_pull_is_retried_after_a_disk_error(tmp_path, monkeypatch, error):
             raise errors.pop()
         target.store_records(records, peer_cursor)
 
-    def stop_pulling(is_caught_up):
+    def stop_pulling(page):
         raise asyncio.CancelledError
 
     with closing(Ledger(tmp_path / "source")) as source, closing(Ledger(tmp_path / "target")) as target:
@@ -32,5 +32,5 @@ def test_pull_is_retried_after_a_disk_error(tmp_path, monkeypatch, error):
         verifier = SimpleNamespace(verify_record=lambda record, site: None)
         puller = replication.RecordPuller(connection, "rna-1", target, verifier, store_records)
         with pytest.raises(asyncio.CancelledError):
-            asyncio.run(puller.pull_continuously(stop_pulling))
+            asyncio.run(puller.pull_continuously(stop_pulling, lambda: 1))
         assert target.read_record(record.run_id) == record

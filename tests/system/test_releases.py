@@ -205,10 +205,10 @@ def test_release_is_bound_to_the_researcher_and_the_version(cluster, client, run
     shutil.copy(cluster.directory / "node.toml", tmp_path)
     request = ReleaseRequest(run_id, client.get_status(run_id).version, "rna", "genes", tuple(GENES))
     signed = fedmatch.Client(tmp_path)._sign_statement(request)
-    assert "only researcher" in client._query_server(api.RequestRelease(signed), api.ReleaseStatus).reason
+    assert "only researcher" in client._servers.query_server(api.RequestRelease(signed), api.ReleaseStatus)[1].reason
     earlier_version = client.get_record(run_id).commits[0].version
     signed = client._sign_statement(ReleaseRequest(run_id, earlier_version, "rna", "labels", ("label",)))
-    status = client._query_server(api.RequestRelease(signed), api.ReleaseStatus)
+    status = client._servers.query_server(api.RequestRelease(signed), api.ReleaseStatus)[1]
     assert status.state == "failed"
     assert "not the final version" in status.reason
 

@@ -5,12 +5,15 @@ from typing import Annotated
 
 import typer
 
+from fedmatch.cli import servers
 from fedmatch.cli.options import DEFAULT_METACELL_COUNT, MetacellCount, Seed
 from fedmatch.cli.progress import show_progress
 from fedmatch.errors import InputError
 from fedmatch.transport.config import NodeConfig
 
 app = typer.Typer(help="Run a synthetic consortium on this machine, or deploy one on many.", no_args_is_help=True)
+app.command("servers", epilog=servers.LIST_EPILOG)(servers.list_cluster_servers)
+app.command("change-servers", epilog=servers.CHANGE_EPILOG)(servers.change_cluster_servers)
 
 _Directory = Annotated[Path, typer.Option("--directory", help="Directory of the cluster.")]
 

@@ -17,10 +17,10 @@ INIT_EPILOG = "Example: fedmatch init site --directory site --name hospital-a --
 CHECK_EPILOG = "Example: fedmatch check --directory site"
 
 
-def _parse_server(text: str) -> ServerAddress:
+def parse_server(text: str, option: str = "--server") -> ServerAddress:
     name, separator, url = text.partition("=")
     if not separator:
-        raise InputError(f"--server must have the form NAME=https://HOST:PORT, got {text!r}")
+        raise InputError(f"{option} must have the form NAME=https://HOST:PORT, got {text!r}")
     return ServerAddress(name, url)
 
 
@@ -52,7 +52,7 @@ def create_node(
         raise InputError(f"a {role} needs at least one --server NAME=https://HOST:PORT")
     mirror = "mirror" if mirror_directory is None else str(mirror_directory.absolute())
     config = NodeConfig(
-        servers=tuple(map(_parse_server, servers or ())),
+        servers=tuple(map(parse_server, servers or ())),
         listen_host=listen_host,
         listen_port=port,
         advertise_host=advertise_host,

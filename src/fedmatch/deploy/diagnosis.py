@@ -27,6 +27,7 @@ from fedmatch.site.storage.stores import repair_stored_files
 from fedmatch.storage.files import create_directory
 from fedmatch.transport.config import NodeConfig, ServerAddress, load_node_config
 from fedmatch.transport.https import ServerEndpoint
+from fedmatch.transport.membership import MembershipStore
 from fedmatch.transport.proxy import select_proxy
 
 _TIMEOUT_SECONDS = 5.0
@@ -166,5 +167,5 @@ def diagnose_node(directory: Path, awaited_sites: Sequence[str], timeout_seconds
         yield _run_check("copies", partial(_check_copies, directory))
     if role != "server" and not config.servers:
         yield Finding("servers", False, "node.toml lists none")
-    for server in config.servers:
+    for server in MembershipStore(directory, config).addresses.values():
         yield _run_check(f"server {server.name}", partial(_check_server, directory, config, server))

@@ -23,10 +23,12 @@ from fedmatch.deploy.nodes import (
     write_open_policy,
 )
 from fedmatch.errors import InputError, UnavailableError
+from fedmatch.pki.authority import issue_node
 from fedmatch.site.storage.catalog import list_registrations
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.storage.files import LOCK_FILE_NAME, write_file
-from fedmatch.transport.config import NodeConfig, load_node_config
+from fedmatch.transport.config import NodeConfig, ServerAddress, load_node_config, write_node_config
+from fedmatch.transport.membership import read_server_names
 
 MANIFEST_NAME = "cluster.json"
 LOG_NAME = "service.log"
@@ -61,6 +63,14 @@ def _find_free_ports(count: int) -> list[int]:
     raise UnavailableError(f"fewer than {count} ports from {_SERVER_PORTS.start} to {_SERVER_PORTS.stop} are free")
 
 
+def _create_process(directory: Path, name: str, role: ProcessRole) -> Process:
+    node_directory = get_node_directory(directory, name)
+    data_directory = node_directory / load_node_config(node_directory).data_directory
+    data_directory.mkdir(mode=0o700)
+    command = [sys.executable, "-m", "fedmatch", *get_start_arguments(role, node_directory)]
+    return Process(name, role, None, command, str(data_directory), str(node_directory))
+
+
 class LocalCluster:
     """The processes of the cluster in `directory`, as its cluster.json lists them."""
 
@@ -86,17 +96,20 @@ class LocalCluster:
         nodes += [Node(f"shard-{number}", "shard", _HOST) for number in range(1, shard_count + 1)]
         nodes += [Node(site, "site", _HOST) for site in sites]
         create_nodes(directory, nodes, defaults)
-        processes = []
-        for node in nodes:
-            node_directory = get_node_directory(directory, node.name)
-            if node.role == "site":
-                write_open_policy(node_directory)
-            data_directory = node_directory / load_node_config(node_directory).data_directory
-            data_directory.mkdir(mode=0o700)
-            command = [sys.executable, "-m", "fedmatch", *get_start_arguments(node.role, node_directory)]
-            processes.append(Process(node.name, node.role, None, command, str(data_directory), str(node_directory)))
-        _write_manifest(directory, processes)
+        for site in sites:
+            write_open_policy(get_node_directory(directory, site))
+        _write_manifest(directory, [_create_process(directory, node.name, node.role) for node in nodes])
         return cls(directory)
+
+    def create_server(self, name: str) -> ServerAddress:
+        """Write the files of a further server. Once it runs, `change_servers` makes it a member."""
+        node_directory, (port,) = get_node_directory(self.directory, name), _find_free_ports(1)
+        config = load_node_config(get_node_directory(self.directory, self.list_names("server")[0]))
+        issue_node(self.directory / "authority", node_directory, name, "server")
+        write_node_config(node_directory, msgspec.structs.replace(config, listen_port=port))
+        self.processes[name] = _create_process(self.directory, name, "server")
+        _write_manifest(self.directory, list(self.processes.values()))
+        return ServerAddress(name, f"https://{_HOST}:{port}")
 
     def list_names(self, role: ProcessRole) -> list[str]:
         return [name for name, process in self.processes.items() if process.role == role]
@@ -154,6 +167,7 @@ class LocalCluster:
         except UnavailableError:
             overviews = []
         ready = {overview.server for overview in overviews}
+        ready |= set(self.list_names("server")).difference(read_server_names(self.directory))  # Removed servers.
         ready |= {shard.name for overview in overviews for shard in overview.shards}
         site_sets = [{s.name for s in overview.sites if s.is_connected and s.datasets} for overview in overviews]
         return self.processes.keys() - ready - (set.intersection(*site_sets) if site_sets else set())

@@ -87,7 +87,7 @@ def sign_request(
         raise InputError(f"{bundle_path} already exists")
     if not bundle_path.parent.is_dir():
         raise InputError(f"the directory of {bundle_path} does not exist")
-    with _lock_authority(authority_directory) as (ca_certificate, crl):
+    with lock_authority(authority_directory) as (ca_certificate, crl):
         for issued in list_certificates(authority_directory, name):
             status = get_certificate_status(issued, crl)
             if status == "revoked" and issued.public_key() == public_key:
@@ -128,7 +128,7 @@ def install_crl(node_directory: Path, crl_path: Path) -> None:
 def revoke_node(authority_directory: Path, name: str) -> int:
     """Add every certificate issued to `name` to the authority's revocation list, and return how many were added."""
     validate_name(name)
-    with _lock_authority(authority_directory) as (ca_certificate, crl):
+    with lock_authority(authority_directory) as (ca_certificate, crl):
         certificates = list_certificates(authority_directory, name)
         if not certificates:
             raise InputError(f"the CA in {authority_directory} has issued no certificate to {name}")
@@ -147,7 +147,7 @@ def issue_node(
 ) -> None:
     """Create a node's key, if missing, and its certificate files in one step, for one custodian of both directories."""
     identity = parse_identity(name, role)
-    with _lock_authority(authority_directory) as (ca_certificate, crl):
+    with lock_authority(authority_directory) as (ca_certificate, crl):
         public_key = _load_or_create_key(node_directory / KEY_FILE).public_key()
         certificate = _issue_certificate(authority_directory, ca_certificate, identity, public_key, validity)
     _write_node_files(node_directory, certificate, ca_certificate, crl)
@@ -166,7 +166,7 @@ def get_certificate_status(certificate: x509.Certificate, crl: x509.CertificateR
 
 
 @contextmanager
-def _lock_authority(directory: Path) -> Iterator[tuple[x509.Certificate, x509.CertificateRevocationList]]:
+def lock_authority(directory: Path) -> Iterator[tuple[x509.Certificate, x509.CertificateRevocationList]]:
     """Exclude concurrent commands, which could lose a revocation, and yield the CA's certificate and current list."""
     ca_certificate = read_certificate(directory / CA_FILE)
     with (directory / CA_FILE).open("rb") as file:

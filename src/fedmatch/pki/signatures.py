@@ -7,6 +7,7 @@ from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.serialization import Encoding
 
 from fedmatch.errors import FedmatchError, InputError
+from fedmatch.pki.authority import CA_KEY_FILE
 from fedmatch.pki.certificates import (
     get_identity,
     get_public_key,
@@ -15,7 +16,7 @@ from fedmatch.pki.certificates import (
     read_private_key,
 )
 from fedmatch.pki.credentials import load_credentials
-from fedmatch.pki.identity import CERTIFICATE_FILE, KEY_FILE, Identity
+from fedmatch.pki.identity import CA_FILE, CERTIFICATE_FILE, KEY_FILE, Identity
 from fedmatch.pki.tls import PeerCertificate
 
 # The same key signs TLS handshakes and signing requests; the prefix separates the domains.
@@ -35,6 +36,18 @@ def sign_message(directory: Path, data: bytes) -> tuple[bytes, bytes]:
     """Return the DER certificate of the node in `directory` and its deterministic signature of `data`."""
     certificate = read_certificate(directory / CERTIFICATE_FILE)
     return certificate.public_bytes(Encoding.DER), read_private_key(directory / KEY_FILE).sign(_PREFIX + data)
+
+
+def sign_as_authority(authority_directory: Path, data: bytes) -> bytes:
+    return read_private_key(authority_directory / CA_KEY_FILE).sign(_PREFIX + data)
+
+
+def verify_authority_signature(directory: Path, data: bytes, signature: bytes) -> None:
+    """Raise SignatureError unless the CA of the node in `directory` has signed `data`."""
+    try:
+        get_public_key(read_certificate(directory / CA_FILE)).verify(signature, _PREFIX + data)
+    except InvalidSignature as error:
+        raise SignatureError("the message was not signed by this consortium's CA") from error
 
 
 class SignatureVerifier:

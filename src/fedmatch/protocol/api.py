@@ -4,10 +4,15 @@ from typing import Annotated, Literal
 
 import msgspec
 
-from fedmatch.protocol.messages import DatasetInfo, Message
+from fedmatch.protocol.messages import Catalog, Cursor, DatasetInfo, Membership, Message, Page, WithdrawalKey
 from fedmatch.protocol.records import Name, RunId, RunRecord, Signed, TerminalState
 
 API_PATH = "/v1/api"
+MEMBERSHIP_PATH = "/v1/membership"
+MEMBERSHIP_PARAMETER = "membership"
+"""The query parameter with the version of the sender's membership."""
+OUTDATED_MEMBERSHIP_STATUS_CODE = 409
+"""The HTTP status if the server's membership is newer. That membership is the body."""
 MAX_REQUEST_BYTES = 1 << 18
 MAX_LIST_COUNT = 10_000
 HIDDEN_STATUS_CODE = 451
@@ -22,6 +27,14 @@ def describe_unfinished_removal(run_id: str) -> str:
 
 class SubmitRun(Message, frozen=True):
     signed_request: Signed
+    loads: dict[Name, int] = msgspec.field(default_factory=dict)
+    """What the run's servers have replied to `GetLoad`. A server that holds every run knows that itself."""
+    is_assigned: bool = False
+    """Whether another server has already chosen the run's preferred server."""
+
+
+class GetLoad(Message, frozen=True):
+    """The reply is the number of unfinished runs that the server owns."""
 
 
 class CommandRun(Message, frozen=True):
@@ -168,6 +181,41 @@ class Overview(msgspec.Struct, frozen=True):
     shards: tuple[ShardInfo, ...]
 
 
+class CopyRecords(Message, frozen=True):
+    """From the operator: copy one page of the records that the receiver gains from `source` in the change `version`."""
+
+    version: int
+    source: Name
+    cursor: Cursor
+
+
+class ReadMovedRecords(Message, frozen=True):
+    """From a server that handles `CopyRecords` to its source."""
+
+    version: int
+    cursor: Cursor
+    known_sites: frozenset[Name]
+
+
+class MovedRecords(msgspec.Struct, frozen=True):
+    """The last page comes with every withdrawal, and with the catalogs of the sites that the reader does not know."""
+
+    page: Page
+    catalogs: dict[Name, Catalog] = {}
+    withdrawals: dict[Name, frozenset[WithdrawalKey]] = {}
+
+
+class MembershipView(msgspec.Struct, frozen=True):
+    """The reply to the operator's `Membership`."""
+
+    membership: Membership
+    configured_servers: frozenset[str]
+    """Those in the sites' node.toml."""
+    outdated_sites: tuple[str, ...]
+    """The connected sites whose release cannot follow a change of servers."""
+
+
+MembershipRequest = Membership | CopyRecords | ReadMovedRecords
 Request = (
     SubmitRun
     | CommandRun
@@ -179,7 +227,16 @@ Request = (
     | ListRuns
     | GetSites
     | GetOverview
+    | GetLoad
 )
 Reply = (
-    RunStatus | RunList | CancellationStored | ReleaseStatus | RunRecord | Overview | list[RunStatus] | list[SiteInfo]
+    int
+    | RunStatus
+    | RunList
+    | CancellationStored
+    | ReleaseStatus
+    | RunRecord
+    | Overview
+    | list[RunStatus]
+    | list[SiteInfo]
 )

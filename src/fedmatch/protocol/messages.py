@@ -202,6 +202,24 @@ class Page(Message, frozen=True):
     is_last: bool
     is_caught_up: bool = True
     """Whether the sender counts towards a read quorum; see `quorum.py`."""
+    membership_version: int | None = None
+    """From a site: the membership by which it has selected the server's records. None stands for all records."""
+
+
+class Membership(Message, frozen=True):
+    """The URL of each server, signed by the CA. A site or shard sends its own, and the reply is the newer one."""
+
+    version: Annotated[int, msgspec.Meta(ge=0, le=2**62)] = 0
+    servers: dict[Name, str] = {}
+    previous_servers: dict[Name, str] = {}
+    """Set while records move from these servers to `servers`."""
+    lost_servers: tuple[Name, ...] = ()
+    """Those of `previous_servers` that leave without handing over their records."""
+    signature: bytes = b""
+
+    def encode_body(self) -> bytes:
+        fields = self.version, self.servers, self.previous_servers, self.lost_servers
+        return msgspec.msgpack.encode(("membership", *fields), order="deterministic")
 
 
 class WithdrawalKey(msgspec.Struct, frozen=True, order=True, array_like=True):
@@ -276,6 +294,8 @@ class ServerStatus(Message, frozen=True):
     is_ledger_available: bool = True
     declined_runs: tuple[RunId, ...] = ()
     """Runs of the site that this server's shards have failed to solve, so that another server should try."""
+    membership_version: int | None = None
+    """None from a server of protocol version 2."""
 
 
 # Assignment: a server calls a lead shard, which calls other shards.
@@ -285,6 +305,12 @@ class ShardStatus(Message, frozen=True):
     url: str
     algorithm_version: int
     protocol_version: int
+
+
+class AttachToServer(Message, frozen=True):
+    """Asks a shard to work for `server` too, which has no shard."""
+
+    server: Name
 
 
 class ShardAddress(msgspec.Struct, frozen=True):
@@ -331,9 +357,11 @@ RunMessage = Open | Step | Accept | Finish | Merge
 RunReply = Opened | StepOutput | Accepted | Finished | Merged | Rejected
 ReleaseMessage = GetReleaseKey | ComputeRelease | Release
 ReleaseReply = ReleaseKey | ReleasePending | Release | ReleaseStored
-ServerToSite = RunMessage | ReleaseMessage | Close | Pull | Page | RecordsChanged | Withdrawals | ServerStatus
-SiteToServer = RunReply | ReleaseReply | Pull | Page | RecordsChanged | Withdrawals | Catalog | SiteStatus
-ServerToShard = Solve | ServerStatus
-ShardToServer = Solved | ShardStatus
+ServerToSite = (
+    RunMessage | ReleaseMessage | Close | Pull | Page | RecordsChanged | Withdrawals | Membership | ServerStatus
+)
+SiteToServer = RunReply | ReleaseReply | Pull | Page | RecordsChanged | Withdrawals | Membership | Catalog | SiteStatus
+ServerToShard = Solve | ServerStatus | Membership | AttachToServer
+ShardToServer = Solved | ShardStatus | Membership
 LeadToShard = LoadProblem | Scan
 ShardToLead = Scanned | Rejected

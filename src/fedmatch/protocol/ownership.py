@@ -26,14 +26,22 @@ def get_reserve(has_researcher_run: bool, has_pair_run: bool) -> int:
 
 
 def select_owner(
-    run_id: str, protein_servers: Mapping[str, bool], rna_servers: Mapping[str, bool], declined: Collection[str] = ()
+    run_id: str,
+    drivers: frozenset[str],
+    protein_servers: Mapping[str, bool],
+    rna_servers: Mapping[str, bool],
+    declined: Collection[str] = (),
+    preferred_server: str | None = None,
 ) -> str | None:
-    """Return the first server in rendezvous order that both sites reach, preferring those that are ready.
+    """Return a ready one of the `drivers` that both sites reach: `preferred_server`, or the first in rendezvous order.
 
     Each mapping holds the servers that one site reaches, and whether they are ready. A server without shards is not
     ready, but it can still settle a cancellation or a refusal. The ready servers that have `declined` the run, because
     their shards have failed it, come after the other ready ones.
     """
-    ranked = _rank_server_set(run_id, frozenset(protein_servers.keys() & rna_servers.keys()))
+    ranked = [
+        server for server in _rank_server_set(run_id, drivers) if server in protein_servers and server in rna_servers
+    ]
+    ranked.sort(key=lambda server: server != preferred_server)
     ready = [server for server in ranked if protein_servers[server] and rna_servers[server]]
     return min(ready or ranked, key=declined.__contains__, default=None)

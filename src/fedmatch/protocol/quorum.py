@@ -4,10 +4,11 @@ The holders of a run's record are its two sites and its servers; those of a with
 servers. A write quorum is a majority of the holders, or all the servers. A read quorum is at least half of the holders,
 or all the servers. Both include a server, so every read quorum intersects every write quorum.
 
-A holder whose disk is empty or restored is no member of a read quorum until it has caught up.
+A holder whose disk is empty or restored is no member of a read quorum until it has caught up. While the servers
+change, a quorum is needed in both the old and the new group; see `placement.py`.
 """
 
-from collections.abc import Collection, Set
+from collections.abc import Collection, Iterable, Set
 
 
 def _is_quorum(nodes: Set[str], sites: Collection[str], servers: Collection[str], min_count: int) -> bool:
@@ -15,11 +16,11 @@ def _is_quorum(nodes: Set[str], sites: Collection[str], servers: Collection[str]
     return server_count > 0 and (server_count == len(servers) or server_count + site_count >= min_count)
 
 
-def is_write_quorum(nodes: Set[str], sites: Collection[str], servers: Collection[str]) -> bool:
-    """Return whether a write that `nodes` have stored is confirmed, if its holders are `sites` and `servers`."""
-    return _is_quorum(nodes, sites, servers, (len(sites) + min(len(servers), 3)) // 2 + 1)
+def is_write_quorum(nodes: Set[str], sites: Collection[str], groups: Iterable[Collection[str]]) -> bool:
+    """Return whether a write that `nodes` have stored is confirmed, if its holders are `sites` and `groups`."""
+    return all(_is_quorum(nodes, sites, group, (len(sites) + len(group)) // 2 + 1) for group in groups)
 
 
-def is_read_quorum(nodes: Set[str], sites: Collection[str], servers: Collection[str]) -> bool:
-    """Return whether `nodes` together know every confirmed write whose holders are `sites` and `servers`."""
-    return _is_quorum(nodes, sites, servers, (len(sites) + min(len(servers), 3) + 1) // 2)
+def is_read_quorum(nodes: Set[str], sites: Collection[str], groups: Iterable[Collection[str]]) -> bool:
+    """Return whether `nodes` together know every confirmed write whose holders are `sites` and `groups`."""
+    return all(_is_quorum(nodes, sites, group, (len(sites) + len(group) + 1) // 2) for group in groups)

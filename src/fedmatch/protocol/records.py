@@ -122,7 +122,7 @@ class OutcomeStage(enum.IntEnum):
     SETTLED = 3
     """The protein site knows of the copy, so both sites can export. Only this stage is reported to researchers.
 
-    A cancellation also reaches it without the sites, once every server has confirmed that the run cannot succeed.
+    A cancellation also reaches it without the sites, once all its servers have confirmed that the run cannot succeed.
     """
 
 
@@ -139,6 +139,8 @@ class RunRecord(msgspec.Struct, frozen=True):
     signed_notices: Annotated[tuple[Signed, ...], msgspec.Meta(max_length=MAX_NOTICE_COUNT)] = ()
     """Each body is a `SiteNotice`. A run with a notice computes no further round and is never replayed."""
     deliveries: Annotated[tuple[Delivery, ...], msgspec.Meta(max_length=MAX_DELIVERY_COUNT)] = ()
+    preferred_server: Name | None = None
+    """The least loaded of the run's servers when the run was submitted."""
 
     def __post_init__(self) -> None:
         _decode_request(self.signed_request.body)
@@ -250,6 +252,7 @@ def merge_records(stored: RunRecord | None, received: RunRecord) -> RunRecord:
         tombstone=stored.tombstone or received.tombstone,
         signed_notices=_merge_notices(stored.signed_notices, received.signed_notices),
         deliveries=_merge_deliveries(stored.deliveries, received.deliveries),
+        preferred_server=min(filter(None, (stored.preferred_server, received.preferred_server)), default=None),
     )
 
 
@@ -290,7 +293,7 @@ def propose_outcome(record: RunRecord) -> tuple[TerminalState, str | None]:
 
 
 def settle_cancellation(record: RunRecord, run_seconds: float) -> RunRecord:
-    """Return `record` as cancelled, if its success is still excluded. Every server must have confirmed that before."""
+    """Return `record` as cancelled, if its success is still excluded. All its servers must have confirmed that."""
     if not record.is_success_excluded:
         return record
     outcome = Outcome(*_describe_cancellation(record), run_seconds)

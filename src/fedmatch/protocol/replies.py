@@ -2,11 +2,12 @@
 
 import itertools
 from collections import defaultdict
-from collections.abc import Collection, Mapping
+from collections.abc import Iterable, Mapping
 
 from msgspec.structs import replace
 
 from fedmatch.protocol.api import RunList, RunStatus
+from fedmatch.protocol.placement import Group, Placement
 from fedmatch.protocol.quorum import is_read_quorum
 
 
@@ -32,20 +33,33 @@ def merge_statuses(statuses: Mapping[str, RunStatus]) -> RunStatus:
     )
 
 
-def merge_run_lists(run_lists: Mapping[str, RunList], count: int, include_unfinished: bool) -> list[RunStatus]:
+def merge_run_lists(
+    run_lists: Mapping[str, RunList], placement: Placement, count: int, include_unfinished: bool
+) -> list[RunStatus]:
     """Return the `count` newest runs of the servers' `run_lists`, newest first."""
     removed_run_ids = {run_id for run_list in run_lists.values() for run_id in run_list.removed_run_ids}
     copies = defaultdict[str, dict[str, RunStatus]](dict)
     for server, run_list in run_lists.items():
         for status in run_list.statuses:
-            if status.run_id not in removed_run_ids:
+            if status.run_id not in removed_run_ids and server in placement.get_holders(status.run_id):
                 copies[status.run_id][server] = status
     statuses = sorted(map(merge_statuses, copies.values()), key=lambda status: -status.submitted_at)
     return statuses[:count] + [status for status in statuses[count:] if include_unfinished and not status.is_terminal]
 
 
-def describe_list_gap(run_lists: Mapping[str, RunList], servers: Collection[str]) -> str | None:
-    """Return why `run_lists` may omit a confirmed run that `servers` hold, or None if they are a read quorum."""
+def describe_list_gap(run_lists: Mapping[str, RunList], groups: Iterable[Group]) -> str | None:
+    """Return why `run_lists` may omit a confirmed run, or None if they are a read quorum in each of `groups`."""
+    # Most servers vouch for the same sites, so few groups differ.
+    indices: dict[object, int] = {}
+    kinds = {
+        server: indices.setdefault((r.known_sites, r.expected_sites, r.reported_sites, r.caught_up_sites), len(indices))
+        for server, r in run_lists.items()
+    }
+    distinct_groups = {tuple(sorted(kinds.get(server, -1) for server in group)): group for group in groups}
+    return next(filter(None, (_describe_group_gap(run_lists, group) for group in distinct_groups.values())), None)
+
+
+def _describe_group_gap(run_lists: Mapping[str, RunList], servers: Group) -> str | None:
     replies = {server: run_lists[server] for server in servers if server in run_lists}
     if not replies:
         return f"none of {', '.join(sorted(servers))} has answered"
@@ -56,7 +70,7 @@ def describe_list_gap(run_lists: Mapping[str, RunList], servers: Collection[str]
             return "no site has reported its runs since the ledger was replaced"
     witnesses = _list_site_witnesses(replies, sites)
     for pair in itertools.combinations(witnesses, 2):
-        if not is_read_quorum(witnesses[pair[0]] | witnesses[pair[1]], pair, servers):
+        if not is_read_quorum(witnesses[pair[0]] | witnesses[pair[1]], pair, [servers]):
             absent_sites = sites.difference(*(reply.reported_sites for reply in replies.values()))
             return f"these sites have not reported their runs: {', '.join(sorted(absent_sites))}"
     return None

@@ -11,6 +11,7 @@ import tempfile
 import time
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
+from functools import partial
 from importlib import resources
 from pathlib import Path
 from typing import Any
@@ -26,7 +27,7 @@ from fedmatch.pki.signatures import read_identity
 from fedmatch.report import page
 from fedmatch.report.monitor import RUN_COUNT, Monitor, fetch_runs, merge_overviews
 from fedmatch.report.summary import fetch_summary
-from fedmatch.transport.config import load_node_config
+from fedmatch.transport.membership import read_server_names
 
 _HOST = "127.0.0.1"
 _REFRESH_SECONDS, _MAX_REFRESH_SECONDS = 0.5, 6.0
@@ -62,12 +63,13 @@ class _Dashboard:
     def __init__(self, directory: Path) -> None:
         self.token = secrets.token_urlsafe(24)
         self._client, self._researcher = Client(directory), read_identity(directory).name
-        server_names = [server.name for server in load_node_config(directory).servers]
+        self._list_server_names = list_server_names = partial(read_server_names, directory)
         self._runs = Monitor(lambda: fetch_runs(self._client), _REFRESH_SECONDS)
         # Each server's overview holds every site's catalog, so the interval grows with the number of servers.
-        interval_seconds = min(_REFRESH_SECONDS * len(server_names), _MAX_REFRESH_SECONDS)
-        self._nodes = Monitor(lambda: merge_overviews(server_names, self._client.get_overviews()), interval_seconds)
-        self._server_names = server_names
+        interval_seconds = min(_REFRESH_SECONDS * len(list_server_names()), _MAX_REFRESH_SECONDS)
+        self._nodes = Monitor(
+            lambda: merge_overviews(list_server_names(), self._client.get_overviews()), interval_seconds
+        )
         self._submission_lock = asyncio.Lock()
         self._recent_plans: dict[_Submission, tuple[RunPlan, float]] = {}
         """Each plan with its expiry time. Until then, an equal submission repeats it and so starts no second run."""
@@ -107,7 +109,7 @@ class _Dashboard:
 
     async def _get_state(self, request: web.Request) -> web.Response:
         runs, nodes = self._runs.get_snapshot(), self._nodes.get_snapshot()
-        return _create_json_response({"runs": runs, "nodes": nodes, "server_names": self._server_names})
+        return _create_json_response({"runs": runs, "nodes": nodes, "server_names": self._list_server_names()})
 
     async def _submit_run(self, request: web.Request) -> web.Response:
         try:

@@ -51,7 +51,7 @@ class ResearcherApi:
     def __init__(self, scheduler: Scheduler, verifier: RecordVerifier, expected_sites: tuple[str, ...]) -> None:
         self._scheduler, self._runs, self._sites = scheduler, scheduler.runs, scheduler.sites
         self._verifier, self._expected_sites = verifier, expected_sites
-        self._catch_up = scheduler.sites.catch_up
+        self._catch_up, self._members = scheduler.sites.catch_up, scheduler.members
         self._site_calls: set[asyncio.Task[bool]] = set()
 
     async def handle_request(self, request: web.Request) -> web.Response:
@@ -62,7 +62,9 @@ class ResearcherApi:
     async def _dispatch_request(self, researcher: str, request: api.Request) -> api.Reply:
         match request:
             case api.SubmitRun():
-                return await self._submit_run(researcher, request.signed_request)
+                return await self._submit_run(researcher, request)
+            case api.GetLoad():
+                return self._scheduler.balancer.count_owned_runs()[self._scheduler.name]
             case api.CommandRun():
                 return await self._command_run(researcher, request.signed_command)
             case api.CancelWithoutSites():
@@ -106,7 +108,8 @@ class ResearcherApi:
 
     def _check_read_quorum(self, status: api.StatusReply) -> None:
         sites, witnesses = (status.protein_site, status.rna_site), status.witnesses or frozenset()
-        if witnesses.isdisjoint(sites) or not is_read_quorum(witnesses, sites, self._sites.known_servers):
+        groups = self._members.placement.get_groups(status.run_id)
+        if witnesses.isdisjoint(sites) or not is_read_quorum(witnesses, sites, groups):
             absent_sites = ", ".join(site for site in sites if site not in witnesses)
             raise UnavailableError(f"these sites have not reported on run {status.run_id}: {absent_sites}")
 
@@ -134,7 +137,9 @@ class ResearcherApi:
         )
         if request.allow_partial:
             return run_list
-        if gap := describe_list_gap({name: run_list}, self._sites.known_servers):
+        if self._members.placement.is_partitioned:
+            raise UnavailableError(f"no server holds every run: {messages.describe_upgrade('the client')}")
+        if gap := describe_list_gap({name: run_list}, self._members.placement.get_groups("")):
             raise UnavailableError(gap)
         return run_list.statuses
 
@@ -145,9 +150,10 @@ class ResearcherApi:
 
     async def _list_records(self, researcher: str, request: api.ListRuns) -> list[RunRecord]:
         def is_visible(record: RunRecord) -> bool:
-            return is_status_visible(self._sites.catalogs, researcher, record.request)
+            is_held = self._members.is_holder(record.run_id)
+            return is_held and is_status_visible(self._sites.catalogs, researcher, record.request)
 
-        if len(self._sites.known_servers) > 1 and (fault := self._runs.describe_ledger_fault()):
+        if len(self._members.placement.servers) > 1 and (fault := self._runs.describe_ledger_fault()):
             raise UnavailableError(fault)  # The other servers know of newer runs.
         scanned_count = request.count
         while True:
@@ -215,13 +221,16 @@ class ResearcherApi:
                     await run.progress.wait()
         return self._get_status(run.record)
 
-    async def _submit_run(self, researcher: str, signed_request: Signed) -> api.RunStatus:
-        record = RunRecord(signed_request, submitted_at=time.time())
+    async def _submit_run(self, researcher: str, request: api.SubmitRun) -> api.RunStatus:
+        record = RunRecord(request.signed_request, submitted_at=time.time())
         if record.request.researcher != researcher:
             raise InputError(
                 f"the request names researcher {record.request.researcher}, but researcher {researcher} sent it"
             )
-        return await self._store_durably(record)
+        if request.is_assigned or await self._runs.read_record(record.run_id):
+            return await self._store_durably(record)
+        with self._scheduler.balancer.assign_run(record, request.loads) as assigned:
+            return await self._store_durably(assigned)
 
     async def _command_run(self, researcher: str, signed_command: Signed) -> api.RunStatus:
         command = msgspec.msgpack.decode(signed_command.body, type=RunCommand)
@@ -245,7 +254,7 @@ class ResearcherApi:
         return status
 
     async def _cancel_without_sites(self, researcher: str, request: api.CancelWithoutSites) -> api.CancellationStored:
-        """See "Cancellation" in docs/architecture.md for why the confirmation of every server suffices."""
+        """See "Cancellation" in docs/architecture.md for why the confirmation of the run's servers suffices."""
         command = msgspec.msgpack.decode(request.signed_command.body, type=RunCommand)
         record = await self._find_record(researcher, command.run_id)
         if researcher != record.request.researcher:
@@ -253,7 +262,7 @@ class ResearcherApi:
         if not record.is_settled:
             record = replace(record, cancellation=request.signed_command)
             self._verifier.verify_record(record)
-            if self._sites.known_servers.issubset(request.confirming_servers):
+            if self._members.placement.get_holders(record.run_id).issubset(request.confirming_servers):
                 record = settle_cancellation(record, request.run_seconds)
             record = await self._runs.store_record(record)
             self._start_site_writes(record)

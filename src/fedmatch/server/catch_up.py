@@ -1,5 +1,6 @@
 """What a server can vouch for, by the rule of `fedmatch.protocol.quorum`."""
 
+from collections.abc import Iterable
 from pathlib import Path
 
 from fedmatch.protocol.records import RunRecord
@@ -50,7 +51,11 @@ class CatchUp:
         return True
 
     def store_sites(self) -> None:
+        self._ledger.store_setting(_FIRST_LEDGER_SETTING, False)
         self._ledger.store_setting(_SITES_SETTING, self.caught_up_sites)
+
+    def has_caught_up_with(self, sites: Iterable[str]) -> bool:
+        return self.caught_up_sites is None or (bool(self.caught_up_sites) and self.caught_up_sites.issuperset(sites))
 
     def list_witnesses(self, record: RunRecord) -> set[str]:
         """Return the holders whose knowledge of the run, as of this process's start or later, `record` includes.

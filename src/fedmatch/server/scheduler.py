@@ -14,8 +14,10 @@ from fedmatch.protocol import messages
 from fedmatch.protocol.instructions import RejectionError
 from fedmatch.protocol.spec import SIDES
 from fedmatch.server.admission import Admission
+from fedmatch.server.balance import Balancer
 from fedmatch.server.host import DriverHost
 from fedmatch.server.ledger import BlockedLedgerError
+from fedmatch.server.members import Members
 from fedmatch.server.runs import ActiveRun, RunTable
 from fedmatch.server.shards import ShardPool, SolveError
 from fedmatch.server.sites import SiteRegistry
@@ -26,6 +28,7 @@ from fedmatch.transport.events import wait_for_event
 
 _LOGGER = logging.getLogger(__name__)
 _TICK_SECONDS = 0.1
+_IDLE_TICK_SECONDS = 0.5
 _MIN_RETRY_SECONDS = 0.1
 _MAX_SITE_RETRY_SECONDS = 2.0
 _MAX_SHARD_RETRY_SECONDS = 60.0
@@ -35,18 +38,22 @@ _GAUGE = Gauge("fedmatch_server_objects", "Current number of each kind of object
 class Scheduler:
     """Level-triggered: every pass derives what to start and stop from the current records and connections."""
 
-    def __init__(self, name: str, ledger: Ledger, verifier: RecordVerifier, deadline_seconds: float) -> None:
+    def __init__(
+        self, name: str, ledger: Ledger, members: Members, verifier: RecordVerifier, deadline_seconds: float
+    ) -> None:
         self.name, self.deadline_seconds = name, deadline_seconds
         self._is_changed = asyncio.Event()
         self._verifier = verifier
         self.runs = RunTable(name, ledger, self._is_changed.set)
-        self.sites = SiteRegistry(name, self.runs, verifier, self._is_changed.set)
+        self.sites = SiteRegistry(name, members, self.runs, verifier, self._is_changed.set)
         self.shards = ShardPool(name, deadline_seconds, self._is_changed.set)
+        self.members, members.on_change = members, self._is_changed.set
+        self.balancer = Balancer(name, members, self.runs, self.sites, self.shards)
         self._admission = Admission(name)
         self._stopped_run_ids: set[str] = set()
         _GAUGE.labels("sites").set_function(lambda: len(self.sites.links))
         _GAUGE.labels("shards").set_function(lambda: len(self.shards.shards))
-        _GAUGE.labels("unsettled_runs").set_function(lambda: len(self.runs.active))
+        _GAUGE.labels("unsettled_runs").set_function(lambda: sum(map(members.is_holder, list(self.runs.active))))
         _GAUGE.labels("driven_runs").set_function(lambda: self._admission.driver_count)
         _GAUGE.labels("paused_runs").set_function(lambda: sum(bool(r.pause) for r in list(self.runs.active.values())))
 
@@ -58,26 +65,28 @@ class Scheduler:
             self._is_changed.clear()
             start_time = time.monotonic()
             self._announce_status()
+            self.balancer.lend_shards()
             self.shards.dispatch_waiters()
             self._admit_runs([run for run in list(self.runs.active.values()) if self._schedule_run(run)])
+            is_driving = any(run.driver or run.retry_time > start_time for run in self.runs.active.values())
             await asyncio.sleep(10 * (time.monotonic() - start_time))  # At most a tenth of the time goes to passes.
-            await wait_for_event(self._is_changed, _TICK_SECONDS)
+            await wait_for_event(self._is_changed, _TICK_SECONDS if is_driving else _IDLE_TICK_SECONDS)
 
     def _announce_status(self) -> None:
         is_ledger_available, now = self.runs.describe_ledger_fault() is None, time.monotonic()
         declined_records = [run.record for run in self.runs.active.values() if now < run.decline_end]
         self.sites.announce_status(self.shards.is_ready and is_ledger_available, is_ledger_available, declined_records)
-        self.shards.announce_readiness(is_ledger_available)
+        self.shards.announce_status(is_ledger_available, self.members.membership.version)
 
     async def _activate_replays(self) -> None:
         while True:
-            statuses = [link.status for link in self.sites.links.values() if link.status]
+            statuses = list(filter(None, map(self.sites.get_status, self.sites.replaying_sites)))
             for run_id in {run_id for s in statuses for run_id in s.missing_results} - self.runs.active.keys():
                 with suppress(LedgerError):
                     if (record := await self.runs.read_record(run_id)) and record.has_result:
                         self.runs.active.setdefault(run_id, ActiveRun(record))
                         self._is_changed.set()
-            await asyncio.sleep(_TICK_SECONDS)
+            await asyncio.sleep(_TICK_SECONDS if statuses else _IDLE_TICK_SECONDS)
 
     def _needs_replay(self, run: ActiveRun) -> bool:
         statuses = (self.sites.get_status(site) for site in run.record.request.sites)

@@ -1,26 +1,37 @@
 """The server process."""
 
 import logging
+import re
 from pathlib import Path
 
 import msgspec
 from aiohttp import web
+from aiohttp.typedefs import Handler
 
 from fedmatch.pki.signatures import read_identity
 from fedmatch.protocol import api, messages
 from fedmatch.server.api import ResearcherApi, create_response
 from fedmatch.server.catch_up import detect_replaced_ledger
+from fedmatch.server.members import Members
 from fedmatch.server.scheduler import Scheduler
+from fedmatch.server.transfers import MembershipApi
 from fedmatch.storage.ledger import Ledger
 from fedmatch.storage.replication import RecordVerifier
 from fedmatch.transport.config import load_node_config
 from fedmatch.transport.connection import LinkOptions
 from fedmatch.transport.endpoints import accept, get_request_identity, start_listener
+from fedmatch.transport.membership import MembershipStore
 
 _LOGGER = logging.getLogger(__name__)
 _MAX_WITHDRAWALS_BYTES = 140 * messages.MAX_WITHDRAWAL_COUNT
 _SITE_LINK = LinkOptions(messages.SiteToServer, messages.MAX_MESSAGE_BYTES, heartbeat_seconds=1.0)
 _SHARD_LINK = LinkOptions(messages.ShardToServer, messages.MAX_MESSAGE_BYTES, heartbeat_seconds=1.0)
+
+
+def _is_sender_outdated(request: web.Request, members: Members) -> bool:
+    version = request.query.get(api.MEMBERSHIP_PARAMETER, "")
+    is_checked = request.path in (api.API_PATH, messages.WITHDRAWALS_PATH) and re.fullmatch("[0-9]{1,19}", version)
+    return bool(is_checked) and int(version) < members.membership.version
 
 
 async def serve_server(directory: Path) -> None:
@@ -29,9 +40,11 @@ async def serve_server(directory: Path) -> None:
     data_directory = directory / config.data_directory
     ledger = Ledger(data_directory)
     name = read_identity(directory).name
+    store = MembershipStore(directory, config)
+    members = Members(name, store)
     await ledger.retry_until_available(lambda: detect_replaced_ledger(directory, data_directory, ledger))
     scheduler = await ledger.retry_until_available(
-        lambda: Scheduler(name, ledger, verifier, config.round_deadline_seconds)
+        lambda: Scheduler(name, ledger, members, verifier, config.round_deadline_seconds)
     )
 
     async def accept_site(request: web.Request) -> web.StreamResponse:
@@ -41,7 +54,7 @@ async def serve_server(directory: Path) -> None:
 
     async def accept_shard(request: web.Request) -> web.StreamResponse:
         connection = await accept(request, _SHARD_LINK, "shard")
-        await scheduler.shards.serve_shard(connection)
+        await scheduler.shards.serve_shard(connection, members.adopt_membership)
         return connection.response
 
     async def store_withdrawals(request: web.Request) -> web.Response:
@@ -50,12 +63,24 @@ async def serve_server(directory: Path) -> None:
         decode = msgspec.msgpack.Decoder(messages.Withdrawals).decode
         return await create_response(lambda: scheduler.sites.merge_withdrawals(site, decode(body)))
 
+    @web.middleware
+    async def check_membership(request: web.Request, handler: Handler) -> web.StreamResponse:
+        """The second check covers a write that may have missed the copy of this server's records to a new holder."""
+        if not _is_sender_outdated(request, members):
+            response = await handler(request)
+            if not _is_sender_outdated(request, members):
+                return response
+        return web.Response(status=api.OUTDATED_MEMBERSHIP_STATUS_CODE, body=msgspec.msgpack.encode(members.membership))
+
     researcher_api = ResearcherApi(scheduler, verifier, config.sites)
-    application = web.Application(client_max_size=api.MAX_REQUEST_BYTES)
+    application = web.Application(client_max_size=api.MAX_REQUEST_BYTES, middlewares=[check_membership])
     application.router.add_get(messages.SITE_PATH, accept_site)
     application.router.add_get(messages.SHARD_PATH, accept_shard)
     application.router.add_post(api.API_PATH, researcher_api.handle_request)
     application.router.add_post(messages.WITHDRAWALS_PATH, store_withdrawals)
+    application.router.add_post(
+        api.MEMBERSHIP_PATH, MembershipApi(directory, store, scheduler, verifier).handle_request
+    )
     listener = await start_listener(directory, application, config.listen_host, config.listen_port)
     _LOGGER.info("listening", extra={"port": listener.port})
     try:

@@ -2,9 +2,10 @@
 
 import asyncio
 import logging
+import random
 import time
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -129,16 +130,28 @@ class ShardPool:
     def has_only_other_versions(self) -> bool:
         return bool(self._version_errors) and not self.shards
 
-    def announce_readiness(self, is_ready: bool) -> None:
+    def announce_status(self, is_ready: bool, membership_version: int) -> None:
         """Tell the shards whether this server can use them. If not, they also work for another one."""
-        if is_ready != self._server_status.is_ready:
-            self._server_status = replace(self._server_status, is_ready=is_ready)
+        status = replace(self._server_status, is_ready=is_ready, membership_version=membership_version)
+        if status != self._server_status:
+            self._server_status = status
             for connection in self.shards:
-                connection.notify(self._server_status)
+                connection.notify(status)
 
-    async def serve_shard(self, connection: Connection) -> None:
+    def lend_shard(self, server: str) -> None:
+        if shards := [shard for shard in self.shards.values() if shard.is_responsive]:
+            random.choice(shards).connection.notify(messages.AttachToServer(server))
+
+    async def serve_shard(
+        self, connection: Connection, adopt_membership: Callable[[messages.Membership], Awaitable[messages.Membership]]
+    ) -> None:
+        def handle_message(_: Connection, message: messages.ShardToServer) -> Awaitable[messages.Membership | None]:
+            if isinstance(message, messages.Membership):
+                return adopt_membership(message)
+            return self._handle_message(connection, message)
+
         try:
-            await connection.serve(self._handle_message)
+            await connection.serve(handle_message)
         finally:
             if self.shards.pop(connection, None):
                 self._empty_time = time.monotonic()

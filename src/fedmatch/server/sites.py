@@ -16,6 +16,7 @@ from fedmatch.protocol.ownership import select_owner
 from fedmatch.protocol.records import RunRecord
 from fedmatch.protocol.spec import ALGORITHM_VERSION
 from fedmatch.server.catch_up import CatchUp
+from fedmatch.server.members import Members
 from fedmatch.server.runs import RunTable
 from fedmatch.storage.ledger import LedgerError
 from fedmatch.storage.replication import RecordPuller, RecordVerifier
@@ -35,18 +36,26 @@ class SiteLink:
 
 
 class SiteRegistry:
-    def __init__(self, server: str, runs: RunTable, verifier: RecordVerifier, on_change: Callable[[], None]) -> None:
-        self._server = server
-        self.known_servers = {server}
-        """Every server that a site has mentioned to this process."""
+    def __init__(
+        self, server: str, members: Members, runs: RunTable, verifier: RecordVerifier, on_change: Callable[[], None]
+    ) -> None:
+        self._server, self._members = server, members
+        self._min_membership_version = members.membership.version
+        """A site with an older membership may not have offered all the records that this server has to hold."""
+        self.replaying_sites: set[str] = set()
+        """Those whose last status has missing results."""
         self.links: dict[str, SiteLink] = {}
         self.catalogs = runs.ledger.read_catalogs()
         self.catch_up = CatchUp(server, runs.ledger)
         self._start_time = self.catch_up_time = time.monotonic()
         self._runs, self._verifier, self._on_change = runs, verifier, on_change
         self._disconnect_times: dict[str, float] = {}
-        self._server_status = messages.ServerStatus(False, messages.NODE_VERSION)
+        self._server_status = messages.ServerStatus(
+            False, messages.NODE_VERSION, membership_version=members.membership.version
+        )
         self._declined_runs: dict[str, tuple[str, ...]] = {}
+        self._required_version = 0
+        members.on_lost_source = self.require_reports
         runs.on_addition = self._announce_record
         runs.ledger.on_quarantine = partial(asyncio.get_running_loop().call_soon_threadsafe, self._restart_catch_up)
 
@@ -58,6 +67,16 @@ class SiteRegistry:
         for link in self.links.values():
             link.pull_task.cancel()
             link.connection.close("the ledger was replaced")
+
+    async def require_reports(self, membership_version: int) -> None:
+        """Vouch for no site until it has reported under `membership_version`, as a server has lost gained records."""
+        if membership_version != self._required_version:
+            self._min_membership_version = self._required_version = membership_version
+            self.catch_up.reset_sites()
+            for link in self.links.values():
+                link.has_reported = False
+                link.puller.request_pull()
+        await self._runs.worker.call(self.catch_up.store_sites)
 
     def get_status(self, site: str) -> messages.SiteStatus | None:
         """Return the status of `site`, or None if it is not connected."""
@@ -77,7 +96,8 @@ class SiteRegistry:
         if protein is None or rna is None:
             return None
         declined = [name for name, run_ids in protein.declined_runs.items() if record.run_id in run_ids]
-        return select_owner(record.run_id, protein.servers, rna.servers, declined)
+        drivers = self._members.placement.get_drivers(record.run_id)
+        return select_owner(record.run_id, drivers, protein.servers, rna.servers, declined, record.preferred_server)
 
     def is_stalled(self, record: RunRecord) -> bool:
         """Return whether a site of the run is connected, but makes no progress with it."""
@@ -107,7 +127,9 @@ class SiteRegistry:
         return list(dict.fromkeys(filter(None, map(self._describe_upgrade, record.request.sites))))
 
     def announce_status(self, is_ready: bool, is_ledger_available: bool, declined_records: Sequence[RunRecord]) -> None:
-        status = messages.ServerStatus(is_ready, messages.NODE_VERSION, is_ledger_available)
+        status = messages.ServerStatus(
+            is_ready, messages.NODE_VERSION, is_ledger_available, (), self._members.membership.version
+        )
         declined_runs: dict[str, tuple[str, ...]] = {}
         for record in declined_records:
             site = record.request.protein_site
@@ -140,7 +162,9 @@ class SiteRegistry:
             previous.connection.close("replaced by a new connection")
         puller = RecordPuller(connection, site, self._runs.ledger, self._verifier, self._runs.store_records)
         link = self.links[site] = SiteLink(connection, puller)
-        link.pull_task = asyncio.create_task(puller.pull_continuously(partial(self._finish_pull, link)))
+        link.pull_task = asyncio.create_task(
+            puller.pull_continuously(partial(self._finish_pull, link), lambda: len(self._members.placement.servers))
+        )
         self._send_status(link)
         try:
             await connection.serve(lambda _, message: self._handle_message(link, message))
@@ -151,9 +175,12 @@ class SiteRegistry:
                 self._disconnect_times[site] = time.monotonic() - connection.silence_seconds
             self._on_change()
 
-    def _finish_pull(self, link: SiteLink, is_caught_up: bool) -> None:
+    def _finish_pull(self, link: SiteLink, page: messages.Page) -> None:
+        is_outdated = page.membership_version is not None and page.membership_version < self._min_membership_version
+        is_caught_up = page.is_caught_up and not is_outdated
         link.has_reported |= is_caught_up
         if self.catch_up.add_site(link.connection.peer.name, is_caught_up):
+            link.connection.notify(messages.RecordsChanged())  # The site learns that this server has caught up.
             with suppress(LedgerError):  # The next process then waits for the site again.
                 self._runs.worker.start_operation(self.catch_up.store_sites)
 
@@ -167,24 +194,27 @@ class SiteRegistry:
         match message:
             case messages.SiteStatus():
                 link.status = message
-                self.known_servers.update(message.servers, message.configured_servers)
+                self._members.set_configured_servers(site, message.configured_servers)
+                (self.replaying_sites.add if message.missing_results else self.replaying_sites.discard)(site)
                 self._send_status(link)
                 self._on_change()
             case messages.Catalog():
-                await self._store_catalog(site, message)
+                await self.store_catalog(site, message)
             case messages.RecordsChanged():
                 link.puller.request_pull()
             case messages.Pull():
-                sites = self.catch_up.caught_up_sites
+                is_caught_up = self.catch_up.has_caught_up_with([site])
                 page = await self._runs.worker.call(self._runs.ledger.read_page, message.cursor, site)
-                return replace(page, is_caught_up=sites is None or site in sites)
+                return replace(page, is_caught_up=is_caught_up)
+            case messages.Membership():
+                return await self._members.adopt_membership(message)
             case messages.Withdrawals():
                 return await self.merge_withdrawals(site, message)
             case _:
                 link.connection.close(f"{type(message).__name__} is not a request", logging.WARNING)
         return None
 
-    async def _store_catalog(self, site: str, catalog: messages.Catalog) -> None:
+    async def store_catalog(self, site: str, catalog: messages.Catalog) -> None:
         """Keep the catalog, so that runs can be submitted while the site is offline."""
         if self.catalogs.get(site) != catalog:
             self.catalogs[site] = catalog

@@ -14,7 +14,9 @@ from fedmatch.arrays import decode_arrays, encode_arrays
 from fedmatch.errors import InputError
 from fedmatch.method.self_test import check_kernels
 from fedmatch.method.shard.lead import solve_round
+from fedmatch.pki.signatures import read_identity
 from fedmatch.protocol import messages
+from fedmatch.protocol.ownership import rank_servers
 from fedmatch.protocol.spec import ALGORITHM_VERSION, SIDES
 from fedmatch.protocol.versions import compute_digest
 from fedmatch.shard.scans import RemoteScanPool, ScanSession
@@ -23,6 +25,8 @@ from fedmatch.transport.config import NodeConfig, ServerAddress, load_node_confi
 from fedmatch.transport.connection import Connection, LinkOptions
 from fedmatch.transport.endpoints import accept, maintain_connection, start_listener
 from fedmatch.transport.events import wait_for_event
+from fedmatch.transport.gossip import exchange_membership
+from fedmatch.transport.membership import MembershipStore
 
 _LOGGER = logging.getLogger(__name__)
 _SERVER_LINK = LinkOptions(messages.ServerToShard, messages.MAX_MESSAGE_BYTES, heartbeat_seconds=0.4)
@@ -50,6 +54,10 @@ class _Shard:
         self._url = ""
         self._home = _ServerLink()
         self._home.set_readiness(False)
+        self._members = MembershipStore(directory, config)
+        self._is_membership_changed = asyncio.Event()
+        self._loans: dict[str, asyncio.Task[None]] = {}
+        """The connection to each server that had no shard."""
 
     async def serve(self) -> None:
         application = web.Application()
@@ -58,12 +66,34 @@ class _Shard:
         listener = await start_listener(self._directory, application, config.listen_host, config.listen_port)
         self._url = f"https://{config.advertise_host or config.listen_host}:{listener.port}"
         try:
-            await asyncio.gather(
-                self._attach_to_servers(config.servers[:1], partial(self._serve_server, self._home)),
-                self._follow_home_server(),
-            )
+            while True:
+                await self._serve_home(self._list_servers()[0])
         finally:
             await listener.close()
+
+    def _list_servers(self) -> list[ServerAddress]:
+        """Return the servers, the home first. One that has joined later becomes the home of its share of the shards."""
+        addresses, configured = self._members.addresses, [server.name for server in self._config.servers]
+        ranked = rank_servers(read_identity(self._directory).name, addresses)
+        names = [name for name in ranked[:1] if name not in configured] + configured + ranked
+        return [addresses[name] for name in dict.fromkeys(names) if name in addresses]
+
+    async def _serve_home(self, home: ServerAddress) -> None:
+        """Return after a change of servers that affects `home` or the fallback in use."""
+        async with asyncio.TaskGroup() as group:
+            tasks = [
+                group.create_task(self._attach_to_servers([home], partial(self._serve_server, self._home))),
+                group.create_task(self._follow_home_server()),
+            ]
+            while True:
+                await self._is_membership_changed.wait()
+                self._is_membership_changed.clear()
+                for name in self._loans.keys() - self._members.addresses.keys():
+                    self._loans.pop(name).cancel()
+                if self._list_servers()[0] != home or not self._home.is_ready.is_set():
+                    break
+            for task in tasks:
+                task.cancel()
 
     async def _attach_to_servers(
         self, servers: Sequence[ServerAddress], on_connection: Callable[[Connection], Awaitable[None]]
@@ -73,8 +103,8 @@ class _Shard:
         )
 
     async def _follow_home_server(self) -> None:
-        """Work for another server for as long as the first one of the configuration is down or cannot use a shard."""
-        while len(self._config.servers) > 1:
+        """Work for another server for as long as the home is down or cannot use a shard."""
+        while True:
             await self._home.is_unready.wait()
             fallback = asyncio.create_task(self._attach_to_fallback())
             try:
@@ -83,7 +113,7 @@ class _Shard:
                 fallback.cancel()
 
     async def _attach_to_fallback(self) -> None:
-        servers = list(self._config.servers[1:])
+        servers = self._list_servers()[1:]
 
         async def serve_while_ready(connection: Connection) -> None:
             link = _ServerLink()
@@ -105,6 +135,12 @@ class _Shard:
         finally:
             link.set_readiness(False)
 
+    def _start_loan(self, server: str) -> None:
+        is_attached = server in self._loans or server == self._list_servers()[0].name
+        if not is_attached and (address := self._members.addresses.get(server)):
+            serve_server = partial(self._serve_server, _ServerLink())
+            self._loans[server] = asyncio.create_task(self._attach_to_servers([address], serve_server))
+
     async def _accept_lead(self, request: web.Request) -> web.StreamResponse:
         connection = await accept(request, _LEAD_LINK, "shard")
         await connection.serve(ScanSession(self._scan_worker).handle_message)
@@ -115,6 +151,13 @@ class _Shard:
     ) -> messages.Solved | None:
         if isinstance(message, messages.ServerStatus):
             link.set_readiness(message.is_ready and not connection.is_closed)
+            membership = self._members.membership
+            await exchange_membership(self._members, connection, message)
+            if self._members.membership is not membership:
+                self._is_membership_changed.set()
+        elif isinstance(message, messages.AttachToServer):
+            self._start_loan(message.server)
+        if not isinstance(message, messages.Solve):
             return None
         pool = RemoteScanPool(self._directory, message.scan_shards, message.timeout_seconds)
         try:

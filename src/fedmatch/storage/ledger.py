@@ -7,7 +7,7 @@ import threading
 import uuid
 import zlib
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 from pathlib import Path
 from typing import TypeVar
 
@@ -33,6 +33,13 @@ LEDGER_FILE_NAME = "ledger.sqlite"
 
 _LOGGER = logging.getLogger(__name__)
 _LAST_SEQUENCE = "(SELECT coalesce(max(sequence), 0) FROM runs)"
+_CHANGES = "SELECT sequence, run_id FROM runs WHERE sequence > ?1 AND ?2 IS NULL ORDER BY sequence"
+_SITE_CHANGES = (
+    "SELECT sequence, run_id FROM runs WHERE protein_site = ?2 AND sequence > ?1 UNION ALL"
+    " SELECT sequence, run_id FROM runs WHERE rna_site = ?2 AND sequence > ?1 ORDER BY sequence"
+)
+_PAGE_ROW_COUNT = 4000
+"""Bounds the time for which a page holds the lock if few of the rows are selected."""
 _RETRY_SECONDS = 0.5
 _Result = TypeVar("_Result")
 _DECODER = msgspec.msgpack.Decoder(RunRecord)
@@ -174,8 +181,8 @@ class Ledger:
             self._cursor_peers.add(peer)
         return Cursor(*row or ())
 
-    def read_page(self, cursor: Cursor, site: str) -> Page:
-        """Return the records of the runs of `site` that changed after `cursor`.
+    def read_page(self, cursor: Cursor, site: str | None, is_selected: Callable[[str], bool] = bool) -> Page:
+        """Return the records that changed after `cursor`: those of `site`, or of any, whose run id `is_selected`.
 
         A restored backup reuses sequence numbers. The cursor is therefore valid only up to the start of the epoch
         that followed its own in this copy of the ledger, and not at all if its epoch is unknown.
@@ -186,14 +193,23 @@ class Ledger:
                 " FROM epochs AS own WHERE epoch = ?2",
                 (cursor.sequence, cursor.epoch),
             ).fetchone() or (0,)
-            rows = database.execute(
-                "SELECT sequence, checksum, record FROM runs WHERE protein_site = ?1 AND sequence > ?2 UNION ALL"
-                " SELECT sequence, checksum, record FROM runs WHERE rna_site = ?1 AND sequence > ?2"
-                " ORDER BY sequence LIMIT ?3",
-                (site, sequence, PAGE_RECORD_COUNT),
-            ).fetchall()
-            records = tuple(_decode_record(checksum, data) for _, checksum, data in rows)
-            return Page(records, Cursor(self._epoch, rows[-1][0] if rows else sequence), len(rows) < PAGE_RECORD_COUNT)
+            records, row_count = list[RunRecord](), 0
+            with closing(database.execute(_SITE_CHANGES if site else _CHANGES, (sequence, site))) as rows:
+                while len(records) < PAGE_RECORD_COUNT and row_count < _PAGE_ROW_COUNT and (row := rows.fetchone()):
+                    (sequence, run_id), row_count = row, row_count + 1
+                    records += _select_records(database, "sequence = ?", sequence) if is_selected(run_id) else []
+            return Page(tuple(records), Cursor(self._epoch, sequence), is_last=row is None)
+
+    def renew_records(self, is_selected: Callable[[str], bool]) -> None:
+        """Give the records whose run id `is_selected` new sequence numbers, so that peers pull them again."""
+        with self._open_transaction() as database:
+            run_ids = [run_id for (run_id,) in database.execute("SELECT run_id FROM runs")]
+        run_ids = list(filter(is_selected, run_ids))
+        for start in range(0, len(run_ids), PAGE_RECORD_COUNT):
+            with self._open_transaction() as database:
+                for run_id in run_ids[start : start + PAGE_RECORD_COUNT]:
+                    if record := _select_record(database, run_id):
+                        _replace_record(database, record)
 
     def store_catalog(self, site: str, catalog: Catalog) -> None:
         with self._open_transaction() as database:
@@ -214,6 +230,11 @@ class Ledger:
     def store_setting(self, name: str, value: object) -> None:
         with self._open_transaction() as database:
             _replace_setting(database, name, value)
+
+    def read_withdrawals(self) -> dict[str, frozenset[WithdrawalKey]]:
+        with self._open_transaction() as database:
+            names = database.execute("SELECT name FROM settings WHERE name LIKE 'withdrawals/%'").fetchall()
+        return {(site := name.partition("/")[2]): self.merge_withdrawals(site, frozenset()) for (name,) in names}
 
     def merge_withdrawals(self, site: str, keys: frozenset[WithdrawalKey]) -> frozenset[WithdrawalKey]:
         """Add `keys` to the withdrawals of `site`, and return all of them."""

@@ -12,6 +12,7 @@ from fedmatch.errors import UnavailableError
 from fedmatch.pki.identity import Identity
 from fedmatch.pki.signatures import SignatureError, SignatureVerifier
 from fedmatch.protocol.messages import Cursor, Page, Pull
+from fedmatch.protocol.placement import COPY_COUNT
 from fedmatch.protocol.records import RunCommand, RunRecord, Signed
 from fedmatch.storage.ledger import Ledger
 from fedmatch.transport.connection import Connection
@@ -65,29 +66,32 @@ class RecordPuller:
     def request_pull(self) -> None:
         self._is_requested.set()
 
-    async def pull_continuously(self, on_pulled: Callable[[bool], None]) -> None:
-        """Pull now, on request and periodically, until cancelled. `on_pulled` gets the peer's `is_caught_up`."""
+    async def pull_continuously(self, on_pulled: Callable[[Page], None], count_servers: Callable[[], int]) -> None:
+        """Pull now, on request and periodically, until cancelled. `on_pulled` gets the last page of each pull.
+
+        The period grows with the number of servers, so that a site's periodic pulls from all of them do not.
+        """
         while True:
             self._is_requested.clear()
             try:
-                is_caught_up = await self._pull_pages()
+                page = await self._pull_pages()
             except (UnavailableError, OSError) as error:
                 _LOGGER.warning("cannot catch up with %s: %s", self._connection.peer, error)
                 await asyncio.sleep(_RETRY_SECONDS)
                 continue
-            on_pulled(is_caught_up)
-            await wait_for_event(self._is_requested, _PULL_INTERVAL_SECONDS)
+            on_pulled(page)
+            await wait_for_event(self._is_requested, _PULL_INTERVAL_SECONDS * max(count_servers() / COPY_COUNT, 1))
 
-    async def _pull_pages(self) -> bool:
+    async def _pull_pages(self) -> Page:
         peer = self._connection.peer.name
         while True:
             page = await self._connection.call(Pull(await asyncio.to_thread(self._ledger.read_cursor, peer)))
             if not isinstance(page, Page):
                 raise UnavailableError(f"expected Page, got {type(page).__name__}")
-            if page.records:
+            if page.records or not page.is_last:
                 await self._store_records(await asyncio.to_thread(self._select_valid, page), (peer, page.cursor))
             if page.is_last:
-                return page.is_caught_up
+                return page
 
     def _select_valid(self, page: Page) -> list[RunRecord]:
         records = []

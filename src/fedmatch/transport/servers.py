@@ -1,9 +1,11 @@
-"""Blocking requests to the servers of a node's configuration."""
+"""Blocking requests to the consortium's servers."""
 
 import math
 import time
 from collections.abc import Collection, Iterable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from functools import cache
 from pathlib import Path
 from typing import TypeVar
 
@@ -12,9 +14,10 @@ import msgspec
 from fedmatch.errors import FedmatchError, InputError, NotFoundError, PolicyError, UnavailableError
 from fedmatch.pki.tls import create_client_context
 from fedmatch.protocol import api
-from fedmatch.protocol.messages import Message
-from fedmatch.transport.config import load_node_config
+from fedmatch.protocol.messages import Membership, Message
+from fedmatch.transport.config import ServerAddress, load_node_config
 from fedmatch.transport.https import ServerEndpoint
+from fedmatch.transport.membership import MembershipStore
 
 _Reply = TypeVar("_Reply")
 _TIMEOUT_SECONDS = 4.0
@@ -27,14 +30,23 @@ _ERROR_TYPES: dict[int, type[FedmatchError]] = {404: NotFoundError, api.HIDDEN_S
 class ServerPool:
     """Thread-safe."""
 
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, members: MembershipStore | None = None) -> None:
         config = load_node_config(directory)
-        if not config.servers:
+        self.members = members or MembershipStore(directory, config)
+        if not self.names:
             raise InputError(f"the configuration in {directory} lists no servers")
         context = create_client_context(directory)
-        self._endpoints = {server.name: ServerEndpoint(context, server, config.proxy) for server in config.servers}
-        self.names = tuple(self._endpoints)
+        self._get_endpoint = cache(lambda address: ServerEndpoint(context, address, config.proxy))
+        self._other_addresses: dict[str, ServerAddress] = {}
         self._failure_times: dict[str, float] = {}
+
+    @property
+    def names(self) -> tuple[str, ...]:
+        return tuple(self.members.addresses)
+
+    def add_endpoint(self, address: ServerAddress) -> None:
+        """Allow requests to `address` also while it is no member."""
+        self._other_addresses.setdefault(address.name, address)
 
     def is_avoided(self, server: str) -> bool:
         return time.monotonic() < self._failure_times.get(server, -math.inf) + _AVOIDANCE_SECONDS
@@ -47,13 +59,26 @@ class ServerPool:
         wait_seconds: float = 0.0,
         path: str = api.API_PATH,
     ) -> _Reply:
+        return self._post_request(server, request, reply_type, _TIMEOUT_SECONDS + wait_seconds, path)
+
+    def _post_request(
+        self, server: str, request: Message, reply_type: type[_Reply], timeout_seconds: float, path: str
+    ) -> _Reply:
+        if not (address := self.members.addresses.get(server) or self._other_addresses.get(server)):
+            raise UnavailableError(f"{server} is not a server of the consortium")
         try:
-            status, data = self._endpoints[server].post_request(
-                path, msgspec.msgpack.encode(request), timeout_seconds=_TIMEOUT_SECONDS + wait_seconds
+            status, data = self._get_endpoint(address).post_request(
+                f"{path}?{api.MEMBERSHIP_PARAMETER}={self.members.membership.version}",
+                msgspec.msgpack.encode(request),
+                timeout_seconds=timeout_seconds,
             )
         except UnavailableError:
             self._failure_times[server] = time.monotonic()
             raise
+        if status == api.OUTDATED_MEMBERSHIP_STATUS_CODE:
+            with suppress(OSError):  # A client with a read-only directory learns it again.
+                self.members.adopt_membership(msgspec.msgpack.decode(data, type=Membership))
+            raise UnavailableError("the consortium's servers have changed")
         if status != 200:
             error_type = _ERROR_TYPES.get(status, UnavailableError if status >= 500 else InputError)
             raise error_type(data.decode(errors="replace"))
@@ -61,11 +86,19 @@ class ServerPool:
         return msgspec.msgpack.decode(data, type=reply_type)
 
     def broadcast_request(
-        self, servers: Iterable[str], request: Message, reply_type: type[_Reply], path: str = api.API_PATH
+        self,
+        servers: Iterable[str],
+        request: Message,
+        reply_type: type[_Reply],
+        path: str = api.API_PATH,
+        timeout_seconds: float = _TIMEOUT_SECONDS,
     ) -> tuple[dict[str, _Reply], list[FedmatchError]]:
         """Post `request` to `servers` concurrently. Return the replies by server, and the errors of the others."""
         with ThreadPoolExecutor(_MAX_THREAD_COUNT) as executor:
-            calls = {name: executor.submit(self.post_request, name, request, reply_type, 0.0, path) for name in servers}
+            calls = {
+                name: executor.submit(self._post_request, name, request, reply_type, timeout_seconds, path)
+                for name in servers
+            }
         replies, errors = {}, []
         for server, call in calls.items():
             try:

@@ -1,94 +1,127 @@
-"""Decides when a site that has started may send data, by the rule of `fedmatch.protocol.quorum`."""
+"""Decides when a site may send data, by the rule of `fedmatch.protocol.quorum`."""
 
 import time
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 
 from fedmatch.protocol.messages import Rejected, WithdrawalKey
+from fedmatch.protocol.placement import Group, Placement, get_site_key
 from fedmatch.protocol.quorum import is_read_quorum
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.storage.continuity import has_valid_stamp, write_stamp
 from fedmatch.storage.ledger import Ledger
+from fedmatch.transport.membership import MembershipStore
 
 _PARTNER = "(partner)"
 """Stands for a run's other site, whose record the driver passes on before the first step."""
-_START_SECONDS = 10.0
-"""For this long after a start, a run that waits for the catch-up is queued rather than paused."""
+_WAIT_SECONDS = 10.0
+"""For this long after a server has connected, a run that waits for the catch-up is queued rather than paused."""
 _REMEDY = "`fedmatch site confirm-withdrawals`"
 
 
 class CatchUp:
     """The event loop records what the servers have sent. The erasure thread calls the methods that use the disk."""
 
-    def __init__(self, layout: SiteLayout, site: str, ledger: Ledger) -> None:
-        self._layout, self._site, self._ledger = layout, site, ledger
-        self._servers = tuple(server.name for server in layout.config.servers)
-        self._stored_servers = ledger.read_setting("servers", tuple[str, ...])
-        """A restored site also waits for the servers that it had at the time of its backup."""
-        self._start_time = time.monotonic()
+    def __init__(self, layout: SiteLayout, site: str, ledger: Ledger, members: MembershipStore) -> None:
+        self._layout, self._site, self._ledger, self._members = layout, site, ledger, members
+        self._stored_servers = ledger.read_setting("servers", frozenset[str]) or frozenset()
+        """Those for which the records have been offered. A restored site also waits for them."""
+        self._connect_time = time.monotonic()
         self._has_records = has_valid_stamp(layout.data_directory)
         self._has_withdrawals = has_valid_stamp(layout.directory)
-        self._heard_servers: set[str] = set()
-        self._caught_up_servers: set[str] = set()
+        self._connected_servers: set[str] = set()
+        self._heard_servers: dict[str, bool] = {}
+        """The connected servers whose withdrawals and records are stored, and whether each had caught up itself."""
         self.local_withdrawals: frozenset[WithdrawalKey] | None = None
         """Those with a tombstone; None until the tombstones have been read."""
         self.reported_withdrawals: set[WithdrawalKey] = set()
         """Those that a server or a run record has named."""
 
+    def note_connection(self, server: str) -> None:
+        self._connected_servers.add(server)
+        self._connect_time = time.monotonic()
+
     def add_server(self, server: str, is_caught_up: bool) -> None:
-        """Record that this process has stored the withdrawals and the records of `server`."""
-        self._heard_servers.add(server)
-        if is_caught_up:
-            self._caught_up_servers.add(server)
+        self._heard_servers[server] = is_caught_up
+
+    def remove_server(self, server: str) -> None:
+        self._connected_servers.discard(server)
+        self._heard_servers.pop(server, None)
 
     def reset_records(self) -> None:
         """Start again after the ledger has been replaced."""
-        self._has_records, self._start_time = False, time.monotonic()
-        self._heard_servers, self._caught_up_servers = set(), set()
+        self._has_records, self._heard_servers = False, {}
 
-    def _has_quorum(self, witnesses: set[str], sites: Collection[str], servers: Collection[str]) -> bool:
-        """Once all of `servers` have answered, no other node is left to wait for, even if some have lost a disk."""
-        witnesses = witnesses | self._caught_up_servers.intersection(servers)
-        return is_read_quorum(witnesses, sites, servers) or self._heard_servers.issuperset(servers)
+    def _has_quorum(self, witnesses: set[str], sites: Collection[str], groups: Iterable[Group]) -> bool:
+        """Once all of a group have answered, no other node is left to wait for, even if some have lost a disk."""
+        heard = self._heard_servers
+        return all(
+            all(server in heard for server in group)
+            or is_read_quorum(witnesses.union(filter(heard.get, group)), sites, [group])
+            for group in groups
+        )
 
-    def _has_record_quorum(self) -> bool:
+    def _has_record_quorum(self, groups: Iterable[Group]) -> bool:
         witnesses = {_PARTNER, self._site} if self._has_records else {_PARTNER}
-        return self._has_quorum(witnesses, (self._site, _PARTNER), self._servers)
+        return self._has_quorum(witnesses, (self._site, _PARTNER), groups)
+
+    def _list_groups(self, server: str | None = None) -> Iterable[Group]:
+        groups = (group for groups in self._members.placement.distinct_groups for group in groups)
+        return (group for group in groups if server is None or server in group)
+
+    def _list_withdrawal_groups(self) -> tuple[Group, ...]:
+        placement = self._members.placement
+        if not self._members.membership.version:  # An edit of node.toml moves no withdrawal to the new servers.
+            placement = Placement(placement.servers, self._stored_servers)
+        return placement.get_groups(get_site_key(self._site))
 
     def has_withdrawal_quorum(self) -> bool:
-        groups = filter(None, (self._servers, self._stored_servers))
-        return all(self._has_quorum(set(), (self._site,), servers) for servers in groups)
+        return self._has_quorum(set(), (self._site,), self._list_withdrawal_groups())
 
-    def is_complete(self) -> bool:
-        return self._has_withdrawals and self._has_record_quorum()
+    def is_complete(self, server: str) -> bool:
+        """Return whether a pull gives `server` every confirmed write of this site's runs that it has to hold."""
+        if not self._has_withdrawals or self._stored_servers != self._members.placement.servers:
+            return False
+        is_intact = self._has_records and self._heard_servers.get(server, False)
+        return is_intact or self._has_record_quorum(self._list_groups(server))
 
-    def find_rejection(self) -> Rejected | None:
-        """Return why the site cannot send data yet, or None."""
-        if self.is_complete():
+    def find_rejection(self, run_id: str) -> Rejected | None:
+        """Return why the site cannot send data for the run yet, or None."""
+        groups = self._members.placement.get_groups(run_id) if self._has_withdrawals else self._list_withdrawal_groups()
+        if self._has_withdrawals and self._has_record_quorum(groups):
             return None
         if not self._has_withdrawals and self.has_withdrawal_quorum():
+            is_blocked = not self.reported_withdrawals <= (self.local_withdrawals or frozenset())
             reason = f"it has to repeat the withdrawals that followed its backup; if that fails, see {_REMEDY}"
         else:
-            servers = {*self._servers, *(self._stored_servers or ())} - self._heard_servers
-            reason = f"it has not caught up with {' or '.join(sorted(servers))}; if they stay down, see {_REMEDY}"
-        return Rejected("busy" if time.monotonic() - self._start_time < _START_SECONDS else "unavailable", reason)
+            is_blocked = bool(servers := sorted(frozenset.union(*groups) - self._connected_servers))
+            reason = f"it has not caught up with {' or '.join(servers)}; if they stay down, see {_REMEDY}"
+        if not is_blocked:
+            return Rejected("busy", "it is catching up with its servers")
+        return Rejected("busy" if time.monotonic() - self._connect_time < _WAIT_SECONDS else "unavailable", reason)
 
     def set_local_withdrawals(self, keys: frozenset[WithdrawalKey]) -> None:
         previous, self.local_withdrawals = self.local_withdrawals, keys
         if self._has_withdrawals and previous not in (None, keys):
             write_stamp(self._layout.directory)  # A tool that restores only changed files now replaces the anchor.
 
-    def update_stamps(self, are_withdrawals_complete: bool) -> bool:
+    def store_progress(self, are_withdrawals_complete: bool) -> bool:
         """Stamp the directories that have caught up, adopt the steward's stamps, and return whether any is new."""
-        layout, previous = self._layout, (self._has_withdrawals, self._has_records)
+        layout, previous = self._layout, (self._has_withdrawals, self._has_records, self._stored_servers)
         if not self._has_withdrawals:
             if are_withdrawals_complete:
                 write_stamp(layout.directory)
             self._has_withdrawals = has_valid_stamp(layout.directory)
         if not self._has_records:
-            if self._has_record_quorum():
+            if self._has_record_quorum(self._list_groups()):
                 write_stamp(layout.data_directory)
             self._has_records = has_valid_stamp(layout.data_directory)
-        if self._has_withdrawals and self._stored_servers != self._servers:
-            self._ledger.store_setting("servers", self._servers)
-            self._stored_servers = self._servers
-        return previous != (self._has_withdrawals, self._has_records)
+        if self._has_withdrawals and self._stored_servers != self._members.placement.servers:
+            self._offer_moved_records(Placement(self._members.placement.servers, self._stored_servers))
+        return previous != (self._has_withdrawals, self._has_records, self._stored_servers)
+
+    def _offer_moved_records(self, change: Placement) -> None:
+        """The cursor of a server that gains a removed server's records has already passed them."""
+        if not change.previous_servers.isdisjoint(change.sources):
+            self._ledger.renew_records(lambda run_id: bool(change.get_new_holders(run_id) & change.previous_servers))
+        self._ledger.store_setting("servers", change.servers)
+        self._stored_servers = change.servers

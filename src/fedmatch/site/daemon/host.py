@@ -47,8 +47,8 @@ class SiteHost:
     registry: DatasetRegistry
     egress: Egress
     verifier: RecordVerifier
-    on_announcement: Callable[[], None]
-    """Called when a record gains what every server has to learn: a request, an addition or an outcome."""
+    on_announcement: Callable[[str], None]
+    """Called with a run that gains what all its servers have to learn: a request, an addition or an outcome."""
     cell_executor: Executor | None = None
     """Shared by the passes over cells of all runs, so that the first one to start ends first."""
     selections: SelectionResolver | None = None
@@ -210,7 +210,7 @@ class SiteHost:
 
     def _apply_change(self, previous: RunRecord | None, record: RunRecord) -> None:
         if _needs_announcement(previous, record, self.site):
-            self.on_announcement()
+            self.on_announcement(record.run_id)
         with self.disk_timer.track_operation():
             self.storage.discard_obsolete_files(record)
             self._update_replay(record)
@@ -221,7 +221,7 @@ def _get_lifecycle_fields(record: RunRecord) -> tuple[object, ...]:
 
 
 def _needs_announcement(previous: RunRecord | None, record: RunRecord, site: str) -> bool:
-    """Every announcement makes every server pull, so of the outcome's stages only the last is announced, once."""
+    """Every announcement makes three servers pull, so of the outcome's stages only the last is announced, once."""
     if previous is None or previous.additions != record.additions:
         return True
     return record.is_settled and (site == record.request.protein_site or previous.is_settled)

@@ -2,6 +2,7 @@
 
 from fedmatch.pki.signatures import read_identity
 from fedmatch.protocol import messages
+from fedmatch.protocol.placement import get_site_key
 from fedmatch.protocol.quorum import is_write_quorum
 from fedmatch.site.daemon.registry import DatasetRegistry
 from fedmatch.site.governance.audit import AuditLog
@@ -22,5 +23,10 @@ def publish_withdrawals(layout: SiteLayout) -> bool:
     site, servers = read_identity(layout.directory).name, ServerPool(layout.directory)
     egress = Egress(layout.directory, site, DatasetRegistry(layout, site, 1), AuditLog(layout))
     message = egress.authorize_message(messages.Withdrawals(read_withdrawal_keys(layout)), "servers")
-    replies, _ = servers.broadcast_request(servers.names, message, messages.Withdrawals, messages.WITHDRAWALS_PATH)
-    return is_write_quorum({site, *replies}, (site,), servers.names)
+    while True:
+        placement = servers.members.placement
+        replies, _ = servers.broadcast_request(
+            placement.get_holders(get_site_key(site)), message, messages.Withdrawals, messages.WITHDRAWALS_PATH
+        )
+        if servers.members.placement is placement:
+            return is_write_quorum({site, *replies}, (site,), placement.get_groups(get_site_key(site)))

@@ -5,7 +5,7 @@ run can be recomputed, so a round writes none.
 """
 
 import threading
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import closing
 from dataclasses import dataclass
 from functools import partial
@@ -82,9 +82,9 @@ class SiteLedger(Ledger):
         self._needs_restore = True
         super()._quarantine_database()
 
-    def read_page(self, cursor: Cursor, site: str) -> Page:
+    def read_page(self, cursor: Cursor, site: str | None, is_selected: Callable[[str], bool] = bool) -> Page:
         self.restore_records()
-        return super().read_page(cursor, site)
+        return super().read_page(cursor, site, is_selected)
 
     def store_records(
         self, records: Sequence[RunRecord], peer_cursor: tuple[str, Cursor] | None = None

@@ -1,0 +1,140 @@
+"""Adds servers to a running consortium and removes them.
+
+1. Every server stores a joint membership, under which a quorum is needed among both the old and the new servers.
+2. Each server copies the records that it gains from those that have held them.
+3. Every server stores the final membership.
+
+The joint membership is safe for any length of time, so an interrupted change can be repeated or replaced by another.
+"""
+
+import time
+from collections.abc import Collection, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+from msgspec.structs import replace
+
+from fedmatch.errors import InputError, UnavailableError
+from fedmatch.pki.authority import lock_authority
+from fedmatch.pki.signatures import sign_as_authority
+from fedmatch.protocol import api
+from fedmatch.protocol.messages import Cursor, Membership, Page
+from fedmatch.transport.config import ServerAddress
+from fedmatch.transport.servers import ServerPool
+
+_COPY_SECONDS = 60.0
+_COPY_THREAD_COUNT = 16
+
+
+class ServerEntry(msgspec.Struct, frozen=True):
+    name: str
+    url: str
+    state: Literal["member", "joining", "leaving"]
+    is_reachable: bool
+
+
+def _read_views(pool: ServerPool) -> dict[str, api.MembershipView]:
+    """Return the view of each server that answers, after `pool` has adopted the newest membership."""
+    while True:
+        known = pool.members.membership
+        views, _ = pool.broadcast_request(pool.names, known, api.MembershipView, api.MEMBERSHIP_PATH)
+        for view in views.values():
+            pool.members.adopt_membership(view.membership)
+        if pool.members.membership == known:
+            return views
+
+
+def list_servers(directory: Path) -> list[ServerEntry]:
+    pool = ServerPool(directory)
+    views, placement, entries = _read_views(pool), pool.members.placement, []
+    for name, address in pool.members.addresses.items():
+        entry = ServerEntry(name, address.url, "member" if name in placement.servers else "leaving", name in views)
+        is_joining = placement.previous_servers and name not in placement.previous_servers
+        entries.append(replace(entry, state="joining") if is_joining else entry)
+    return entries
+
+
+def _read_membership(pool: ServerPool, added: Collection[str]) -> Membership:
+    """Before the first change, the servers are those that the sites dial; node.toml may already list `added`."""
+    views = _read_views(pool)
+    if sites := sorted({site for view in views.values() for site in view.outdated_sites}):
+        raise InputError(f"the servers can change only after these sites have been upgraded: {', '.join(sites)}")
+    if pool.members.membership.version:
+        return pool.members.membership
+    addresses = pool.members.addresses
+    names = {name for view in views.values() for name in view.configured_servers} or addresses.keys() - added
+    if unknown := sorted(names - addresses.keys()):
+        raise InputError(f"the sites use {', '.join(unknown)}, which node.toml must list until this change is complete")
+    return Membership(servers={name: address.url for name, address in addresses.items() if name in names})
+
+
+def _plan_change(current: Membership, added: Sequence[ServerAddress], removed: Collection[str]) -> Membership:
+    previous = current.previous_servers or current.servers
+    urls = previous | current.servers
+    if unknown := sorted(set(removed) - urls.keys()):
+        raise InputError(f"cannot remove {', '.join(unknown)}: the servers are {', '.join(urls)}")
+    for server in added:
+        if server.name in removed or urls.setdefault(server.name, server.url) != server.url:
+            raise InputError(f"the name {server.name} is in use; a server with another address needs a new name")
+    names = [name for name in (*current.servers, *(server.name for server in added)) if name not in removed]
+    if not names:
+        raise InputError("the consortium needs at least one server")
+    return Membership(servers={name: urls[name] for name in names}, previous_servers=previous)
+
+
+def _send_membership(pool: ServerPool, membership: Membership, change: Membership) -> set[str]:
+    """Return the leaving servers of `change` that have not stored `membership`. All others must."""
+    names = change.previous_servers | change.servers
+    views, errors = pool.broadcast_request(names, membership, api.MembershipView, api.MEMBERSHIP_PATH)
+    if missing := sorted(change.servers.keys() - views.keys()):
+        raise UnavailableError(
+            f"every server that stays must run this release and answer; start, upgrade or remove {', '.join(missing)}: "
+            + "; ".join(map(str, errors))
+        )
+    return names.keys() - views.keys()
+
+
+def _sign_membership(pool: ServerPool, authority_directory: Path, membership: Membership) -> Membership:
+    """The time keeps versions distinct, also if the only server that stored an interrupted change is down."""
+    membership = replace(membership, version=max(pool.members.membership.version + 1, int(1000 * time.time())))
+    membership = replace(membership, signature=sign_as_authority(authority_directory, membership.encode_body()))
+    pool.members.adopt_membership(membership)
+    return membership
+
+
+def _copy_records(pool: ServerPool, joint: Membership, sources: Mapping[str, set[str]], target: str) -> None:
+    for source in sorted(sources[target].difference(joint.lost_servers)):
+        page = Page((), Cursor(), is_last=False)
+        while not page.is_last:
+            request = api.CopyRecords(joint.version, source, page.cursor)
+            page = pool.post_request(target, request, Page, _COPY_SECONDS, api.MEMBERSHIP_PATH)
+
+
+def change_servers(
+    directory: Path, authority_directory: Path, added: Sequence[ServerAddress] = (), removed: Collection[str] = ()
+) -> Membership:
+    """Return the joint membership of the completed change. `directory` holds a researcher's credentials."""
+    pool = ServerPool(directory)
+    with lock_authority(authority_directory):
+        change = _plan_change(_read_membership(pool, {server.name for server in added}), added, removed)
+        for address in (*pool.members.addresses.values(), *added):
+            pool.add_endpoint(address)
+        lost_servers = _send_membership(pool, pool.members.membership, change)
+        joint = _sign_membership(pool, authority_directory, replace(change, lost_servers=tuple(sorted(lost_servers))))
+        reachable = {name: url for name, url in change.previous_servers.items() if name not in lost_servers}
+        change = replace(change, previous_servers=reachable)
+        try:
+            _send_membership(pool, joint, change)
+            sources = pool.members.placement.sources
+            with ThreadPoolExecutor(_COPY_THREAD_COUNT) as executor:
+                list(executor.map(partial(_copy_records, pool, joint, sources), sources))
+            final = _sign_membership(pool, authority_directory, Membership(servers=change.servers))
+            _send_membership(pool, final, change)
+        except UnavailableError as error:
+            raise UnavailableError(
+                f"the change is incomplete; complete it with `fedmatch cluster change-servers`: {error}"
+            ) from error
+    return joint

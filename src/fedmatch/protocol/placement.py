@@ -1,0 +1,92 @@
+"""Which servers hold a run's record or a site's withdrawals: three neighbours on a consistent-hash ring.
+
+Adding or removing a server changes at most one member of any group, and a lookup is a binary search.
+"""
+
+import bisect
+import hashlib
+from collections.abc import Iterable
+from functools import cached_property, lru_cache
+
+from fedmatch.protocol.versions import compute_digest
+
+COPY_COUNT = 3
+KEY_LENGTH = 8
+"""Only this many leading characters of a run id count, so an abbreviated id finds the run's servers too."""
+_POINTS_PER_SERVER = 64
+"""The standard deviation of a server's share is 1 / sqrt(COPY_COUNT * _POINTS_PER_SERVER), or 7%."""
+
+Group = frozenset[str]
+
+
+def get_site_key(site: str) -> str:
+    """Return the key under which the withdrawals of `site` are placed. That of a run is its id."""
+    return compute_digest(site.encode())
+
+
+class _Ring:
+    def __init__(self, servers: Group) -> None:
+        self._servers = servers
+        points = []
+        for server in servers if len(servers) > COPY_COUNT else ():
+            digits = hashlib.shake_128(server.encode()).hexdigest(_POINTS_PER_SERVER * KEY_LENGTH // 2)
+            points += [(digits[start : start + KEY_LENGTH], server) for start in range(0, len(digits), KEY_LENGTH)]
+        self._points = sorted(points)
+
+    def get_group(self, key: str) -> Group:
+        if not self._points:
+            return self._servers
+        index, group = bisect.bisect_left(self._points, (key[:KEY_LENGTH], "")), set[str]()
+        while len(group) < COPY_COUNT:
+            group.add(self._points[index % len(self._points)][1])
+            index += 1
+        return frozenset(group)
+
+    def list_keys(self) -> list[str]:
+        """Return the last key of every interval that has one group."""
+        return [key for key, _ in self._points] or [""]
+
+
+_get_ring = lru_cache(maxsize=8)(_Ring)
+
+
+class Placement:
+    """During a change of servers, a key has a group among `servers` and one among `previous_servers`."""
+
+    def __init__(self, servers: Iterable[str], previous_servers: Iterable[str] = ()) -> None:
+        self.servers, self.previous_servers = frozenset(servers), frozenset(previous_servers)
+        self.all_servers = self.servers | self.previous_servers
+        self._rings = [_get_ring(names) for names in (self.servers, self.previous_servers) if names]
+
+    @property
+    def is_partitioned(self) -> bool:
+        return len(self.all_servers) > COPY_COUNT
+
+    def get_groups(self, key: str) -> tuple[Group, ...]:
+        """Return the groups in each of which a write or an answer needs a quorum."""
+        return tuple(ring.get_group(key) for ring in self._rings)
+
+    def get_holders(self, key: str) -> Group:
+        return frozenset.union(*self.get_groups(key))
+
+    def get_drivers(self, run_id: str) -> Group:
+        """Return the servers that may drive the run. Each holds every cancellation that all of a group confirmed."""
+        return frozenset.intersection(*self.get_groups(run_id))
+
+    @cached_property
+    def distinct_groups(self) -> frozenset[tuple[Group, ...]]:
+        """Every result that `get_groups` can have."""
+        return frozenset(self.get_groups(key) for ring in self._rings for key in ring.list_keys())
+
+    @cached_property
+    def sources(self) -> dict[str, set[str]]:
+        """For each server that gains records in the change, the servers that have held them so far."""
+        sources: dict[str, set[str]] = {}
+        for groups in self.distinct_groups:
+            for server in groups[0] - groups[-1]:
+                sources.setdefault(server, set()).update(groups[-1])
+        return sources
+
+    def get_new_holders(self, key: str) -> Group:
+        groups = self.get_groups(key)
+        return groups[0] - groups[-1]

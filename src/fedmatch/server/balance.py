@@ -1,0 +1,69 @@
+"""Chooses the server that drives a new run, and lends shards to servers that have none."""
+
+import time
+from collections import Counter
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
+
+from msgspec.structs import replace
+
+from fedmatch.protocol import messages
+from fedmatch.protocol.ownership import rank_servers
+from fedmatch.protocol.records import RunRecord
+from fedmatch.server.members import Members
+from fedmatch.server.runs import RunTable
+from fedmatch.server.shards import ShardPool
+from fedmatch.server.sites import SiteRegistry
+
+_LENDING_INTERVAL_SECONDS = 1.0
+
+
+class Balancer:
+    def __init__(self, server: str, members: Members, runs: RunTable, sites: SiteRegistry, shards: ShardPool) -> None:
+        self._server, self._members, self._runs, self._sites, self._shards = server, members, runs, sites, shards
+        self._pending: dict[str, RunRecord] = {}
+        """The assigned runs that are still on their way to the ledger."""
+        self._unready_servers: set[str] = set()
+        self._next_lending_time = 0.0
+
+    def count_owned_runs(self) -> Counter[str | None]:
+        """Return how many of the unfinished runs that this server holds each server owns."""
+        records = self._pending | {run_id: run.record for run_id, run in self._runs.active.items()}
+        held = (record for run_id, record in records.items() if self._members.is_holder(run_id))
+        return Counter(self._sites.select_owner(record) for record in held if not record.is_settled)
+
+    @contextmanager
+    def assign_run(self, record: RunRecord, reported_loads: Mapping[str, int]) -> Iterator[RunRecord]:
+        """Yield `record` with the least loaded of its ready servers as the preferred one. This server wins a tie."""
+        statuses, counts = (
+            list(filter(None, map(self._sites.get_status, record.request.sites))),
+            self.count_owned_runs(),
+        )
+        preferred_server = min(
+            rank_servers(record.run_id, self._members.placement.get_drivers(record.run_id)),
+            key=lambda server: (
+                not all(status.servers.get(server) for status in statuses),
+                max(counts[server], reported_loads.get(server, 0)),
+                server != self._server,
+            ),
+            default=None,
+        )
+        self._pending[record.run_id] = record = replace(record, preferred_server=preferred_server)
+        try:
+            yield record
+        finally:
+            self._pending.pop(record.run_id, None)
+
+    def lend_shards(self) -> None:
+        """Send a shard to each server that stays without one, because only three servers can drive a given run."""
+        is_needed = self._members.placement.is_partitioned or self._members.membership.version
+        if not is_needed or time.monotonic() < self._next_lending_time:
+            return
+        self._next_lending_time = time.monotonic() + _LENDING_INTERVAL_SECONDS
+        statuses = (link.status for link in self._sites.links.values())
+        views = (status.servers for status in statuses if status and status.version == messages.NODE_VERSION)
+        servers = max(views, key=len, default=dict[str, bool]())
+        previous, self._unready_servers = self._unready_servers, {name for name in servers if not servers[name]}
+        for server in previous & self._unready_servers:
+            if rank_servers(server, servers.keys() - self._unready_servers)[:1] == [self._server]:
+                self._shards.lend_shard(server)

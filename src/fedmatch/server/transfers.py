@@ -1,0 +1,84 @@
+"""The servers' side of a change of servers. The operator's command, in `deploy/servers.py`, directs every step."""
+
+import asyncio
+from pathlib import Path
+
+import msgspec
+from aiohttp import web
+from msgspec.structs import replace
+
+from fedmatch.errors import InputError
+from fedmatch.protocol import api
+from fedmatch.protocol.messages import Page
+from fedmatch.server.api import create_response
+from fedmatch.server.scheduler import Scheduler
+from fedmatch.storage.replication import RecordVerifier
+from fedmatch.transport.endpoints import get_request_identity
+from fedmatch.transport.membership import MembershipStore
+from fedmatch.transport.servers import ServerPool
+
+_DECODER = msgspec.msgpack.Decoder(api.MembershipRequest)
+_READ_SECONDS = 20.0
+
+
+class MembershipApi:
+    def __init__(self, directory: Path, store: MembershipStore, scheduler: Scheduler, verifier: RecordVerifier) -> None:
+        self._directory, self._store, self._verifier = directory, store, verifier
+        self._runs, self._sites, self._members = scheduler.runs, scheduler.sites, scheduler.members
+
+    async def handle_request(self, request: web.Request) -> web.Response:
+        sender, body = get_request_identity(request, "researcher", "server"), await request.read()
+
+        async def dispatch_request() -> object:
+            match message := _DECODER.decode(body):
+                case api.CopyRecords():
+                    return await self._copy_records(message)
+                case api.ReadMovedRecords():
+                    get_request_identity(request, "server")
+                    return await self._read_records(sender.name, message)
+            membership = await self._members.adopt_membership(message)
+            links = self._sites.links.items()
+            outdated_sites = tuple(site for site, link in links if link.status and link.status.version.protocol < 3)
+            return api.MembershipView(membership, self._members.list_configured_servers(), outdated_sites)
+
+        return await create_response(dispatch_request)
+
+    def _check_change(self, version: int) -> None:
+        membership = self._members.membership
+        if version != membership.version or not membership.previous_servers:
+            raise InputError(f"the change of servers with version {version} is not in progress")
+
+    async def _read_records(self, target: str, request: api.ReadMovedRecords) -> api.MovedRecords:
+        self._check_change(request.version)
+        placement, ledger = self._members.placement, self._runs.ledger
+        is_caught_up = self._sites.catch_up.has_caught_up_with(self._sites.catalogs)
+        page = await self._runs.worker.call(
+            ledger.read_page, request.cursor, None, lambda run_id: target in placement.get_new_holders(run_id)
+        )
+        moved = api.MovedRecords(replace(page, is_caught_up=is_caught_up))
+        if not page.is_last:
+            return moved
+        catalogs = {site: catalog for site, catalog in self._sites.catalogs.items() if site not in request.known_sites}
+        return replace(moved, catalogs=catalogs, withdrawals=await self._runs.worker.call(ledger.read_withdrawals))
+
+    async def _copy_records(self, request: api.CopyRecords) -> Page:
+        """Store one page of the records that this server gains from `request.source`; return it without them."""
+        self._check_change(request.version)
+        moved = await asyncio.to_thread(self._fetch_records, request, frozenset(self._sites.catalogs))
+        await self._runs.store_records(moved.page.records)
+        for site, keys in moved.withdrawals.items():
+            await self._runs.worker.call(self._runs.ledger.merge_withdrawals, site, keys)
+        for site, catalog in moved.catalogs.items():
+            if site not in self._sites.catalogs:
+                await self._sites.store_catalog(site, catalog)
+        if not moved.page.is_caught_up:
+            await self._sites.require_reports(request.version)
+        return replace(moved.page, records=())
+
+    def _fetch_records(self, request: api.CopyRecords, known_sites: frozenset[str]) -> api.MovedRecords:
+        read = api.ReadMovedRecords(request.version, request.cursor, known_sites)
+        servers = ServerPool(self._directory, self._store)
+        moved = servers.post_request(request.source, read, api.MovedRecords, _READ_SECONDS, api.MEMBERSHIP_PATH)
+        for record in moved.page.records:
+            self._verifier.verify_record(record)
+        return moved

@@ -1,0 +1,212 @@
+"""A site's connections to the servers: what it reports on them, and the records and withdrawals that it exchanges."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Sequence
+from contextlib import suppress
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
+
+from fedmatch.errors import UnavailableError
+from fedmatch.protocol import messages
+from fedmatch.protocol.records import RunRecord
+from fedmatch.site.daemon.catch_up import CatchUp
+from fedmatch.site.daemon.host import SiteHost
+from fedmatch.site.storage.layout import SiteLayout
+from fedmatch.storage.replication import RecordPuller
+from fedmatch.transport.connection import Connection, LinkOptions
+from fedmatch.transport.endpoints import maintain_connection
+from fedmatch.transport.gossip import exchange_membership
+from fedmatch.transport.membership import MembershipStore
+
+_SERVER_LINK = LinkOptions(messages.ServerToSite, messages.MAX_MESSAGE_BYTES, heartbeat_seconds=1.0)
+_UNKNOWN_STATUS = messages.ServerStatus(False, messages.NodeVersion(0, 0))
+_RETRY_SECONDS = 1.0
+
+
+@dataclass
+class ServerLink:
+    connection: Connection
+    puller: RecordPuller
+    server_status: messages.ServerStatus = _UNKNOWN_STATUS
+    are_withdrawals_due: asyncio.Event = field(default_factory=asyncio.Event)
+    stored_withdrawals: frozenset[messages.WithdrawalKey] | None = None
+    is_catch_up_announced: bool = False
+    is_catalog_pending: bool = True
+    sent_catalog: messages.Catalog | None = None
+    sent_status: messages.SiteStatus | None = None
+
+    @property
+    def name(self) -> str:
+        return self.connection.peer.name
+
+    @property
+    def is_ready(self) -> bool:
+        return self.server_status.is_ready and self.server_status.version == messages.NODE_VERSION
+
+    @property
+    def is_outdated(self) -> bool:
+        """A server of protocol version 2 holds every run, and withdrawals only as the notices of runs."""
+        return self.server_status.version.protocol < 3
+
+
+RequestHandler = Callable[[ServerLink, messages.ServerToSite], Awaitable[messages.SiteToServer | None]]
+
+
+class ServerLinks:
+    """Dials every server. The messages that concern neither replication nor membership go to `handle_request`."""
+
+    def __init__(
+        self,
+        layout: SiteLayout,
+        host: SiteHost,
+        handle_request: RequestHandler,
+        on_connect: Callable[[], None],
+        on_disconnect: Callable[[Connection], None],
+        on_change: Callable[[], None],
+    ) -> None:
+        self.links: dict[str, ServerLink] = {}
+        self._layout, self._host, self._handle_request = layout, host, handle_request
+        self._on_connect, self._on_disconnect, self._on_change = on_connect, on_disconnect, on_change
+        self._members = MembershipStore(layout.directory, layout.config)
+        self._is_membership_changed = asyncio.Event()
+        self.catch_up = CatchUp(layout, host.site, host.ledger, self._members)
+
+    async def dial_continuously(self) -> None:
+        dials: dict[str, asyncio.Task[None]] = {}
+        directory, proxy = self._layout.directory, self._layout.config.proxy
+        async with asyncio.TaskGroup() as tasks:
+            while True:
+                self._is_membership_changed.clear()
+                addresses = self._members.addresses
+                for name in dials.keys() - addresses.keys():
+                    dials.pop(name).cancel()
+                for name in addresses.keys() - dials.keys():
+                    dials[name] = tasks.create_task(
+                        maintain_connection(
+                            directory, [addresses[name]], messages.SITE_PATH, _SERVER_LINK, self._serve_server, proxy
+                        )
+                    )
+                await self._is_membership_changed.wait()
+                for link in self.links.values():
+                    link.is_catch_up_announced = False
+                self._on_change()
+
+    def restart_catch_up(self) -> None:
+        self.catch_up.reset_records()
+        for link in self.links.values():
+            link.connection.close("the ledger was replaced")
+
+    def _notify_server(self, link: ServerLink, message: messages.SiteToServer) -> None:
+        link.connection.notify(self._host.egress.authorize_message(message, link.name))
+
+    def announce_record(self, run_id: str) -> None:
+        """Have the servers that hold the run pull it."""
+        holders = self._members.placement.get_holders(run_id)
+        for name, link in self.links.items():
+            if name in holders or link.is_outdated:
+                self._notify_server(link, messages.RecordsChanged())
+
+    def report_status(self, status: messages.SiteStatus) -> None:
+        """Send each server whatever has changed since it was last told."""
+        withdrawals = self.catch_up.local_withdrawals or frozenset()
+        holders = {run_id: self._members.placement.get_holders(run_id) for run_id in status.missing_results}
+        for name, link in self.links.items():
+            link_status = status
+            if holders and not link.is_outdated:
+                link_status = replace(status, missing_results=tuple(r for r in holders if name in holders[r]))
+            if link.sent_status is not link_status and (status.is_disk_blocked or not link.is_catalog_pending):
+                if link.sent_status != link_status:
+                    self._notify_server(link, link_status)
+                link.sent_status = link_status
+            if link.stored_withdrawals not in (None, withdrawals):
+                link.are_withdrawals_due.set()
+            if not link.is_catch_up_announced and self._is_caught_up(link):
+                link.is_catch_up_announced = True
+                self._notify_server(link, messages.RecordsChanged())
+
+    def _is_caught_up(self, link: ServerLink) -> bool:
+        """Return whether the server of `link` lacks no confirmed write of this site once it has pulled."""
+        withdrawals = self.catch_up.local_withdrawals
+        has_withdrawals = withdrawals is not None and link.stored_withdrawals == withdrawals
+        return has_withdrawals and self.catch_up.is_complete(link.name)
+
+    async def _exchange_withdrawals(self, link: ServerLink) -> None:
+        """Wait until an exchange is due, and repeat it until it succeeds."""
+        await link.are_withdrawals_due.wait()
+        keys = self.catch_up.local_withdrawals or frozenset()
+        while not link.is_outdated:
+            with suppress(UnavailableError):
+                message = self._host.egress.authorize_message(messages.Withdrawals(keys), link.name)
+                if isinstance(reply := await link.connection.call(message), messages.Withdrawals):
+                    self.catch_up.reported_withdrawals |= reply.keys
+                    self._host.registry.suspended_digests |= {key.dataset_digest for key in reply.keys}
+                    break
+            await asyncio.sleep(_RETRY_SECONDS)
+        link.stored_withdrawals = keys
+        link.are_withdrawals_due.clear()
+        self._on_change()
+
+    async def _replicate_continuously(self, link: ServerLink) -> None:
+        def finish_pull(page: messages.Page) -> None:
+            if not link.connection.is_closed:
+                self.catch_up.add_server(link.name, page.is_caught_up)
+            if not link.is_catch_up_announced:
+                self._on_change()
+
+        await self._exchange_withdrawals(link)
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(link.puller.pull_continuously(finish_pull, lambda: len(self._members.addresses)))
+            while True:
+                await self._exchange_withdrawals(link)
+
+    async def _store_records(self, records: Sequence[RunRecord], peer_cursor: tuple[str, messages.Cursor]) -> None:
+        await asyncio.to_thread(self._host.store_records, records, peer_cursor)
+
+    async def _serve_server(self, connection: Connection) -> None:
+        host = self._host
+        puller = RecordPuller(connection, host.site, host.ledger, host.verifier, self._store_records)
+        link = self.links[connection.peer.name] = ServerLink(connection, puller)
+        pull_task = asyncio.create_task(self._replicate_continuously(link))
+        self.catch_up.note_connection(link.name)
+        self._on_connect()
+        try:
+            await connection.serve(lambda _, message: self._handle_message(link, message))
+        finally:
+            pull_task.cancel()
+            del self.links[link.name]
+            self.catch_up.remove_server(link.name)
+            self._on_disconnect(connection)
+            self._on_change()
+
+    async def _handle_message(self, link: ServerLink, message: messages.ServerToSite) -> messages.SiteToServer | None:
+        match message:
+            case messages.ServerStatus():
+                await self._update_status(link, message)
+            case messages.RecordsChanged():
+                link.puller.request_pull()
+            case messages.Pull():
+                return self._host.egress.authorize_message(await self._read_page(link, message.cursor), link.name)
+            case _:
+                return await self._handle_request(link, message)
+        return None
+
+    async def _update_status(self, link: ServerLink, status: messages.ServerStatus) -> None:
+        link.server_status, membership = status, self._members.membership
+        self._on_change()
+        await exchange_membership(self._members, link.connection, status)
+        if self._members.membership is not membership:
+            self._is_membership_changed.set()
+        if link.stored_withdrawals is None and (status.membership_version or 0) <= self._members.membership.version:
+            link.are_withdrawals_due.set()
+
+    async def _read_page(self, link: ServerLink, cursor: messages.Cursor) -> messages.Page:
+        host, version, is_caught_up = self._host, self._members.membership.version, self._is_caught_up(link)
+        link.is_catch_up_announced &= is_caught_up
+
+        def is_held(run_id: str) -> bool:
+            return link.is_outdated or link.name in self._members.placement.get_holders(run_id)
+
+        with host.disk_timer.track_operation():
+            page = await asyncio.to_thread(host.ledger.read_page, cursor, host.site, is_held)
+        return replace(page, is_caught_up=is_caught_up, membership_version=version)
