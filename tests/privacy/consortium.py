@@ -51,9 +51,12 @@ class Run:
     cell_metacells: np.ndarray
     """Like `pair_metacells`, it comes from the sender's own export and only scores an observer's estimates."""
 
+    def get_first_summary(self):
+        return next(arrays for arrays in self.sent if "links" in arrays)
+
     def get_pair_links(self):
         """Return the links that the server received in round 0, for each pair, by marker."""
-        return dict(zip(self.markers, self.sent[0]["links"][self.slots].T.astype(float), strict=True))
+        return dict(zip(self.markers, self.get_first_summary()["links"][self.slots].T.astype(float), strict=True))
 
     def sum_pair_cells(self, values):
         """Return the sum of the cells' `values` in each pair's meta-cell."""
@@ -196,7 +199,7 @@ class Consortium:
 
     def get_final_assignment(self, run_id, site):
         accept = [request for request, _ in self._list_calls(run_id, site) if request["type"] == "Accept"][-1]
-        return decode_arrays(accept["assignment"] if "assignment" in accept else accept["half"])
+        return decode_arrays(accept["assignment"])
 
     def _read_newest_release(self, run):
         paths = (self.directory / PARTNER / "data" / "releases" / run.run_id).iterdir()

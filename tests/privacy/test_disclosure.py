@@ -158,12 +158,11 @@ def test_clone_of_one_donor_is_not_recovered(consortium):
     consortium.prepare_dataset("tumour", cells, links=links)
     run = consortium.complete_run("tumour", links)
     assignment = consortium.get_final_assignment(run.run_id, PARTNER)
-    tables = {"server": run.sent[0]["links"]}
-    if "population_links" in assignment:
-        tables |= {"populations": run.sent[0]["population_links"], "partner": assignment["population_links"]}
-        tables["signatures"] = assignment["population_signatures"]
-        highest_links = consortium.client.get_record(run.run_id).commits[-1].report.metrics["rna_population_links"]
-        tables["report"] = np.eye(len(run.markers))[np.array(highest_links, int)]
+    tables = {"server": run.get_first_summary()["links"]}
+    tables |= {"populations": run.get_first_summary()["population_links"], "partner": assignment["population_links"]}
+    tables["signatures"] = assignment["population_signatures"]
+    highest_links = consortium.client.get_record(run.run_id).commits[-1].report.metrics["rna_population_links"]
+    tables["report"] = np.eye(len(run.markers))[np.array(highest_links, int)]
     figures = {"dominated_share": (measure_dominated_share(run, get_donors(cells)), 0)}
     figures["clone_cells_in_rows"] = (np.sum(run.cell_metacells[clone] < len(run.sent[-1]["vectors"])), 0)
     for name, table in tables.items():
@@ -320,7 +319,7 @@ def test_server_cannot_read_releases(consortium, run, released):
     names = set(consortium.receive_labels(run, "label")[0]) - {""}
     rows = released[MARKER_GENES].to_numpy(np.float16)
     traffic = consortium.read_server_traffic()
-    assert len(names) > 1 and run.sent[0]["links"].tobytes() in traffic
+    assert len(names) > 1 and run.get_first_summary()["links"].tobytes() in traffic
     check_figures(
         label_names=(np.mean([name.encode() in traffic for name in names]), 0),
         gene_rows=(np.mean([row.tobytes() in traffic for row in rows[:20]]), 0),
