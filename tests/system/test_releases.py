@@ -346,12 +346,17 @@ def test_invalid_filter_is_refused_before_round_0(cluster, client, cell_filter, 
     client.remove_run(status.run_id)
 
 
+def list_run_files(directory, run_id):
+    """Return the directories with an entry of the run. A removal keeps its record, like that in the ledger."""
+    return [str(path.parent.relative_to(directory)) for path in directory.glob(f"*/*/{run_id}")]
+
+
 def test_researcher_removal_deletes_the_releases(cluster, client):
     run_id, directory = complete_run(client), get_directory(cluster, "protein")
     client.impute_genes(run_id, GENES)
     assert len(list(directory.glob(f"*/releases/{run_id}/*"))) == 2
     client.remove_run(run_id)
-    wait_until(lambda: not list(directory.glob(f"*/*/{run_id}")))
+    wait_until(lambda: list_run_files(directory, run_id) == ["mirror/records"])
     with pytest.raises(InputError, match="removed"):
         client.impute_genes(run_id, GENES)
 
@@ -365,7 +370,7 @@ def test_steward_removes_a_run_without_a_replay_and_then_its_dataset(cluster, cl
     cluster.stop_processes(["protein"])
     cluster.start_processes()
     later_run_id = complete_run(client)
-    assert not list(directory.glob(f"*/*/{run_id}"))
+    assert list_run_files(directory, run_id) == ["mirror/records"]
     assert [entry for entry in read_audit_entries(load_layout(directory)) if entry.run_id == run_id] == audited
     with pytest.raises(InputError, match="removed"):
         load_result(directory, run_id)
