@@ -95,7 +95,7 @@ def test_layers_views_and_unusual_columns_give_the_same_matching(objects, defaul
 def test_proteins_in_obsm_keep_a_marker_whose_name_has_a_slash(objects):
     protein, rna = objects
     table = protein.to_df().set_axis(rna.obs_names)
-    table["TCR a/b"] = table.iloc[::-1, 0].to_numpy()
+    table["TCR a/b"] = table["CD3"] + table["CD28"]
     combined = anndata.AnnData(rna.X, var=rna.var.assign(_index="x"), obs=rna.obs, obsm={"protein": table})
     summary = fedmatch.match(combined, rna)
     assert "TCR a_b" in {*summary.unlinked_markers, *(link.protein for link in summary.links)}
