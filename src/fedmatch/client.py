@@ -28,7 +28,7 @@ from fedmatch.protocol.spec import (
     Side,
     Spec,
 )
-from fedmatch.transport.quorum_client import QuorumClient
+from fedmatch.transport.quorum_client import IncompleteListError, QuorumClient
 from fedmatch.transport.servers import combine_errors
 
 if TYPE_CHECKING:
@@ -295,9 +295,15 @@ class Client:
 
     def expand_run_id(self, prefix: str) -> str:
         """Return the id of the one listed run that starts with `prefix`. The other methods take full ids."""
-        return expand_run_id(
-            prefix, lambda: (status.run_id for status in self._servers.list_runs(api.MAX_LIST_COUNT, True, prefix))
-        )
+        return expand_run_id(prefix, lambda: self._find_run_ids(prefix))
+
+    def _find_run_ids(self, prefix: str) -> list[str]:
+        try:
+            return [status.run_id for status in self._servers.list_runs(api.MAX_LIST_COUNT, True, prefix)]
+        except IncompleteListError as error:
+            if run_ids := [status.run_id for status in error.statuses if status.run_id.startswith(prefix)]:
+                return run_ids
+            raise
 
     def get_overviews(self) -> list[api.Overview]:
         """Return the sites and shards of each server that answers."""

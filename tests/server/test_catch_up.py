@@ -135,6 +135,22 @@ def test_emptied_server_shortens_no_list(cluster):
         cluster.client.list_runs()
 
 
+def test_servers_that_the_sites_do_not_reach_give_no_stale_answer(cluster):
+    removed_id, others = complete_run(cluster).run_id, ("server-1", "server-3")
+    with cluster.network.block_directions([(site, server) for site in SIDES for server in others]):
+        wait_until(lambda: sum(s.is_connected for o in cluster.client.get_overviews() for s in o.sites) == 2)
+        cluster.client.remove_run(removed_id)
+        run_id = cluster.client.submit_run(*SIDES).run_id
+        kill_nodes(cluster, "server-2")
+        with pytest.raises(UnavailableError, match="may be incomplete"):
+            cluster.client.list_runs()
+        with pytest.raises(UnavailableError, match="protein, rna, server-2"):
+            cluster.client.get_record(cluster.client.expand_run_id(removed_id[:8]))
+        start_nodes(cluster, "server-2")
+        assert call_until_available(cluster.client.list_runs)[0].run_id == run_id
+    cluster.wait_for_end(run_id)
+
+
 def test_restored_server_hides_no_removal(cluster, tmp_path):
     run_ids, removed_id = [complete_run(cluster).run_id for _ in SERVERS], complete_run(cluster).run_id
     write_backup(cluster.nodes["server-3"].directory, tmp_path / "server.zip")

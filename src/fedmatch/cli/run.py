@@ -1,5 +1,6 @@
 """`fedmatch run`: the researcher's commands."""
 
+from collections.abc import Sequence
 from datetime import datetime
 from functools import partial
 from pathlib import Path
@@ -29,6 +30,7 @@ from fedmatch.cli.run_options import AcceptInconclusive, ProteinWhere, RnaWhere
 from fedmatch.client import Client
 from fedmatch.protocol.api import MAX_LIST_COUNT, ReleaseStatus, RunStatus
 from fedmatch.protocol.spec import DEFAULT_SAMPLE_SIZE, Side
+from fedmatch.transport.quorum_client import IncompleteListError
 
 app = typer.Typer(help="Submit and follow runs.", no_args_is_help=True)
 app.command("report", epilog=report.EPILOG)(report.write_report)
@@ -191,10 +193,15 @@ def list_runs(
     as_json: JsonFlag = False,
 ) -> None:
     """List the runs that the sites' policies let you see, newest first."""
-    statuses = Client(cluster).list_runs(count)
-    if as_json:
-        print_json(statuses)
-        return
+    try:
+        statuses = Client(cluster).list_runs(count)
+    except IncompleteListError as error:
+        _print_runs(() if as_json else error.statuses)
+        raise
+    (print_json if as_json else _print_runs)(statuses)
+
+
+def _print_runs(statuses: Sequence[RunStatus]) -> None:
     for status in statuses:
         print(
             f"{status.run_id}  {datetime.fromtimestamp(status.submitted_at):%Y-%m-%d %H:%M}  {status.state:<9}  "

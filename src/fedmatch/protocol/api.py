@@ -131,6 +131,8 @@ class StatusReply(RunStatus, frozen=True):
 
     witnesses: frozenset[str] | None = None
     """The nodes that have stored the request, or whose records the status includes; see `quorum.py`."""
+    past_witnesses: frozenset[str] = frozenset()
+    """The run's sites that have reported to this process at some time. They count once all its servers answer."""
     is_current: bool = True
     """Whether both sites are connected to this server, so that no other server knows of further additions."""
 
@@ -142,7 +144,9 @@ class RunList(msgspec.Struct, frozen=True):
     removed_run_ids: frozenset[str] = frozenset()
     known_sites: frozenset[str] = frozenset()
     expected_sites: frozenset[str] = frozenset()
+    current_sites: frozenset[str] = frozenset()
     reported_sites: frozenset[str] = frozenset()
+    """As `StatusReply.past_witnesses`."""
     caught_up_sites: frozenset[str] | None = None
     """The sites that have reported since the server's ledger was replaced; None if it never was."""
 

@@ -3,12 +3,15 @@
 import itertools
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
+from operator import attrgetter
 
 from msgspec.structs import replace
 
 from fedmatch.protocol.api import RunList, RunStatus
 from fedmatch.protocol.placement import Group, Placement
 from fedmatch.protocol.quorum import is_read_quorum
+
+_get_site_sets = attrgetter("known_sites", "expected_sites", "current_sites", "reported_sites", "caught_up_sites")
 
 
 def merge_statuses(statuses: Mapping[str, RunStatus]) -> RunStatus:
@@ -52,8 +55,7 @@ def describe_list_gap(run_lists: Mapping[str, RunList], groups: Iterable[Group])
     # Most servers vouch for the same sites, so few groups differ.
     indices: dict[object, int] = {}
     kinds = {
-        server: indices.setdefault((r.known_sites, r.expected_sites, r.reported_sites, r.caught_up_sites), len(indices))
-        for server, r in run_lists.items()
+        server: indices.setdefault(_get_site_sets(run_list), len(indices)) for server, run_list in run_lists.items()
     }
     distinct_groups = {tuple(sorted(kinds.get(server, -1) for server in group)): group for group in groups}
     return next(filter(None, (_describe_group_gap(run_lists, group) for group in distinct_groups.values())), None)
@@ -68,17 +70,21 @@ def _describe_group_gap(run_lists: Mapping[str, RunList], servers: Group) -> str
         sites.update(*(reply.expected_sites for reply in replies.values()))  # A lost ledger may have known them.
         if not sites:
             return "no site has reported its runs since the ledger was replaced"
-    witnesses = _list_site_witnesses(replies, sites)
+    has_all_servers = len(replies) == len(servers)
+    reported_sites = set[str]().union(
+        *(r.reported_sites if has_all_servers else r.current_sites for r in replies.values())
+    )
+    witnesses = _list_site_witnesses(replies, sites, reported_sites)
     for pair in itertools.combinations(witnesses, 2):
         if not is_read_quorum(witnesses[pair[0]] | witnesses[pair[1]], pair, [servers]):
-            absent_sites = sites.difference(*(reply.reported_sites for reply in replies.values()))
-            return f"these sites have not reported their runs: {', '.join(sorted(absent_sites))}"
+            return f"these sites have not reported their runs: {', '.join(sorted(sites - reported_sites))}"
     return None
 
 
-def _list_site_witnesses(replies: Mapping[str, RunList], sites: set[str]) -> dict[str, frozenset[str]]:
+def _list_site_witnesses(
+    replies: Mapping[str, RunList], sites: set[str], reported_sites: set[str]
+) -> dict[str, frozenset[str]]:
     """Sites with equal witnesses are interchangeable, so two of each kind stand for all pairs."""
-    reported_sites = set[str]().union(*(reply.reported_sites for reply in replies.values()))
     kinds = defaultdict[tuple[bool, frozenset[str]], list[str]](list)
     for site in sites:
         servers = (s for s, reply in replies.items() if reply.caught_up_sites is None or site in reply.caught_up_sites)

@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Collection
 from contextlib import suppress
 
 import msgspec
@@ -101,13 +101,14 @@ class ResearcherApi:
     def _get_status(self, record: RunRecord) -> api.StatusReply:
         return api.StatusReply(
             **asdict(get_run_status(record, self._scheduler)),
-            witnesses=frozenset(self._catch_up.list_witnesses(record)),
+            witnesses=self._sites.list_witnesses(record),
+            past_witnesses=frozenset(self._catch_up.reported_sites.intersection(record.request.sites)),
             is_current=all(map(self._sites.is_current, record.request.sites))
             and not self._runs.describe_ledger_fault(),
         )
 
     def _check_read_quorum(self, status: api.StatusReply) -> None:
-        sites, witnesses = (status.protein_site, status.rna_site), status.witnesses or frozenset()
+        sites, witnesses = (status.protein_site, status.rna_site), status.past_witnesses.union(status.witnesses or ())
         groups = self._members.placement.get_groups(status.run_id)
         if witnesses.isdisjoint(sites) or not is_read_quorum(witnesses, sites, groups):
             absent_sites = ", ".join(site for site in sites if site not in witnesses)
@@ -117,6 +118,7 @@ class ResearcherApi:
         await _wait_until(self._is_caught_up)
         # Taken first: a site that reports while the ledger is read may have runs that the list lacks.
         reported_sites, caught_up_sites = frozenset(self._catch_up.reported_sites), self._catch_up.caught_up_sites
+        current_sites = frozenset(filter(self._sites.is_current, reported_sites))
         records, name = await self._list_records(researcher, request), self._scheduler.name
         is_truncated = len(records) >= request.count and not request.include_unfinished
         removed_run_ids = await self._runs.worker.call(
@@ -132,6 +134,7 @@ class ResearcherApi:
             removed_run_ids,
             known_sites=frozenset(known_sites | self._sites.links.keys()),
             expected_sites=frozenset(self._expected_sites),
+            current_sites=current_sites,
             reported_sites=reported_sites,
             caught_up_sites=caught_up_sites,
         )
@@ -170,11 +173,17 @@ class ResearcherApi:
     def _list_known_sites(self) -> set[str]:
         return {*self._expected_sites, *self._sites.catalogs, *self._sites.links}
 
-    def _is_caught_up(self) -> bool:
-        """Whether every site that can be expected to report its records has done so."""
+    def _is_caught_up(self, sites: Collection[str] | None = None) -> bool:
+        """Whether each of `sites`, by default all, that can be expected to report its records has done so."""
         if time.monotonic() - self._sites.catch_up_time > _CATCH_UP_SECONDS:
-            return self._sites.links.keys() <= self._catch_up.pulled_sites
-        return bool(self._expected_sites) and self._list_known_sites() <= self._catch_up.reported_sites
+            links = filter(None, map(self._sites.links.get, sites or self._sites.links))
+            return all(
+                (link.has_reported and link.status) or time.monotonic() - link.start_time > _CATCH_UP_SECONDS
+                for link in links
+            )
+        return bool(sites or self._expected_sites) and all(
+            map(self._sites.is_current, sites or self._list_known_sites())
+        )
 
     def _get_site(self, researcher: str, name: str) -> api.SiteInfo:
         catalog = self._sites.catalogs.get(name, messages.Catalog(()))
@@ -193,8 +202,8 @@ class ResearcherApi:
     async def _find_record(self, researcher: str, run_id: str) -> RunRecord:
         """Return the run's record if `researcher` may see it, after a short wait for sites that have not reported."""
         record = await self._runs.read_record(run_id)
-        if record is None or not self._catch_up.reported_sites.issuperset(record.request.sites):
-            await _wait_until(self._is_caught_up)
+        if record is None or not all(map(self._sites.is_current, record.request.sites)):
+            await _wait_until(lambda: self._is_caught_up(record.request.sites if record else None))
             record = await self._runs.read_record(run_id)
         if record is None:
             if fault := self._runs.describe_ledger_fault():
@@ -296,7 +305,7 @@ class ResearcherApi:
                 f"neither site {sites[0]} nor site {sites[1]} could write run {record.run_id} to its disk"
             )
         status = self._get_status(await self._runs.read_record(record.run_id) or record)
-        return replace(status, witnesses=frozenset({self._scheduler.name, *stored_sites}))
+        return replace(status, witnesses=frozenset({self._scheduler.name, *stored_sites}), past_witnesses=frozenset())
 
     async def _store_at_site(self, site: str, record: RunRecord) -> bool:
         """Return whether `site` has stored `record`. The site's own copy, which may have more rounds, is merged."""

@@ -3,7 +3,6 @@
 from collections.abc import Iterable
 from pathlib import Path
 
-from fedmatch.protocol.records import RunRecord
 from fedmatch.storage.continuity import has_anchor, has_valid_stamp, invalidate_stamp, write_stamp
 from fedmatch.storage.ledger import Ledger, LedgerError
 
@@ -27,23 +26,18 @@ def detect_replaced_ledger(directory: Path, data_directory: Path, ledger: Ledger
 class CatchUp:
     def __init__(self, server: str, ledger: Ledger) -> None:
         self._server, self._ledger = server, ledger
-        self.pulled_sites: set[str] = set()
-        """The sites whose records this process has merged at least once."""
         self.reported_sites: set[str] = set()
-        """Those of `pulled_sites` that had caught up themselves."""
+        """The sites whose records this process has merged after they had caught up themselves."""
         self.caught_up_sites: frozenset[str] | None = None
         """The sites that have reported since the ledger was replaced; None if it never was."""
         if not ledger.read_setting(_FIRST_LEDGER_SETTING, bool):
             self.caught_up_sites = ledger.read_setting(_SITES_SETTING, frozenset[str]) or frozenset()
 
     def reset_sites(self) -> None:
-        self.pulled_sites, self.reported_sites, self.caught_up_sites = set(), set(), frozenset()
+        self.reported_sites, self.caught_up_sites = set(), frozenset()
 
-    def add_site(self, site: str, is_caught_up: bool) -> bool:
-        """Record a complete pull from `site`, and return whether `store_sites` is due."""
-        self.pulled_sites.add(site)
-        if not is_caught_up:
-            return False
+    def add_site(self, site: str) -> bool:
+        """Record that `site` has reported, and return whether `store_sites` is due."""
         self.reported_sites.add(site)
         if self.caught_up_sites is None or site in self.caught_up_sites:
             return False
@@ -56,14 +50,3 @@ class CatchUp:
 
     def has_caught_up_with(self, sites: Iterable[str]) -> bool:
         return self.caught_up_sites is None or (bool(self.caught_up_sites) and self.caught_up_sites.issuperset(sites))
-
-    def list_witnesses(self, record: RunRecord) -> set[str]:
-        """Return the holders whose knowledge of the run, as of this process's start or later, `record` includes.
-
-        A site that is still catching up counts for a run without an outcome, whose status says what the site waits for.
-        """
-        sites = record.request.sites
-        witnesses = (self.reported_sites if record.is_settled else self.pulled_sites).intersection(sites)
-        if witnesses or self.caught_up_sites is None or not self.caught_up_sites.isdisjoint(sites):
-            witnesses.add(self._server)
-        return witnesses

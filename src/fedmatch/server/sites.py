@@ -30,7 +30,10 @@ class SiteLink:
     connection: Connection
     puller: RecordPuller
     pull_task: asyncio.Task[None] = field(init=False)
+    start_time: float = field(default_factory=time.monotonic)
+    is_pulled: bool = False
     has_reported: bool = False
+    """Whether the site had caught up itself when it was pulled."""
     status: messages.SiteStatus | None = None
     sent_status: messages.ServerStatus | None = None
 
@@ -86,6 +89,16 @@ class SiteRegistry:
     def is_current(self, site: str) -> bool:
         """Return whether `site` is connected and has reported on this connection."""
         return self.get_status(site) is not None and self.links[site].has_reported
+
+    def list_witnesses(self, record: RunRecord) -> frozenset[str]:
+        """Return the holders whose knowledge of the run this server has.
+
+        A site that is still catching up counts for a run without an outcome, whose status says what the site waits for.
+        """
+        links = {site: self.links[site] for site in record.request.sites if self.get_status(site)}
+        sites = {site for site, link in links.items() if (link.has_reported if record.is_settled else link.is_pulled)}
+        is_witness = sites or any(self.catch_up.has_caught_up_with([site]) for site in record.request.sites)
+        return frozenset({*sites, self._server} if is_witness else ())
 
     def get_absence_seconds(self, site: str) -> float:
         return time.monotonic() - self._disconnect_times.get(site, self._start_time)
@@ -178,8 +191,9 @@ class SiteRegistry:
     def _finish_pull(self, link: SiteLink, page: messages.Page) -> None:
         is_outdated = page.membership_version is not None and page.membership_version < self._min_membership_version
         is_caught_up = page.is_caught_up and not is_outdated
+        link.is_pulled = True
         link.has_reported |= is_caught_up
-        if self.catch_up.add_site(link.connection.peer.name, is_caught_up):
+        if is_caught_up and self.catch_up.add_site(link.connection.peer.name):
             link.connection.notify(messages.RecordsChanged())  # The site learns that this server has caught up.
             with suppress(LedgerError):  # The next process then waits for the site again.
                 self._runs.worker.start_operation(self.catch_up.store_sites)

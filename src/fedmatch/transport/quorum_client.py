@@ -2,7 +2,7 @@
 
 import functools
 import random
-from collections.abc import Callable, Collection, Iterable, Mapping, Set
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence, Set
 from pathlib import Path
 from typing import Concatenate, ParamSpec, TypeVar, cast
 
@@ -24,6 +24,14 @@ _ListReply = api.RunList | list[api.RunStatus]
 """A server of protocol version 2 sends the plain list."""
 _PROBE_SECONDS = 1.0
 _MAX_OWNER_COUNT = 1 << 16
+
+
+class IncompleteListError(UnavailableError):
+    """Too few nodes have answered for a list of runs. `statuses` is what they know."""
+
+    def __init__(self, message: str, statuses: Sequence[api.RunStatus] = ()) -> None:
+        super().__init__(message)
+        self.statuses = statuses
 
 
 def _repeat_for_new_servers(
@@ -69,12 +77,12 @@ class QuorumClient(ServerPool):
         return self.broadcast_request(servers, api.GetLoad(), int, timeout_seconds=_PROBE_SECONDS)[0]
 
     def _has_quorum(self, replies: Mapping[str, api.StatusReply], is_quorum: _QuorumRule) -> bool:
-        witnesses, placement = _list_witnesses(replies), self.members.placement
-        return any(
-            reply.witnesses is None
-            or is_quorum(witnesses, (reply.protein_site, reply.rna_site), placement.get_groups(reply.run_id))
-            for reply in replies.values()
-        )
+        if not replies or any(reply.witnesses is None for reply in replies.values()):
+            return bool(replies)
+        status, witnesses, placement = next(iter(replies.values())), _list_witnesses(replies), self.members.placement
+        if placement.get_holders(status.run_id) <= replies.keys():
+            witnesses.update(*(reply.past_witnesses for reply in replies.values()))
+        return is_quorum(witnesses, (status.protein_site, status.rna_site), placement.get_groups(status.run_id))
 
     def _create_quorum_error(
         self, run_id: str, replies: Mapping[str, api.StatusReply], errors: list[FedmatchError]
@@ -184,7 +192,10 @@ class QuorumClient(ServerPool):
             errors += new_errors
             if not (gap := describe_list_gap(run_lists, groups)):
                 return merge_run_lists(run_lists, placement, count, include_unfinished)
-        raise combine_errors([UnavailableError(f"the list of runs would be incomplete: {gap}"), *errors])
+        error = combine_errors([UnavailableError(f"the list of runs may be incomplete: {gap}"), *errors])
+        if not isinstance(error, UnavailableError):
+            raise error
+        raise IncompleteListError(str(error), merge_run_lists(run_lists, placement, count, include_unfinished))
 
 
 def _list_witnesses(replies: Mapping[str, api.StatusReply]) -> set[str]:
