@@ -75,6 +75,10 @@ def count_coverage(history):
             history.outcomes.get(event["run"], {}).get("state") == "succeeded"
             for event in history.list_events("collector", "export-refusal")
         ),
+        exports_without_withdrawn_donor=sum(
+            bool(history.find_dataset_event("withdrawal", e["run"], e["site"])) and not e["has_first_donor"]
+            for e in history.exports
+        ),
         column_edits=sum(len(history.list_events("injector", name)) for name in ("filter-edit", "label-correction")),
         restores=sum(e["name"] == "restore" and not e["code"] for e in history.list_events("injector", "command")),
         repaired_files=sum(event["file_count"] for event in history.list_events("injector", "repair")),

@@ -285,6 +285,12 @@ def send_after_withdrawal(message_type):
     return change_record
 
 
+def export_withdrawn_donor(editor):
+    history = editor.history
+    export = next(e for e in history.exports if history.find_dataset_event("withdrawal", e["run"], e["site"]))
+    editor.append_event(export, has_first_donor=True, is_final=True, start_time=LATE_TIME, time=LATE_TIME)
+
+
 def change_exports(event, **fields):
     """Change the final exports of the runs whose dataset has the injector's `event`."""
 
@@ -307,7 +313,7 @@ DOCTORED_RECORDS = [
     (withdrawals.check_withdrawals_succeed, append_injector_event("withdrawal", code=2)),
     (withdrawals.check_withdrawn_datasets_send_nothing, send_after_withdrawal("StepOutput")),
     (withdrawals.check_withdrawn_datasets_send_nothing, send_after_withdrawal("Release")),
-    (withdrawals.check_withdrawn_donors_are_not_exported, change_exports("withdrawal", has_first_donor=True)),
+    (withdrawals.check_withdrawn_donors_are_not_exported, export_withdrawn_donor),
     (
         exports.check_exports_equal_their_references,
         change_exports("withdrawal", digests={"other donors": OTHER_DIGEST}),
