@@ -6,6 +6,7 @@ from dataclasses import dataclass
 
 import numpy as np
 import pandas as pd
+from msgspec.structs import replace
 
 from benchmarks.accuracy.datasets import REAL_DATASETS, get_lineages
 from benchmarks.accuracy.inputs import Input, InputCache, PreparedInput, Subset
@@ -72,7 +73,7 @@ def _resolve_filter(run: Run, side: Side, prepared: PreparedInput) -> Selection 
     if (subset := run.get_filter(side)) is None:
         return None
     dataset, (codes, names) = prepared.dataset, pd.factorize(_get_lineages(run, side, prepared))
-    column = label_metacells(dataset, "lineage", names, codes, None)
+    column = label_metacells(dataset, "lineage", names, codes, dataset.cell_donors)
     cell_filter = CellFilter("lineage", tuple(name for name in subset.lineages if name in column.values))
     return Selection(*select_cells(cell_filter, column, dataset.metacell_count))
 
@@ -86,7 +87,10 @@ def execute_run(run: Run, cache: InputCache) -> dict[str, object]:
         return {"failed": True, "failure": f"refused: {error}"}
     protein, rna = (inputs[side].dataset for side in SIDES)
     links = resolve_links(protein.linkable_features, rna.linkable_features, draw_links(inputs["rna"].links, run)).links
-    spec = Spec(protein.digest, rna.digest, links, Parameters(seed=run.seed))
+    filters = {
+        f"{side}_where": CellFilter("lineage", subset.lineages) for side in SIDES if (subset := run.get_filter(side))
+    }
+    spec = replace(Spec(protein.digest, rna.digest, links, Parameters(seed=run.seed)), **filters)
 
     start_seconds = time.process_time()
     models = {side: SiteModel(inputs[side].dataset, side, spec, selection=selections[side]) for side in SIDES}

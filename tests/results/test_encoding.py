@@ -32,3 +32,19 @@ def test_values_that_do_not_fit_the_packing_are_kept(name, value):
     arrays = create_arrays(1000)
     arrays[name][5] = value
     assert encode_arrays(decode_result(encode_result(arrays))) == encode_arrays(arrays)
+
+
+def test_reasons_take_no_additional_bytes():
+    reasons = np.arange(6000, dtype=np.int32) % 6
+    arrays = {
+        "pair": np.where(reasons, -1, np.arange(6000, dtype=np.int32) - 1),
+        "status": (reasons == 0).astype(np.uint8),
+        "score": (reasons == 0).astype(np.float16),
+        "cell_reason": reasons.astype(np.uint8),
+    }
+    data = encode_result(arrays)
+    assert len(data) < 4.1 * len(reasons)
+    decoded = decode_result(data)
+    assert decoded.keys() == arrays.keys()
+    for name, expected in arrays.items():
+        np.testing.assert_array_equal(decoded[name], expected, strict=True)

@@ -1,4 +1,4 @@
-"""The lossless encoding of a result's arrays: 4 bytes for each cell with up to 65,535 pairs, and 6 with more.
+"""The lossless encoding of a result's arrays: 4 bytes for each cell with up to 65,530 pairs, and 6 with more.
 
 A compressor would make the stored bytes depend on its version, and would lengthen every run.
 """
@@ -27,6 +27,10 @@ def encode_result(arrays: Arrays) -> bytes:
         return encode_arrays(arrays)
     packed = dict(arrays)
     pairs, status, scores = packed.pop("pair") + 1, packed.pop("status").astype(np.uint16), packed.pop("score")
+    if (reasons := packed.get("cell_reason")) is not None and not (reasons * (pairs > 0)).any():
+        # Only an unmatched cell has a reason, so the reasons take the values below those of the pairs.
+        packed["max_reason"] = packed.pop("cell_reason").max(initial=0, keepdims=True)
+        pairs += packed["max_reason"] - reasons
     packed["packed_pair"] = pairs.astype(np.min_scalar_type(pairs.max(initial=0)))
     packed["packed_score"] = status << _SCORE_BIT_COUNT | scores.view(np.uint16)
     return encode_arrays(packed)
@@ -37,6 +41,10 @@ def decode_result(data: bytes) -> Arrays:
     if "packed_pair" in arrays:
         packed = arrays.pop("packed_score")
         arrays["pair"] = arrays.pop("packed_pair").astype(np.int32) - 1
+        if (max_reason := arrays.pop("max_reason", None)) is not None:
+            values = arrays["pair"] - max_reason
+            arrays["pair"] = np.maximum(values, -1)
+            arrays["cell_reason"] = (arrays["pair"] - values).astype(max_reason.dtype)
         arrays["status"] = (packed >> _SCORE_BIT_COUNT).astype(np.uint8)
         arrays["score"] = (packed & (1 << _SCORE_BIT_COUNT) - 1).view(np.float16)
     return arrays

@@ -3,6 +3,7 @@
 Arrays by cell are in the dataset's stored order.
 
 - `pair` (int32[cell], -1 if unmatched), `status` (uint8[cell], an index into `STATUS_NAMES`), `score` (float16[cell])
+- `cell_reason` (uint8[cell], an index into `lineages.reasons.REASON_NAMES`), from algorithm version 3 on
 - `pair_metacells` (int32[pair]): the local meta-cell of each pair
 - `embedding_mean`, `embedding_loadings`, `embedding_metacell_weight`: see `numerics.embedding.embed_cells`
 - `cell_NAME` and `metacell_NAME`: one number for each cell or meta-cell, exported as `match_NAME`

@@ -72,7 +72,7 @@ def match_all_metacells(summaries: list[Arrays], pool: ScanPool | None) -> Match
     for side, summary, own, partner in zip(SIDES, summaries, populations, populations[::-1], strict=True):
         if not 0 <= summary["populations"].min() <= summary["populations"].max() < len(own.shares):
             raise InputError(f"the received array 'populations' has a value outside range({len(own.shares)})")
-        supports.append(estimate_support(own, partner, agreement))
+        supports.append(estimate_support(own, partner, agreement, bool(summary["lineages"].any())))
         is_matched.append((supports[-1] >= METHOD.min_support) & find_selected_partners(own, partner, agreement))
         vectors.append(summary["vectors"][:, :_DIMENSION] * is_matched[-1][summary["populations"], None])
         description = _describe_populations(own, partner, agreement) | {

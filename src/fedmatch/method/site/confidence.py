@@ -3,6 +3,7 @@
 import numpy as np
 
 from fedmatch.arrays import Array, Arrays
+from fedmatch.lineages.reasons import MATCHED, NO_COUNTERPART
 from fedmatch.method.parameters import METHOD
 from fedmatch.method.site.cells import Choices
 from fedmatch.method.site.dataset import SiteDataset
@@ -49,7 +50,10 @@ def _add_agreement(
 def judge_choices(
     dataset: SiteDataset, choices: Choices, populations: Array, pair_metacells: Array, final_state: Arrays
 ) -> Arrays:
-    """Return each cell's "pair", "status" and "score". `populations` has the population of each meta-cell."""
+    """Return each cell's "pair", "status" and "score" as if it were matched, and its "cell_reason".
+
+    `populations` has the population of each meta-cell.
+    """
     offsets = np.array(dataset.metacell_offsets, np.int64)
     offsets[-1] -= dataset.empty_cell_count
     metacells = np.repeat(np.arange(len(populations), dtype=np.int32), np.diff(dataset.metacell_offsets))
@@ -65,7 +69,8 @@ def judge_choices(
     is_matched = (support > 0)[cell_populations] & (choices.similarities > 0)
     is_pivot = (pair_metacells[choices.pairs] == metacells) & (choices.pairs < final_state["pivot_count"][0])
     return {
-        "pair": np.where(is_matched, choices.pairs, -1),
-        "status": is_matched * np.where(is_pivot, np.uint8(PIVOT), np.uint8(PROPAGATED)),
-        "score": (is_matched * compute_sigmoid(logits)).astype(np.float16),
+        "pair": choices.pairs,
+        "status": np.where(is_pivot, np.uint8(PIVOT), np.uint8(PROPAGATED)),
+        "score": compute_sigmoid(logits).astype(np.float16),
+        "cell_reason": np.where(is_matched, np.uint8(MATCHED), np.uint8(NO_COUNTERPART)),
     }

@@ -19,14 +19,14 @@ class LineageCalls:
                 "the dataset has no lineage calls, because an earlier version prepared it; prepare it again"
             )
         self.header, self.masks = create_header(dataset.lineages), LineageMasks(*dataset.metacell_lineage_masks)
-        self._indices, self._shared_count = dataset.metacell_lineages, dataset.shared_metacell_count
+        self.indices, self._shared_count = dataset.metacell_lineages, dataset.shared_metacell_count
 
     def find_unshared_metacells(self, partner: LineageHeader) -> Array:
         """Return the uint8 reason why each meta-cell has no lineage at the `partner`, or `MATCHED` if it has one.
 
         If much of a dataset has none, its unclear meta-cells probably have none either.
         """
-        reasons = np.full(len(self._indices), MATCHED, np.uint8)
+        reasons = np.full(len(self.indices), MATCHED, np.uint8)
         if not self.header.is_callable or not (partner.is_declared or partner.is_callable):
             return reasons
         common = self.header.possible & partner.possible  # The partner leaves out a lineage that is only local here.
@@ -50,7 +50,7 @@ class LineageCalls:
 
     def summarize_overlap(self, partner: LineageHeader) -> Arrays:
         """Return the lineage arrays of the first summary."""
-        indices = self._indices[: self._shared_count]
+        indices = self.indices[: self._shared_count]
         is_unshared = self.find_unshared_metacells(partner)[: self._shared_count] != MATCHED
         counts = [np.bincount(values, minlength=len(CALL_NAMES)) for values in (indices, indices[is_unshared])]
         return encode_header(self.header) | {"lineage_counts": np.array(counts, np.int32)}

@@ -12,6 +12,7 @@ from fedmatch.method.lineages import LineageHeader, decode_header, encode_header
 from fedmatch.method.schema import create_empty_summary
 from fedmatch.method.site.confidence import UNMATCHED
 from fedmatch.method.site.dataset import CalledDataset, Selection, SiteDataset
+from fedmatch.method.site.filters import selects_same_types
 from fedmatch.method.site.lineages import LineageCalls
 from fedmatch.method.site.restriction import RestrictedDataset
 from fedmatch.method.site.rounds import FAILED_STATE, Message, RoundModel, Steps, finish_round
@@ -34,12 +35,6 @@ def _expand_rows(values: Array, is_kept: Array, fill_value: int) -> Array:
     expanded = np.full(len(is_kept), fill_value, values.dtype)
     expanded[is_kept] = values
     return expanded
-
-
-def _unmatch_cells(result: Arrays, is_unmatched: Array, reason: int) -> None:
-    cells = np.flatnonzero(is_unmatched)
-    for name, value in (_UNMATCHED_VALUES | {"cell_reason": reason}).items():
-        result[name][cells] = value
 
 
 def _compute_selection_digest(dataset: SiteDataset, spec: Spec, selection: Selection) -> Array:
@@ -95,16 +90,25 @@ class SiteModel:
         """Return what the site stores of a succeeded run; `fedmatch.results.stored` describes the arrays."""
         reasons, rounds = self._get_part(decode_header(final_state))
         result = rounds.compute_result(final_state)
-        result["cell_reason"] = (result["pair"] < 0) * np.uint8(NO_COUNTERPART)
         if (reasons != MATCHED).any():
             result |= self._expand_result(result, reasons) | {"pair_metacells": self.get_pair_metacells(final_state)}
-        pair_masks = final_state["partner_lineages"]
+        cell_reasons, pair_masks = result["cell_reason"], final_state["partner_lineages"]
         if pair_masks.any() and (cell_masks := self._dataset.cell_lineage_masks) is not None:
-            is_conflicting = (cell_masks & pair_masks.take(result["pair"]) == 0) & (result["pair"] >= 0)
-            _unmatch_cells(result, is_conflicting, LINEAGE_CONFLICT)
+            is_conflicting = cell_masks & pair_masks.take(result["pair"]) == 0
+            cell_reasons[is_conflicting & (cell_reasons == MATCHED)] = LINEAGE_CONFLICT
         if self._selection is not None:
-            _unmatch_cells(result, ~self._selection.cells, FILTERED)
+            self._apply_filter(cell_reasons, self._selection.cells, result["pair_metacells"])
+        unmatched_cells = np.flatnonzero(cell_reasons != MATCHED)
+        for name, value in _UNMATCHED_VALUES.items():
+            result[name][unmatched_cells] = value
         return result
+
+    def _apply_filter(self, cell_reasons: Array, is_selected: Array, pair_metacells: Array) -> None:
+        is_matched, pair_lineages = cell_reasons[is_selected] == MATCHED, self._calls.indices[pair_metacells]
+        if selects_same_types(self._spec, self._side, is_matched, pair_lineages):
+            nonempty = cell_reasons[: len(cell_reasons) - self._dataset.empty_cell_count]
+            nonempty[(nonempty == NO_COUNTERPART) | (nonempty == LINEAGE_CONFLICT)] = MATCHED
+        cell_reasons[~is_selected] = FILTERED
 
     @property
     def _calls(self) -> LineageCalls:
