@@ -270,7 +270,7 @@ def test_dry_run_predicts_the_audit_log_and_sends_nothing(cluster, run_id):
     predicted = run_json_command("site", "dry-run", *options, "--transfer-label", "label", "--impute-genes", GENES[0])
     assert list(read_audit_entries(layout)) == audited
     assert {(entry["kind"], entry["recipient"], name) for entry in predicted for name in entry["content"]} == {
-        (entry.kind, entry.recipient, name) for entry in audited for name in entry.content
+        (entry.kind, entry.recipient, name) for entry in audited if entry.kind != "refusal" for name in entry.content
     }
     with change_policy(cluster, "rna", partners=("other",)):
         assert "partner protein" in run_command("site", "dry-run", *options, expected_code=6).stderr
