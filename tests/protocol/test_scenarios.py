@@ -64,8 +64,8 @@ def test_server_discards_stale_scores_of_a_rejoined_site():
         (server,), (_, rna) = simulation.servers, checker.sites
         handle_message, outputs = rna.handle_message, []
 
-        def reply_with_first_output_of_step_1(link, message, run_id):
-            reply = handle_message(link, message, run_id)
+        def reply_with_first_output_of_step_1(link, message, *arguments):
+            reply = handle_message(link, message, *arguments)
             if isinstance(reply, messages.StepOutput) and reply.position.step_index == 1:
                 outputs.append(reply)
                 return outputs[0]
@@ -88,10 +88,10 @@ def test_two_sites_hold_different_pivot_sets():
         (server,), (protein, rna), run_id = simulation.servers, checker.sites, checker.record.run_id
         handle_message = rna.handle_message
 
-        def alter_pivots_of_round_1(link, message, run_id):
+        def alter_pivots_of_round_1(link, message, *arguments):
             if isinstance(message, messages.Accept) and message.position.round_index == 1:
                 message = replace(message, assignment=alter_assignment(message.assignment))
-            return handle_message(link, message, run_id)
+            return handle_message(link, message, *arguments)
 
         rna.handle_message = alter_pivots_of_round_1
         attempt = drive_until(server)

@@ -38,7 +38,24 @@ class Link:
         if not self.site.is_running or self._is_lost("lost request"):
             return
         simulation.log_event("%s -> %s: %s", self.server, self.site, request)
-        reply = self.site.handle_message(self, request, run_id)
+        queue, is_waiting = self.site.queue, False
+
+        def execute_request(is_granted):
+            if self.site.is_running and self.site.queue is queue:
+                reply = self.site.handle_message(self, request, run_id, is_granted)
+                self._send_reply(run_id, reply, on_reply, is_reply_exchangeable)
+
+        def on_decision(is_granted):
+            if is_waiting:
+                simulation.schedule_event(execute_request, is_granted)
+            else:
+                execute_request(is_granted)
+
+        queue.admit_message(self, request, on_decision)
+        is_waiting = True
+
+    def _send_reply(self, run_id, reply, on_reply, is_reply_exchangeable):
+        simulation = self._simulation
         if is_reply_exchangeable:
             reply = simulation.exchange_reply(self.site, run_id, reply)
         if on_reply is not None and not self.is_closed and not self._is_lost("lost reply"):

@@ -21,7 +21,8 @@ class Attempt:
         self.server, self.record, self.is_ended = server, record, False
         self.links = {side: server.links[record.request.get_site(side)] for side in SIDES}
         self.error, self._close = None, messages.Close(record.run_id)
-        self._simulation, self._procedure = server.simulation, drive_run(record)
+        self._simulation = server.simulation
+        self._procedure = drive_run(record, is_blocking=record.run_id in server.blocking_run_ids)
         self._has_computed = False
 
     def resume_driver(self, result):
@@ -34,7 +35,9 @@ class Attempt:
         except instructions.RejectionError as error:
             self.error = error
             self._close = create_close_message(self.record, error)
-            if error.kind not in ("busy", "out_of_sync"):
+            if error.kind == "busy":
+                self.server.blocking_run_ids.add(self.record.run_id)
+            elif error.kind != "out_of_sync":
                 self.server.paused_run_ids.add(self.record.run_id)
             self.end_attempt(f"{error.kind}: {error}")
         else:
@@ -103,10 +106,12 @@ class Server(Node):
         self.attempts = {}
         self.paused_run_ids = set()
         """These runs skip one pass, which stands for the scheduler's backoff."""
+        self.blocking_run_ids = set()
         self.reported_sites = set()
 
     def stop_process(self):
         super().stop_process()
+        self.blocking_run_ids.clear()
         self.reported_sites.clear()
         for attempt in list(self.attempts.values()):
             attempt.end_attempt("the process stopped")

@@ -20,8 +20,14 @@ _VERIFIER = SimpleNamespace(verify_record=lambda *_: None, verify_signed=lambda 
 
 
 class _SynchronousQueue(RunQueue):
-    def process_message(self, link, message, run_id):
-        run = self._admit_message(link, message)
+    def admit_message(self, link, message, on_decision):
+        if isinstance(message, messages.Open):
+            self._request_lease(link, message, on_decision)
+        else:
+            on_decision(True)
+
+    def process_message(self, link, message, run_id, is_granted):
+        run = self._find_run(link, message, is_granted)
         if isinstance(run, messages.Rejected):
             return run
         reply = self._host.handle_message(run.context, message, link.server.name)
@@ -57,7 +63,7 @@ class Site(Node):
         egress = Egress(None, self.name, registry=self, audit_log=self)
         self.host = SiteHost(self.name, self.ledger, RunStorage(self.layout), self, egress, _VERIFIER, lambda _: None)
         self.queue = _SynchronousQueue(self.host, 1)
-        self.queue.max_open_runs = self._max_open_runs
+        self.queue.admission.max_weight = self._max_open_runs
         for checker in self.simulation.checkers.values():
             checker.check_durability(self)
 
@@ -82,12 +88,15 @@ class Site(Node):
     def store_records(self, records):
         self.host.store_records(records)
 
-    def handle_message(self, link, message, run_id):
+    def handle_message(self, link, message, run_id, is_granted=True):
         self._run_id = run_id
-        reply = self.queue.process_message(link, message, run_id)
+        reply = self.queue.process_message(link, message, run_id, is_granted)
         self._run_id = None
         self.simulation.checkers[run_id].check_reply(self, reply)
         return reply
+
+    def get_metacell_count(self, request):
+        return Dataset(self.side).shared_metacell_count
 
     def authorize_run(self, request):
         """The interface of `DatasetRegistry`."""

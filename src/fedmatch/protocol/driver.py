@@ -23,12 +23,12 @@ from fedmatch.protocol.versions import compute_digest, compute_version
 _Reply = TypeVar("_Reply")
 
 
-def drive_run(record: RunRecord) -> Procedure[RunRecord]:
+def drive_run(record: RunRecord, *, is_blocking: bool = False) -> Procedure[RunRecord]:
     """Drive a run until its outcome is settled, or replay a succeeded run for a site that lost its result.
 
-    Raises `RejectionError` if the run cannot proceed now.
+    Raises `RejectionError` if the run cannot proceed now. With `is_blocking` it waits for the capacity of a full site.
     """
-    opened = yield from _call_sites(record, dict.fromkeys(SIDES, messages.Open(record)), messages.Opened)
+    opened = yield from _open_run(record, is_blocking)
     for side in SIDES:
         record = yield from _store_reply(record, opened[side].record)
     is_replay = record.is_settled and record.has_result
@@ -60,6 +60,15 @@ def _call_sites(
         if not isinstance(reply, reply_type):
             raise RejectionError("out_of_sync", f"expected {reply_type.__name__}, got {type(reply).__name__}")
     return replies
+
+
+def _open_run(record: RunRecord, is_blocking: bool) -> Procedure[dict[Side, messages.Opened]]:
+    """Blocking requests go to one site after the other, ordered by name, so that full sites cannot deadlock."""
+    request, sides = messages.Open(record, is_blocking), sorted(SIDES, key=record.request.get_site)
+    opened: dict[Side, messages.Opened] = {}
+    for group in [[side] for side in sides] if is_blocking else [sides]:
+        opened |= yield from _call_sites(record, dict.fromkeys(group, request), messages.Opened)
+    return opened
 
 
 def _convert_rejection(record: RunRecord, side: Side, rejection: messages.Rejected) -> RejectionError:

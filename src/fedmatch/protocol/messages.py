@@ -79,6 +79,8 @@ class Open(Message, frozen=True):
     """Reserve capacity for a run until `Close` or the end of the connection."""
 
     record: RunRecord
+    is_blocking: bool = False
+    """Whether a full site replies once it has capacity, instead of with `busy`."""
 
 
 class Opened(Message, frozen=True):

@@ -34,7 +34,7 @@ class DriverHost:
         self._runs, self._verifier, self._solve_round = runs, verifier, solve_round
 
     async def drive_run(self) -> None:
-        procedure, result = drive_run(self._run.record), None
+        procedure, result = drive_run(self._run.record, is_blocking=self._run.is_open_blocking), None
         resume: Callable[[Any], instructions.Instruction] = procedure.send
         close = messages.Close(self._run.record.run_id)
         try:
@@ -47,6 +47,7 @@ class DriverHost:
         except StopIteration:
             return
         except RejectionError as error:
+            self._run.is_open_blocking |= error.kind == "busy"
             close = create_close_message(self._run.record, error)
             raise
         finally:
@@ -72,6 +73,8 @@ class DriverHost:
 
     async def _call_site(self, side: Side, request: messages.RunMessage) -> messages.RunReply:
         connection = self._connections[side]
+        if isinstance(request, messages.Open) and request.is_blocking:
+            self._run.queue_reason = f"waiting for capacity at site {connection.peer.name}"
         try:
             reply: messages.RunReply = await connection.call(request)
             match reply:

@@ -38,6 +38,8 @@ class ActiveRun:
     retry_time: float = 0.0
     queue_reason: str | None = None
     """What the run waited for when it was last refused admission."""
+    is_open_blocking: bool = False
+    """Set once a site has been full. The first attempt opens both sites at once, which saves a round trip."""
     stall_time: float | None = None
     """Since when a site has been stalled during the current attempt."""
     stall_count: int = 0

@@ -51,6 +51,8 @@ class SiteHost:
     """Called with a run that gains what all its servers have to learn: a request, an addition or an outcome."""
     cell_executor: Executor | None = None
     """Shared by the passes over cells of all runs, so that the first one to start ends first."""
+    result_executor: Executor | None = None
+    """Its threads have a lower priority than those of the steps, whose output keeps the link and the shards busy."""
     selections: SelectionResolver | None = None
     """Needed only for runs with a filter."""
     replays: ReplayQueue = field(default_factory=ReplayQueue)
@@ -185,7 +187,8 @@ class SiteHost:
         arrays = None
         if self.storage.read_result(record.run_id, checkpoint.version) is None:
             model = self._get_model(context, record)
-            arrays = model.compute_result(decode_state(model, checkpoint.state))
+            map_states = self.result_executor.map if self.result_executor else map
+            (arrays,) = map_states(model.compute_result, [decode_state(model, checkpoint.state)])
         with self.disk_timer.track_operation():
             if arrays is not None:
                 self.storage.write_result(record.run_id, checkpoint.version, arrays)

@@ -90,6 +90,11 @@ class DatasetRegistry:
             raise PolicyError(f"no {side} dataset has digest {digest}")
         return max(infos, key=lambda info: policy.is_published(info.name))
 
+    def get_metacell_count(self, request: RunRequest) -> int:
+        """Return the size of the run's dataset, or 0 if it is unknown. This reads no file."""
+        digest = request.spec.get_dataset(request.get_side(self._site))
+        return next((item.info.metacell_count for item in self._list_versions() if item.info.digest == digest), 0)
+
     def get_rules(self, request: RunRequest) -> Rules:
         policy = self.read_policy()
         return policy.get_rules(self._find_info(policy, request).name)

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import os
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -64,7 +65,8 @@ class _Site:
             Egress(layout.directory, site, registry, AuditLog(layout)),
             RecordVerifier(layout.directory),
             on_announcement=lambda run_id: self._call_on_loop(lambda: self._servers.announce_record(run_id)),
-            cell_executor=ThreadPoolExecutor(thread_count),
+            cell_executor=ThreadPoolExecutor(thread_count) if thread_count > 1 else None,
+            result_executor=ThreadPoolExecutor(min(thread_count, 2), initializer=os.nice, initargs=(10,)),
             selections=SelectionResolver(layout, jobs),
         )
         self._scrubber = Scrubber(list_stores(layout, ledger))
@@ -106,16 +108,16 @@ class _Site:
 
     def _get_status(self) -> messages.SiteStatus:
         config, disk_seconds = self._layout.config, self._host.disk_timer.get_longest_seconds()
-        slow_runs = self._queue.list_slow_runs(config.round_deadline_seconds)
+        deadline_seconds = config.round_deadline_seconds
         links = {name: link for name, link in self._links.items() if link.server_status.is_ledger_available}
         return messages.SiteStatus(
             servers={name: link.is_ready for name, link in links.items()},
-            max_open_runs=self._queue.max_open_runs,
-            is_stalled=disk_seconds > config.round_deadline_seconds or len(slow_runs) >= self._queue.worker_count,
+            max_open_runs=self._queue.admission.max_weight,
+            is_stalled=disk_seconds > deadline_seconds or self._queue.is_stalled(deadline_seconds),
             missing_results=self._host.replays.list_due_runs(),
             version=messages.NODE_VERSION,
-            is_disk_blocked=disk_seconds > min(_BLOCKED_DISK_SECONDS, config.round_deadline_seconds / 2),
-            slow_runs=slow_runs,
+            is_disk_blocked=disk_seconds > min(_BLOCKED_DISK_SECONDS, deadline_seconds / 2),
+            slow_runs=self._queue.list_slow_runs(deadline_seconds),
             declined_runs={name: runs for name, link in links.items() if (runs := link.server_status.declined_runs)},
             configured_servers=tuple(server.name for server in config.servers),
         )
