@@ -12,7 +12,7 @@ from fedmatch.datasets.verified import ArrayFile, DamagedDatasetError, VerifiedD
 from tests.datasets.preparation.fixtures import generate_counts, prepare_matrix
 
 VALUES = np.random.default_rng(0).integers(1, 1000, (9000, 50), dtype=np.int16)
-"""Four chunks, whose boundaries are inside rows."""
+"""Several chunks, whose boundaries are inside rows."""
 
 
 def overwrite_bytes(path, offset, content):

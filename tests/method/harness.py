@@ -1,10 +1,12 @@
 """Runs the method on two prepared datasets and records the size of its messages."""
 
+import dataclasses
 from typing import NamedTuple
 
 from fedmatch.arrays import encode_arrays
 from fedmatch.method.in_process import run_rounds
 from fedmatch.method.site.model import SiteModel
+from fedmatch.numerics.derived import SourceArrays, derive_arrays
 from fedmatch.protocol.spec import SIDES
 
 
@@ -16,6 +18,13 @@ class InProcessRun(NamedTuple):
     reports: list
     upload_bytes: dict
     step_count: int
+
+
+def replace_arrays(dataset, **fields):
+    """Return `dataset` with other `fields`, and with the arrays that preparation would derive from them."""
+    dataset = dataclasses.replace(dataset, **fields)
+    source = SourceArrays(*(getattr(dataset, name) for name in SourceArrays._fields))
+    return dataclasses.replace(dataset, **derive_arrays(source))
 
 
 def create_models(protein_dataset, rna_dataset, spec):

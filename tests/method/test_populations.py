@@ -1,6 +1,5 @@
 """Sites whose populations differ, and filters."""
 
-import dataclasses
 import re
 
 import anndata
@@ -16,7 +15,7 @@ from fedmatch.method.site.model import SiteModel
 from fedmatch.protocol.spec import SIDES
 from fedmatch.synthetic.panel import TISSUE_PANEL, get_lineage
 from fedmatch.synthetic.truth import TYPE_NAMES
-from tests.method.harness import InProcessRun, compute_result, create_models, run_in_process
+from tests.method.harness import InProcessRun, compute_result, create_models, replace_arrays, run_in_process
 
 TYPE_LINEAGES = {cell_type.name: get_lineage(cell_type) for cell_type in TISSUE_PANEL.cell_types}
 LINEAGES = np.array([TYPE_LINEAGES[name] for name in TYPE_NAMES])
@@ -107,7 +106,7 @@ def test_local_metacells_are_matched_and_change_no_message(small_case, spec):
 
     def run_with_local_copies(factor):
         """Append a local copy of every meta-cell, with its values multiplied by `factor`."""
-        extended = dataclasses.replace(
+        extended = replace_arrays(
             protein,
             linkable_values=np.hstack([protein.linkable_values, factor * protein.linkable_values]),
             metacell_components=np.vstack([protein.metacell_components, factor * protein.metacell_components]),
@@ -117,6 +116,7 @@ def test_local_metacells_are_matched_and_change_no_message(small_case, spec):
             ),
             neighbors=np.vstack([protein.neighbors, protein.neighbors + count]),
             metacell_offsets=np.append(protein.metacell_offsets, protein.metacell_offsets[1:] + protein.cell_count),
+            is_duplicate=np.tile(protein.is_duplicate, 2),
             cell_components=np.vstack([protein.cell_components, factor * protein.cell_components]),
         )
         models, messages = create_models(extended, rna, spec), []

@@ -1,5 +1,3 @@
-import dataclasses
-
 import msgspec
 import numpy as np
 import pytest
@@ -10,7 +8,7 @@ from fedmatch.method.in_process import run_round
 from fedmatch.method.shard.lead import solve_round
 from fedmatch.method.site.confidence import PIVOT, UNMATCHED
 from fedmatch.protocol.spec import MAX_LINK_COUNT, SIDES
-from tests.method.harness import compute_result, create_models, run_in_process
+from tests.method.harness import compute_result, create_models, replace_arrays, run_in_process
 
 
 def test_new_models_resume_each_round_with_the_same_bytes(small_case, spec, small_run):
@@ -52,10 +50,11 @@ def test_cell_results_are_consistent_with_the_pairs(small_case, small_run, side)
 
 def test_empty_cells_stay_unmatched(small_case, spec):
     protein, rna = small_case.datasets
-    protein = dataclasses.replace(
+    protein = replace_arrays(
         protein,
         cell_components=np.pad(protein.cell_components, ((0, 7), (0, 0))),
         metacell_offsets=np.append(protein.metacell_offsets[:-1], protein.cell_count + 7),
+        is_duplicate=np.pad(protein.is_duplicate, (0, 7)),
         empty_cell_count=7,
     )
     run = run_in_process(protein, rna, spec)
@@ -69,7 +68,7 @@ def test_a_site_of_rank_two_is_matched(small_case, spec, side_index):
     datasets = list(small_case.datasets)
     names = "metacell_components", "cell_components", "component_scales"
     truncated = {name: getattr(datasets[side_index], name)[..., :2] for name in names}
-    datasets[side_index] = dataclasses.replace(datasets[side_index], **truncated)
+    datasets[side_index] = replace_arrays(datasets[side_index], **truncated)
     run = run_in_process(*datasets, spec)
     correlations = run.reports[-1].metrics["canonical_correlations"]
     assert min(correlations[:2]) > 0.8

@@ -1,5 +1,3 @@
-import dataclasses
-
 import anndata
 import msgspec
 import numpy as np
@@ -10,7 +8,7 @@ from fedmatch.lineages.overlap import Overlap, SiteLineages
 from fedmatch.method.shard.link_test import LinkTest, run_link_test
 from fedmatch.method.shard.verdict import decide_verdict
 from fedmatch.protocol.spec import SIDES, Link, Parameters
-from tests.method.harness import run_in_process
+from tests.method.harness import replace_arrays, run_in_process
 
 FULL_OVERLAP = Overlap(dict.fromkeys(SIDES, SiteLineages(("T",), True, True, {"T": 1.0}, {})))
 
@@ -53,7 +51,7 @@ def test_a_site_without_populations_fails(site_only_case, spec, tmp_path):
 def test_constant_or_unrelated_genes_fail(small_case, spec, noise_scale):
     protein, rna = small_case.datasets
     values = noise_scale * np.random.default_rng(0).random(rna.linkable_values.shape, np.float32)
-    assert_failed_in_first_round(run_in_process(protein, dataclasses.replace(rna, linkable_values=values), spec))
+    assert_failed_in_first_round(run_in_process(protein, replace_arrays(rna, linkable_values=values), spec))
 
 
 def test_links_that_agree_only_in_their_ranges_fail():

@@ -1,7 +1,5 @@
 """Local meta-cells hold the cells that the floors keep at the site, so no message may depend on their values."""
 
-import dataclasses
-
 import numpy as np
 import pytest
 
@@ -13,6 +11,7 @@ from fedmatch.method.schema import FINAL_ROUND_INDEX
 from fedmatch.method.site.dataset import Selection
 from fedmatch.method.site.model import SiteModel
 from fedmatch.protocol.spec import Link, Parameters, Spec
+from tests.method.harness import replace_arrays
 from tests.privacy.cohorts import LINKS, MARKER_GENES, create_protein_cells, create_rna_cells, get_donors
 
 SPEC = Spec("", "", tuple(Link(marker, (gene,)) for marker, gene in LINKS), Parameters(sample_size=100))
@@ -44,7 +43,7 @@ def replace_local_values(dataset):
         arrays["cell_components"][dataset.metacell_offsets[start] :],
     ):
         local[:] = random.uniform(-1, 2, local.shape) * local.max()
-    return dataclasses.replace(dataset, **arrays)
+    return replace_arrays(dataset, **arrays)
 
 
 def record_messages(datasets, has_filter):

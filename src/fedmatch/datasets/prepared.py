@@ -135,6 +135,14 @@ class PreparedDataset:
     feature_baselines: Array = field(default_factory=_create_empty_array)
     log_parameters: Array = field(default_factory=_create_empty_array)
     linkable_deviations: Array = field(default_factory=_create_empty_array)
+    # The fields of `DerivedArrays`; empty before format version 3.
+    metacell_masses: Array = field(default_factory=_create_empty_array)
+    metacell_populations: Array = field(default_factory=_create_empty_array)
+    smoothed_components: Array = field(default_factory=_create_empty_array)
+    denoised_values: Array = field(default_factory=_create_empty_array)
+    metacell_variances: Array = field(default_factory=_create_empty_array)
+    component_deviations: Array = field(default_factory=_create_empty_array)
+    cell_residuals: Array = field(default_factory=_create_empty_array)
 
     def __repr__(self) -> str:
         return f"PreparedDataset(digest={self.digest!r})"  # The default would put the secret into logs.

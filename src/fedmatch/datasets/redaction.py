@@ -13,6 +13,7 @@ from fedmatch.datasets.prepared import (
     write_array,
     write_edited_manifest,
 )
+from fedmatch.numerics.derived import DerivedArrays
 from fedmatch.storage.files import create_directory, sync_path
 
 
@@ -44,7 +45,7 @@ def _redact_array(dataset: PreparedDataset, name: str, is_erased: Array) -> Arra
         array[1:] = np.cumsum(np.where(is_erased, 0, np.diff(array)))
     elif name == "metacell_components":  # The embedding of the remaining cells includes their meta-cell's mean.
         _average_remaining_cells(dataset, is_erased[dataset.cell_order], array)
-    elif name == "linkable_values":  # Only runs read it.
+    elif name in ("linkable_values", *DerivedArrays._fields):  # Only runs read them.
         array[:] = 0
     return array
 

@@ -21,8 +21,9 @@ from fedmatch.arrays import Array
 from fedmatch.datasets.prepared import PreparedDataset, load_dataset
 from fedmatch.errors import UnavailableError
 
-_CHUNK_BYTES = 256 << 10
-_ROW_ARRAYS = ("cell_components", "linkable_values")
+_CHUNK_BYTES = 64 << 10
+"""xxhash releases the GIL for any larger input, and regaining it costs far more than the 2 µs of a checksum."""
+_ROW_ARRAYS = ("cell_components", "cell_residuals", "linkable_values", "denoised_values")
 """The large arrays of which a run reads some rows at a time."""
 _Result = TypeVar("_Result")
 

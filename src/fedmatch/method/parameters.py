@@ -7,14 +7,6 @@ from dataclasses import dataclass
 class MethodParameters:
     """A change of any value changes results, and so needs a new `ALGORITHM_VERSION`."""
 
-    # Samples
-    own_weight: float = 0.9
-    """Of a meta-cell itself when it is smoothed on the graph. More smoothing merges subtypes."""
-    regression_weight: float = 0.48
-    """Of a link's regression on the components, which removes noise that the graph keeps."""
-    regression_ridge: float = 0.1
-    """Relative to the mean variance; it bounds the gain of components that are noise."""
-
     # Links
     protein_noise_factor: float = 1.6
     rna_noise_factor: float = 0.72
@@ -72,7 +64,7 @@ class MethodParameters:
     """Of the number of populations that share a vote, by which it is divided; it protects rare lineages."""
     link_weight: float = 0.16
     """Of the populations' link similarity in a cell's choice."""
-    score_intercept: float = -3.8
+    score_intercept: float = -3.72
     score_similarity_slope: float = 3.0
     score_neighbor_slope: float = 1.55
     score_link_slope: float = 1.5

@@ -2,7 +2,7 @@
 
 import hashlib
 import math
-from dataclasses import dataclass
+from types import SimpleNamespace
 
 import msgspec
 import numpy as np
@@ -11,34 +11,14 @@ from fedmatch.arrays import Array, encode_arrays
 from fedmatch.lineages.names import LINEAGES
 from fedmatch.lineages.stored import DatasetLineages, LineageMasks
 from fedmatch.method.in_process import run_rounds
+from fedmatch.method.site.dataset import CalledDataset
 from fedmatch.method.site.model import SiteModel
+from fedmatch.numerics.derived import SourceArrays, derive_arrays
 from fedmatch.protocol.spec import SIDES, Link, Parameters, Side, Spec
 
-_EXPECTED_DIGEST = "0b565a06d9c8064f"
+_EXPECTED_DIGEST = "e665d5699a462dce"
 _METACELL_COUNT, _TYPE_COUNT, _COMPONENT_COUNT = 120, 6, 20
 _FEATURES = tuple("abcdefghijkl")
-
-
-@dataclass(frozen=True, eq=False)
-class _Dataset:
-    side: Side
-    linkable_values: Array
-    linkable_deviations: Array
-    feature_baselines: Array
-    feature_factors: Array
-    metacell_components: Array
-    neighbors: Array
-    metacell_offsets: Array
-    cell_components: Array
-    component_scales: Array
-    lineages: DatasetLineages
-    metacell_lineages: Array
-    metacell_lineage_masks: Array
-    cell_lineage_masks: Array
-    secret: bytes = b""
-    linkable_features: tuple[str, ...] = _FEATURES
-    empty_cell_count: int = 0
-    shared_metacell_count: int = _METACELL_COUNT
 
 
 def _generate_integers(name: str, *shape: int) -> Array:
@@ -47,7 +27,7 @@ def _generate_integers(name: str, *shape: int) -> Array:
     return np.frombuffer(data, np.uint8).reshape(shape).astype(np.int16)
 
 
-def _create_dataset(side: Side) -> _Dataset:
+def _create_dataset(side: Side) -> CalledDataset:
     """Return meta-cells of two cells each. Both sides have the same types, which follow each other in turn.
 
     The sides disagree on the lineage of the last type, so that the run leaves it out.
@@ -62,17 +42,26 @@ def _create_dataset(side: Side) -> _Dataset:
         tuple(LINEAGES[index] for index in np.unique(type_lineages)),
     )
     masks = 1 << lineages.astype(np.uint16)
-    return _Dataset(
-        side=side,
+    source = SourceArrays(
+        metacell_components=components,
+        neighbors=(metacells[:, None] + _TYPE_COUNT * metacells[1:16]) % _METACELL_COUNT,
+        shared_metacell_count=_METACELL_COUNT,
         linkable_values=components.T[: len(_FEATURES)],
+        cell_components=cells,
+        component_scales=np.full(_COMPONENT_COUNT, 1 / 128, np.float32),
+        metacell_offsets=2 * np.arange(_METACELL_COUNT + 1),
+        is_duplicate=np.zeros(len(cells), bool),
+        empty_cell_count=0,
+    )
+    return SimpleNamespace(
+        **source._asdict(),
+        **derive_arrays(source),
+        side=side,
+        secret=b"",
+        linkable_features=_FEATURES,
         linkable_deviations=ones / 2,
         feature_baselines=0 * ones,
         feature_factors=ones,
-        metacell_components=components,
-        neighbors=(metacells[:, None] + _TYPE_COUNT * metacells[1:16]) % _METACELL_COUNT,
-        metacell_offsets=2 * np.arange(_METACELL_COUNT + 1),
-        cell_components=cells,
-        component_scales=np.full(_COMPONENT_COUNT, 1 / 128, np.float32),
         lineages=DatasetLineages(names, names, True, True, names, LINEAGES),
         metacell_lineages=lineages,
         metacell_lineage_masks=np.stack(LineageMasks(masks, masks, masks)),

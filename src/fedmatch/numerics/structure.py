@@ -46,25 +46,26 @@ def _find_populations(points: Array, masses: Array) -> Array:
 
 
 class Structure:
-    """The graph, the masses and the populations of a dataset's meta-cells.
+    """The `masses` of a dataset's shared meta-cells, and the uint8 `populations` of all its meta-cells.
 
     The first `shared_population_count` populations consist of shared meta-cells, and the others of local ones.
     Nothing that describes a shared meta-cell or population depends on a local one.
     """
 
-    def __init__(self, components: Array, neighbors: Array, shared_count: int) -> None:
-        self.graph = Graph(components, neighbors)
-        points = self.graph.smooth_rows(components, _OWN_WEIGHT)
-        shared, local = np.split(points, [shared_count])
-        self.masses = _compute_masses(shared)
-        populations = _find_populations(shared, self.masses)
-        self.shared_population_count = count = int(populations.max()) + 1
-        self.shares = (np.bincount(populations) / len(shared)).astype(np.float32)
-        if len(local):
-            populations = np.append(populations, count + _find_populations(local, np.ones(len(local))))
-        self.populations = populations.astype(np.uint8)
-        self.population_count = int(populations.max()) + 1
+    def __init__(self, masses: Array, populations: Array) -> None:
+        self.masses, self.populations = masses, populations
+        self.shares = (np.bincount(populations[: len(masses)]) / len(masses)).astype(np.float32)
+        self.shared_population_count, self.population_count = len(self.shares), int(populations.max()) + 1
 
     def average_populations(self, values: Array) -> Array:
         """Return the mean of each population, from a row for each meta-cell."""
         return average_groups(values, self.populations, self.population_count)
+
+
+def find_structure(graph: Graph, components: Array, shared_count: int) -> Structure:
+    shared, local = np.split(graph.smooth_rows(components, _OWN_WEIGHT), [shared_count])
+    masses = _compute_masses(shared)
+    populations = _find_populations(shared, masses)
+    if len(local):
+        populations = np.append(populations, populations.max() + 1 + _find_populations(local, np.ones(len(local))))
+    return Structure(masses, populations.astype(np.uint8))

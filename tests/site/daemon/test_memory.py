@@ -12,7 +12,6 @@ from fedmatch.datasets.options import PrepareOptions
 from fedmatch.datasets.verified import VerifiedDataset
 from fedmatch.deploy.local import LocalCluster
 from fedmatch.deploy.nodes import get_node_directory
-from fedmatch.method.site.structure import get_structure
 from fedmatch.protocol.spec import SIDES
 from fedmatch.site.daemon import host
 from fedmatch.site.daemon.computation import create_model
@@ -32,7 +31,7 @@ def track_objects():
 
     def track_model(dataset, *arguments):
         model = create_model(dataset, *arguments)
-        references.update(model=model, structure=get_structure(dataset), components=dataset.metacell_components)
+        references.update(model=model, masses=dataset.metacell_masses, components=dataset.metacell_components)
         return model
 
     def track_view(dataset):
@@ -59,7 +58,7 @@ def serve_and_erase(tmp_path, erasure):
         cluster.wait_until_ready()
         client = fedmatch.Client(cluster.directory)
         run_id = client.wait_for_run(client.submit_run(*SIDES).run_id).run_id
-        assert {"model", "structure", "components"} < set(references)
+        assert {"model", "masses", "components"} < set(references)
         if erasure == "withdrawal":
             run_command("site", "withdraw", "--dataset", "cells", "--donor", donor, *directory_option)
         else:

@@ -7,7 +7,7 @@ import tempfile
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
@@ -50,6 +50,7 @@ from fedmatch.datasets.sources.scale import infer_value_scale
 from fedmatch.errors import InputError
 from fedmatch.links.resolve import select_linkable_genes
 from fedmatch.numerics.clustering import cluster_rows
+from fedmatch.numerics.derived import SourceArrays, derive_arrays
 from fedmatch.numerics.linear_algebra import multiply_matrices
 from fedmatch.numerics.structure import Structure
 from fedmatch.protocol.spec import Side
@@ -225,6 +226,14 @@ def _store_cells(cells: _Cells, components: Array, partition: Partition, store_a
     return rows
 
 
+def _store_derived_arrays(directory: Path, counts: dict[str, Any], store_arrays: Callable[..., None]) -> Structure:
+    """`counts` and the files in `directory` hold the fields of `SourceArrays`."""
+    arrays = {name: np.load(directory / f"{name}.npy", "r") for name in SourceArrays._fields if name not in counts}
+    derived = derive_arrays(SourceArrays(**arrays | counts))
+    store_arrays(**derived)
+    return Structure(derived["metacell_masses"], derived["metacell_populations"])
+
+
 def _write_arrays(
     source: CellSource,
     directory: Path,
@@ -290,17 +299,17 @@ def _write_arrays(
     )
     features = np.union1d(linkable_indices, find_lineage_features(source.feature_names, options.side))
     means, shifts = _average_features(source, model, features, membership, workers)
-    metacell_components = (centroids + shifts).astype(np.float32)
-    structure = Structure(metacell_components, neighbors, shared_count)
-    lineage_input = LineageInput(features, means.values, value_scale, structure, cell_order)
-    lineages, lineage_arrays = call_lineages(source, options, model.normalization, lineage_input, workers)
     is_linkable = np.isin(features, linkable_indices)
     store_arrays(
         linkable_values=means.values[is_linkable],
         linkable_deviations=means.deviations[is_linkable],
-        metacell_components=metacell_components,
-        **lineage_arrays,
+        metacell_components=(centroids + shifts).astype(np.float32),
     )
+    counts = {"shared_metacell_count": shared_count, "empty_cell_count": cells.distinct.empty_count}
+    structure = _store_derived_arrays(directory, counts, store_arrays)
+    lineage_input = LineageInput(features, means.values, value_scale, structure, cell_order)
+    lineages, lineage_arrays = call_lineages(source, options, model.normalization, lineage_input, workers)
+    store_arrays(**lineage_arrays)
     description = Description(
         side=options.side,
         value_scale=value_scale,

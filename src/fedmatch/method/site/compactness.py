@@ -3,28 +3,17 @@
 import numpy as np
 
 from fedmatch.arrays import Array
-from fedmatch.numerics.embedding import DIMENSION_COUNT, Chunk, Embedding
-from fedmatch.numerics.kernels import compile_borrowing
-from fedmatch.numerics.vectors import compute_norms
+from fedmatch.method.site.dataset import SiteDataset
+from fedmatch.numerics.vectors import compute_mean, compute_row_dots, divide_safely
 
 
-@compile_borrowing
-def _sum_directions(directions: Array, offsets: Array, sums: Array) -> None:
-    for row in range(len(sums)):
-        target = sums[row]
-        for source in directions[offsets[row] : offsets[row + 1]]:
-            for column in range(DIMENSION_COUNT):
-                target[column] += source[column]
+def estimate_compactness(dataset: SiteDataset, loadings: Array, vectors: Array) -> Array:
+    """Estimate the length of the mean direction of each meta-cell's cells; it is lower if they are of mixed types.
 
-
-def compute_compactness(embedding: Embedding, metacell_count: int) -> Array:
-    """Return the length of the mean direction of each meta-cell's cells; it is lower if they are of mixed types."""
-    compactness = np.empty(metacell_count, np.float32)
-
-    def measure_chunk(chunk: Chunk) -> None:
-        sums = np.zeros_like(chunk.metacell_vectors)
-        _sum_directions(chunk.directions, chunk.offsets, sums)
-        compactness[chunk.metacells] = compute_norms(sums) / np.diff(chunk.offsets)
-
-    embedding.embed_cells(measure_chunk, 0.0)
-    return compactness
+    `vectors` are the meta-cells' scores under `loadings`. Every meta-cell's variance is taken to be spread over the
+    components in the same proportions, so that no cell has to be read.
+    """
+    proportions = np.square(dataset.component_deviations)
+    gain = compute_mean(proportions * compute_row_dots(loadings, loadings)) / compute_mean(proportions)
+    squares = compute_row_dots(vectors, vectors)
+    return np.sqrt(divide_safely(squares, squares + gain * dataset.metacell_variances))

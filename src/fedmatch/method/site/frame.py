@@ -8,7 +8,6 @@ from fedmatch.method.parameters import METHOD
 from fedmatch.method.site.dataset import SiteDataset
 from fedmatch.method.wire import encode_values
 from fedmatch.numerics.elementary import compute_exponential, compute_logarithm, compute_power
-from fedmatch.numerics.linear_algebra import compute_whitening
 from fedmatch.numerics.sampling import draw_sample
 from fedmatch.numerics.structure import Structure
 from fedmatch.numerics.vectors import (
@@ -21,9 +20,7 @@ from fedmatch.numerics.vectors import (
 from fedmatch.protocol.spec import Spec
 
 _FRAME_FACTOR = 4
-_LINKS_PER_CHUNK = 32
-_OUTLIER_COUNT = 2
-_METACELLS_PER_OUTLIER = 1000
+_LINKS_PER_CHUNK = 64
 _MASS_SCALE = 64
 _GOLDEN_RATIO = 0.6180339887498949
 _MIN_NOISE_SHARE = 0.02
@@ -45,16 +42,12 @@ class Frame:
         self._sample_size = spec.parameters.sample_size or len(slot_order)
         self._metacells = metacells = slot_order[: _FRAME_FACTOR * self._sample_size]
         self._masses = self._structure.masses[metacells]
-        components = dataset.metacell_components
-        self.components = self._structure.graph.smooth_rows(components, METHOD.own_weight, metacells).astype(np.float16)
-
-        centered = components[metacells] - average_columns(components[metacells])
-        basis = transform_rows(centered, compute_whitening(centered, METHOD.regression_ridge))
+        self.components = dataset.smoothed_components[metacells].astype(np.float16)
         feature_indices = {name: index for index, name in enumerate(dataset.linkable_features)}
         features = [[feature_indices[name] for name in link.get_features(dataset.side)] for link in spec.links]
         chunks = (features[start : start + _LINKS_PER_CHUNK] for start in range(0, len(features), _LINKS_PER_CHUNK))
         links, self.population_links, means = map(
-            np.hstack, zip(*(self._calibrate_links(chunk, basis) for chunk in chunks), strict=True)
+            np.hstack, zip(*(self._calibrate_links(chunk) for chunk in chunks), strict=True)
         )
         self.links = links.astype(np.float16)
         levels = self._compute_levels(means, [indices[0] for indices in features])
@@ -78,27 +71,22 @@ class Frame:
         factors = compute_power(_NOMINAL_DEVIATION / deviations, METHOD.deviation_exponent)
         return (links - average_columns(reference)) * factors
 
-    def _read_links(self, features: list[list[int]]) -> tuple[Array, Array]:
-        """Return each meta-cell's sum of the `features` of each link, and the variance of that sum over the cells."""
-        dataset = self._dataset
-        values = np.zeros((len(features), len(dataset.neighbors)), np.float32)
-        variances = np.zeros(len(features), np.float32)
-        for link, indices in enumerate(features):
-            for row, deviation in zip(
-                dataset.linkable_values[indices], dataset.linkable_deviations[indices], strict=True
-            ):
-                values[link] += row
-                variances[link] += deviation * deviation
-        # A few extreme meta-cells, such as antibody aggregates, would otherwise determine the range.
-        shared = values[:, : dataset.shared_metacell_count]
-        count = min(_OUTLIER_COUNT + shared.shape[1] // _METACELLS_PER_OUTLIER, shared.shape[1] // 4)
-        limits = np.partition(shared, [count, -1 - count], axis=1)[:, [count, -1 - count]]
-        return np.ascontiguousarray(np.clip(values, limits[:, :1], limits[:, 1:], out=values).T), variances
+    def _read_links(self, features: list[list[int]]) -> tuple[Array, Array, Array]:
+        """Sum the `features` of each link: their denoised values, their populations' means, and their variances."""
+        dataset, indices = self._dataset, [index for link in features for index in link]
+        columns = np.append(self._metacells, np.arange(-self._structure.population_count, 0))
+        values, variances = np.zeros((len(features), len(columns)), np.float32), np.zeros(len(features), np.float32)
+        links = np.repeat(np.arange(len(features)), list(map(len, features)))
+        rows, deviations = dataset.denoised_values[indices], dataset.linkable_deviations[indices]
+        for link, row, deviation in zip(links, rows, deviations, strict=True):
+            values[link] += row.take(columns)
+            variances[link] += deviation * deviation
+        denoised, means = np.split(np.ascontiguousarray(values.T), [len(self._metacells)])
+        return denoised, means, variances
 
-    def _calibrate_links(self, features: list[list[int]], basis: Array) -> tuple[Array, Array, Array]:
+    def _calibrate_links(self, features: list[list[int]]) -> tuple[Array, Array, Array]:
         """Return the calibrated links of the frame and of the populations, and the populations' plain means."""
-        structure, (values, variances) = self._structure, self._read_links(features)
-        means = structure.average_populations(values)
+        structure, (values, means, variances) = self._structure, self._read_links(features)
         shared = means[: structure.shared_population_count]
         center = transform_rows(structure.shares[None], shared)
         explained = transform_rows(structure.shares[None], np.square(shared - center))[0]
@@ -113,13 +101,7 @@ class Frame:
             origin = compute_power(np.array(_POWER_OFFSET), METHOD.link_exponent)
             return (compute_power(positions, METHOD.link_exponent) - origin) * reliabilities
 
-        regression = center + transform_rows(basis, transform_rows(basis.T, values[self._metacells] - center))
-        smoothed = structure.graph.smooth_rows(values, METHOD.own_weight, self._metacells)
-        return (
-            calibrate_rows(smoothed + METHOD.regression_weight * (regression - smoothed)),
-            calibrate_rows(means),
-            means,
-        )
+        return calibrate_rows(values), calibrate_rows(means), means
 
     def _compute_levels(self, means: Array, features: list[int]) -> Array:
         """Return each population's expression on a scale that all links share.

@@ -16,7 +16,6 @@ from fedmatch.method.site.filters import selects_same_types
 from fedmatch.method.site.lineages import LineageCalls
 from fedmatch.method.site.restriction import RestrictedDataset
 from fedmatch.method.site.rounds import FAILED_STATE, Message, RoundModel, Steps, finish_round
-from fedmatch.method.site.structure import compute_structure, get_structure
 from fedmatch.protocol.spec import Side, Spec
 from fedmatch.protocol.versions import compute_spec_digest
 
@@ -135,10 +134,9 @@ class SiteModel:
         if self._selection is not None:
             is_selected[: len(self._selection.metacells)] = self._selection.metacells
         dataset: SiteDataset = self._dataset if is_kept.all() else RestrictedDataset(self._dataset, is_kept)
-        structure = get_structure(dataset) if dataset is self._dataset else compute_structure(dataset)
         uses_lineages = all(header.is_declared and header.is_callable for header in (calls.header, partner))
         masks = calls.masks.permitted[is_kept] * uses_lineages
-        rounds = RoundModel(dataset, structure, self._side, self._spec, self._executor, masks, is_selected[is_kept])
+        rounds = RoundModel(dataset, self._side, self._spec, self._executor, masks, is_selected[is_kept])
         return _Part(reasons, rounds)
 
     def _expand_result(self, result: Arrays, reasons: Array) -> Arrays:

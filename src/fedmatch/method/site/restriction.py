@@ -6,7 +6,8 @@ from typing import Any, cast
 import numpy as np
 
 from fedmatch.arrays import Array
-from fedmatch.method.site.dataset import SiteDataset
+from fedmatch.method.site.dataset import CalledDataset
+from fedmatch.numerics.derived import Denoiser
 from fedmatch.numerics.vectors import compute_deviations
 
 _CELLS_PER_READ = 2**17
@@ -39,7 +40,7 @@ def _restrict_neighbors(neighbors: Array, is_kept: Array) -> Array:
 class RestrictedDataset:
     """The `SiteDataset` of the meta-cells with `is_kept`, in their order."""
 
-    def __init__(self, dataset: SiteDataset, is_kept: Array) -> None:
+    def __init__(self, dataset: CalledDataset, is_kept: Array) -> None:
         self._dataset, self._is_kept = dataset, is_kept
         self.side, self.secret, self.linkable_features = dataset.side, dataset.secret, dataset.linkable_features
         self.feature_baselines, self.feature_factors = dataset.feature_baselines, dataset.feature_factors
@@ -49,11 +50,16 @@ class RestrictedDataset:
         self.metacell_offsets = np.append(0, np.cumsum(np.diff(dataset.metacell_offsets)[is_kept]))
         self.empty_cell_count = dataset.empty_cell_count if is_kept[-1] else 0
         self.shared_metacell_count = int(np.count_nonzero(is_kept[: dataset.shared_metacell_count]))
+        self.metacell_variances = dataset.metacell_variances[is_kept]
+        self.component_deviations = dataset.component_deviations
+        self._denoiser = denoiser = Denoiser(self.metacell_components, self.neighbors, self.shared_metacell_count)
+        self.metacell_masses, self.metacell_populations = denoiser.structure.masses, denoiser.structure.populations
+        self.smoothed_components = denoiser.smoothed_components
         self._cell_shifts = dataset.metacell_offsets[:-1][is_kept] - self.metacell_offsets[:-1]
 
     @property
-    def linkable_values(self) -> Array:
-        return cast(Array, _LazyRows(len(self.linkable_features), self._read_values))
+    def denoised_values(self) -> Array:
+        return cast(Array, _LazyRows(len(self.linkable_features), self._denoise_values))
 
     @property
     def linkable_deviations(self) -> Array:
@@ -63,8 +69,8 @@ class RestrictedDataset:
     def cell_components(self) -> Array:
         return cast(Array, _LazyRows(int(self.metacell_offsets[-1]), self._read_cells))
 
-    def _read_values(self, features: list[int]) -> Array:
-        return self._dataset.linkable_values[features][:, self._is_kept]
+    def _denoise_values(self, features: list[int]) -> Array:
+        return self._denoiser.denoise_features(self._dataset.linkable_values[features][:, self._is_kept])
 
     def _compute_deviations(self, features: list[int]) -> Array:
         """Keep the variance within the shared meta-cells, and replace that between them."""

@@ -20,7 +20,7 @@ from fedmatch.method.populations import (
 )
 from fedmatch.method.schema import FINAL_ROUND_INDEX
 from fedmatch.method.site.cells import choose_pairs
-from fedmatch.method.site.compactness import compute_compactness
+from fedmatch.method.site.compactness import estimate_compactness
 from fedmatch.method.site.confidence import judge_choices
 from fedmatch.method.site.dataset import SiteDataset
 from fedmatch.method.site.frame import Frame
@@ -76,14 +76,13 @@ class RoundModel:
     def __init__(
         self,
         dataset: SiteDataset,
-        structure: Structure,
         side: Side,
         spec: Spec,
         executor: Executor | None,
         masks: Array,
         is_selected: Array,
     ) -> None:
-        self._dataset, self._structure = dataset, structure
+        self._dataset, self._structure = dataset, Structure(dataset.metacell_masses, dataset.metacell_populations)
         self._side = side
         self._spec = spec
         self._slot_order = compute_slot_order(dataset, spec)
@@ -107,7 +106,7 @@ class RoundModel:
         conflicts = measure_conflicts(
             final_state["partner_lineages"], final_state["partner_populations"], len(partner.shares)
         )
-        vectors = self._embed_metacells(embedding)
+        vectors = normalize_rows(embedding.embed_components(self._dataset.smoothed_components))
         voter = Voter(vectors, populations, partner, final_state["link_similarities"], self._masks, conflicts)
         choices = choose_pairs(self._dataset, embedding, voter, pair_metacells, final_state)
         cells = judge_choices(self._dataset, choices, populations, pair_metacells, final_state)
@@ -125,10 +124,6 @@ class RoundModel:
 
     def _get_embedding(self, model: Arrays) -> Embedding:
         return Embedding(self._dataset, model["mean"], model["loadings"] * model["weights"], self._executor)
-
-    def _embed_metacells(self, embedding: Embedding) -> Array:
-        vectors = embedding.embed_components(self._dataset.metacell_components)
-        return normalize_rows(self._structure.graph.smooth_rows(vectors, METHOD.own_weight))
 
     def _refine_model(self, state: Arrays) -> Steps:
         """Run one PLS pass on the pairs of `state`; both sites update their loadings at the same time."""
@@ -198,15 +193,14 @@ class RoundModel:
         frame, structure, embedding = self._get_frame(), self._structure, self._get_embedding(model)
         self._frame = None
         links = frame.standardize_links(frame.population_links, state["pivot_slots"][state["pair_pivots"]])
-        signatures = frame.signatures
-        del frame  # The pass over the cells may wait for those of other runs.
-        compactness = compute_compactness(embedding, len(structure.populations))
-        vectors = self._embed_metacells(embedding)
+        vectors = embedding.embed_components(self._dataset.smoothed_components)
+        compactness = estimate_compactness(self._dataset, model["loadings"] * model["weights"], vectors)
+        vectors = normalize_rows(vectors)
         is_selected = self._is_selected[:, None]
         populations = Populations(
             shares=(np.bincount(structure.populations) / len(self._slot_order)).astype(np.float32),
             links=links,
-            signatures=signatures,
+            signatures=frame.signatures,
             vectors=normalize_rows(structure.average_populations(vectors)),
             selection=structure.average_populations(is_selected)[:, 0],
         )

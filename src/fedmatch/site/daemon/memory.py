@@ -5,7 +5,6 @@ import gc
 import logging
 
 from fedmatch.errors import FedmatchError
-from fedmatch.method.site.structure import clear_structures
 from fedmatch.site.daemon.registry import DatasetRegistry
 from fedmatch.site.daemon.release_jobs import JobQueues
 from fedmatch.site.daemon.runs import RunQueue
@@ -26,5 +25,4 @@ async def free_erased_datasets(registry: DatasetRegistry, runs: RunQueue, jobs: 
         if digests:
             jobs.cancel_jobs(digests)
             await runs.reset_runs(digests)
-            clear_structures()  # After the runs' current steps, which may add a structure.
             gc.collect()
