@@ -24,6 +24,7 @@ _CAP_RANK = 10
 """Values are capped at the sample's nonzero value of this rank, so that a few bright cells do not stand out."""
 _MIN_DONOR_CELL_COUNT = 10
 """With fewer sampled cells, a donor's mean is mostly the variation of its cells."""
+_MIN_WITHIN_DONOR_SHARE = 0.25
 _MAX_Z_SCORE = 10
 _MAX_INTEGER = 2**15 - 1
 
@@ -206,10 +207,13 @@ def _find_principal_axes(
 
     if len(means) <= _SUBSPACE_SIZE:
         return iterate_subspace(np.eye(len(means)), 0)
+    # With unequal variances within donors, spare axes would follow single rare genes, which have no donor effect.
+    within_shares = 1 - sum_rows(np.square(donor_factor).T) / moments.variances
+    weights[:, 0] = 1 / np.sqrt(np.maximum(within_shares, _MIN_WITHIN_DONOR_SHARE))
     # Unlike the distributions of numpy.random.Generator, the raw stream is stable across numpy versions.
     random_basis = (np.random.PCG64(0).random_raw((len(means), _SUBSPACE_SIZE)) >> 11) / 2**53 - 0.5
     variances, axes = iterate_subspace(random_basis, _UNWEIGHTED_ITERATION_COUNT)
-    weights[:, 0] = _weight_features(moments.variances, variances, axes)
+    weights[:, 0] *= _weight_features(moments.variances, variances, axes)
     variances, axes = iterate_subspace(axes, _WEIGHTED_ITERATION_COUNT)
     return variances, weights * axes
 
