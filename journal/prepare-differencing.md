@@ -1,5 +1,7 @@
 # Differencing between preparations
 
+[Donor-keyed noise](prepare-noise.md) has replaced this design.
+
 ## Problem
 
 Two datasets that differ by one donor reveal that donor: the difference of their gene means is proportional to the donor's
