@@ -156,10 +156,11 @@ def test_removed_run_leaves_the_list_and_the_sites(cluster, client):
     client.remove_run(run_id)
     assert run_id not in [status.run_id for status in client.list_runs()]
     for site in SITES:
-        # Only the three copies of the empty tombstone remain.
+        # Only the three copies of the empty tombstone remain, and the mirror's copy of the run record.
         wait_until(
             lambda site=site: (
-                [p.parent.name for p in get_directory(cluster, site).rglob(run_id)] == ["removed-runs"] * 3
+                sorted(p.parent.name for p in get_directory(cluster, site).rglob(run_id))
+                == ["records"] + ["removed-runs"] * 3
             )
         )
         with pytest.raises(InputError, match="removed"):
