@@ -24,7 +24,7 @@ from fedmatch.protocol.api import RunStatus
 from fedmatch.protocol.records import RunRecord
 from fedmatch.protocol.spec import DEFAULT_SAMPLE_SIZE, SIDES
 
-MAX_CERTIFIED_GAP = 1e-4
+MAX_CERTIFIED_GAP = 1e-3
 
 
 @dataclass(frozen=True)

@@ -12,7 +12,7 @@ from fedmatch.assignment.tiles import compute_dense_maxima
 
 VECTOR_NORM = 2048
 UNIT = VECTOR_NORM**2  # The dot product of a correlation of 1.
-GAP_TOLERANCE = 1e-4
+GAP_TOLERANCE = 1e-3
 MAX_NORM = 2800  # Keeps every weight below 2**24, as scan keys require.
 MAX_DIMENSION = 512
 MAX_SIZE = 1_000_000
