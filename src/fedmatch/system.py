@@ -2,10 +2,12 @@
 
 import ctypes
 import os
+import signal
 
 PARENT_PID_VARIABLE = "FEDMATCH_PARENT_PID"
 """A node that has this environment variable stops once the process with that id is no longer its parent."""
 _MAX_DEFAULT_THREADS = 8
+_PR_SET_PDEATHSIG = 1
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
 """Parameters of glibc's mallopt."""
 
@@ -24,3 +26,8 @@ def configure_allocator() -> None:
     """Let all threads reuse each other's freed arrays, instead of faulting in new pages; see journal/speed-sites.md."""
     for parameter, value in ((_M_ARENA_MAX, 1), (_M_MMAP_THRESHOLD, 32 << 20), (_M_TRIM_THRESHOLD, 512 << 20)):
         ctypes.CDLL(None).mallopt(parameter, value)
+
+
+def exit_with_parent() -> None:
+    """Have Linux kill this process, even while it is stopped, when the thread that has started it ends."""
+    ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL))

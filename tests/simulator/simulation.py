@@ -10,7 +10,7 @@ from unittest.mock import patch
 import msgspec
 
 from fedmatch.protocol.records import RunRecord, RunRequest, Signed
-from fedmatch.site.daemon import host, replays
+from fedmatch.site.daemon import computation, replays
 from fedmatch.site.governance import egress
 from fedmatch.site.storage import mirror
 from fedmatch.storage import files
@@ -36,7 +36,7 @@ def patch_environment():
         patch.object(files, "os", MEMORY_OS),
         patch.object(files, "shutil", MEMORY_SHUTIL),
         patch.object(mirror, "lock_file", lock_memory_file),
-        patch.object(host, "create_model", HashModel),
+        patch.object(computation, "create_model", HashModel),
         patch.object(egress, "check_message", lambda *_, **__: None),
         patch.object(replays, "time", SimpleNamespace(monotonic=lambda: _CLOCK.seconds)),
     ):

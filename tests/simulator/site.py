@@ -6,6 +6,7 @@ from types import SimpleNamespace
 
 from fedmatch.protocol import messages
 from fedmatch.protocol.instructions import RejectionError
+from fedmatch.site.daemon.computation import EncodedModel, Executors
 from fedmatch.site.daemon.host import SiteHost
 from fedmatch.site.daemon.runs import RunQueue
 from fedmatch.site.governance.egress import Egress
@@ -61,7 +62,8 @@ class Site(Node):
         super().start_process()
         self._run_id = None
         egress = Egress(None, self.name, registry=self, audit_log=self)
-        self.host = SiteHost(self.name, self.ledger, RunStorage(self.layout), self, egress, _VERIFIER, lambda _: None)
+        storage, create_model = RunStorage(self.layout), partial(EncodedModel, Executors())
+        self.host = SiteHost(self.name, self.ledger, storage, self, egress, _VERIFIER, lambda _: None, create_model)
         self.queue = _SynchronousQueue(self.host, 1)
         self.queue.admission.max_weight = self._max_open_runs
         for checker in self.simulation.checkers.values():

@@ -22,6 +22,9 @@ class RejectionError(FedmatchError):
         super().__init__(reason)
         self.kind, self.site = kind, site
 
+    def __reduce__(self) -> tuple[Any, ...]:
+        return RejectionError, (self.kind, str(self), self.site)
+
 
 class Instruction(msgspec.Struct, frozen=True):
     pass

@@ -53,6 +53,7 @@ class NodeConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     metrics_port: _Port | None = None
     round_deadline_seconds: Annotated[float, msgspec.Meta(gt=0)] = 120.0
     thread_count: Annotated[int, msgspec.Meta(ge=1)] | None = None
+    worker_count: Annotated[int, msgspec.Meta(ge=0, le=64)] | None = None
     format_version: Literal[1] = 1
 
     def __post_init__(self) -> None:

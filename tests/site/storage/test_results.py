@@ -9,6 +9,7 @@ import pytest
 
 from fedmatch.arrays import encode_arrays
 from fedmatch.errors import InputError, UnavailableError
+from fedmatch.results.encoding import encode_result
 from fedmatch.site.export import load_result
 from fedmatch.site.storage import content, results
 from fedmatch.site.storage.layout import load_layout
@@ -128,7 +129,7 @@ def test_further_arrays_are_kept_and_those_by_cell_are_exported(archive, directo
         "cell_row": np.array(dataset.cell_order),
         "other": np.eye(2),
     }
-    storage.write_result(run_id, version, arrays)
+    storage.write_result(run_id, version, encode_result(arrays))
     assert encode_arrays(storage.read_result(run_id, version)) == encode_arrays(arrays)
     columns = load_result(directory, run_id).obs
     assert columns["match_population"].tolist() == (columns["match_metacell"] % 7).tolist()

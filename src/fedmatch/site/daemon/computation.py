@@ -1,6 +1,8 @@
 """The matching method on a prepared dataset, behind the protocol's interface of encoded arrays."""
 
-from concurrent.futures import Executor
+import os
+from concurrent.futures import Executor, ThreadPoolExecutor
+from typing import NamedTuple, Protocol
 
 import numpy as np
 
@@ -8,9 +10,40 @@ from fedmatch.arrays import Arrays, decode_arrays, encode_arrays
 from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.method.site.dataset import Selection
 from fedmatch.method.site.model import SiteModel
-from fedmatch.method.site.rounds import finish_round
-from fedmatch.protocol.instructions import RejectionError
+from fedmatch.method.site.rounds import Steps, finish_round
+from fedmatch.protocol.instructions import RejectionError, RoundComputation
 from fedmatch.protocol.spec import Spec
+from fedmatch.results.encoding import encode_result
+
+_RESULT_NICENESS = 10
+"""Results yield to steps, whose output keeps the link and the shards busy. On Linux, niceness belongs to a thread."""
+
+
+class ModelLostError(Exception):
+    """The `RunModel` cannot compute any more. A new one can continue from the last checkpoint."""
+
+
+class RunModel(RoundComputation, Protocol):
+    """A site's side of one run. It has at most one round in progress."""
+
+    def start_round(self, round_index: int, state: bytes | None) -> None: ...
+
+    def compute_result(self, state: bytes) -> bytes: ...
+
+
+class Executors(NamedTuple):
+    """The threads that all runs of one process share. None stands for the calling thread."""
+
+    cells: Executor | None = None
+    results: Executor | None = None
+
+
+def create_executors(thread_count: int) -> Executors:
+    def create_executor(size: int) -> Executor:
+        return ThreadPoolExecutor(size, initializer=os.setpriority, initargs=(os.PRIO_PROCESS, 0, niceness))
+
+    niceness = os.nice(0) + _RESULT_NICENESS
+    return Executors(create_executor(thread_count) if thread_count > 1 else None, create_executor(min(thread_count, 2)))
 
 
 def create_model(
@@ -19,24 +52,34 @@ def create_model(
     return SiteModel(dataset, dataset.side, spec, executor, selection)
 
 
-def decode_state(model: SiteModel, state: bytes) -> Arrays:
-    """Return the arrays of a checkpoint, or raise `RejectionError` if it was computed from other inputs."""
-    arrays = decode_arrays(state)
-    if not all(np.array_equal(arrays.pop(name), digest) for name, digest in model.input_digests.items()):
-        raise RejectionError("failed", "the filter's cell mask was lost, and its column has been edited since")
-    return arrays
+class EncodedModel:
+    """The `RunModel` that computes in this process."""
 
+    _steps: Steps
 
-class EncodedRound:
-    """A `RoundComputation` of the matching method."""
+    def __init__(self, executors: Executors, dataset: PreparedDataset, spec: Spec, selection: Selection | None) -> None:
+        self._model = create_model(dataset, spec, executors.cells, selection)
+        self._result_executor = executors.results
 
-    def __init__(self, model: SiteModel, round_index: int, state: bytes | None) -> None:
-        self._steps = model.run_round(round_index, decode_state(model, state) if state else {})
-        self._input_digests = model.input_digests
+    def start_round(self, round_index: int, state: bytes | None) -> None:
+        self._steps = self._model.run_round(round_index, self._decode_state(state) if state else {})
 
     def compute_step(self, partner_arrays: bytes) -> tuple[bytes, bool]:
         message = self._steps.send(decode_arrays(partner_arrays)) if partner_arrays else next(self._steps)
         return encode_arrays(message.arrays), message.is_summary
 
     def compute_state(self, assignment: bytes) -> bytes:
-        return encode_arrays(finish_round(self._steps, decode_arrays(assignment)) | self._input_digests)
+        return encode_arrays(finish_round(self._steps, decode_arrays(assignment)) | self._model.input_digests)
+
+    def compute_result(self, state: bytes) -> bytes:
+        def compute_bytes() -> bytes:
+            return encode_result(self._model.compute_result(self._decode_state(state)))
+
+        return self._result_executor.submit(compute_bytes).result() if self._result_executor else compute_bytes()
+
+    def _decode_state(self, state: bytes) -> Arrays:
+        """Return the arrays of a checkpoint, or raise `RejectionError` if it was computed from other inputs."""
+        arrays = decode_arrays(state)
+        if not all(np.array_equal(arrays.pop(name), digest) for name, digest in self._model.input_digests.items()):
+            raise RejectionError("failed", "the filter's cell mask was lost, and its column has been edited since")
+        return arrays

@@ -2,7 +2,6 @@
 
 import logging
 from collections.abc import Callable, Sequence
-from concurrent.futures import Executor
 from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Any
@@ -10,14 +9,13 @@ from typing import Any
 from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.datasets.verified import DamagedDatasetError
 from fedmatch.method.site.dataset import Selection
-from fedmatch.method.site.model import SiteModel
 from fedmatch.pki.signatures import SignatureError
 from fedmatch.protocol import instructions, messages
 from fedmatch.protocol.instructions import RejectionError
 from fedmatch.protocol.participant import Participant
 from fedmatch.protocol.records import RunRecord, advance_outcome
-from fedmatch.protocol.spec import ALGORITHM_VERSION
-from fedmatch.site.daemon.computation import EncodedRound, create_model, decode_state
+from fedmatch.protocol.spec import ALGORITHM_VERSION, Spec
+from fedmatch.site.daemon.computation import ModelLostError, RunModel
 from fedmatch.site.daemon.registry import DatasetRegistry
 from fedmatch.site.daemon.replays import ReplayQueue
 from fedmatch.site.daemon.selection import SelectionResolver
@@ -36,7 +34,7 @@ class RunContext:
     """What a site holds in memory for one run."""
 
     participant: Participant
-    model: SiteModel | None = None
+    model: RunModel | None = None
 
 
 @dataclass
@@ -49,10 +47,7 @@ class SiteHost:
     verifier: RecordVerifier
     on_announcement: Callable[[str], None]
     """Called with a run that gains what all its servers have to learn: a request, an addition or an outcome."""
-    cell_executor: Executor | None = None
-    """Shared by the passes over cells of all runs, so that the first one to start ends first."""
-    result_executor: Executor | None = None
-    """Its threads have a lower priority than those of the steps, whose output keeps the link and the shards busy."""
+    create_model: Callable[[PreparedDataset, Spec, Selection | None], RunModel]
     selections: SelectionResolver | None = None
     """Needed only for runs with a filter."""
     replays: ReplayQueue = field(default_factory=ReplayQueue)
@@ -104,6 +99,8 @@ class SiteHost:
                 return self.egress.authorize_message(reply, server, context.participant.record)
         except RejectionError as error:
             rejection = messages.Rejected(error.kind, str(error))
+        except ModelLostError as error:
+            context.model, rejection = None, messages.Rejected("out_of_sync", str(error))
         except (SignatureError, LedgerError) as error:
             rejection = messages.Rejected("unavailable", str(error))
         except DamagedDatasetError as error:
@@ -134,7 +131,8 @@ class SiteHost:
             case instructions.CheckRequest(record):
                 return self._check_request(record)
             case instructions.StartRound(record, round_index, state):
-                return EncodedRound(self._get_model(context, record), round_index, state)
+                (model := self._get_model(context, record)).start_round(round_index, state)
+                return model
             case instructions.WriteResult(record, checkpoint):
                 return self._write_result(context, record, checkpoint)
         with self.disk_timer.track_operation():
@@ -174,24 +172,20 @@ class SiteHost:
         assert self.selections is not None
         return self.selections.resolve_filter(dataset, cell_filter)
 
-    def _get_model(self, context: RunContext, record: RunRecord) -> SiteModel:
+    def _get_model(self, context: RunContext, record: RunRecord) -> RunModel:
         if context.model is None:
             self._check_request(record)
             dataset = self.registry.authorize_run(record.request)
-            context.model = create_model(
-                dataset, record.request.spec, self.cell_executor, self._get_selection(record, dataset)
-            )
+            context.model = self.create_model(dataset, record.request.spec, self._get_selection(record, dataset))
         return context.model
 
     def _write_result(self, context: RunContext, record: RunRecord, checkpoint: instructions.Checkpoint) -> None:
-        arrays = None
+        result = None
         if self.storage.read_result(record.run_id, checkpoint.version) is None:
-            model = self._get_model(context, record)
-            map_states = self.result_executor.map if self.result_executor else map
-            (arrays,) = map_states(model.compute_result, [decode_state(model, checkpoint.state)])
+            result = self._get_model(context, record).compute_result(checkpoint.state)
         with self.disk_timer.track_operation():
-            if arrays is not None:
-                self.storage.write_result(record.run_id, checkpoint.version, arrays)
+            if result is not None:
+                self.storage.write_result(record.run_id, checkpoint.version, result)
             if record.has_result:  # A replay also restores whichever copy of the final checkpoint was lost.
                 self.storage.write_checkpoint(record.run_id, checkpoint)
                 self.storage.discard_obsolete_files(record)

@@ -86,6 +86,10 @@ class IntegrityMonitor:
             return None if state.is_lost else self._open_dataset(state).create_view()
         return None
 
+    def report_damage(self, digest: str) -> None:
+        """Have the dataset verified, because a read in another process has failed."""
+        self._get_state(digest).is_suspect = True
+
     def start_thread(self) -> None:
         threading.Thread(target=self._repair_continuously, daemon=True).start()
 

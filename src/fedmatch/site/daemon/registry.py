@@ -61,6 +61,13 @@ class DatasetRegistry:
     def _list_versions(self) -> list[Registration]:
         return [version for registration in self._registrations for version in registration.list_versions()]
 
+    def list_datasets(self) -> list[DatasetInfo]:
+        """Return the current version of each dataset, oldest first."""
+        return [registration.info for registration in self._registrations]
+
+    def report_damage(self, digest: str) -> None:
+        self._monitor.report_damage(digest)
+
     def close_erased_datasets(self) -> set[str]:
         return self._monitor.close_erased_datasets()
 

@@ -34,8 +34,8 @@ class RunQueue:
         self._host = host
         self._runs: dict[str, _OpenRun] = {}
         # The second thread on a single core computes while the first one waits for the disk.
-        self._step_executor = RunExecutor(max(thread_count // 2, 2))
-        self._result_executor = RunExecutor(2)
+        self._step_executor = RunExecutor(max(thread_count, 2))
+        self._result_executor = RunExecutor(max(thread_count, 2))
         _OPEN_RUNS.set_function(lambda: len(self._runs))
 
     def list_slow_runs(self, min_seconds: float) -> tuple[str, ...]:

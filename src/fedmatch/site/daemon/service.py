@@ -2,9 +2,7 @@
 
 import asyncio
 import logging
-import os
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 from typing import Any, TypeVar
@@ -27,6 +25,7 @@ from fedmatch.site.daemon.releases import ReleaseHandler
 from fedmatch.site.daemon.runs import RunQueue
 from fedmatch.site.daemon.scrubber import Scrubber
 from fedmatch.site.daemon.selection import SelectionResolver
+from fedmatch.site.daemon.workers.pool import WorkerPool
 from fedmatch.site.governance.audit import AuditLog
 from fedmatch.site.governance.egress import Egress
 from fedmatch.site.storage.layout import SiteLayout, load_layout
@@ -43,6 +42,8 @@ _STATUS_INTERVAL_SECONDS = 1.0
 _MIN_STATUS_INTERVAL_SECONDS = 0.05
 _BLOCKED_DISK_SECONDS = 10.0
 """A disk operation that takes this long, or half the round deadline, frees the capacity that the site's runs hold."""
+_WORKER_WAIT_SECONDS = 10.0
+"""A starting site waits this long for its workers, or else the runs that await it would all stay in its process."""
 _Result = TypeVar("_Result")
 
 
@@ -57,6 +58,7 @@ class _Site:
         site = read_identity(layout.directory).name
         registry = DatasetRegistry(layout, site, thread_count)
         self._jobs = jobs = JobQueues(layout.directory)
+        self._workers = WorkerPool(layout, registry, thread_count)
         self._host = SiteHost(
             site,
             ledger,
@@ -65,8 +67,7 @@ class _Site:
             Egress(layout.directory, site, registry, AuditLog(layout)),
             RecordVerifier(layout.directory),
             on_announcement=lambda run_id: self._call_on_loop(lambda: self._servers.announce_record(run_id)),
-            cell_executor=ThreadPoolExecutor(thread_count) if thread_count > 1 else None,
-            result_executor=ThreadPoolExecutor(min(thread_count, 2), initializer=os.nice, initargs=(10,)),
+            create_model=self._workers.create_model,
             selections=SelectionResolver(layout, jobs),
         )
         self._scrubber = Scrubber(list_stores(layout, ledger))
@@ -93,12 +94,15 @@ class _Site:
             self._layout, self._host, self._catch_up, lambda: self._call_on_loop(self._is_changed.set)
         ).start_thread()
         self._host.registry.start_threads(lambda: self._call_on_loop(self._are_files_changed.set))
+        self._workers.start_workers()
         check_kernels()
+        self._workers.are_kernels_cached.set()
+        self._workers.wait_until_ready(_WORKER_WAIT_SECONDS)
         self._scrubber.start_thread()
         await asyncio.gather(
             self._report_continuously(),
             self._follow_files(),
-            free_erased_datasets(self._host.registry, self._queue, self._jobs),
+            free_erased_datasets(self._host.registry, self._queue, self._jobs, self._workers),
             self._servers.dial_continuously(),
         )
 
@@ -136,6 +140,7 @@ class _Site:
         catalog = messages.Catalog(())
         while True:
             self._are_files_changed.clear()
+            self._workers.start_workers()
             catalog = _reuse_if_equal(catalog, await self._call_disk(self._host.registry.get_catalog))
             for link in list(self._links.values()):
                 await self._publish_catalog(link, catalog)

@@ -80,8 +80,9 @@ class RunStorage:
         versions = _list_names([root / run_id for root in self._checkpoint_roots])
         return tuple(version for version in sorted(versions) if self.read_checkpoint(run_id, version))
 
-    def write_result(self, run_id: str, version: str, arrays: Arrays) -> None:
-        self.result_store.write_file(run_id, _Result(version, encode_result(arrays), is_self_contained=True))
+    def write_result(self, run_id: str, version: str, encoded_arrays: bytes) -> None:
+        """Store the output of `encode_result`."""
+        self.result_store.write_file(run_id, _Result(version, encoded_arrays, is_self_contained=True))
 
     def _read_copy(self, path: Path) -> _Result | None:
         """Return a copy of a result in the current format."""
@@ -133,8 +134,8 @@ class RunStorage:
             return
         arrays = decode_result(status.content.arrays)
         redact_cells(arrays, cell_indices)
-        if status.damaged_paths or encode_result(arrays) != status.content.arrays:
-            self.write_result(run_id, status.content.version, arrays)
+        if (encoded_arrays := encode_result(arrays)) != status.content.arrays or status.damaged_paths:
+            self.write_result(run_id, status.content.version, encoded_arrays)
 
     def has_result(self, run_id: str) -> bool:
         return self.result_store.has_file(run_id)
