@@ -1,5 +1,7 @@
 """A day's runs at once on a full-size consortium, for several draws of site pairs. The last line of the output is JSON.
 
+The cluster is restarted for each draw, so every burst is the first after a start.
+
 Example: python -m benchmarks.burst --directory .cache/burst --wide-area
 """
 
@@ -77,19 +79,29 @@ def list_running_processes(cluster: LocalCluster, role: str) -> list[psutil.Proc
     return list(filter(None, map(cluster.find_process, cluster.list_names(role))))
 
 
+def read_node_core_seconds(process: psutil.Process) -> float:
+    """Return the CPU time of a node with its worker processes, those that have ended included."""
+    return sum(sum(member.cpu_times()[:4]) for member in (process, *process.children()))
+
+
 def read_core_seconds(cluster: LocalCluster) -> dict[str, float]:
-    """Return the CPU time of each role's processes."""
-    return {
-        role: sum(sum(process.cpu_times()[:2]) for process in list_running_processes(cluster, role)) for role in _ROLES
-    }
+    return {role: sum(map(read_node_core_seconds, list_running_processes(cluster, role))) for role in _ROLES}
+
+
+def read_status_bytes(process: psutil.Process, field_name: str) -> int:
+    return int(re.search(rf"{field_name}:\s+(\d+) kB", Path(f"/proc/{process.pid}/status").read_text())[1]) * 1024
 
 
 def read_peak_rss_bytes(process: psutil.Process) -> int:
-    return int(re.search(r"VmHWM:\s+(\d+) kB", Path(f"/proc/{process.pid}/status").read_text())[1]) * 1024
+    """Return the sum of the peaks of a node and its worker processes. The libraries that they share count once."""
+    return read_status_bytes(process, "VmHWM") + sum(
+        read_status_bytes(worker, "VmHWM") - read_status_bytes(worker, "RssFile") for worker in process.children()
+    )
 
 
 def measure_restart_seconds(cluster: LocalCluster, name: str) -> float:
     """Return the time from starting the stopped node `name` until the whole cluster is ready again."""
+    start_cluster(cluster)
     cluster.stop_processes([name])
     start_time = time.monotonic()
     cluster.start_processes()
@@ -116,16 +128,20 @@ def read_max_upload_bytes(cluster: LocalCluster, run_ids: set[str]) -> int:
 
 
 def measure_burst(cluster: LocalCluster, scorer: ResultScorer, seed: int, arguments: argparse.Namespace) -> dict:
+    cluster.stop_processes()
+    start_cluster(cluster)
+    if arguments.active_shards:
+        cluster.stop_processes(cluster.list_names("shard")[arguments.active_shards :])
     client, sites = Client(cluster.directory), cluster.list_names("site")
     pairs = draw_site_pairs(sites[0::2], sites[1::2], _SINGLE_RUN_COUNT + arguments.runs, seed)
     plans = plan_runs(client, pairs, 1000 * seed, arguments.sample_size, links=get_links())
     load_average = os.getloadavg()[0]
-    single_runs = [execute_runs(client, [plan])[0] for plan in plans[:_SINGLE_RUN_COUNT]]
     start_seconds = read_core_seconds(cluster)
     burst = execute_runs(client, plans[_SINGLE_RUN_COUNT:])
     core_seconds = {
         role: (seconds - start_seconds[role]) / len(burst) for role, seconds in read_core_seconds(cluster).items()
     }
+    single_runs = [execute_runs(client, [plan])[0] for plan in plans[:_SINGLE_RUN_COUNT]]
 
     records = [client.get_record(plan.run_id) for plan in plans]
     violations = [violation for record in records for violation in find_record_violations(record)]
@@ -195,12 +211,9 @@ def main() -> int:
         for site in cluster.list_names("site") if arguments.wide_area else ():
             stack.enter_context(limit_link(get_node_directory(cluster.directory, site), 0.04, 100e6))
         stack.callback(cluster.stop_processes)
-        start_cluster(cluster)
-        restart_seconds = {role: measure_restart_seconds(cluster, cluster.list_names(role)[0]) for role in _ROLES}
-        if arguments.active_shards:
-            cluster.stop_processes(cluster.list_names("shard")[arguments.active_shards :])
         scorer = ResultScorer(cluster.directory)
         bursts = [measure_burst(cluster, scorer, seed, arguments) for seed in arguments.seed]
+        restart_seconds = {role: measure_restart_seconds(cluster, cluster.list_names(role)[0]) for role in _ROLES}
     figures = summarize_bursts(bursts) | {"restart_seconds_by_role": restart_seconds}
     print(json.dumps(figures))
     return int(figures["violations"] != 0)

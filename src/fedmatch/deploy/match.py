@@ -56,7 +56,7 @@ def match_files(
     _check_output_directory(output_directory, paths)
     requested = None if links_path is None else read_links(links_path)
     with tempfile.TemporaryDirectory(prefix="fedmatch-") as scratch_directory:
-        cluster = LocalCluster.create(Path(scratch_directory), SIDES, 1, shard_count, NodeConfig())
+        cluster = LocalCluster.create(Path(scratch_directory), SIDES, 1, shard_count, NodeConfig(worker_count=0))
         try:
             # These start while the files are prepared. Further shards start later, from numba's cache.
             cluster.start_processes(["server-1", "shard-1", *SIDES])

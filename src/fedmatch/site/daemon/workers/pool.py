@@ -22,7 +22,7 @@ _LOGGER = logging.getLogger(__name__)
 _READY_WORKERS = Gauge("fedmatch_site_workers", "Worker processes that are ready for runs.")
 _MIN_METACELL_COUNT = 20_000
 """By default, a site starts workers only for a dataset of this size. Each costs 100 MiB and 1.5 s of CPU time."""
-_SILENCE_TIMEOUT_SECONDS = 4.0
+_SILENCE_TIMEOUT_SECONDS = 5.0
 _START_TIMEOUT_SECONDS = 600.0
 """Without a writable kernel cache, a worker has to compile."""
 _MAX_RESTART_DELAY_SECONDS = 60.0
@@ -74,31 +74,39 @@ class WorkerPool:
                     worker.process.kill()
 
     def _supervise_continuously(self) -> None:
-        delay_seconds = 0.0
+        failure_count = 0
         while True:
-            start_time = time.monotonic()
             try:
                 self._supervise_worker(WorkerProcess(self._thread_count, self._layout.dataset_roots))
+                failure_count = 0
             except (FedmatchError, OSError) as error:
-                _LOGGER.warning("replacing a worker process: %s", error)
-            is_repeated = time.monotonic() - start_time < _MAX_RESTART_DELAY_SECONDS
-            delay_seconds = min(2 * delay_seconds * is_repeated + 0.1, _MAX_RESTART_DELAY_SECONDS)
-            time.sleep(delay_seconds)
+                _LOGGER.error("cannot start a worker process: %s", error)
+                time.sleep(min(2**failure_count, _MAX_RESTART_DELAY_SECONDS))
+                failure_count += 1
 
     def _supervise_worker(self, worker: WorkerProcess) -> None:
-        """Kill `worker` and raise an exception when it fails to start, ends or falls silent."""
+        """Return when `worker` has ended. Raise an exception if it has never been ready."""
         with self._condition:
             self._workers.append(worker)
         try:
             self._initialize_worker(worker)
-            while True:
-                for digest in worker.receive_report(_SILENCE_TIMEOUT_SECONDS):
-                    self._registry.report_damage(digest)
+            _LOGGER.info("worker process %d is ready", worker.process.pid)
+            self._receive_heartbeats(worker)
         finally:
             with self._condition:
                 self._workers.remove(worker)
             worker.process.kill()
-            worker.process.wait()
+            _LOGGER.warning("worker process %d has ended with code %d", worker.process.pid, worker.process.wait())
+
+    def _receive_heartbeats(self, worker: WorkerProcess) -> None:
+        try:
+            while True:
+                for digest in worker.receive_report(_SILENCE_TIMEOUT_SECONDS):
+                    self._registry.report_damage(digest)
+        except TimeoutError:
+            _LOGGER.warning("worker process %d has been silent for %d s", worker.process.pid, _SILENCE_TIMEOUT_SECONDS)
+        except ConnectionError:
+            return
 
     def _initialize_worker(self, worker: WorkerProcess) -> None:
         self.are_kernels_cached.wait()

@@ -40,7 +40,7 @@ class WorkerProcess:
 
     def receive_report(self, timeout_seconds: float) -> Any:
         """Time for which this process is stopped too counts as at most one heartbeat interval."""
-        for _ in range(round(timeout_seconds / HEARTBEAT_SECONDS)):
+        for _ in range(round(timeout_seconds / HEARTBEAT_SECONDS) - 1):
             with suppress(TimeoutError):
                 self.control.socket.recv(1, socket.MSG_PEEK)
                 break
