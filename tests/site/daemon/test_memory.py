@@ -13,7 +13,7 @@ from fedmatch.datasets.verified import VerifiedDataset
 from fedmatch.deploy.local import LocalCluster
 from fedmatch.deploy.nodes import get_node_directory
 from fedmatch.protocol.spec import SIDES
-from fedmatch.site.daemon import host
+from fedmatch.site.daemon import computation
 from fedmatch.site.daemon.computation import create_model
 from fedmatch.site.daemon.runs import RunQueue
 from fedmatch.site.daemon.service import serve_site
@@ -38,7 +38,7 @@ def track_objects():
         references[f"manifest {id(dataset)}"] = dataset
         return create_view(dataset)
 
-    host.create_model, VerifiedDataset.create_view = track_model, track_view
+    computation.create_model, VerifiedDataset.create_view = track_model, track_view
     RunQueue.release_leases = lambda *arguments: None
     return references
 

@@ -43,7 +43,7 @@ def create_executors(thread_count: int) -> Executors:
         return ThreadPoolExecutor(size, initializer=os.setpriority, initargs=(os.PRIO_PROCESS, 0, niceness))
 
     niceness = os.nice(0) + _RESULT_NICENESS
-    return Executors(create_executor(thread_count) if thread_count > 1 else None, create_executor(min(thread_count, 2)))
+    return Executors(create_executor(thread_count) if thread_count > 1 else None, create_executor(1))
 
 
 def create_model(
