@@ -30,7 +30,7 @@ from fedmatch.synthetic.sites import DONOR_COLUMN, describe_pair
 from fedmatch.synthetic.truth import TYPE_NAMES, generate_labels, get_links, list_lineages
 from fedmatch.synthetic.writer import write_site
 
-_PREPARATION_PACKAGES = ("datasets", "links", "numerics", "synthetic")
+_PREPARATION_PACKAGES = ("datasets", "lineages", "links", "numerics", "synthetic")
 _INPUT_MODULES = ("datasets.py", "independent_generator.py", "inputs.py", "modifications.py")
 _CACHED_VERSION_COUNT = 4
 _REFUSAL_NAME = "refusal.txt"

@@ -7,7 +7,7 @@ from itertools import product
 import pandas as pd
 
 from benchmarks.accuracy.datasets import REAL_DATASETS
-from benchmarks.accuracy.inputs import Input, Simulation
+from benchmarks.accuracy.inputs import Input, Simulation, Subset
 from benchmarks.accuracy.parts.base import (
     Check,
     Part,
@@ -16,6 +16,7 @@ from benchmarks.accuracy.parts.base import (
     Trial,
     average_seeds,
     check_maximum,
+    check_minimum,
     check_no_failure,
     read_reference,
     select_columns,
@@ -24,6 +25,7 @@ from benchmarks.accuracy.runs import Run
 from fedmatch.protocol.spec import SIDES
 from fedmatch.synthetic.sites import TISSUE_SCENARIOS
 
+_FILTERED = "with donors, T filters"
 _BIOLOGY_SEEDS = (1, 2, 3, 4, 5)
 _COMPLETE_SCENARIOS = ("imaging", "tumour")
 """Both sites have every lineage."""
@@ -64,13 +66,18 @@ def _list_donor_trials(settings: Settings) -> Iterator[Trial]:
         protein, rna = (replace(trial.run.get_input(side), has_donors=side in donor_sides) for side in SIDES)
         yield trial._replace(case="without donors")
         yield trial._replace(case="with donors", run=replace(trial.run, protein=protein, rna=rna))
+        if trial.dataset in REAL_DATASETS:
+            run = Run(protein, rna, trial.run.seed, protein_filter=Subset(("T",)), rna_filter=Subset(("T",)))
+            yield trial._replace(case=_FILTERED, run=run)
 
 
 def _summarize_donors(results: pd.DataFrame) -> Iterator[Table | Check]:
     figures = average_seeds(results, ["dataset", "case"])
     table = select_columns(figures, ("accuracy", "macro_recall", "wrong_lineage", "coverage", "local_cells"))
     yield Table("P: from protein to RNA; R: from RNA to protein", table.join(figures["failed"]))
-    yield check_no_failure(results[results["case"] == "with donors"])
+    yield check_no_failure(results[results["case"] != "without donors"])
+    coverage = select_columns(results[results["case"] == _FILTERED].set_index(["dataset", "seed"]), ["coverage"])
+    yield from check_minimum("matched share of the cells that two filters select", coverage.min(axis=1), 0.95)
 
 
 TISSUE = Part("simulated tissue", _list_simulated_trials, _summarize_tissue, needs_real_data=False, has_reference=True)

@@ -1,7 +1,12 @@
-"""The genes and markers of each lineage. Both tables are model-written and have not been reviewed by a biologist."""
+"""The genes and markers of each lineage. Both tables are model-written and have not been reviewed by a biologist.
 
+ensembl_ids.csv is from Ensembl release 100. It is separate from the link table, whose genes are linkable.
+"""
+
+import csv
 from collections.abc import Sequence
 from functools import cache
+from pathlib import Path
 from typing import NamedTuple
 
 from fedmatch.links.channels import identify_channels
@@ -46,25 +51,25 @@ GENE_PROGRAMS = (
 )
 
 DEFINING_MARKERS = {
-    "T": ("CD2", "CD3", "CD4", "CD5", "CD7", "CD8", "TCRab", "TCRb"),
-    "NK": ("CD2", "CD7", "CD16", "CD56", "CD94", "NK1.1", "NKp46"),
-    "B": ("B220", "CD19", "CD20", "CD22", "CD79a", "CD79b", "CD138", "IgD", "PAX5"),
+    "T": ("CD2", "CD3", "CD3d", "CD3e", "CD3g", "CD4", "CD5", "CD7", "CD8", "CD8a", "CD8b", "TCRab", "TCRb"),
+    "NK": ("CD2", "CD7", "CD16", "CD16a", "CD56", "CD94", "NK1.1", "NKp46"),
+    "B": ("B220", "CD19", "CD20", "CD22", "CD79", "CD79a", "CD79b", "CD138", "IgD", "PAX5"),
     "myeloid": (
         *("CD11b", "CD11c", "CD14", "CD15", "CD16", "CD33", "CD64", "CD66b", "CD68", "CD123", "CD163", "CD303"),
-        *("F4/80", "Iba1", "Ly6G", "MPO", "Siglec-H", "Tryptase"),
+        *("CD16a", "CD16b", "F4/80", "Iba1", "Ly6G", "MPO", "Siglec-H", "Tryptase"),
     ),
     "erythroid": ("CD235a", "CD235ab", "Ter119"),
     "progenitor": ("CD34",),
     "epithelial": (
         *("CD138", "E-cadherin", "EpCAM", "Pan-cytokeratin"),
-        *(f"Cytokeratin {number}" for number in (5, 6, 7, 8, 14, 17, 18, 19)),
+        *(f"Cytokeratin {number}" for number in (5, 6, 7, 8, 14, 17, 18, 19, "8/18")),
     ),
     "endothelial": ("CD31", "CD34", "CD144", "vWF"),
     "stromal": ("aSMA", "CD140a", "CD140b", "FAP"),
 }
 TOLERATED_MARKERS = {
     "T": ("CD31", "CD56", "CD90", "CD94", "NK1.1"),
-    "NK": ("CD8", "CD11b", "CD11c", "CD31", "CD90"),
+    "NK": ("CD8", "CD8a", "CD11b", "CD11c", "CD31", "CD90"),
     "B": ("CD5", "CD11b", "CD11c", "CD31", "CD34", "CD123"),
     "myeloid": ("CD4", "CD31"),
     "progenitor": ("CD31", "CD33", "CD90", "CD123"),
@@ -74,11 +79,25 @@ TOLERATED_MARKERS = {
 """Markers that a lineage can express, but that are no evidence for it. Any other listed marker is evidence against."""
 
 
+@cache
+def _load_ensembl_ids() -> dict[str, list[str]]:
+    """Return the human and mouse ids of each symbol in upper case."""
+    ids: dict[str, list[str]] = {}
+    for row in csv.DictReader(Path(__file__).with_name("ensembl_ids.csv").read_text("utf-8").splitlines()):
+        ids.setdefault(row["symbol"].upper(), []).append(row["ensembl_id"])
+    return ids
+
+
+def _find_gene(index: GeneIndex, symbol: str) -> list[str]:
+    names = [symbol, *_load_ensembl_ids()[symbol.upper()]]
+    return [gene for name in names for gene in index.find_genes(name)][:1]
+
+
 def find_program_genes(genes: Sequence[str]) -> list[list[str]]:
     """Return, for each of `GENE_PROGRAMS`, those of a dataset's `genes` that belong to it: one for each symbol."""
     index = GeneIndex(genes)
     return [
-        sorted({gene for symbol in program.genes + program.mouse_genes for gene in index.find_genes(symbol)[:1]})
+        sorted({gene for symbol in program.genes + program.mouse_genes for gene in _find_gene(index, symbol)})
         for program in GENE_PROGRAMS
     ]
 

@@ -1,0 +1,70 @@
+import numpy as np
+import pytest
+
+from fedmatch.errors import InputError
+from fedmatch.lineages.calls import call_cells, call_populations
+from fedmatch.lineages.evidence import MarkerPanel, compute_gene_evidence
+from fedmatch.lineages.names import CALL_NAMES, LINEAGES, decode_lineages, normalize_lineages
+from fedmatch.lineages.tables import GENE_PROGRAMS, find_program_genes
+
+CHANNELS = ["CD3e", "Nd144Di_CD20", "CD68", "PanCK", "Ki67"]
+T, B, MYELOID, EPITHELIAL, BLANK = 10 * np.eye(5, dtype=np.float32)
+
+
+def call_markers(shared, local=(), declared=()):
+    levels, sizes = np.array([*shared, *local]), np.full(len(shared) + len(local), 10)
+    evidence = MarkerPanel(CHANNELS, levels, len(shared)).compute_evidence(sizes)
+    return call_populations(evidence, "protein", declared, sizes[: len(shared)])
+
+
+def test_names_have_any_letter_case_and_an_unknown_one_is_refused():
+    assert normalize_lineages(["Myeloid", "nk", " t", "T"]) == ("T", "NK", "myeloid")
+    with pytest.raises(InputError, match=r"'tumour'.*epithelial"):
+        normalize_lineages(["T", "tumour"])
+
+
+@pytest.mark.parametrize(
+    "genes",
+    [
+        ["DCN", "LUM"],
+        ["Dcn", "Lum"],
+        ["GRCh38_DCN", "GRCh38_LUM"],
+        ["ENSG00000011465.18", "ENSG00000139329"],
+        ["ENSMUSG00000019929", "ENSMUSG00000036446"],
+    ],
+)
+def test_genes_are_found_under_each_spelling(genes):
+    programs = zip(GENE_PROGRAMS, find_program_genes([*genes, "ACTB"]), strict=True)
+    assert {program.name: found for program, found in programs if found} == {"stromal": genes}
+
+
+def test_cytotoxic_t_cells_are_not_nk_cells():
+    levels = {"T": [2, 2, 0], "NK": [0, 2, 2]}
+    means = [np.tile(np.float32(levels.get(program.name, [0] * 3))[:, None], 3) for program in GENE_PROGRAMS]
+    calls = call_populations(compute_gene_evidence(means, 3), "rna", (), np.ones(3))
+    assert [CALL_NAMES[index] for index in calls.indices] == ["T", "T", "NK"]
+
+
+def test_spillover_is_not_detected_as_a_lineage():
+    assert call_markers([T, T, T, 0.4 * T + B, MYELOID]).dataset.shared == ("T", "myeloid")
+
+
+def test_a_dataset_has_only_the_declared_lineages_of_its_shared_populations():
+    calls = call_markers([T, B, BLANK], [EPITHELIAL], ("T", "B", "myeloid", "epithelial", "stromal"))
+    assert [CALL_NAMES[index] for index in calls.indices] == ["T", "B", "unknown", "epithelial"]
+    assert calls.dataset.shared == ("T", "B", "stromal")  # The panel cannot contradict the last.
+
+
+@pytest.mark.parametrize("declared", [(), ("T", "B", "myeloid")])
+def test_local_populations_change_nothing_that_leaves_the_site(declared):
+    shared = [T, T, 0.4 * T + B, MYELOID]
+    expected, actual = call_markers(shared, [], declared), call_markers(shared, [9 * B] * 9, declared)
+    assert "B" in set(actual.dataset.detected) - set(expected.dataset.detected)
+    assert (actual.dataset.shared, actual.dataset.possible) == (expected.dataset.shared, expected.dataset.possible)
+    np.testing.assert_array_equal(np.stack(actual.masks)[:, : len(shared)], expected.masks)
+
+
+def test_a_cell_rules_out_lineages_only_if_a_declared_one_is_evident():
+    panel = MarkerPanel(CHANNELS, np.array([T, B, MYELOID]), 3)
+    masks = call_cells(panel.compute_ratios(np.array([T, T + B, BLANK, MYELOID])), ("T", "B"))
+    assert [decode_lineages(mask) for mask in masks] == [("T",), LINEAGES, LINEAGES, LINEAGES]
