@@ -7,13 +7,13 @@ from fedmatch.lineages.evidence import MarkerPanel, compute_gene_evidence
 from fedmatch.lineages.names import CALL_NAMES, LINEAGES, decode_lineages, normalize_lineages
 from fedmatch.lineages.tables import GENE_PROGRAMS, find_program_genes
 
-CHANNELS = ["CD3e", "Nd144Di_CD20", "CD68", "PanCK", "Ki67"]
-T, B, MYELOID, EPITHELIAL, BLANK = 10 * np.eye(5, dtype=np.float32)
+CHANNELS = ["CD3e", "Nd144Di_CD20", "CD68", "PanCK", "TCR a/b", "Ki67"]
+T, B, MYELOID, EPITHELIAL, TCR, BLANK = 10 * np.eye(6, dtype=np.float32)
 
 
 def call_markers(shared, local=(), declared=()):
     levels, sizes = np.array([*shared, *local]), np.full(len(shared) + len(local), 10)
-    evidence = MarkerPanel(CHANNELS, levels, len(shared)).compute_evidence(sizes)
+    evidence = MarkerPanel(CHANNELS, levels, sizes, len(shared)).compute_evidence(declared)
     return call_populations(evidence, "protein", declared, sizes[: len(shared)])
 
 
@@ -46,7 +46,12 @@ def test_cytotoxic_t_cells_are_not_nk_cells():
 
 
 def test_spillover_is_not_detected_as_a_lineage():
-    assert call_markers([T, T, T, 0.4 * T + B, MYELOID]).dataset.shared == ("T", "myeloid")
+    assert call_markers([T, T, T, 0.5 * T + B, MYELOID]).dataset.shared == ("T", "myeloid")
+
+
+def test_a_uniform_marker_is_ignored_only_if_other_markers_contradict_it():
+    assert call_markers([T + TCR, T + TCR, B + TCR, MYELOID + TCR]).dataset.shared == ("T", "B", "myeloid")
+    assert [CALL_NAMES[index] for index in call_markers([T + TCR, TCR]).indices] == ["T", "T"]
 
 
 def test_a_dataset_has_only_the_declared_lineages_of_its_shared_populations():
@@ -57,7 +62,7 @@ def test_a_dataset_has_only_the_declared_lineages_of_its_shared_populations():
 
 @pytest.mark.parametrize("declared", [(), ("T", "B", "myeloid")])
 def test_local_populations_change_nothing_that_leaves_the_site(declared):
-    shared = [T, T, 0.4 * T + B, MYELOID]
+    shared = [T, T, 0.5 * T + B, MYELOID]
     expected, actual = call_markers(shared, [], declared), call_markers(shared, [9 * B] * 9, declared)
     assert "B" in set(actual.dataset.detected) - set(expected.dataset.detected)
     assert (actual.dataset.shared, actual.dataset.possible) == (expected.dataset.shared, expected.dataset.possible)
@@ -65,6 +70,6 @@ def test_local_populations_change_nothing_that_leaves_the_site(declared):
 
 
 def test_a_cell_rules_out_lineages_only_if_a_declared_one_is_evident():
-    panel = MarkerPanel(CHANNELS, np.array([T, B, MYELOID]), 3)
-    masks = call_cells(panel.compute_ratios(np.array([T, T + B, BLANK, MYELOID])), ("T", "B"))
+    panel = MarkerPanel(CHANNELS, np.array([T, B, MYELOID]), np.ones(3), 3)
+    masks = call_cells(panel.compute_ratios(np.array([T, T + B, BLANK, MYELOID]), ("T", "B")), ("T", "B"))
     assert [decode_lineages(mask) for mask in masks] == [("T",), LINEAGES, LINEAGES, LINEAGES]

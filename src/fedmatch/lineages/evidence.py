@@ -6,7 +6,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fedmatch.arrays import Array
-from fedmatch.lineages.names import LINEAGES
+from fedmatch.lineages.names import LINEAGES, encode_lineages, unpack_masks
 from fedmatch.lineages.tables import DEFINING_MARKERS, GENE_PROGRAMS, TOLERATED_MARKERS, find_markers
 from fedmatch.numerics.elementary import compute_exponential, compute_logarithm
 from fedmatch.numerics.vectors import average_columns, divide_safely, transform_rows
@@ -17,6 +17,9 @@ _PANEL_WEIGHT = 0.3
 """Of the panel's upper quartile in a marker's divisor, so that a marker that no population has stays low."""
 _SPILLOVER_FACTOR = 5.5
 """The ratio that a lineage needs if its populations have the markers of the largest lineage in full."""
+_UNIFORM_FACTOR = 0.25
+"""A marker is uniform if every population has at least this fraction of its highest level."""
+_MIN_CONTRADICTING_SHARE = 0.1
 _PROGRAM_GENE_COUNT = 3
 _CYTOTOXIC_SHARE = 0.5
 """Of the T program's level, which is subtracted from the NK program's: cytotoxic T cells express both."""
@@ -57,34 +60,56 @@ def compute_gene_evidence(program_means: Sequence[Array], shared_count: int) -> 
 
 
 class MarkerPanel:
-    """The marker tables on the `channel_names` of a dataset. `levels` has each population's linear mean intensities."""
+    """The marker tables on the `channel_names` of a dataset.
 
-    def __init__(self, channel_names: Sequence[str], levels: Array, shared_count: int) -> None:
+    `levels` has each population's linear mean intensities, and `sizes` its number of meta-cells.
+    """
+
+    def __init__(self, channel_names: Sequence[str], levels: Array, sizes: Array, shared_count: int) -> None:
         is_defining, is_tolerated = np.zeros((2, len(LINEAGES), len(channel_names)), bool)
         for flags, table in ((is_defining, DEFINING_MARKERS), (is_tolerated, TOLERATED_MARKERS)):
             for lineage, channels in find_markers(channel_names, table).items():
                 flags[LINEAGES.index(lineage), channels] = True
-        is_expressed = is_defining | is_tolerated
-        self._is_defining, self._is_foreign = is_defining, is_expressed.any(axis=0) & ~is_expressed
-        self._levels, self._shared_count = levels, shared_count
+        self._is_defining, self._is_expressed = is_defining, is_defining | is_tolerated
+        self._levels, self._sizes, self._shared_count = levels, sizes, shared_count
         maxima = levels[:shared_count].max(axis=0)
         self._divisors = maxima + _PANEL_WEIGHT * np.sort(maxima)[None, round(0.75 * (len(maxima) - 1))]
+        is_uniform = levels[:shared_count].min(axis=0) > _UNIFORM_FACTOR * maxima
+        for channel in np.flatnonzero(is_uniform & is_defining.any(axis=0)).tolist():
+            self._drop_unspecific_channel(channel)
 
-    def compute_ratios(self, levels: Array) -> Array:
-        """Return the ratio of each lineage for each row of linear intensities."""
+    def _drop_unspecific_channel(self, channel: int) -> None:
+        """Ignore a uniform `channel` if, without it, both its lineage and others that cannot express it are evident.
+
+        Uniformity alone is no fault: it is how a dataset of one lineage shows its markers.
+        """
+        is_defined, is_expressing = self._is_defining[:, channel].copy(), self._is_expressed[:, channel].copy()
+        self._is_defining[:, channel] = self._is_expressed[:, channel] = False
+        ratios, sizes = self.compute_ratios(self._levels[: self._shared_count], ()), self._sizes[: self._shared_count]
+        is_evident = (ratios >= EVIDENT_RATIO) & self._detect_lineages(ratios, sizes)
+        counts = [sizes[is_evident[:, lineages].any(axis=1)].sum() for lineages in (is_defined, ~is_expressing)]
+        if min(counts) < _MIN_CONTRADICTING_SHARE * sizes.sum():
+            self._is_defining[:, channel], self._is_expressed[:, channel] = is_defined, is_expressing
+
+    def compute_ratios(self, levels: Array, declared: tuple[str, ...]) -> Array:
+        """Return the ratio of each lineage for each row of linear intensities.
+
+        A marker that no `declared` lineage expresses shows only its background, which is no evidence against any.
+        """
+        is_relevant = self._is_expressed[unpack_masks(encode_lineages(declared or LINEAGES))].any(axis=0)
         columns = np.ascontiguousarray(np.clip(divide_safely(levels, self._divisors), 0, 1).T)
         own, foreign = (
             np.column_stack([columns[channels].max(axis=0, initial=0) for channels in flags])
-            for flags in (self._is_defining, self._is_foreign)
+            for flags in (self._is_defining, is_relevant & ~self._is_expressed)
         )
         return _divide_levels(own, foreign)
 
-    def compute_evidence(self, sizes: Array) -> Evidence:
-        """`sizes` has the number of meta-cells of each population."""
-        ratios = self.compute_ratios(self._levels)
+    def compute_evidence(self, declared: tuple[str, ...]) -> Evidence:
+        ratios = self.compute_ratios(self._levels, ())
         shared, anywhere = (
-            self._detect_lineages(ratios[:count], sizes[:count]) for count in (self._shared_count, None)
+            self._detect_lineages(ratios[:count], self._sizes[:count]) for count in (self._shared_count, None)
         )
+        ratios = self.compute_ratios(self._levels, declared)
         return Evidence(ratios, self._is_defining.max(axis=1), shared, shared | anywhere)
 
     def _detect_lineages(self, ratios: Array, sizes: Array) -> Array:

@@ -51,7 +51,7 @@ def _call_source_rows(
     def call_rows(rows: slice) -> Array:
         values = expand_block(read_block(source, rows), len(source.feature_names))
         levels = linearize_values(values, normalization.log_parameters) - np.minimum(normalization.feature_baselines, 0)
-        return call_cells(panel.compute_ratios(levels), declared)
+        return call_cells(panel.compute_ratios(levels, declared), declared)
 
     return np.concatenate(list(workers.map_items(call_rows, get_block_ranges(source), "Calling lineages")))
 
@@ -70,8 +70,10 @@ def call_lineages(
         evidence = compute_gene_evidence(program_means, shared_count)
     else:
         levels = divide_safely(np.maximum(compute_exponential(means) - 1, 0), normalization.feature_factors)
-        panel = MarkerPanel(source.feature_names, levels + np.maximum(normalization.feature_baselines, 0), shared_count)
-        evidence = panel.compute_evidence(sizes)
+        panel = MarkerPanel(
+            source.feature_names, levels + np.maximum(normalization.feature_baselines, 0), sizes, shared_count
+        )
+        evidence = panel.compute_evidence(declared)
         if declared:
             masks = _call_source_rows(source, normalization, panel, declared, workers)
             arrays["cell_lineage_masks"] = masks[inputs.cell_order]
