@@ -21,6 +21,7 @@ from fedmatch.numerics.embedding import embed_cells
 from fedmatch.protocol.spec import PARTNER_SIDES, SIDES, CellFilter, Parameters, Side, Spec
 from fedmatch.releases.columns import label_metacells
 from fedmatch.releases.filters import select_cells
+from fedmatch.results.encoding import expand_cells
 from fedmatch.synthetic.panel import TISSUE_PANEL, get_lineage
 
 _SIMULATED_LINEAGES = {cell_type.name: get_lineage(cell_type) for cell_type in TISSUE_PANEL.cell_types}
@@ -97,7 +98,7 @@ def execute_run(run: Run, cache: InputCache) -> dict[str, object]:
     states, reports = run_rounds(models, spec.parameters)
     if reports[-1].failure is not None:
         return {"failed": True, "failure": reports[-1].failure}
-    results = {side: models[side].compute_result(states[side]) for side in SIDES}
+    results = {side: expand_cells(models[side].compute_result(states[side])) for side in SIDES}
     record: dict[str, object] = {"failed": False, "cpu_seconds": time.process_time() - start_seconds}
 
     source, outcomes, embeddings = run.protein.source, {}, []

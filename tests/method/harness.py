@@ -8,6 +8,7 @@ from fedmatch.method.in_process import run_rounds
 from fedmatch.method.site.model import SiteModel
 from fedmatch.numerics.derived import SourceArrays, derive_arrays
 from fedmatch.protocol.spec import SIDES
+from fedmatch.results.encoding import expand_cells
 
 
 class InProcessRun(NamedTuple):
@@ -32,7 +33,7 @@ def create_models(protein_dataset, rna_dataset, spec):
 
 
 def compute_result(run, side):
-    return run.models[side].compute_result(run.states[side])
+    return expand_cells(run.models[side].compute_result(run.states[side]))
 
 
 def run_in_process(protein_dataset, rna_dataset, spec):

@@ -13,6 +13,7 @@ from fedmatch.method.in_process import run_rounds
 from fedmatch.method.site.dataset import Selection
 from fedmatch.method.site.model import SiteModel
 from fedmatch.protocol.spec import SIDES
+from fedmatch.results.encoding import expand_cells
 from fedmatch.synthetic.panel import TISSUE_PANEL, get_lineage
 from fedmatch.synthetic.truth import TYPE_NAMES
 from tests.method.harness import InProcessRun, compute_result, create_models, replace_arrays, run_in_process
@@ -121,7 +122,7 @@ def test_local_metacells_are_matched_and_change_no_message(small_case, spec):
         )
         models, messages = create_models(extended, rna, spec), []
         states, _ = run_rounds(models, spec.parameters, lambda *step: messages.append(encode_arrays(step[-1].arrays)))
-        return messages, np.split(models["protein"].compute_result(states["protein"])["pair"], 2)
+        return messages, np.split(expand_cells(models["protein"].compute_result(states["protein"]))["pair"], 2)
 
     (messages, (shared_pairs, local_pairs)), (other_messages, _) = run_with_local_copies(1), run_with_local_copies(-1)
     assert messages == other_messages

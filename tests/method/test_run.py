@@ -6,8 +6,8 @@ from fedmatch.arrays import encode_arrays
 from fedmatch.errors import InputError
 from fedmatch.method.in_process import run_round
 from fedmatch.method.shard.lead import solve_round
-from fedmatch.method.site.confidence import PIVOT, UNMATCHED
 from fedmatch.protocol.spec import MAX_LINK_COUNT, SIDES
+from fedmatch.results.stored import STATUS_NAMES
 from tests.method.harness import compute_result, create_models, replace_arrays, run_in_process
 
 
@@ -37,12 +37,12 @@ def test_messages_are_integers_at_the_metacell_level(small_case, spec):
 @pytest.mark.parametrize("side", SIDES)
 def test_cell_results_are_consistent_with_the_pairs(small_case, small_run, side):
     model, state, report = small_run.models[side], small_run.states[side], small_run.reports[-1]
-    cells, pair_metacells = model.compute_result(state), model.get_pair_metacells(state)
+    cells, pair_metacells = compute_result(small_run, side), model.get_pair_metacells(state)
     assert len(set(pair_metacells)) == len(pair_metacells) == report.pair_count
-    np.testing.assert_array_equal(cells["pair"] < 0, cells["status"] == UNMATCHED)
+    np.testing.assert_array_equal(cells["pair"] < 0, cells["status"] == STATUS_NAMES.index("unmatched"))
     np.testing.assert_array_equal(cells["pair"] < 0, cells["score"] == 0)
     assert cells["score"].max() <= 1
-    pivots = np.flatnonzero(cells["status"] == PIVOT)
+    pivots = np.flatnonzero(cells["status"] == STATUS_NAMES.index("pivot"))
     assert 0 <= cells["pair"][pivots].max() < report.pivot_count
     offsets = small_case.datasets[SIDES.index(side)].metacell_offsets
     np.testing.assert_array_equal(pair_metacells[cells["pair"][pivots]], np.searchsorted(offsets, pivots, "right") - 1)

@@ -173,7 +173,7 @@ class _LazyDataset(PreparedDataset):
 
     @property
     def cell_count(self) -> int:
-        return len(self.cell_components)
+        return int(self.metacell_offsets[-1])
 
     @property
     def metacell_count(self) -> int:

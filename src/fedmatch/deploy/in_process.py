@@ -28,6 +28,7 @@ from fedmatch.protocol.versions import compute_digest, compute_version
 from fedmatch.releases.filters import select_cells
 from fedmatch.releases.kinds import KINDS
 from fedmatch.report.summary import RunSummary, summarize_run
+from fedmatch.results.encoding import expand_cells
 from fedmatch.results.export import build_anndata
 from fedmatch.results.fields import ResultFields
 from fedmatch.results.stored import StoredResult
@@ -83,7 +84,7 @@ def _compute_run(spec: Spec, models: Mapping[Side, SiteModel]) -> tuple[RunRecor
     state, reason = propose_outcome(record)
     if state != "succeeded":
         raise RunError(f"the run is {state}: {reason}")
-    arrays = {side: models[side].compute_result(states[side]) for side in SIDES}
+    arrays = {side: expand_cells(models[side].compute_result(states[side])) for side in SIDES}
     outcome = Outcome(state, reason, time.time() - record.submitted_at)
     return msgspec.structs.replace(record, outcome=outcome, outcome_stage=OutcomeStage.SETTLED), arrays
 

@@ -1,4 +1,7 @@
-"""The lossless encoding of a result's arrays: 4 bytes for each cell with up to 65,530 pairs, and 6 with more.
+"""The encodings of a result's arrays by cell.
+
+The method returns the compact one: 3 bytes for each cell with up to 65,535 pairs, and 5 with more. The packed one, of 4
+or 6 bytes, keeps any float16 score; results of earlier releases and redacted ones have it.
 
 A compressor would make the stored bytes depend on its version, and would lengthen every run.
 """
@@ -36,8 +39,27 @@ def encode_result(arrays: Arrays) -> bytes:
     return encode_arrays(packed)
 
 
+def expand_cells(result: Arrays) -> Arrays:
+    """Return a compact `result` with `pair`, `status`, `score` and `cell_reason` in place of its `compact_` arrays.
+
+    A pair number is the pair plus 1. The code of a matched cell selects its score, and that of another is its reason.
+    """
+    pairs, codes = result["compact_pair_numbers"].astype(np.int32) - 1, result["compact_codes"]
+    sizes, pivots = result["compact_metacell_sizes"], result["pair_metacells"][: result["compact_pivot_count"][0]]
+    pivot_pairs, is_matched = np.full(len(sizes), -2, np.int32), pairs >= 0
+    pivot_pairs[pivots] = np.arange(len(pivots))
+    return {name: array for name, array in result.items() if not name.startswith("compact_")} | {
+        "pair": pairs,
+        "status": is_matched.astype(np.uint8) + (pairs == np.repeat(pivot_pairs, sizes)),
+        "score": np.where(is_matched, result["compact_code_scores"][codes], np.float16(0)),
+        "cell_reason": codes * ~is_matched,
+    }
+
+
 def decode_result(data: bytes) -> Arrays:
     arrays = decode_arrays(data)
+    if "compact_codes" in arrays:
+        return expand_cells(arrays)
     if "packed_pair" in arrays:
         packed = arrays.pop("packed_score")
         arrays["pair"] = arrays.pop("packed_pair").astype(np.int32) - 1

@@ -1,98 +1,129 @@
-"""Each cell's choice of a pair."""
+"""The cell-level result, in three passes: the meta-cells' candidates, the cells' choices, and their confidence."""
 
-from typing import NamedTuple
+from collections.abc import Callable, Iterable
+from concurrent.futures import Executor
+from typing import Any, NamedTuple
 
 import numpy as np
 
-from fedmatch.arrays import Array, Arrays
-from fedmatch.method.parameters import METHOD
-from fedmatch.method.site.candidates import CANDIDATE_COUNT, CandidateSearch
-from fedmatch.method.site.dataset import SiteDataset
-from fedmatch.method.site.votes import Voter
-from fedmatch.method.wire import UNIT_SCALE, decode_values
-from fedmatch.numerics.elementary import compute_power
-from fedmatch.numerics.embedding import DIMENSION_COUNT, Chunk, Embedding
-from fedmatch.numerics.kernels import allocate_aligned, compile_borrowing, compile_inlined
-from fedmatch.numerics.vectors import normalize_rows
+from fedmatch.arrays import Array, Arrays, release_pages
+from fedmatch.lineages.names import FULL_MASK
+from fedmatch.lineages.reasons import MATCHED, NO_COUNTERPART
+from fedmatch.method.populations import decode_populations
+from fedmatch.method.site.candidates import CandidateSearch
+from fedmatch.method.site.choice import choose_pairs, create_projection
+from fedmatch.method.site.confidence import Metacells, collect_evidence, judge_choices
+from fedmatch.method.site.dataset import CalledDataset, SiteDataset
+from fedmatch.method.site.lanes import CHOICE_DIMENSION_COUNT, DIRECTION_WORD_COUNT
+from fedmatch.method.site.partners import build_partner_table
+from fedmatch.method.site.votes import Voter, measure_conflicts
+from fedmatch.numerics.vectors import transform_rows
 
-_FIXED_POINT_SCALE = 2**20
-_KEY_OFFSET = 8
-"""Makes every sum of a dot product and a bias positive."""
-_Pair = tuple[Array, Array]
-
-
-class Choices(NamedTuple):
-    """By cell. An empty cell has the similarity 0."""
-
-    pairs: Array
-    similarities: Array
-    """The cosine with the partner's meta-cell, reduced if that is not compact."""
+_CELLS_PER_CHUNK = 80_000
+"""With smaller chunks, threads mostly wait for the GIL; see journal/speed-sites.md."""
+_DISTANCE_SAMPLE_SIZE = 2000
 
 
-@compile_borrowing
-def _multiply_vector(vector: Array, matrix: Array, product: Array) -> None:
-    """Write `vector @ matrix`. With constant sizes the inner loop unrolls and the outer one is vectorised."""
-    for candidate in range(CANDIDATE_COUNT):
-        total = np.float32(0)
-        for component in range(DIMENSION_COUNT):
-            total += vector[component] * matrix[component * CANDIDATE_COUNT + candidate]
-        product[candidate] = total
+class Part(NamedTuple):
+    """The meta-cells that take part in a run."""
+
+    dataset: SiteDataset
+    reasons: Array
+    """uint8[meta-cell of the whole dataset]: `MATCHED` for those."""
+    masks: Array
+    """Their permitted lineages, or zeros to ignore those."""
 
 
-@compile_inlined
-def _find_best_candidate(dots: Array, biases: Array) -> int:
-    best_key = np.int32(0)
-    for candidate in range(len(dots)):
-        score = dots[candidate] + biases[candidate] + np.float32(_KEY_OFFSET)
-        key = np.int32(np.int32(score * np.float32(_FIXED_POINT_SCALE)) * CANDIDATE_COUNT + candidate)
-        best_key = max(best_key, key)
-    return int(best_key) % CANDIDATE_COUNT
+class _Chunk(NamedTuple):
+    """Consecutive meta-cells of the part, and the cells of the whole dataset from their first to their last."""
+
+    metacells: slice
+    cells: slice
+    bounds: Array
+    """The start and the stop of each meta-cell's non-empty cells, relative to `cells`."""
 
 
-@compile_borrowing
-def _choose_pairs(
-    cells: Array, offsets: Array, candidates: Array, biases: Array, partners: Array, scratch: _Pair, outputs: _Pair
-) -> None:
-    """Write each cell's candidate of the largest sum of dot product and bias, and that dot product, to `outputs`.
-
-    `scratch` holds the candidates' vectors of one meta-cell as flat columns, and its cells' dot products.
-    """
-    (matrix, dots), (pairs, similarities) = scratch, outputs
-    for row in range(len(candidates)):
-        for candidate in range(CANDIDATE_COUNT):
-            partner = partners[candidates[row, candidate]]
-            for component in range(DIMENSION_COUNT):
-                matrix[component * CANDIDATE_COUNT + candidate] = partner[component]
-        first, stop = offsets[row], offsets[row + 1]
-        for cell in range(first, stop):
-            _multiply_vector(cells[cell], matrix, dots[cell - first])
-        for cell in range(first, stop):
-            best = _find_best_candidate(dots[cell - first], biases[row])
-            pairs[cell], similarities[cell] = candidates[row, best], dots[cell - first, best]
+def _list_chunks(dataset: CalledDataset, is_kept: Array) -> list[_Chunk]:
+    offsets = np.array(dataset.metacell_offsets, np.int64)
+    offsets[-1] -= dataset.empty_cell_count
+    bounds = np.column_stack([offsets[:-1][is_kept], offsets[1:][is_kept]])
+    starts = np.flatnonzero(np.diff(bounds[:, 0] // _CELLS_PER_CHUNK, prepend=-1)).tolist()
+    return [
+        _Chunk(slice(start, stop), slice(bounds[start, 0], bounds[stop - 1, 1]), bounds[start:stop] - bounds[start, 0])
+        for start, stop in zip(starts, [*starts[1:], len(bounds)], strict=True)
+    ]
 
 
-def choose_pairs(
-    dataset: SiteDataset, embedding: Embedding, voter: Voter, pair_metacells: Array, final_state: Arrays
-) -> Choices:
-    """Let each cell choose among the pairs around its meta-cell and the exemplars of the partner's populations."""
-    cell_count = len(dataset.cell_components)
-    choices = Choices(np.zeros(cell_count, np.int32), np.zeros(cell_count, np.float32))
-    compactness = decode_values(final_state["partner_compactness"], UNIT_SCALE)
-    partners = normalize_rows(final_state["partner_vectors"].astype(np.float32))
-    partners *= compute_power(compactness, METHOD.compactness_exponent)[:, None]
-    pair_populations = final_state["partner_populations"]
-    search = CandidateSearch(dataset.neighbors, pair_metacells, partners, pair_populations)
+class CellChoices:
+    """The choices of the cells of the whole `dataset`. `pair_metacells` has each pair's meta-cell in `part`."""
 
-    def choose_chunk(chunk: Chunk) -> None:
-        biases = voter.compute_biases(chunk.metacells)
-        candidates = search.find_candidates(chunk.metacells.start, chunk.metacell_vectors, biases)
-        biases = np.take_along_axis(biases, pair_populations[candidates], axis=1)
-        scratch = (
-            allocate_aligned((DIMENSION_COUNT * CANDIDATE_COUNT,), np.float32),
-            allocate_aligned((np.diff(chunk.offsets).max(), CANDIDATE_COUNT), np.float32),
+    def __init__(
+        self, dataset: CalledDataset, part: Part, pair_metacells: Array, final_state: Arrays, executor: Executor | None
+    ) -> None:
+        self._dataset, self._part, self._pair_metacells, self._state = dataset, part, pair_metacells, final_state
+        self._executor = executor
+        self._loadings = (final_state["loadings"] * final_state["weights"])[:, :CHOICE_DIMENSION_COUNT]
+        self._table = build_partner_table(final_state, pair_metacells, len(part.masks))
+        self._chunks = _list_chunks(dataset, part.reasons == MATCHED)
+        search = self._find_candidates()
+        self._candidates = search.candidates
+        self._chunk_choices, self._means = self._choose_pairs(search)
+
+    def judge_cells(self, keeps_all: bool = False) -> tuple[Array, Array]:
+        """Return each cell's pair number, 0 if it is unmatched, and its code.
+
+        With `keeps_all`, every non-empty cell of the part is matched.
+        """
+        neighbors, populations = self._part.dataset.neighbors, self._part.dataset.metacell_populations
+        evidence = collect_evidence(self._state, self._table, self._means, keeps_all)
+        masks, offsets = self._dataset.cell_lineage_masks, self._dataset.metacell_offsets
+        if masks is None or keeps_all or not self._state["partner_lineages"].any():
+            masks = np.zeros(0, np.uint16)
+        pair_numbers = np.zeros(offsets[-1], np.min_scalar_type(len(self._pair_metacells)))
+        reasons = self._part.reasons
+        codes = np.repeat(np.where(reasons == MATCHED, np.uint8(NO_COUNTERPART), reasons), np.diff(offsets))
+
+        def judge_chunk(chunk: _Chunk, choices: Array) -> None:
+            rows, cells, bounds = chunk
+            metacells = Metacells(bounds, self._candidates[rows], neighbors[rows], populations[rows])
+            pair_numbers[cells] = judge_choices(choices, masks[cells], metacells, evidence, codes[cells])
+
+        self._map_items(judge_chunk, self._chunks, self._chunk_choices)
+        return pair_numbers, codes
+
+    def _map_items(self, function: Callable[..., Any], *items: Iterable[Any]) -> list[Any]:
+        return list(self._executor.map(function, *items) if self._executor else map(function, *items))
+
+    def _create_voter(self) -> Voter:
+        state, components = self._state, self._part.dataset.metacell_components
+        partner = decode_populations(state, state["population_links"].shape[1])
+        conflicts = measure_conflicts(state["partner_lineages"], state["partner_populations"], len(partner.shares))
+        sample = components[:: -(-len(components) // _DISTANCE_SAMPLE_SIZE)] - state["mean"]
+        return Voter(transform_rows(sample, self._loadings), partner, state["link_similarities"], conflicts)
+
+    def _find_candidates(self) -> CandidateSearch:
+        dataset, masks, voter = self._part.dataset, self._part.masks, self._create_voter()
+        populations, mean = dataset.metacell_populations, self._state["mean"]
+        search = CandidateSearch(
+            dataset.metacell_components, mean, self._loadings, dataset.neighbors, self._table, self._pair_metacells
         )
-        outputs = choices.pairs[chunk.cells], choices.similarities[chunk.cells]
-        _choose_pairs(chunk.directions, chunk.offsets, candidates, biases, partners, scratch, outputs)
+        keys = populations.astype(np.uint16) * (FULL_MASK + 1) + masks
+        order = np.argsort(keys, kind="stable")
+        groups = np.split(order, np.flatnonzero(np.diff(keys[order])) + 1)
+        terms = [voter.get_terms(populations[group[0]], masks[group[0]]) for group in groups]
+        self._map_items(search.find_candidates, groups, terms)
+        return search
 
-    embedding.embed_cells(choose_chunk, METHOD.metacell_weight)
-    return choices
+    def _choose_pairs(self, search: CandidateSearch) -> tuple[list[Array], Array]:
+        """Return the choices of each chunk, and the mean direction of each meta-cell's chosen partners."""
+        projection = create_projection(self._loadings, self._dataset.component_deviations)
+        means = np.empty((len(self._table), DIRECTION_WORD_COUNT), np.int32)
+
+        def choose_chunk(chunk: _Chunk) -> Array:
+            rows, residuals = chunk.metacells, self._dataset.cell_residuals[chunk.cells]
+            vectors, candidates = search.vectors[rows], search.candidates[rows]
+            choices = choose_pairs(residuals, chunk.bounds, vectors, candidates, self._table, projection, means[rows])
+            release_pages(residuals)
+            return choices
+
+        return self._map_items(choose_chunk, self._chunks), means

@@ -1,76 +1,116 @@
-"""Each cell's status, and the confidence in its pair."""
+"""Whether each cell keeps its choice, and the confidence in it.
+
+A cell's code is its logit in steps of `1 / _CODES_PER_LOGIT`, or, if it is unmatched, the reason.
+"""
+
+from typing import NamedTuple
 
 import numpy as np
 
 from fedmatch.arrays import Array, Arrays
-from fedmatch.lineages.reasons import MATCHED, NO_COUNTERPART
+from fedmatch.lineages.reasons import LINEAGE_CONFLICT
 from fedmatch.method.parameters import METHOD
-from fedmatch.method.site.cells import Choices
-from fedmatch.method.site.dataset import SiteDataset
+from fedmatch.method.site.candidates import CANDIDATE_COUNT, ROW_MASK
+from fedmatch.method.site.choice import SIMILARITY_SCALE
+from fedmatch.method.site.lanes import DIRECTION_NORM, DIRECTION_WORD_COUNT, pack_word, unpack_word
+from fedmatch.method.site.partners import LINEAGE_MASK, PAIR_NUMBER, POPULATION
 from fedmatch.numerics.elementary import compute_sigmoid
-from fedmatch.numerics.kernels import compile_kernel
-from fedmatch.numerics.vectors import normalize_rows
+from fedmatch.numerics.kernels import compile_borrowing, compile_inlined
+from fedmatch.numerics.vectors import freeze_array
 
-UNMATCHED, PROPAGATED, PIVOT = 0, 1, 2
-_FIXED_POINT_SCALE = 2**20
-
-
-@compile_kernel
-def _average_partners(offsets: Array, pairs: Array, directions: Array) -> Array:
-    """Return, for each meta-cell, the mean direction of the partners that its cells chose."""
-    means = np.zeros((len(offsets) - 1, directions.shape[1]), np.float32)
-    for metacell in range(len(means)):
-        total, weight = means[metacell], np.float32(1 / (offsets[metacell + 1] - offsets[metacell]))
-        for pair in pairs[offsets[metacell] : offsets[metacell + 1]]:
-            direction = directions[pair]
-            for column in range(len(total)):
-                total[column] += weight * direction[column]
-    return means
+_MIN_LOGIT, _CODES_PER_LOGIT = -5, 32
+_FRACTION_BIT_COUNT = 20
+_LOGIT_SCALE = _CODES_PER_LOGIT << _FRACTION_BIT_COUNT
+_SIMILARITY_SLOPE = round(_LOGIT_SCALE * METHOD.score_similarity_slope / SIMILARITY_SCALE)
+_NEIGHBOR_SLOPE = round(_LOGIT_SCALE * METHOD.score_neighbor_slope / (DIRECTION_NORM * DIRECTION_NORM))
 
 
-@compile_kernel
-def _add_agreement(
-    offsets: Array, pairs: Array, directions: Array, neighbors: Array, means: Array, logits: Array
+def compute_code_scores() -> Array:
+    """Return the `match_score` of each code."""
+    return compute_sigmoid(np.arange(256) / _CODES_PER_LOGIT + _MIN_LOGIT).astype(np.float16)
+
+
+class Evidence(NamedTuple):
+    table: Array
+    means: Array
+    """The mean direction of the partners that each meta-cell's cells chose."""
+    population_logits: Array
+    """int32[own population, partner's population]"""
+    min_similarities: Array
+    """For each own population, the similarity from which a cell is matched."""
+
+
+class Metacells(NamedTuple):
+    bounds: Array
+    """The start and the stop of each one's cells."""
+    candidates: Array
+    neighbors: Array
+    populations: Array
+
+
+def collect_evidence(final_state: Arrays, table: Array, means: Array, keeps_all: bool) -> Evidence:
+    support = final_state["support"]
+    logits = METHOD.score_link_slope * final_state["link_similarities"] + METHOD.score_support_slope * support[:, None]
+    logits += METHOD.score_intercept - _MIN_LOGIT + 0.5 / _CODES_PER_LOGIT
+    min_similarities = np.where(support > 0, 1, 2 * SIMILARITY_SCALE) * (not keeps_all)
+    return Evidence(table, means, (_LOGIT_SCALE * logits).astype(np.int32), min_similarities)
+
+
+@compile_inlined
+def _average_neighbors(neighbors: Array, means: Array, query: Array) -> None:
+    """Write the mean of the `neighbors`' rows to `query`, with the halves of each word exchanged."""
+    weight = np.float32(1) / np.float32(len(neighbors))
+    for word in range(DIRECTION_WORD_COUNT):
+        query[word] = 0
+    for neighbor in neighbors:
+        mean = means[neighbor]
+        for word in range(DIRECTION_WORD_COUNT):
+            query[word] += mean[word]
+    for word in range(DIRECTION_WORD_COUNT):
+        low, high = unpack_word(query[word])
+        query[word] = pack_word(weight * np.float32(high), weight * np.float32(low))
+
+
+@compile_borrowing
+def _judge_choices(
+    choices: Array,
+    cell_masks: Array,
+    metacells: Metacells,
+    evidence: Evidence,
+    scratch: Array,
+    pair_numbers: Array,
+    codes: Array,
 ) -> None:
-    """Add the dot product of each cell's partner with the mean of `means` over its meta-cell's neighbours."""
-    total = np.empty(means.shape[1], np.float32)
-    for metacell in range(len(means)):
-        total[:] = 0
-        for neighbor in neighbors[metacell]:
-            mean = means[neighbor]
-            for column in range(len(total)):
-                total[column] += mean[column]
-        for cell in range(offsets[metacell], offsets[metacell + 1]):
-            direction, dot = directions[pairs[cell]], np.int32(0)
-            for column in range(len(total)):  # In fixed point, so that the sum vectorises.
-                dot = np.int32(dot + np.int32(total[column] * direction[column] * np.float32(_FIXED_POINT_SCALE)))
-            logits[cell] += np.float32(dot) / np.float32(_FIXED_POINT_SCALE * neighbors.shape[1])
+    bounds, candidates, neighbors, populations = metacells
+    query, logits, numbers, masks = scratch[0], scratch[1], scratch[2], scratch[3]
+    for metacell in range(len(bounds)):
+        min_similarity = evidence.min_similarities[populations[metacell]]
+        _average_neighbors(neighbors[metacell], evidence.means, query)
+        population_logits = evidence.population_logits[populations[metacell]]
+        for index, candidate in enumerate(candidates[metacell]):
+            partner, total = evidence.table[candidate & ROW_MASK], np.int32(0)
+            for word in range(DIRECTION_WORD_COUNT):
+                total = np.int32(total + query[word] * partner[word])
+            logits[index] = population_logits[np.uint32(partner[POPULATION])] + _NEIGHBOR_SLOPE * (total >> 16)
+            numbers[index], masks[index] = partner[PAIR_NUMBER], partner[LINEAGE_MASK]
+        for cell in range(np.uint64(bounds[metacell, 0]), np.uint64(bounds[metacell, 1])):
+            similarity, index = choices[cell] // CANDIDATE_COUNT, choices[cell] % CANDIDATE_COUNT
+            if similarity < min_similarity:
+                continue
+            if len(cell_masks) and cell_masks[cell] & masks[index] == 0:
+                codes[cell] = LINEAGE_CONFLICT
+            else:
+                code = (logits[index] + _SIMILARITY_SLOPE * similarity) >> _FRACTION_BIT_COUNT
+                pair_numbers[cell], codes[cell] = numbers[index], min(max(code, 0), 255)
 
 
-def judge_choices(
-    dataset: SiteDataset, choices: Choices, populations: Array, pair_metacells: Array, final_state: Arrays
-) -> Arrays:
-    """Return each cell's "pair", "status" and "score" as if it were matched, and its "cell_reason".
+def judge_choices(choices: Array, cell_masks: Array, metacells: Metacells, evidence: Evidence, codes: Array) -> Array:
+    """Return each cell's pair number, and overwrite the `codes` of those with a counterpart.
 
-    `populations` has the population of each meta-cell.
+    Empty `cell_masks` permit any lineage.
     """
-    offsets = np.array(dataset.metacell_offsets, np.int64)
-    offsets[-1] -= dataset.empty_cell_count
-    metacells = np.repeat(np.arange(len(populations), dtype=np.int32), np.diff(dataset.metacell_offsets))
-    support, cell_populations = final_state["support"], populations[metacells]
-    population_logits = METHOD.score_link_slope * final_state["link_similarities"] + METHOD.score_intercept
-    population_logits += METHOD.score_support_slope * support[:, None]
-    logits = population_logits[cell_populations, final_state["partner_populations"][choices.pairs]]
-    logits += METHOD.score_similarity_slope * choices.similarities
-    directions = normalize_rows(final_state["partner_vectors"].astype(np.float32))
-    means = METHOD.score_neighbor_slope * _average_partners(offsets, choices.pairs, directions)
-    _add_agreement(offsets, choices.pairs, directions, np.array(dataset.neighbors, np.int32), means, logits)
-
-    is_matched = (support > 0)[cell_populations] & (choices.similarities > 0)
-    is_pivot = (pair_metacells[choices.pairs] == metacells) & (choices.pairs < final_state["pivot_count"][0])
-    return {
-        "pair": choices.pairs,
-        "status": np.where(is_pivot, np.uint8(PIVOT), np.uint8(PROPAGATED)),
-        "score": compute_sigmoid(logits).astype(np.float16),
-        "cell_reason": np.where(is_matched, np.uint8(MATCHED), np.uint8(NO_COUNTERPART)),
-    }
+    pair_numbers, scratch = np.zeros(len(choices), np.uint32), np.empty((4, CANDIDATE_COUNT), np.int32)
+    neighbors = freeze_array(metacells.neighbors, np.int32).view(np.uint32)
+    metacells = metacells._replace(neighbors=neighbors, populations=freeze_array(metacells.populations, np.uint8))
+    _judge_choices(choices, freeze_array(cell_masks, np.uint16), metacells, evidence, scratch, pair_numbers, codes)
+    return pair_numbers

@@ -2,15 +2,16 @@
 
 import hmac
 from concurrent.futures import Executor
-from typing import NamedTuple
 
 import numpy as np
 
 from fedmatch.arrays import Array, Arrays
-from fedmatch.lineages.reasons import FILTERED, LINEAGE_CONFLICT, MATCHED, NO_COUNTERPART
+from fedmatch.lineages.reasons import FILTERED, MATCHED
 from fedmatch.method.lineages import LineageHeader, decode_header, encode_header, has_too_few_metacells
+from fedmatch.method.parameters import METHOD
 from fedmatch.method.schema import create_empty_summary
-from fedmatch.method.site.confidence import UNMATCHED
+from fedmatch.method.site.cells import CellChoices, Part
+from fedmatch.method.site.confidence import compute_code_scores
 from fedmatch.method.site.dataset import CalledDataset, Selection, SiteDataset
 from fedmatch.method.site.filters import selects_same_types
 from fedmatch.method.site.lineages import LineageCalls
@@ -19,20 +20,12 @@ from fedmatch.method.site.rounds import FAILED_STATE, Message, RoundModel, Steps
 from fedmatch.protocol.spec import Side, Spec
 from fedmatch.protocol.versions import compute_spec_digest
 
-_UNMATCHED_VALUES = {"pair": -1, "status": UNMATCHED, "score": 0}
 
-
-class _Part(NamedTuple):
-    """The meta-cells that take part in the run."""
-
-    reasons: Array
-    """uint8[meta-cell of the whole dataset]: `MATCHED` for those."""
-    rounds: RoundModel
-
-
-def _expand_rows(values: Array, is_kept: Array, fill_value: int) -> Array:
-    expanded = np.full(len(is_kept), fill_value, values.dtype)
-    expanded[is_kept] = values
+def _expand_populations(part: Part) -> Array:
+    """Return the population of each meta-cell of the whole dataset. What was left out forms one population."""
+    populations = part.dataset.metacell_populations
+    expanded = np.full(len(part.reasons), populations.max() + 1, np.uint8)
+    expanded[part.reasons == MATCHED] = populations
     return expanded
 
 
@@ -66,7 +59,7 @@ class SiteModel:
         """Identifies the inputs that the spec does not. It is in the first summary, so every version covers it."""
         if selection is not None:
             self.input_digests["selection_digest"] = _compute_selection_digest(dataset, spec, selection)
-        self._part: tuple[LineageHeader, _Part] | None = None
+        self._part: tuple[LineageHeader, Part, RoundModel] | None = None
 
     def run_round(self, round_index: int, state: Arrays) -> Steps:
         """Yield the messages of one round and return the next state.
@@ -78,36 +71,41 @@ class SiteModel:
             steps = self._run_first_round(partner)
         else:
             partner = decode_header(state)
-            steps = self._get_part(partner).rounds.run_round(round_index, state)
+            steps = self._get_part(partner)[1].run_round(round_index, state)
         return (yield from steps) | encode_header(partner)
 
     def get_pair_metacells(self, final_state: Arrays) -> Array:
-        reasons, rounds = self._get_part(decode_header(final_state))
-        return np.flatnonzero(reasons == MATCHED).astype(np.int32)[rounds.get_pair_metacells(final_state)]
+        part, rounds = self._get_part(decode_header(final_state))
+        return np.flatnonzero(part.reasons == MATCHED).astype(np.int32)[rounds.get_pair_metacells(final_state)]
 
     def compute_result(self, final_state: Arrays) -> Arrays:
-        """Return what the site stores of a succeeded run; `fedmatch.results.stored` describes the arrays."""
-        reasons, rounds = self._get_part(decode_header(final_state))
-        result = rounds.compute_result(final_state)
-        if (reasons != MATCHED).any():
-            result |= self._expand_result(result, reasons) | {"pair_metacells": self.get_pair_metacells(final_state)}
-        cell_reasons, pair_masks = result["cell_reason"], final_state["partner_lineages"]
-        if pair_masks.any() and (cell_masks := self._dataset.cell_lineage_masks) is not None:
-            is_conflicting = cell_masks & pair_masks.take(result["pair"]) == 0
-            cell_reasons[is_conflicting & (cell_reasons == MATCHED)] = LINEAGE_CONFLICT
-        if self._selection is not None:
-            self._apply_filter(cell_reasons, self._selection.cells, result["pair_metacells"])
-        unmatched_cells = np.flatnonzero(cell_reasons != MATCHED)
-        for name, value in _UNMATCHED_VALUES.items():
-            result[name][unmatched_cells] = value
-        return result
+        """Return what the site stores of a succeeded run, in the compact encoding of `fedmatch.results.encoding`."""
+        part, rounds = self._get_part(decode_header(final_state))
+        choices = CellChoices(self._dataset, part, rounds.get_pair_metacells(final_state), final_state, self._executor)
+        pair_metacells = self.get_pair_metacells(final_state)
+        pair_numbers, codes = self._judge_cells(choices, pair_metacells)
+        return {
+            "compact_pair_numbers": pair_numbers,
+            "compact_codes": codes,
+            "compact_code_scores": compute_code_scores(),
+            "compact_metacell_sizes": np.diff(self._dataset.metacell_offsets).astype(np.int32),
+            "compact_pivot_count": final_state["pivot_count"],
+            "pair_metacells": pair_metacells,
+            "metacell_population": _expand_populations(part),
+            "embedding_mean": final_state["mean"],
+            "embedding_loadings": final_state["loadings"] * final_state["weights"],
+            "embedding_metacell_weight": np.array([METHOD.metacell_weight], np.float32),
+        }
 
-    def _apply_filter(self, cell_reasons: Array, is_selected: Array, pair_metacells: Array) -> None:
-        is_matched, pair_lineages = cell_reasons[is_selected] == MATCHED, self._calls.indices[pair_metacells]
-        if selects_same_types(self._spec, self._side, is_matched, pair_lineages):
-            nonempty = cell_reasons[: len(cell_reasons) - self._dataset.empty_cell_count]
-            nonempty[(nonempty == NO_COUNTERPART) | (nonempty == LINEAGE_CONFLICT)] = MATCHED
-        cell_reasons[~is_selected] = FILTERED
+    def _judge_cells(self, choices: CellChoices, pair_metacells: Array) -> tuple[Array, Array]:
+        """Return each cell's pair number and code under the run's filter."""
+        pair_numbers, codes = choices.judge_cells()
+        if self._selection is None:
+            return pair_numbers, codes
+        is_selected, pair_lineages = self._selection.cells, self._calls.indices[pair_metacells]
+        if selects_same_types(self._spec, self._side, pair_numbers[is_selected] > 0, pair_lineages):
+            pair_numbers, codes = choices.judge_cells(keeps_all=True)
+        return pair_numbers * is_selected, np.where(is_selected, codes, np.uint8(FILTERED))
 
     @property
     def _calls(self) -> LineageCalls:
@@ -118,16 +116,16 @@ class SiteModel:
         if self._calls.header.is_declared and partner.is_declared and has_too_few_metacells(overlap["lineage_counts"]):
             yield Message(create_empty_summary(len(self._spec.links)) | overlap, True)
             return FAILED_STATE
-        steps = self._get_part(partner).rounds.run_round(0, {})
+        steps = self._get_part(partner)[1].run_round(0, {})
         return finish_round(steps, (yield Message(next(steps).arrays | overlap, True)))
 
-    def _get_part(self, partner: LineageHeader) -> _Part:
+    def _get_part(self, partner: LineageHeader) -> tuple[Part, RoundModel]:
         """A repeated round 0 may bring another `partner`, so it is part of the cache's key."""
         if self._part is None or self._part[0] != partner:
-            self._part = partner, self._create_part(partner)
-        return self._part[1]
+            self._part = partner, *self._create_part(partner)
+        return self._part[1:]
 
-    def _create_part(self, partner: LineageHeader) -> _Part:
+    def _create_part(self, partner: LineageHeader) -> tuple[Part, RoundModel]:
         calls = self._calls
         reasons = calls.find_excluded_metacells(partner)
         is_kept, is_selected = reasons == MATCHED, np.ones(len(reasons), bool)
@@ -136,18 +134,5 @@ class SiteModel:
         dataset: SiteDataset = self._dataset if is_kept.all() else RestrictedDataset(self._dataset, is_kept)
         uses_lineages = all(header.is_declared and header.is_callable for header in (calls.header, partner))
         masks = calls.masks.permitted[is_kept] * uses_lineages
-        rounds = RoundModel(dataset, self._side, self._spec, self._executor, masks, is_selected[is_kept])
-        return _Part(reasons, rounds)
-
-    def _expand_result(self, result: Arrays, reasons: Array) -> Arrays:
-        """Return the arrays by cell and by meta-cell for the whole dataset. What was left out forms one population."""
-        cell_reasons, populations = (
-            np.repeat(reasons, np.diff(self._dataset.metacell_offsets)),
-            result["metacell_population"],
-        )
-        is_kept = cell_reasons == MATCHED
-        cell_reasons[is_kept] = result["cell_reason"]
-        return {name: _expand_rows(result[name], is_kept, value) for name, value in _UNMATCHED_VALUES.items()} | {
-            "cell_reason": cell_reasons,
-            "metacell_population": _expand_rows(populations, reasons == MATCHED, int(populations.max()) + 1),
-        }
+        rounds = RoundModel(dataset, self._side, self._spec, masks, is_selected[is_kept])
+        return Part(dataset, reasons, masks), rounds

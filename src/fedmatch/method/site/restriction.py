@@ -1,4 +1,4 @@
-"""A view of some of a dataset's meta-cells. It reads the arrays of cells and of features only on demand."""
+"""A view of some of a dataset's meta-cells. It reads the features only on demand."""
 
 from collections.abc import Callable
 from typing import Any, cast
@@ -9,9 +9,6 @@ from fedmatch.arrays import Array
 from fedmatch.method.site.dataset import CalledDataset
 from fedmatch.numerics.derived import Denoiser
 from fedmatch.numerics.vectors import compute_deviations
-
-_CELLS_PER_READ = 2**17
-"""Bounds the memory of a read across cells that are not in the view."""
 
 
 class _LazyRows:
@@ -44,18 +41,14 @@ class RestrictedDataset:
         self._dataset, self._is_kept = dataset, is_kept
         self.side, self.secret, self.linkable_features = dataset.side, dataset.secret, dataset.linkable_features
         self.feature_baselines, self.feature_factors = dataset.feature_baselines, dataset.feature_factors
-        self.component_scales = dataset.component_scales
         self.metacell_components = dataset.metacell_components[is_kept]
         self.neighbors = _restrict_neighbors(dataset.neighbors, is_kept)
-        self.metacell_offsets = np.append(0, np.cumsum(np.diff(dataset.metacell_offsets)[is_kept]))
-        self.empty_cell_count = dataset.empty_cell_count if is_kept[-1] else 0
         self.shared_metacell_count = int(np.count_nonzero(is_kept[: dataset.shared_metacell_count]))
         self.metacell_variances = dataset.metacell_variances[is_kept]
         self.component_deviations = dataset.component_deviations
         self._denoiser = denoiser = Denoiser(self.metacell_components, self.neighbors, self.shared_metacell_count)
         self.metacell_masses, self.metacell_populations = denoiser.structure.masses, denoiser.structure.populations
         self.smoothed_components = denoiser.smoothed_components
-        self._cell_shifts = dataset.metacell_offsets[:-1][is_kept] - self.metacell_offsets[:-1]
 
     @property
     def denoised_values(self) -> Array:
@@ -64,10 +57,6 @@ class RestrictedDataset:
     @property
     def linkable_deviations(self) -> Array:
         return cast(Array, _LazyRows(len(self.linkable_features), self._compute_deviations))
-
-    @property
-    def cell_components(self) -> Array:
-        return cast(Array, _LazyRows(int(self.metacell_offsets[-1]), self._read_cells))
 
     def _denoise_values(self, features: list[int]) -> Array:
         return self._denoiser.denoise_features(self._dataset.linkable_values[features][:, self._is_kept])
@@ -78,10 +67,3 @@ class RestrictedDataset:
         values = dataset.linkable_values[features].T[: dataset.shared_metacell_count]
         within = np.square(dataset.linkable_deviations[features]) - np.square(compute_deviations(values))
         return np.sqrt(np.maximum(within, 0) + np.square(compute_deviations(values[self._is_kept[: len(values)]])))
-
-    def _read_cells(self, cells: slice) -> Array:
-        sizes = np.diff(np.clip(self.metacell_offsets, cells.start, cells.stop))
-        rows = np.arange(cells.start, cells.stop) + np.repeat(self._cell_shifts, sizes)
-        groups = np.split(rows, np.flatnonzero(np.diff((rows - rows[0]) // _CELLS_PER_READ)) + 1)
-        components = self._dataset.cell_components
-        return np.concatenate([components[group[0] : group[-1] + 1].take(group - group[0], axis=0) for group in groups])

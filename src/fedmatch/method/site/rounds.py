@@ -1,7 +1,6 @@
-"""A site's messages in each round, and the result of its cells, on the meta-cells that take part in a run."""
+"""A site's messages in each round, on the meta-cells that take part in a run."""
 
 from collections.abc import Generator
-from concurrent.futures import Executor
 from typing import NamedTuple
 
 import numpy as np
@@ -19,14 +18,11 @@ from fedmatch.method.populations import (
     measure_similarity,
 )
 from fedmatch.method.schema import FINAL_ROUND_INDEX
-from fedmatch.method.site.cells import choose_pairs
 from fedmatch.method.site.compactness import estimate_compactness
-from fedmatch.method.site.confidence import judge_choices
 from fedmatch.method.site.dataset import SiteDataset
 from fedmatch.method.site.frame import Frame
 from fedmatch.method.site.pls import SCORE_TYPE, Block, align_scores
 from fedmatch.method.site.slots import compute_slot_order
-from fedmatch.method.site.votes import Voter, measure_conflicts
 from fedmatch.method.wire import (
     FRACTION_SCALE,
     LINK_SCALE,
@@ -37,7 +33,7 @@ from fedmatch.method.wire import (
     get_indices,
 )
 from fedmatch.numerics.elementary import compute_power
-from fedmatch.numerics.embedding import DIMENSION_COUNT, Embedding
+from fedmatch.numerics.embedding import DIMENSION_COUNT
 from fedmatch.numerics.structure import Structure
 from fedmatch.numerics.vectors import divide_safely, normalize_rows, transform_rows
 from fedmatch.protocol.spec import Side, Spec
@@ -67,6 +63,13 @@ def _read_partner_scores(received: Arrays, partner_pivots: Array) -> Array:
     return get_array(received, "scores", SCORE_TYPE, int(partner_pivots.max()) + 1, DIMENSION_COUNT)[partner_pivots]
 
 
+def _embed_components(components: Array, model: Arrays) -> Array:
+    loadings = model["loadings"] * model["weights"]
+    vectors = transform_rows(components, loadings)
+    vectors -= transform_rows(model["mean"][None], loadings)
+    return vectors
+
+
 class RoundModel:
     """`dataset` holds the meta-cells that take part, and `masks` their permitted lineages, or zeros to ignore those.
 
@@ -78,7 +81,6 @@ class RoundModel:
         dataset: SiteDataset,
         side: Side,
         spec: Spec,
-        executor: Executor | None,
         masks: Array,
         is_selected: Array,
     ) -> None:
@@ -86,7 +88,6 @@ class RoundModel:
         self._side = side
         self._spec = spec
         self._slot_order = compute_slot_order(dataset, spec)
-        self._executor = executor
         self._masks, self._is_selected = masks, is_selected
         self._frame: Frame | None = None
 
@@ -100,30 +101,9 @@ class RoundModel:
     def get_pair_metacells(self, final_state: Arrays) -> Array:
         return self._slot_order[final_state["slots"]].astype(np.int32)
 
-    def compute_result(self, final_state: Arrays) -> Arrays:
-        populations, pair_metacells = self._structure.populations, self.get_pair_metacells(final_state)
-        embedding, partner = self._get_embedding(final_state), decode_populations(final_state, len(self._spec.links))
-        conflicts = measure_conflicts(
-            final_state["partner_lineages"], final_state["partner_populations"], len(partner.shares)
-        )
-        vectors = normalize_rows(embedding.embed_components(self._dataset.smoothed_components))
-        voter = Voter(vectors, populations, partner, final_state["link_similarities"], self._masks, conflicts)
-        choices = choose_pairs(self._dataset, embedding, voter, pair_metacells, final_state)
-        cells = judge_choices(self._dataset, choices, populations, pair_metacells, final_state)
-        return cells | {
-            "pair_metacells": pair_metacells,
-            "metacell_population": populations,
-            "embedding_mean": final_state["mean"],
-            "embedding_loadings": final_state["loadings"] * final_state["weights"],
-            "embedding_metacell_weight": np.array([METHOD.metacell_weight], np.float32),
-        }
-
     def _get_frame(self) -> Frame:
         frame = self._frame = self._frame or Frame(self._dataset, self._structure, self._spec, self._slot_order)
         return frame
-
-    def _get_embedding(self, model: Arrays) -> Embedding:
-        return Embedding(self._dataset, model["mean"], model["loadings"] * model["weights"], self._executor)
 
     def _refine_model(self, state: Arrays) -> Steps:
         """Run one PLS pass on the pairs of `state`; both sites update their loadings at the same time."""
@@ -163,7 +143,7 @@ class RoundModel:
             }
         else:
             links = frame.standardize_links(links, state["pivot_slots"][state["pair_pivots"]])
-            vectors = normalize_rows(self._get_embedding(model).embed_components(frame.components[slots]))
+            vectors = normalize_rows(_embed_components(frame.components[slots], model))
             summary = {
                 "vectors": encode_values(vectors, UNIT_SCALE, np.int8),
                 "correlations": model["correlations"],
@@ -190,10 +170,10 @@ class RoundModel:
 
     def _summarize_all(self, state: Arrays, model: Arrays) -> tuple[Arrays, Populations]:
         """Return the final summary, and all populations, of which it holds the shared ones."""
-        frame, structure, embedding = self._get_frame(), self._structure, self._get_embedding(model)
+        frame, structure = self._get_frame(), self._structure
         self._frame = None
         links = frame.standardize_links(frame.population_links, state["pivot_slots"][state["pair_pivots"]])
-        vectors = embedding.embed_components(self._dataset.smoothed_components)
+        vectors = _embed_components(self._dataset.smoothed_components, model)
         compactness = estimate_compactness(self._dataset, model["loadings"] * model["weights"], vectors)
         vectors = normalize_rows(vectors)
         is_selected = self._is_selected[:, None]

@@ -14,7 +14,7 @@ import msgspec
 from fedmatch.errors import InputError
 from fedmatch.storage.files import create_directory, write_file
 
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 _MAGIC = b"FDMS"
 _HEADER = struct.Struct("<4sII")
 _LOGGER = logging.getLogger(__name__)

@@ -1,0 +1,110 @@
+"""The kernels of the cell-level result against `cell_reference`."""
+
+import dataclasses
+
+import numpy as np
+import pytest
+
+from fedmatch.lineages.reasons import LINEAGE_CONFLICT, NO_COUNTERPART
+from fedmatch.method.site.cells import CellChoices, Part
+from fedmatch.method.site.confidence import compute_code_scores
+from fedmatch.method.site.exemplars import select_exemplars
+from fedmatch.method.site.partners import PAIR_NUMBER, build_partner_table
+from fedmatch.protocol.spec import SIDES
+from tests.method.cell_reference import compare_cells, compute_scores, get_cell_metacells
+from tests.method.harness import replace_arrays
+
+PAIR_ARRAYS = ("partner_vectors", "partner_compactness", "partner_populations", "partner_lineages")
+
+
+def find_exemplar_pairs(state, pair_metacells):
+    table = build_partner_table(state, pair_metacells, pair_metacells.max() + 1)
+    return table[select_exemplars(table, pair_metacells), PAIR_NUMBER] - 1
+
+
+def check_cells(dataset, state, pair_metacells, masks):
+    part = Part(dataset, np.zeros(dataset.metacell_count, np.uint8), masks)
+    choices = CellChoices(dataset, part, pair_metacells, state, None)
+    numbers, codes = choices.judge_cells(keeps_all=True)
+    cells, pairs = np.arange(len(numbers)), numbers.astype(int) - 1
+    expected = compare_cells(dataset, state, pair_metacells, find_exemplar_pairs(state, pair_metacells), masks)
+    losses = np.where(expected.is_candidate, expected.utilities, -np.inf).max(axis=1) - expected.utilities[cells, pairs]
+    assert expected.is_candidate[cells, pairs].mean() > 0.99  # Rounding can exchange the last exemplar.
+    assert np.mean(losses == 0) > 0.85
+    assert np.quantile(losses, 0.995) < 0.01
+    similarities = expected.similarities[cells, pairs]
+    np.testing.assert_allclose(
+        compute_code_scores()[codes], compute_scores(dataset, state, pairs, similarities), atol=0.015
+    )
+
+    judged_numbers, judged_codes = choices.judge_cells()
+    has_counterpart = (state["support"] > 0)[dataset.metacell_populations[get_cell_metacells(dataset)]] & (
+        similarities > 0
+    )
+    is_matched, is_clear = has_counterpart.copy(), np.abs(similarities) > 0.01
+    if dataset.cell_lineage_masks is not None:
+        is_matched &= dataset.cell_lineage_masks & state["partner_lineages"][pairs] > 0
+    expected_codes = np.select([is_matched, has_counterpart], [codes.astype(int), LINEAGE_CONFLICT], NO_COUNTERPART)
+    np.testing.assert_array_equal(judged_numbers[is_clear], (numbers * is_matched)[is_clear])
+    np.testing.assert_array_equal(judged_codes[is_clear], expected_codes[is_clear])
+
+
+@pytest.mark.parametrize("pair_step", [1, 9, 1000])
+@pytest.mark.parametrize("side", SIDES)
+def test_cells_match_the_reference(small_case, small_run, side, pair_step):
+    dataset, state = small_case.datasets[SIDES.index(side)], small_run.states[side]
+    pair_metacells = small_run.models[side].get_pair_metacells(state)[::pair_step].copy()
+    state = state | {name: state[name][::pair_step] for name in PAIR_ARRAYS}
+    check_cells(dataset, state, pair_metacells, np.zeros(dataset.metacell_count, np.uint16))
+
+
+@pytest.mark.parametrize("component_count", [13, 50])
+def test_uneven_metacells_with_lineages_match_the_reference(small_case, small_run, component_count):
+    """Meta-cells have from 1 to over 300 unrelated cells, and some of the populations have no support."""
+    dataset, state, random = small_case.datasets[1], small_run.states["rna"], np.random.default_rng(0)
+    pair_metacells, kept = small_run.models["rna"].get_pair_metacells(state), slice(component_count)
+    starts = np.sort(random.choice(np.arange(300, dataset.cell_count), dataset.metacell_count - 1, replace=False))
+    arrays = {
+        name: getattr(dataset, name)[..., kept]
+        for name in ("metacell_components", "cell_components", "component_scales")
+    }
+    dataset = replace_arrays(dataset, metacell_offsets=np.r_[0, starts, dataset.cell_count], **arrays)
+    dataset = dataclasses.replace(dataset, cell_lineage_masks=random.integers(1, 8, dataset.cell_count, np.uint16))
+    state = state | {
+        "mean": state["mean"][kept],
+        "loadings": state["loadings"][kept],
+        "support": state["support"] * (np.arange(len(state["support"])) % 5 > 0),
+        "partner_lineages": random.integers(1, 8, len(pair_metacells), np.uint16),
+    }
+    check_cells(dataset, state, pair_metacells, random.integers(0, 8, dataset.metacell_count, np.uint16))
+
+
+def test_extreme_residuals_do_not_overflow(small_case, small_run):
+    """Every level has the sign of its loading in one dimension, and every partner is that dimension's axis."""
+    dataset, state = small_case.datasets[1], small_run.states["rna"]
+    pair_metacells = small_run.models["rna"].get_pair_metacells(state)
+    signs = np.resize(
+        np.vstack([state["loadings"][:48].T > 0, state["loadings"][:48].T < 0]), (dataset.cell_count, 6, 8)
+    )
+    words = (15 * signs << np.array([0, 16, 4, 20, 8, 24, 12, 28])).sum(axis=2).astype(np.int32)
+    steps = np.full(dataset.cell_count, 1000, np.float32)
+    dataset = dataclasses.replace(dataset, cell_residuals=np.column_stack([words, steps.view(np.int32)]))
+    axes = 127 * np.eye(24, dtype=np.int8)
+    state = state | {
+        "partner_vectors": np.resize(np.vstack([axes, -axes]), (len(pair_metacells), 24)),
+        "partner_compactness": np.full(len(pair_metacells), 127, np.int8),
+    }
+    check_cells(dataset, state, pair_metacells, np.zeros(dataset.metacell_count, np.uint16))
+
+
+def test_exemplars_are_compact_and_include_rare_types():
+    random = np.random.default_rng(0)
+    types = random.permutation(np.repeat(np.arange(30), [1500] * 2 + [10] * 28))
+    vectors = 25 * random.normal(size=(30, 24))[types] + 4 * random.normal(size=(len(types), 24))
+    compactness = random.choice([90, 125], len(types))
+    state = dict(
+        zip(PAIR_ARRAYS, (values.astype(np.int8) for values in (vectors, compactness, types, types)), strict=True)
+    )
+    exemplars = find_exemplar_pairs(state, random.permutation(len(types)).astype(np.int32))
+    assert set(types[exemplars]) == set(range(30))
+    assert (compactness[exemplars] == 125).all()
