@@ -2,6 +2,7 @@
 
 import hashlib
 from collections.abc import Mapping, Sequence
+from functools import cache
 from typing import Any
 
 import msgspec
@@ -11,6 +12,7 @@ from fedmatch.protocol.spec import SIDES, Parameters, RoundReport, Side, Spec
 _ENCODER = msgspec.msgpack.Encoder(order="deterministic")
 _FIRST_FORMAT_FIELD_COUNTS: dict[type, int] = {Spec: 5, Parameters: 2, RoundReport: 5}
 """How many leading fields of each struct every digest covers. Later fields count only if they are set."""
+_list_fields = cache(msgspec.structs.fields)
 
 
 def _omit_unset_fields(value: Any) -> Any:
@@ -19,7 +21,7 @@ def _omit_unset_fields(value: Any) -> Any:
     if field_count is None:
         return value
     changes = {}
-    for index, field in enumerate(msgspec.structs.fields(value)):
+    for index, field in enumerate(_list_fields(value.__class__)):
         field_value = getattr(value, field.name)
         default = field.default if field.default_factory is msgspec.NODEFAULT else field.default_factory()
         is_omitted = index >= field_count and field_value == default

@@ -80,8 +80,8 @@ class IntegrityMonitor:
         return state.dataset
 
     def get_dataset(self, digest: str) -> PreparedDataset | None:
-        """Return the dataset for one run, or None while it is known to be lost. It is thread-safe."""
-        state = self._get_state(digest)
+        """Return a view of a dataset without withdrawals, or None while it is known to be lost. It is thread-safe."""
+        state = self._states.get((digest, digest)) or self._get_state(digest)
         with suppress(DamagedDatasetError):
             return None if state.is_lost else self._open_dataset(state).create_view()
         return None

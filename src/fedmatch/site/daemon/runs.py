@@ -55,7 +55,7 @@ class RunQueue:
     def release_leases(self, connection: Connection, run_id: str | None = None) -> None:
         """Release the lease of `connection` on one run, or on all runs."""
         self.admission.release_leases(connection, run_id)
-        for open_run_id in list(self._runs):
+        for open_run_id in [key for key in self._runs if run_id in (None, key)]:
             self._free_unused_run(open_run_id)
 
     async def reset_runs(self, dataset_digests: set[str]) -> None:

@@ -3,15 +3,16 @@
 It also has an entry for each removal and withdrawal.
 """
 
+import errno
 import os
 import threading
 import uuid
 from collections.abc import Iterable, Iterator, Mapping
-from concurrent.futures import ThreadPoolExecutor, wait
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from datetime import UTC, datetime
 from pathlib import Path
-from typing import Any, BinaryIO, Literal
+from typing import Any, Literal
 
 import msgspec
 
@@ -68,31 +69,40 @@ class AuditLog:
 
     def append_entry(self, entry: AuditEntry) -> None:
         """Return once both copies are durable. The flushes of both, and those of other threads' entries, overlap."""
-        with ExitStack() as stack:
-            data_file, mirror_file = self._write_line(encode_line(entry) + b"\n", stack)
-            mirror_flush = self._flush_executor.submit(os.fdatasync, mirror_file.fileno())
-            stack.callback(wait, [mirror_flush])
-            try:
-                os.fdatasync(data_file.fileno())
-                mirror_flush.result()
-            except OSError:
-                with self._lock:
-                    self._segment_paths = []
-                raise
+        try:
+            with ExitStack() as stack:
+                data_descriptor, mirror_descriptor = self._write_line(encode_line(entry) + b"\n", stack)
+                mirror_flush = self._flush_executor.submit(os.fdatasync, mirror_descriptor)
+                stack.callback(mirror_flush.result)
+                os.fdatasync(data_descriptor)
+        except OSError:
+            with self._lock:
+                self._segment_paths = []
+            raise
 
-    def _write_line(self, line: bytes, stack: ExitStack) -> list[BinaryIO]:
-        """Append `line` to both copies, and return the files, which `stack` closes."""
-        with self._lock, self._store.exclude_repairs():
-            paths, self._segment_paths = self._segment_paths, []
-            if not paths or self._segment_bytes > _MAX_SEGMENT_BYTES:
-                paths, self._segment_bytes = self._create_segment(), 0
-            files: list[BinaryIO] = [stack.enter_context(path.open("ab")) for path in paths]
-            for file in files:
-                file.write(line)
-                file.flush()
-            self._segment_paths = paths
-            self._segment_bytes += len(line)
-        return files
+    def _write_line(self, line: bytes, stack: ExitStack) -> list[int]:
+        """Append `line` to both copies, and return their file descriptors, which `stack` closes."""
+        with self._store.exclude_repairs():
+            while True:
+                # Each system call may wait for the GIL, so the files are opened without holding the lock.
+                descriptors, paths = [], self._get_segment_paths()
+                for path in paths:
+                    descriptors.append(os.open(path, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o600))
+                    stack.callback(os.close, descriptors[-1])
+                with self._lock:
+                    if paths is self._segment_paths:
+                        self._segment_paths = []
+                        if any(os.write(descriptor, line) < len(line) for descriptor in descriptors):
+                            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+                        self._segment_paths = paths
+                        self._segment_bytes += len(line)
+                        return descriptors
+
+    def _get_segment_paths(self) -> list[Path]:
+        with self._lock:
+            if not self._segment_paths or self._segment_bytes > _MAX_SEGMENT_BYTES:
+                self._segment_paths, self._segment_bytes = self._create_segment(), 0
+            return self._segment_paths
 
     def _create_segment(self) -> list[Path]:
         name = f"{datetime.now(UTC):{_TIME_FORMAT}}-{uuid.uuid4().hex[:8]}.jsonl"

@@ -1,7 +1,7 @@
 """The one function through which every message leaves a site."""
 
 from pathlib import Path
-from typing import Any, NamedTuple, Protocol, get_args
+from typing import Any, NamedTuple, Protocol
 
 import msgspec
 from prometheus_client import Counter
@@ -62,7 +62,7 @@ class Egress:
             case messages.Catalog():
                 content = {dataset.name: dataset.digest for dataset in message.datasets}
                 self._append_entry("catalog", msgspec.msgpack.encode(message), content, server, "researchers")
-            case _ if isinstance(message, messages.Release) or not isinstance(message, get_args(messages.SiteToServer)):
+            case _ if isinstance(message, messages.Release) or not isinstance(message, messages.SiteToServer):
                 raise TypeError(f"{type(message).__name__} cannot leave a site")
         return message
 

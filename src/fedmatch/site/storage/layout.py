@@ -20,7 +20,7 @@ class SiteLayout:
     directory: Path
     config: NodeConfig
 
-    @property
+    @cached_property
     def policy_path(self) -> Path:
         return self.directory / "policy.toml"
 
@@ -28,7 +28,7 @@ class SiteLayout:
     def catalog_directory(self) -> Path:
         return self.directory / "catalog"
 
-    @property
+    @cached_property
     def data_directory(self) -> Path:
         return self.directory / self.config.data_directory
 
@@ -41,7 +41,7 @@ class SiteLayout:
             raise InputError(f"mirror_directory in {self.directory / CONFIG_FILE} must lie outside data_directory")
         return mirror_directory
 
-    @property
+    @cached_property
     def dataset_roots(self) -> tuple[Path, Path]:
         return self.data_directory / "datasets", self.mirror_directory / "datasets"
 
@@ -54,13 +54,13 @@ class SiteLayout:
     def pending_withdrawal_directory(self) -> Path:
         return self.directory / "pending-withdrawals"
 
-    @property
+    @cached_property
     def tombstone_roots(self) -> tuple[Path, Path, Path]:
         return self.directory, self.data_directory / "tombstones", self.mirror_directory / "tombstones"
 
     def is_run_removed(self, run_id: str) -> bool:
         """Return whether the run has been removed from this site."""
-        return any((root / REMOVED_RUNS / run_id).exists() for root in self.tombstone_roots)
+        return any(root.joinpath(REMOVED_RUNS, run_id).exists() for root in self.tombstone_roots)
 
 
 def load_layout(directory: Path) -> SiteLayout:

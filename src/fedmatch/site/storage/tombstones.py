@@ -137,6 +137,8 @@ def _read_tombstone(store: MirroredStore[bytes], name: str, kind: type[_Tombston
 
 def read_tombstones(layout: SiteLayout, kind: type[_Tombstone]) -> dict[str, _Tombstone]:
     """Return the tombstones of `kind` by their SHA-256, oldest first."""
+    if not any((root / _DIRECTORY_NAMES[kind]).exists() for root in layout.tombstone_roots):
+        return {}  # A site asks for every message, and listing a store costs several times as much.
     store = create_tombstone_store(layout, _DIRECTORY_NAMES[kind])
     tombstones = ((name, _read_tombstone(store, name, kind)) for name in store.list_names())
     return dict(sorted(tombstones, key=lambda item: item[1].time))
