@@ -11,6 +11,7 @@ from tests.faults.defects import DEFECTS_FILE_NAME
 from tests.faults.injector import Injector
 from tests.faults.load import create_jobs
 from tests.faults.record import RecordWriter
+from tests.faults.worker_faults import SITES_WITH_WORKERS, WORKER_FAULTS, set_worker_count
 
 ROUND_DEADLINE_SECONDS = 5.0
 
@@ -77,6 +78,8 @@ def run_experiment(experiment, directory):
         cluster.prepare_synthetic_sites(experiment.cell_count)
         for server in cluster.list_nodes("server") if experiment.defects else ():
             (server.directory / DEFECTS_FILE_NAME).write_text(" ".join(experiment.defects))
+        for name in SITES_WITH_WORKERS if WORKER_FAULTS.keys() & dict(experiment.faults) else ():
+            set_worker_count(cluster.nodes[name], 2)
         cluster.start_processes()
         job_count = 3 * experiment.concurrency // 2
         load_arguments = ["load", "--cluster", cluster.directory, "--seed", experiment.seed, "--jobs", job_count]

@@ -15,8 +15,9 @@ from tests.faults.researcher import Researcher
 from tests.faults.scenarios import SCENARIOS, Scenario
 from tests.faults.steward import Steward
 from tests.faults.storage_faults import STORAGE_FAULTS
+from tests.faults.worker_faults import SITES_WITH_WORKERS, WORKER_FAULTS
 
-_SINGLE_NODE_FAULTS = NODE_FAULTS | STORAGE_FAULTS
+_SINGLE_NODE_FAULTS = NODE_FAULTS | STORAGE_FAULTS | WORKER_FAULTS
 ALL_FAULTS = (
     *((kind, role) for kind, (_, roles) in _SINGLE_NODE_FAULTS.items() for role in roles),
     *((kind, "site") for kind in SCENARIOS),
@@ -129,7 +130,10 @@ class Injector:
             researcher = self._create_researcher(SCENARIOS[kind].timeout_seconds)
             future = executor.submit(SCENARIOS[kind].inject, Scenario(protein, rna, servers, job, researcher, dataset))
         else:
-            nodes = self._select_nodes([[node] for node in self._cluster.list_nodes(role)], generator.random())
+            names = (
+                SITES_WITH_WORKERS if kind in WORKER_FAULTS else [node.name for node in self._cluster.list_nodes(role)]
+            )
+            nodes = self._select_nodes([[self._cluster.nodes[name]] for name in names], generator.random())
             future = executor.submit(_SINGLE_NODE_FAULTS[kind][0], create_fault(nodes[0]))
         self._active_faults.update(dict.fromkeys((node.name for node in nodes), future))
 

@@ -1,18 +1,14 @@
 """The RNA site has one worker process. The reference run is computed before that is configured."""
 
-from contextlib import suppress
-
 import psutil
 import pytest
-from msgspec.structs import replace
 
 from fedmatch.site.storage.catalog import list_registrations
 from fedmatch.site.storage.datasets import open_dataset
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.synthetic.writer import simulate_pair
-from fedmatch.transport.config import load_node_config, write_node_config
 from tests.faults.cluster import RecordedCluster, list_site_names
-from tests.faults.worker_faults import list_workers
+from tests.faults.worker_faults import has_ended, list_ready_workers, set_worker_count
 from tests.system.commands import run_command, wait_until
 
 SITES = PROTEIN_SITE, RNA_SITE = list_site_names(2)
@@ -29,18 +25,7 @@ def read_result(cluster, run_id):
 
 
 def wait_for_worker(cluster):
-    def find_ready_worker():
-        log = (node.directory / "service.log").read_text()
-        return next((worker for worker in list_workers(node) if f"worker process {worker.pid} is ready" in log), None)
-
-    node = cluster.nodes[RNA_SITE]
-    return wait_until(find_ready_worker, 60)
-
-
-def has_ended(process):
-    with suppress(psutil.NoSuchProcess):
-        return process.status() == psutil.STATUS_ZOMBIE
-    return True
+    return wait_until(lambda: list_ready_workers(cluster.nodes[RNA_SITE]), 60)[0]
 
 
 @pytest.fixture(scope="module")
@@ -50,7 +35,7 @@ def cluster(tmp_path_factory):
         cluster.start_processes()
         cluster.reference, node = read_result(cluster, submit_run(cluster)), cluster.nodes[RNA_SITE]
         node.kill_process()
-        write_node_config(node.directory, replace(load_node_config(node.directory), worker_count=1))
+        set_worker_count(node, 1)
         cluster.start_processes()
         yield cluster
 
