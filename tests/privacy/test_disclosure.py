@@ -14,6 +14,8 @@ import pandas as pd
 import pytest
 
 from fedmatch.client import Client
+from fedmatch.datasets.options import PrepareOptions
+from fedmatch.datasets.preparation.prepare import prepare_dataset
 from fedmatch.errors import FedmatchError, InputError
 from tests.privacy.cohorts import (
     COMMON_GENES,
@@ -193,22 +195,42 @@ def score_donor_estimate(cells, totals, cohort_totals):
     return abs(correlate(estimate, target)), max(correlate(guess, target) for guess in guesses)
 
 
-@pytest.mark.parametrize("change", ["withdrawal", "addition"])
-def test_two_preparations_do_not_reveal_the_donor_of_one(consortium, change):
-    cells, figures = create_rna_cells(len(change), cells_per_donor=200), {}
-    first, second = (cells, cells[get_donors(cells) != 0])[:: -1 if change == "addition" else 1]
-    consortium.prepare_dataset(change, first)
-    before = receive_totals(consortium, change)
-    if change == "withdrawal":
-        consortium.withdraw_donor(change, cells.obs["donor"].iloc[0])
-        figures["successor_correlation"] = score_donor_estimate(
-            cells, before - receive_totals(consortium, change), before
-        )
-    second = second[::-1].copy()
-    second.obs_names = [f"renamed-{name}" for name in second.obs_names]
-    consortium.prepare_dataset(f"{change}-2", second)
-    difference = before - receive_totals(consortium, f"{change}-2")
-    check_figures(**figures, profile_correlation=score_donor_estimate(cells, difference, before))
+def rename_and_reverse_cells(cells):
+    cells = cells[::-1].copy()
+    cells.obs_names = [f"renamed-{name}" for name in cells.obs_names]
+    return cells
+
+
+def test_later_preparations_do_not_reveal_a_withdrawn_donor(consortium):
+    cells = create_rna_cells(10, cells_per_donor=200)
+    consortium.prepare_dataset("withdrawal", cells)
+    before = receive_totals(consortium, "withdrawal")
+    consortium.withdraw_donor("withdrawal", cells.obs["donor"].iloc[0])
+    consortium.prepare_dataset("renamed", rename_and_reverse_cells(cells[get_donors(cells) != 0]))
+    check_figures(
+        successor_correlation=score_donor_estimate(cells, before - receive_totals(consortium, "withdrawal"), before),
+        profile_correlation=score_donor_estimate(cells, before - receive_totals(consortium, "renamed"), before),
+    )
+
+
+def test_two_preparations_do_not_reveal_an_added_donor_on_average(tmp_path):
+    """The correlation has a standard deviation of 0.13 between site secrets. Links and releases read these means."""
+    cells, scores = create_rna_cells(8, cells_per_donor=200), []
+    cells[get_donors(cells) != 0].copy().write_h5ad(tmp_path / "first.h5ad")
+    rename_and_reverse_cells(cells).write_h5ad(tmp_path / "second.h5ad")
+    options = PrepareOptions("rna", min_metacell_donors=FLOOR, donor_column="donor", extra_genes=tuple(PROFILE_GENES))
+
+    def prepare_totals(name, secret):
+        paths = tmp_path / f"{name}.h5ad", tmp_path / f"{name}-{secret.hex()}"
+        dataset = prepare_dataset(*paths, options, thread_count=1, site_secret=secret)
+        values = dataset.linkable_values[:][list(map(dataset.linkable_features.index, PROFILE_GENES))]
+        shared_count = dataset.shared_metacell_count
+        return np.append(values[:, :shared_count].mean(axis=1, dtype=float), 1) * dataset.metacell_offsets[shared_count]
+
+    for secret in (bytes([index]) * 32 for index in range(16)):
+        before = prepare_totals("first", secret)
+        scores.append(score_donor_estimate(cells, before - prepare_totals("second", secret), before))
+    check_figures(mean_profile_correlation=tuple(np.mean(scores, axis=0)))
 
 
 def test_three_preparations_do_not_reveal_the_donor_of_one(consortium):
