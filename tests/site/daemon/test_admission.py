@@ -3,7 +3,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from fedmatch.protocol.spec import Parameters
-from fedmatch.site.daemon.admission import Admission, Lease, compute_weight
+from fedmatch.site.daemon.admission import BYTES_PER_WEIGHT, Admission, Footprint, Lease, estimate_footprint
 from tests.simulator.simulation import create_record
 
 
@@ -13,12 +13,18 @@ class Site:
     def __init__(self, max_weight):
         self.admission, self.decisions, self._run_ids = Admission(max_weight), {}, {}
 
-    def open_run(self, name, researcher="first", partner="rna-1", weight=1, server="server-1", is_blocking=True):
+    def open_run(
+        self, name, researcher="first", partner="rna-1", weight=1, server="server-1", is_blocking=True, dataset=""
+    ):
         record = replace(create_record(0, researcher, partner, str(name)), submitted_at=name)
         self._run_ids[name] = record.run_id
         on_decision = partial(self.decisions.__setitem__, name)
-        self.admission.request_lease(Lease(server, record, weight), on_decision, is_blocking=is_blocking)
+        footprint = Footprint(weight * BYTES_PER_WEIGHT, dataset, 4 * BYTES_PER_WEIGHT * bool(dataset))
+        self.admission.request_lease(Lease(server, record, footprint), on_decision, is_blocking=is_blocking)
         return self.decisions.pop(name, None)
+
+    def resize_run(self, name, weight):
+        return self.admission.resize_run(self._run_ids[name], Footprint(weight * BYTES_PER_WEIGHT))
 
     def close_run(self, name, server="server-1"):
         """Return the decisions that this causes."""
@@ -36,7 +42,9 @@ def test_full_site_grants_the_oldest_waiting_run_when_another_closes():
 
 def test_waiting_run_is_denied_by_its_close_and_by_a_disconnect():
     site = Site(1)
-    assert [site.open_run(0), site.open_run(1), site.open_run(2), site.open_run(3, server="server-2")][0]
+    assert [site.open_run(0), site.open_run(1), site.open_run(2), site.open_run(3, server="server-2")] == [True] + [
+        None
+    ] * 3
     assert site.close_run(1) == {1: False}
     assert site.close_run(None) == {2: False, 3: True}
 
@@ -68,8 +76,21 @@ def test_heavy_runs_take_more_capacity_and_still_open():
     assert site.close_run(0) == {1: True, 2: True}
 
 
-def test_weight_grows_with_the_meta_cells_and_the_sample():
-    spec = create_record(0).request.spec
-    assert compute_weight(spec, 1000) == compute_weight(spec, 60_000) == 1
-    assert compute_weight(spec, 600_000) > 2
-    assert compute_weight(replace(spec, parameters=Parameters(sample_size=None)), 60_000) > 2
+def test_runs_of_one_dataset_share_its_memory():
+    site = Site(9)
+    assert [site.open_run(name, dataset=dataset) for name, dataset in enumerate("aaabb")] == [True] * 4 + [None]
+
+
+def test_run_cannot_grow_once_the_others_have_used_the_memory():
+    site = Site(6)
+    assert all(site.open_run(name, weight=0) for name in range(3))
+    assert [site.resize_run(name, 3) for name in (0, 1, 2, 0)] == [True, True, False, True]
+
+
+def test_weight_grows_with_the_meta_cells_the_sample_and_a_restriction():
+    def estimate_weight(metacell_count, is_restricted=False, **parameters):
+        spec = replace(create_record(0).request.spec, parameters=Parameters(**parameters))
+        return estimate_footprint(spec, "rna", metacell_count, is_restricted=is_restricted).weight
+
+    assert estimate_weight(1000) == estimate_weight(60_000) == 1
+    assert min(estimate_weight(600_000), estimate_weight(60_000, True), estimate_weight(60_000, sample_size=None)) > 1

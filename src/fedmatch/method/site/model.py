@@ -61,6 +61,11 @@ class SiteModel:
             self.input_digests["selection_digest"] = _compute_selection_digest(dataset, spec, selection)
         self._part: tuple[LineageHeader, Part, RoundModel] | None = None
 
+    @property
+    def is_restricted(self) -> bool:
+        """Whether the run is known to leave out meta-cells, and therefore holds copies of the others' arrays."""
+        return self._part is not None and self._part[1].dataset is not self._dataset
+
     def run_round(self, round_index: int, state: Arrays) -> Steps:
         """Yield the messages of one round and return the next state.
 

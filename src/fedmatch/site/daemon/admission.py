@@ -3,32 +3,45 @@
 from collections import defaultdict
 from collections.abc import Callable, Hashable
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from fedmatch.protocol.ownership import get_fair_share, get_reserve
 from fedmatch.protocol.records import RunRecord, RunRequest
-from fedmatch.protocol.spec import Spec
+from fedmatch.protocol.spec import Side, Spec
 
 MAX_OPEN_RUNS = 32
 """Of weight 1."""
-_RUN_BYTES = 20 << 20
-"""The memory of a run of weight 1. It covers 60,000 meta-cells with the default sample size and 64 links."""
+BYTES_PER_WEIGHT = 12 << 20
 
 
-def compute_weight(spec: Spec, metacell_count: int) -> float:
-    """Return the memory that a run holds between its steps, as a multiple of `_RUN_BYTES`, but at least 1."""
+class Footprint(NamedTuple):
+    """The memory that a run holds between its steps. The runs of one dataset share its `dataset_bytes`."""
+
+    run_bytes: int
+    dataset_digest: str = ""
+    dataset_bytes: int = 0
+
+    @property
+    def weight(self) -> float:
+        return max(self.run_bytes / BYTES_PER_WEIGHT, 1.0)
+
+
+def estimate_footprint(spec: Spec, side: Side, metacell_count: int, *, is_restricted: bool) -> Footprint:
+    """A run that `is_restricted` to some meta-cells copies their arrays. See journal/site-admission.md."""
     sample_size = min(spec.parameters.sample_size or metacell_count, metacell_count)
-    frame_bytes = min(4 * sample_size, metacell_count) * (128 + 2 * len(spec.links))
-    round_bytes = sample_size * (512 + 2 * len(spec.links))
-    return max((frame_bytes + round_bytes + 100 * metacell_count) / _RUN_BYTES, 1.0)
+    frame_bytes = min(4 * sample_size, metacell_count) * (100 + 2 * len(spec.links))
+    round_bytes = sample_size * (200 + 2 * len(spec.links))
+    run_bytes = frame_bytes + round_bytes + metacell_count * (600 if is_restricted else 50)
+    return Footprint(run_bytes, spec.get_dataset(side), 450 * metacell_count)
 
 
-@dataclass(frozen=True, eq=False)
+@dataclass(eq=False)
 class Lease:
     """The claim of one server's `connection` on the capacity for a run. The leases of one run share that capacity."""
 
     connection: Hashable
     record: RunRecord
-    weight: float
+    footprint: Footprint
 
 
 class Admission:
@@ -57,6 +70,16 @@ class Admission:
             self._waiters[lease] = on_decision
         else:
             on_decision(False)
+
+    def resize_run(self, run_id: str, footprint: Footprint) -> bool:
+        """Correct the footprint of an open run. Return False if it has grown and the other runs leave no memory."""
+        leases = self._leases.get(run_id, [])
+        has_grown = any(lease.footprint.run_bytes < footprint.run_bytes for lease in leases)
+        if has_grown and self._count_bytes(run_id) >= self.max_weight * BYTES_PER_WEIGHT:
+            return False
+        for lease in leases:
+            lease.footprint = footprint
+        return True
 
     def release_leases(self, connection: Hashable, run_id: str | None = None) -> None:
         """Release the leases of `connection` on one run, or on all runs, and deny those that are still waiting."""
@@ -91,12 +114,18 @@ class Admission:
         for lease, *_ in self._leases.values():
             researcher, pair = _get_keys(lease.record.request)
             for key in (None, researcher, pair, (researcher, pair)):
-                weights[key] += lease.weight
+                weights[key] += lease.footprint.weight
+        weights[None] = max(weights[None], self._count_bytes() / BYTES_PER_WEIGHT)
         return weights
+
+    def _count_bytes(self, excluded_run_id: str | None = None) -> int:
+        footprints = [leases[0].footprint for run_id, leases in self._leases.items() if run_id != excluded_run_id]
+        dataset_bytes = {footprint.dataset_digest: footprint.dataset_bytes for footprint in footprints}
+        return sum(footprint.run_bytes for footprint in footprints) + sum(dataset_bytes.values())
 
     def _has_capacity(self, lease: Lease, weights: defaultdict[Hashable, float]) -> bool:
         researcher, pair = _get_keys(lease.record.request)
-        reserve = get_reserve(weights[researcher] > 0, weights[pair] > 0) * lease.weight
+        reserve = get_reserve(weights[researcher] > 0, weights[pair] > 0) * lease.footprint.weight
         is_full = weights[None] >= self.max_weight + reserve
         is_pair_full = weights[pair] >= get_fair_share(self.max_weight) + reserve
         return lease.record.run_id in self._leases or not (is_full or is_pair_full)

@@ -26,6 +26,9 @@ class ModelLostError(Exception):
 class RunModel(RoundComputation, Protocol):
     """A site's side of one run. It has at most one round in progress."""
 
+    @property
+    def is_restricted(self) -> bool: ...
+
     def start_round(self, round_index: int, state: bytes | None) -> None: ...
 
     def compute_result(self, state: bytes) -> bytes: ...
@@ -60,6 +63,10 @@ class EncodedModel:
     def __init__(self, executors: Executors, dataset: PreparedDataset, spec: Spec, selection: Selection | None) -> None:
         self._model = create_model(dataset, spec, executors.cells, selection)
         self._result_executor = executors.results
+
+    @property
+    def is_restricted(self) -> bool:
+        return self._model.is_restricted
 
     def start_round(self, round_index: int, state: bytes | None) -> None:
         self._steps = self._model.run_round(round_index, self._decode_state(state) if state else {})
