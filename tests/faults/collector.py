@@ -20,7 +20,6 @@ import numpy as np
 
 from fedmatch.errors import FedmatchError, UnavailableError
 from fedmatch.pki.signatures import read_identity
-from fedmatch.protocol.api import MAX_LIST_COUNT
 from fedmatch.site.governance.audit import read_audit_entries
 from fedmatch.site.governance.removal import list_runs
 from fedmatch.site.storage.catalog import list_all_registrations
@@ -153,7 +152,9 @@ class ExportCollector:
         data_directory, known_run_ids, errors = load_layout(self._options.directory).data_directory, set(), {}
         while not self._is_expired() and (errors or time.monotonic() < self._change_time + _QUIET_SECONDS):
             with suppress(UnavailableError), closing(Ledger(data_directory, is_owner=False)) as ledger:
-                for record in ledger.list_newest_records(MAX_LIST_COUNT):
+                with ledger._open_transaction() as database:
+                    rows = database.execute("SELECT run_id FROM runs WHERE NOT is_removed").fetchall()
+                for record in ledger.read_records([run_id for (run_id,) in rows]):
                     if record.run_id not in known_run_ids:
                         known_run_ids.add(record.run_id)
                         errors[record.run_id], self._change_time = "not tried", time.monotonic()

@@ -2,6 +2,7 @@
 
 import shutil
 import sqlite3
+import threading
 import zlib
 from collections import Counter
 from contextlib import ExitStack, closing
@@ -14,6 +15,7 @@ from msgspec.structs import replace
 from fedmatch.errors import InputError
 from fedmatch.protocol.messages import PAGE_RECORD_COUNT, Catalog, Cursor, DatasetInfo
 from fedmatch.protocol.records import Outcome, OutcomeStage
+from fedmatch.protocol.spec import SIDES
 from fedmatch.storage.ledger import LEDGER_FILE_NAME, Ledger, LedgerError
 from fedmatch.storage.ledger_format import FORMAT_VERSION
 from tests.simulator.method import compute_reference
@@ -21,6 +23,8 @@ from tests.simulator.simulation import create_record
 
 COMMITS = compute_reference(2)
 SITE = "protein-1"
+REQUEST = create_record(2).request
+DATASETS = {side: [(REQUEST.get_site(side), REQUEST.spec.get_dataset(side))] for side in SIDES}
 
 
 @pytest.fixture
@@ -55,6 +59,10 @@ def execute_sql(directory, statement, *parameters):
         return database.execute(statement, parameters).fetchall()
 
 
+def list_newest_records(ledger, count):
+    return ledger.read_records(ledger.list_newest_run_ids(REQUEST.researcher, DATASETS, count))
+
+
 def restore_backup(ledger, directory, backup_directory):
     ledger.close()
     shutil.rmtree(directory)
@@ -85,10 +93,20 @@ def test_lists_select_by_state(open_ledger):
     ledger, unsettled, succeeded = open_ledger(), create_run(0), create_ended_run(1)
     failed, removed = create_ended_run(2, state="failed"), create_ended_run(3, tombstone=unsettled.signed_request)
     ledger.store_records([failed, removed, unsettled, succeeded])
-    assert ledger.list_newest_records(10) == [failed, succeeded, unsettled]
-    assert ledger.list_newest_records(1) == [failed]
+    assert list_newest_records(ledger, 10) == [failed, succeeded, unsettled]
+    assert list_newest_records(ledger, 1) == [failed]
     assert ledger.list_unsettled_records() == [unsettled]
     assert ledger.list_result_run_ids() == {succeeded.run_id}
+
+
+def test_list_has_own_runs_and_those_between_visible_datasets(open_ledger):
+    ledger, records = open_ledger(), [create_run(0), create_run(1, "rna-2"), create_run(2), create_run(3)]
+    ledger.store_records(records)
+    ledger.store_records([replace(records[2], submitted_at=-1.0), create_run(3, tombstone=records[3].signed_request)])
+    run_ids, no_datasets = [record.run_id for record in records], dict.fromkeys(SIDES, ())
+    assert ledger.list_newest_run_ids(REQUEST.researcher, no_datasets, 9) == [run_ids[1], run_ids[0], run_ids[2]]
+    assert ledger.list_newest_run_ids("other", DATASETS, 9) == [run_ids[0], run_ids[2]]
+    assert ledger.list_newest_run_ids("other", DATASETS | {"rna": ()}, 9) == []
 
 
 @pytest.mark.parametrize("record_count", [0, PAGE_RECORD_COUNT - 1, PAGE_RECORD_COUNT, 2 * PAGE_RECORD_COUNT + 1])
@@ -240,7 +258,7 @@ def test_flipped_bit_causes_a_quarantine_or_changes_no_answer(open_ledger, tmp_p
         return (
             [ledger.read_record(record.run_id) for record in records],
             ledger.list_unsettled_records(),
-            ledger.list_newest_records(10),
+            list_newest_records(ledger, 10),
             ledger.list_result_run_ids(),
             ledger.read_page(Cursor(), SITE).records,
         )
@@ -276,6 +294,19 @@ def test_corrupt_record_is_found_at_the_start_without_being_asked_for(open_ledge
     with pytest.raises(LedgerError):
         open_ledger().read_cursor("peer")
     assert list((tmp_path / "ledger").glob("*.corrupt-*"))
+
+
+def test_large_ledger_is_verified_after_the_start(open_ledger, tmp_path, monkeypatch):
+    monkeypatch.setattr("fedmatch.storage.ledger._MAX_START_VERIFICATION_BYTES", 0)
+    ledger, is_quarantined = open_ledger(), threading.Event()
+    ledger.store_records([create_ended_run(0)])
+    ledger.close()
+    flip_record_byte(tmp_path / "ledger")
+    ledger = open_ledger()
+    ledger.on_quarantine = is_quarantined.set
+    assert ledger.read_cursor("peer") == Cursor()
+    assert is_quarantined.wait(60)
+    assert ledger.list_result_run_ids() == set()
 
 
 def test_quarantine_during_a_pull_does_not_skip_the_earlier_records(open_ledger, tmp_path):
@@ -333,7 +364,8 @@ def count_instructions(ledger, history_count):
         "insert": lambda: ledger.store_records([record], ("peer", cursor)),
         "update": lambda: ledger.store_records([replace(record, commits=COMMITS)]),
         "read": lambda: ledger.read_record(record.run_id),
-        "list newest": lambda: ledger.list_newest_records(10),
+        "list newest": lambda: list_newest_records(ledger, 10),
+        "list of one who sees none": lambda: ledger.list_newest_run_ids("other", DATASETS | {"rna": [("a", "")]}, 10),
         "list unsettled": ledger.list_unsettled_records,
         "first page": lambda: ledger.read_page(Cursor(), SITE),
         "last page": lambda: ledger.read_page(cursor, SITE),

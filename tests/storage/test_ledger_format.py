@@ -22,7 +22,7 @@ def read_state(directory):
 
 def open_once(directory, **options):
     with closing(Ledger(directory, **options)) as opened:
-        return opened.list_newest_records(100)
+        return [record for record in opened.read_page(Cursor(), None).records if record.tombstone is None]
 
 
 def append_migration(monkeypatch, script):
@@ -38,7 +38,8 @@ def test_owner_migrates_and_pulls_again_but_a_reader_changes_nothing(archive, na
     version, runs, cursors, catalogs = read_state(directory)
     assert (version, len(records), peer in {row[0] for row in cursors}) == ([(1,)], 7, True)
     with closing(Ledger(directory)) as migrated:
-        assert migrated.list_newest_records(100) == records
+        run_ids = migrated.list_newest_run_ids(records[0].request.researcher, {"protein": (), "rna": ()}, 100)
+        assert migrated.read_records(run_ids) == sorted(records, key=lambda record: -record.submitted_at)
         assert migrated.read_cursor(peer) == Cursor()
     assert read_state(directory) == [[(FORMAT_VERSION,)], runs, [], catalogs]
 
@@ -49,7 +50,7 @@ def test_kill_at_any_write_of_a_migration_leaves_the_old_or_the_new_ledger(archi
     directory = archive.get_node_directory("server-1") / "data"
     old_state = read_state(directory)
     with closing(Ledger(directory)) as migrated:
-        records = migrated.list_newest_records(100)
+        records = [record for record in migrated.read_page(Cursor(), None).records if record.tombstone is None]
         files = {suffix: (directory / f"{LEDGER_FILE_NAME}{suffix}").read_bytes() for suffix in ("", "-wal")}
     new_state, versions = read_state(directory), set()
     for length in [*range(WAL_HEADER_BYTES, len(files["-wal"]), 2060), len(files["-wal"])]:  # Half a frame.

@@ -1,7 +1,15 @@
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from fedmatch.transport.framing import CHUNK_BYTES, MAX_FRAME_BYTES, Envelope, FrameAssembler, FrameKind, FrameQueue
+from fedmatch.transport.framing import (
+    CHUNK_BYTES,
+    MAX_FRAME_BYTES,
+    RANK_SHIFT,
+    Envelope,
+    FrameAssembler,
+    FrameKind,
+    FrameQueue,
+)
 
 SIZES = [0, 1, 1000, CHUNK_BYTES - 1, CHUNK_BYTES, CHUNK_BYTES + 1, 2 * CHUNK_BYTES, 3 * CHUNK_BYTES + 7]
 DATA = bytes(range(251)) * 4000
@@ -34,6 +42,18 @@ def test_small_payloads_do_not_starve_a_large_one():
         queue.push_envelope(Envelope(FrameKind.NOTIFICATION, 0, DATA[:CHUNK_BYTES]))
     envelopes = [assembler.add_frame(queue.pop_frame()) for _ in range(8)]
     assert envelopes[-1] == (FrameKind.CALL, 1, DATA)
+
+
+def test_lower_rank_leaves_first_except_for_a_started_payload_and_tiny_ones():
+    queue, assembler = FrameQueue(), FrameAssembler(len(DATA))
+    queue.push_envelope(Envelope(FrameKind.REPLY, 9 << RANK_SHIFT, DATA))
+    frames = [queue.pop_frame()]
+    for rank, size in (2, len(DATA)), (1, len(DATA)), (4, 50_000), (3, 50_000), (6, 100), (5, 100):
+        queue.push_envelope(Envelope(FrameKind.REPLY, rank << RANK_SHIFT, DATA[:size]))
+    while queue.byte_count:
+        frames.append(queue.pop_frame())
+    envelopes = list(filter(None, map(assembler.add_frame, frames)))
+    assert [envelope.call_id >> RANK_SHIFT for envelope in envelopes] == [6, 5, 3, 4, 9, 1, 2]
 
 
 def test_version_1_frame_layout():

@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Awaitable, Callable, Collection
+from collections.abc import Awaitable, Callable, Collection, Iterable
 from contextlib import suppress
 
 import msgspec
@@ -18,7 +18,12 @@ from fedmatch.protocol.replies import describe_list_gap
 from fedmatch.server.releases import relay_release
 from fedmatch.server.scheduler import Scheduler
 from fedmatch.server.status import get_run_status
-from fedmatch.server.visibility import find_hiding_site, is_status_visible, list_visible_datasets
+from fedmatch.server.visibility import (
+    find_hiding_site,
+    group_visible_datasets,
+    is_status_visible,
+    list_visible_datasets,
+)
 from fedmatch.storage.replication import RecordVerifier
 from fedmatch.transport.endpoints import get_request_identity
 
@@ -29,6 +34,7 @@ _SITE_WRITE_SECONDS = 3.0
 _SECOND_SITE_SECONDS = 1.0
 """How long a write waits for its second site. Without it, the client has a second server store the request."""
 _POLL_SECONDS = 0.02
+_LIST_PAGE_COUNT = 100
 _DECODER = msgspec.msgpack.Decoder(api.Request)
 
 
@@ -119,18 +125,18 @@ class ResearcherApi:
         # Taken first: a site that reports while the ledger is read may have runs that the list lacks.
         reported_sites, caught_up_sites = frozenset(self._catch_up.reported_sites), self._catch_up.caught_up_sites
         current_sites = frozenset(filter(self._sites.is_current, reported_sites))
-        records, name = await self._list_records(researcher, request), self._scheduler.name
-        is_truncated = len(records) >= request.count and not request.include_unfinished
+        statuses, name = await self._list_statuses(researcher, request), self._scheduler.name
+        is_truncated = len(statuses) >= request.count and not request.include_unfinished
         removed_run_ids = await self._runs.worker.call(
             self._runs.ledger.list_removed_run_ids,
-            records[-1].submitted_at if is_truncated else 0.0,
+            statuses[-1].submitted_at if is_truncated else 0.0,
             api.MAX_LIST_COUNT,
         )
         known_sites = {
             site for site in self._sites.catalogs if site in self._expected_sites or not self._expected_sites
         }
         run_list = api.RunList(
-            [get_run_status(record, self._scheduler) for record in records],
+            statuses,
             removed_run_ids,
             known_sites=frozenset(known_sites | self._sites.links.keys()),
             expected_sites=frozenset(self._expected_sites),
@@ -151,24 +157,39 @@ class ResearcherApi:
             name = f"site {site}" if researcher == record.request.researcher else "one of its sites"
             raise PolicyError(f"run {record.run_id} is hidden: the policy of {name} does not list {researcher} for it")
 
-    async def _list_records(self, researcher: str, request: api.ListRuns) -> list[RunRecord]:
+    async def _list_statuses(self, researcher: str, request: api.ListRuns) -> list[api.RunStatus]:
+        """The records are read in pages, so that a long list delays neither commits nor heartbeats."""
+
         def is_visible(record: RunRecord) -> bool:
             is_held = self._members.is_holder(record.run_id)
             return is_held and is_status_visible(self._sites.catalogs, researcher, record.request)
 
         if len(self._members.placement.servers) > 1 and (fault := self._runs.describe_ledger_fault()):
             raise UnavailableError(fault)  # The other servers know of newer runs.
-        scanned_count = request.count
-        while True:
-            scanned = await self._runs.worker.call(self._runs.ledger.list_newest_records, scanned_count)
-            records = {record.run_id: record for record in list(filter(is_visible, scanned))[: request.count]}
-            if len(records) == request.count or len(scanned) < scanned_count:
-                break
+        run_ids, statuses = await self._list_held_run_ids(researcher, request.count), dict[str, api.RunStatus]()
+
+        def add_statuses(records: Iterable[RunRecord]) -> None:
+            for record in filter(is_visible, records):
+                statuses[record.run_id] = get_run_status(record, self._scheduler)
+
+        for start in range(0, len(run_ids), _LIST_PAGE_COUNT):
+            page = run_ids[start : start + _LIST_PAGE_COUNT]
+            add_statuses(await self._runs.worker.call(self._runs.ledger.read_records, page))
+        if request.include_unfinished:
+            add_statuses(run.record for run in self._runs.active.values() if not run.record.is_settled)
+        return sorted(statuses.values(), key=lambda status: -status.submitted_at)
+
+    async def _list_held_run_ids(self, researcher: str, count: int) -> list[str]:
+        """After a change of servers, the ledger also has runs that this server no longer holds."""
+        runs, scanned_count = self._runs, count
+        datasets = group_visible_datasets(self._sites.catalogs, researcher)
+        while self._scheduler.name in self._members.placement.all_servers:
+            scanned = await runs.worker.call(runs.ledger.list_newest_run_ids, researcher, datasets, scanned_count)
+            run_ids = list(filter(self._members.is_holder, scanned))
+            if len(run_ids) >= count or len(scanned) < scanned_count:
+                return run_ids[:count]
             scanned_count *= 4
-        for run in self._runs.active.values() if request.include_unfinished else ():
-            if not run.record.is_settled and is_visible(run.record):
-                records[run.record.run_id] = run.record
-        return sorted(records.values(), key=lambda record: -record.submitted_at)
+        return []
 
     def _list_known_sites(self) -> set[str]:
         return {*self._expected_sites, *self._sites.catalogs, *self._sites.links}

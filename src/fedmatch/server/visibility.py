@@ -5,10 +5,19 @@ from collections.abc import Mapping
 from fedmatch.protocol.messages import Catalog, DatasetInfo
 from fedmatch.protocol.records import RunRequest
 from fedmatch.protocol.spec import SIDES, Side
+from fedmatch.storage.listings import Datasets
 
 
 def list_visible_datasets(catalog: Catalog, researcher: str) -> tuple[DatasetInfo, ...]:
     return tuple(dataset for dataset in catalog.datasets if catalog.is_listed(researcher, dataset.name))
+
+
+def group_visible_datasets(catalogs: Mapping[str, Catalog], researcher: str) -> Datasets:
+    """Return the datasets between which `researcher` also sees the runs of others."""
+    visible = [
+        (site, info) for site, catalog in catalogs.items() for info in list_visible_datasets(catalog, researcher)
+    ]
+    return {side: [(site, info.digest) for site, info in visible if info.side == side] for side in SIDES}
 
 
 def _is_listed(catalog: Catalog | None, researcher: str, request: RunRequest, side: Side) -> bool:

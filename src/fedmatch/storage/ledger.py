@@ -7,7 +7,7 @@ import threading
 import uuid
 import zlib
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 from typing import TypeVar
 
@@ -21,12 +21,16 @@ from fedmatch.storage.files import create_directory, sync_path
 from fedmatch.storage.ledger_format import (
     FORMAT_VERSION,
     CorruptionError,
+    decode_record,
+    is_corruption,
     migrate_database,
     read_format_version,
     verify_checksum,
     verify_database,
+    verify_tables,
     verify_write_version,
 )
+from fedmatch.storage.listings import Datasets, select_newest_run_ids, update_listing
 from fedmatch.storage.mounts import check_local_directory
 
 LEDGER_FILE_NAME = "ledger.sqlite"
@@ -41,8 +45,10 @@ _SITE_CHANGES = (
 _PAGE_ROW_COUNT = 4000
 """Bounds the time for which a page holds the lock if few of the rows are selected."""
 _RETRY_SECONDS = 0.5
+_MAX_START_VERIFICATION_BYTES = 256 << 20
+"""A larger ledger is verified in the background, so that the start takes no longer than about a second."""
+_DATABASE_ERRORS = sqlite3.Error, OSError, UnicodeDecodeError, CorruptionError
 _Result = TypeVar("_Result")
-_DECODER = msgspec.msgpack.Decoder(RunRecord)
 
 
 class LedgerError(UnavailableError):
@@ -64,6 +70,8 @@ class Ledger:
         self._lock = threading.Lock()
         self._database: sqlite3.Connection | None = None
         self._epoch = ""
+        self._is_corrupt = threading.Event()
+        """Set by the background verification. It belongs to one database file, and is replaced with it."""
         self.on_quarantine: Callable[[], object] = lambda: None
         """Called, on any thread, when the ledger has become empty and has to catch up again."""
         self._cursor_peers: set[str] = set()
@@ -89,11 +97,11 @@ class Ledger:
         is_first_open = self._is_owner and not self._epoch
         if is_first_open and self._path.exists():
             verify_write_version(self._path)
-        self._database = database = sqlite3.connect(self._path, check_same_thread=False)
-        database.text_factory = bytes.decode  # Raises UnicodeDecodeError, where the default raises OperationalError.
+        self._database = database = self._connect_database("rwc")
         version = read_format_version(database)
+        is_deferred = version == FORMAT_VERSION and self._path.stat().st_size > _MAX_START_VERIFICATION_BYTES
         if version and is_first_open:
-            verify_database(database, version)
+            (verify_tables if is_deferred else verify_database)(database, version)
         database.executescript("PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;")
         # The owner may still be a process of the earlier release, and a reader's queries fit every version.
         if version == 0 or (version < FORMAT_VERSION and self._is_owner):
@@ -105,7 +113,26 @@ class Ledger:
             self._epoch = uuid.uuid4().hex
             with database:
                 database.execute(f"INSERT INTO epochs (epoch, start) VALUES (?, {_LAST_SEQUENCE})", (self._epoch,))
+        if is_first_open and is_deferred:
+            threading.Thread(target=self._verify_snapshot, args=(self._is_corrupt,), daemon=True).start()
         return database
+
+    def _connect_database(self, mode: str) -> sqlite3.Connection:
+        database = sqlite3.connect(f"{self._path.absolute().as_uri()}?mode={mode}", uri=True, check_same_thread=False)
+        database.text_factory = bytes.decode  # Raises UnicodeDecodeError, where the default raises OperationalError.
+        return database
+
+    def _verify_snapshot(self, is_corrupt: threading.Event) -> None:
+        try:
+            with closing(self._connect_database("ro")) as database:
+                verify_database(database, FORMAT_VERSION)
+            _LOGGER.info("the ledger is intact")
+        except _DATABASE_ERRORS as error:
+            _LOGGER.error("the verification of the ledger has failed: %s", error)
+            if is_corruption(error):
+                is_corrupt.set()
+                with suppress(LedgerError), self._open_transaction():
+                    pass
 
     def _quarantine_database(self) -> None:
         self._cursor_peers.clear()
@@ -114,21 +141,23 @@ class Ledger:
         for path in sorted(self._path.parent.glob(f"{LEDGER_FILE_NAME}*"), reverse=True):
             if ".corrupt-" not in path.name:
                 path.rename(path.with_name(path.name + suffix))
+        self._is_corrupt = threading.Event()
         self.on_quarantine()
 
     @contextmanager
     def _open_transaction(self) -> Iterator[sqlite3.Connection]:
         with self._lock:
             try:
+                if self._is_corrupt.is_set():
+                    raise CorruptionError("the database has failed its verification")
                 with self._database or self._open_database() as database:
                     yield database
             except InputError:
                 self.close()
                 raise
-            except (sqlite3.Error, OSError, UnicodeDecodeError, CorruptionError) as error:
+            except _DATABASE_ERRORS as error:
                 self.close()
-                # sqlite3 raises DatabaseError itself, not a subclass, only for a corrupt or foreign file.
-                if self._is_owner and type(error) in (sqlite3.DatabaseError, UnicodeDecodeError, CorruptionError):
+                if self._is_owner and is_corruption(error):
                     self._quarantine_database()
                 cause = error.strerror if isinstance(error, OSError) else error
                 raise LedgerError(f"the ledger is unavailable: {cause}") from error
@@ -147,6 +176,7 @@ class Ledger:
                 merged = merge_records(stored, received)
                 if merged != stored:
                     _replace_record(database, merged)
+                    update_listing(database, stored, merged)
                 changes.append((stored, merged))
             if peer_cursor is not None and peer_cursor[0] in self._cursor_peers:
                 peer, cursor = peer_cursor
@@ -157,9 +187,14 @@ class Ledger:
         with self._open_transaction() as database:
             return _select_record(database, run_id)
 
-    def list_newest_records(self, count: int) -> list[RunRecord]:
+    def read_records(self, run_ids: Sequence[str]) -> list[RunRecord]:
         with self._open_transaction() as database:
-            return _select_records(database, "NOT is_removed ORDER BY submitted_at DESC LIMIT ?", count)
+            return [record for run_id in run_ids if (record := _select_record(database, run_id))]
+
+    def list_newest_run_ids(self, researcher: str, datasets: Datasets, count: int) -> list[str]:
+        """Return the runs of `researcher` and those between two of `datasets`, unless removed, newest first."""
+        with self._open_transaction() as database:
+            return select_newest_run_ids(database, researcher, datasets, count)
 
     def list_removed_run_ids(self, min_submitted_at: float, count: int) -> frozenset[str]:
         query = "SELECT run_id FROM runs WHERE is_removed AND submitted_at >= ? ORDER BY submitted_at DESC LIMIT ?"
@@ -258,14 +293,9 @@ def _replace_setting(database: sqlite3.Connection, name: str, value: object) -> 
     database.execute("REPLACE INTO settings VALUES (?, ?, ?)", (name, zlib.crc32(data), data))
 
 
-def _decode_record(checksum: int, data: bytes) -> RunRecord:
-    verify_checksum(checksum, data)
-    return _DECODER.decode(data)
-
-
 def _select_records(database: sqlite3.Connection, condition: str, *parameters: object) -> list[RunRecord]:
     rows = database.execute(f"SELECT checksum, record FROM runs WHERE {condition}", parameters)
-    return [_decode_record(*row) for row in rows]
+    return [decode_record(*row) for row in rows]
 
 
 def _select_record(database: sqlite3.Connection, run_id: str) -> RunRecord | None:

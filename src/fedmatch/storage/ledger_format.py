@@ -5,7 +5,11 @@ import zlib
 from contextlib import closing
 from pathlib import Path
 
+import msgspec
+
 from fedmatch.errors import InputError
+from fedmatch.protocol.records import RunRecord
+from fedmatch.storage.listings import update_listing
 
 MIGRATIONS = (
     """
@@ -36,6 +40,17 @@ MIGRATIONS = (
     DELETE FROM cursors;
     CREATE INDEX IF NOT EXISTS removed_runs ON runs (submitted_at, run_id) WHERE is_removed;
     CREATE TABLE IF NOT EXISTS settings (name TEXT PRIMARY KEY, checksum INTEGER NOT NULL, value BLOB NOT NULL);
+    DROP INDEX IF EXISTS listed_runs;
+    CREATE TABLE IF NOT EXISTS listings (
+        run_id TEXT NOT NULL,
+        submitted_at REAL NOT NULL,
+        researcher TEXT NOT NULL,
+        protein_key INTEGER NOT NULL,
+        rna_key INTEGER NOT NULL
+    );
+    DELETE FROM listings;
+    CREATE INDEX IF NOT EXISTS listings_by_researcher ON listings (researcher, submitted_at, run_id);
+    CREATE INDEX IF NOT EXISTS listings_by_datasets ON listings (protein_key, rna_key, submitted_at, run_id);
     """,
 )
 """Script i turns format version i into i + 1. Append a script to change the tables; a new ledger runs them all."""
@@ -43,10 +58,16 @@ MIGRATIONS = (
 FORMAT_VERSION = len(MIGRATIONS)
 _MAX_FORMAT_VERSION = 0xFFFF
 """Any larger value is a corrupt header."""
+_DECODER = msgspec.msgpack.Decoder(RunRecord)
 
 
 class CorruptionError(Exception):
     """The file is damaged in a way that SQLite does not report."""
+
+
+def is_corruption(error: Exception) -> bool:
+    # sqlite3 raises DatabaseError itself, not a subclass, only for a corrupt or foreign file.
+    return type(error) in (sqlite3.DatabaseError, UnicodeDecodeError, CorruptionError)
 
 
 def read_format_version(database: sqlite3.Connection) -> int:
@@ -65,7 +86,10 @@ def read_format_version(database: sqlite3.Connection) -> int:
 def migrate_database(database: sqlite3.Connection, version: int) -> None:
     """Bring a database of format `version` to the current one, in one transaction."""
     scripts = "".join(MIGRATIONS[version:])
-    database.executescript(f"BEGIN IMMEDIATE; {scripts} PRAGMA user_version = {FORMAT_VERSION}; COMMIT;")
+    with database:
+        database.executescript(f"BEGIN IMMEDIATE; {scripts} PRAGMA user_version = {FORMAT_VERSION};")
+        for row in database.execute("SELECT checksum, record FROM runs") if version < 3 else ():
+            update_listing(database, None, decode_record(*row))
 
 
 def verify_write_version(path: Path) -> None:
@@ -86,11 +110,8 @@ def _list_columns(database: sqlite3.Connection) -> set[tuple[object, ...]]:
     return set(database.execute(query))
 
 
-def verify_database(database: sqlite3.Connection, version: int) -> None:
-    """Find damage now: a corrupt index hides records, and a corrupt record that only an export reads is never fixed.
-
-    The tables are compared by their columns, so neither the wording of a script nor a further index matters.
-    """
+def verify_tables(database: sqlite3.Connection, version: int) -> None:
+    """Compare the tables by their columns, so that neither the wording of a script nor a further index matters."""
     with closing(sqlite3.connect(":memory:")) as empty:
         empty.executescript("".join(MIGRATIONS[:version]))
         expected_columns = _list_columns(empty)
@@ -100,7 +121,14 @@ def verify_database(database: sqlite3.Connection, version: int) -> None:
         if error.sqlite_errorcode != sqlite3.SQLITE_ERROR:  # SQLITE_ERROR means an unsupported file format here.
             raise
         has_columns = False
-    if not has_columns or database.execute("PRAGMA integrity_check(1)").fetchone() != ("ok",):
+    if not has_columns:
+        raise CorruptionError("the database lacks a table or a column")
+
+
+def verify_database(database: sqlite3.Connection, version: int) -> None:
+    """Read everything: a corrupt index hides records, and a corrupt record that only an export reads is never fixed."""
+    verify_tables(database, version)
+    if database.execute("PRAGMA integrity_check(1)").fetchone() != ("ok",):
         raise CorruptionError("the database fails its integrity check")
     for checksum, data in database.execute("SELECT checksum, record FROM runs"):
         verify_checksum(checksum, data)
@@ -111,3 +139,8 @@ def verify_database(database: sqlite3.Connection, version: int) -> None:
 def verify_checksum(checksum: int, data: bytes) -> None:
     if not isinstance(data, bytes) or zlib.crc32(data) != checksum:
         raise CorruptionError("a run record does not match its checksum")
+
+
+def decode_record(checksum: int, data: bytes) -> RunRecord:
+    verify_checksum(checksum, data)
+    return _DECODER.decode(data)

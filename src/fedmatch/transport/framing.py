@@ -3,11 +3,13 @@
 Each binary WebSocket message is one frame: a header (kind, call id, size of the whole payload; little-endian) and
 at most CHUNK_BYTES of a MessagePack payload. A larger payload is sent as consecutive chunks that repeat its header.
 Single-frame payloads may come between those chunks, but chunks of two payloads never interleave, so a receiver
-reassembles at most one payload at a time. The WebSocket subprotocol names the version of this format.
+reassembles at most one payload at a time. The upper bits of a call id are the call's rank, by which both ends order
+their payloads. The WebSocket subprotocol names the version of this format.
 """
 
+import heapq
+import itertools
 import struct
-from collections import deque
 from enum import IntEnum
 from typing import NamedTuple
 
@@ -15,6 +17,10 @@ SUBPROTOCOL = "fedmatch.v1"
 CHUNK_BYTES = 256 << 10
 HEADER = struct.Struct("<BQI")
 MAX_FRAME_BYTES = HEADER.size + CHUNK_BYTES
+RANK_SHIFT = 40
+MAX_RANK = (1 << 64 - RANK_SHIFT) - 1
+MIN_RANKED_BYTES = 32 << 10
+"""A smaller payload has rank 0, because it delays the others by less than 3 ms at 100 Mbit/s."""
 
 
 class FrameKind(IntEnum):
@@ -38,36 +44,43 @@ class Envelope(NamedTuple):
 
 
 class FrameQueue:
-    """Outgoing frames. A single-frame payload waits for at most one chunk of the larger payloads before it."""
+    """Outgoing frames, by rank and then in order.
+
+    A single-frame payload waits for at most one chunk of the larger payloads before it.
+    """
 
     def __init__(self) -> None:
         self.byte_count = 0
-        self._small_envelopes: deque[Envelope] = deque()
-        self._large_envelopes: deque[Envelope] = deque()
+        self._sequence = itertools.count()
+        self._small_envelopes: list[tuple[int, int, Envelope]] = []
+        self._large_envelopes: list[tuple[int, int, Envelope]] = []
         self._large_offset = 0
         # Small payloads are sent first until they add up to a chunk, so they cannot starve a large payload.
         self._small_credit_bytes = CHUNK_BYTES
 
     def push_envelope(self, envelope: Envelope) -> None:
-        queue = self._small_envelopes if len(envelope.payload) <= CHUNK_BYTES else self._large_envelopes
-        queue.append(envelope)
-        self.byte_count += HEADER.size + len(envelope.payload)
+        payload_bytes = len(envelope.payload)
+        heap = self._small_envelopes if payload_bytes <= CHUNK_BYTES else self._large_envelopes
+        rank = envelope.call_id >> RANK_SHIFT if payload_bytes >= MIN_RANKED_BYTES else 0
+        heapq.heappush(heap, (rank, next(self._sequence), envelope))
+        self.byte_count += HEADER.size + payload_bytes
 
     def pop_frame(self) -> bytes:
         """Remove and return the next frame; `byte_count` must be positive."""
         if self._small_envelopes and (self._small_credit_bytes > 0 or not self._large_envelopes):
-            kind, call_id, payload = self._small_envelopes.popleft()
+            kind, call_id, payload = heapq.heappop(self._small_envelopes)[-1]
             chunk = payload
             if self._large_envelopes:
                 self._small_credit_bytes -= HEADER.size + len(chunk)
             self.byte_count -= HEADER.size
         else:
-            kind, call_id, payload = self._large_envelopes[0]
+            kind, call_id, payload = envelope = self._large_envelopes[0][-1]
+            self._large_envelopes[0] = -1, 0, envelope  # A payload that has started stays first.
             chunk = memoryview(payload)[self._large_offset : self._large_offset + CHUNK_BYTES]
             self._small_credit_bytes = CHUNK_BYTES
             self._large_offset += len(chunk)
             if self._large_offset == len(payload):
-                self._large_envelopes.popleft()
+                heapq.heappop(self._large_envelopes)
                 self._large_offset = 0
                 self.byte_count -= HEADER.size
         self.byte_count -= len(chunk)
