@@ -182,3 +182,28 @@ def test_failed_solve_waits_for_a_silent_shard_and_is_not_repeated_on_the_same_o
         assert len(failing.requests) == 1
 
     run_scenario(scenario)
+
+
+def test_solves_take_idle_home_shards_then_other_idle_ones_and_queue_only_at_a_home_shard():
+    async def report_load(connection, is_home, is_busy):
+        status = messages.ShardStatus("", ALGORITHM_VERSION, messages.NODE_VERSION.protocol, is_home, is_busy)
+        await pool._handle_message(connection, status)
+
+    async def scenario():
+        loads = {"busy": (False, True), "busy-home": (True, True), "idle": (False, False), "idle-home": (True, False)}
+        connections = {name: await attach_shard(pool, name) for name in loads}
+        for name, load in loads.items():
+            await report_load(connections[name], *load)
+        solves = []
+        for name in ("idle-home", "idle", "busy-home"):
+            solves.append(start_solve(pool))
+            await connections[name].calls.get()
+        solves.append(start_solve(pool))
+        await asyncio.sleep(0.05)
+        assert not connections["busy"].requests
+        await report_load(connections["busy"], is_home=False, is_busy=False)
+        (await connections["busy"].calls.get()).set_result(SOLVED)
+        assert await solves[-1] is SOLVED
+
+    pool = create_pool()
+    run_scenario(scenario)

@@ -175,6 +175,8 @@ class SiteInfo(msgspec.Struct, frozen=True):
 class ShardInfo(msgspec.Struct, frozen=True):
     name: str
     is_busy: bool
+    """Whether it is working for the replying server."""
+    is_home: bool = True
 
 
 class Overview(msgspec.Struct, frozen=True):

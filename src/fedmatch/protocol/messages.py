@@ -304,9 +304,14 @@ class ServerStatus(Message, frozen=True):
 
 
 class ShardStatus(Message, frozen=True):
+    """Sent on connect and on every change."""
+
     url: str
     algorithm_version: int
     protocol_version: int
+    is_home: bool = True
+    """Whether the receiver is the one server that may queue a solve behind those of the others."""
+    is_busy_elsewhere: bool = False
 
 
 class AttachToServer(Message, frozen=True):

@@ -95,13 +95,14 @@ def merge_overviews(server_names: Sequence[str], overviews: Sequence[Overview]) 
     """Return the nodes that the servers report. A server in `server_names` without an overview is offline."""
     servers = {name: Server(name, "offline") for name in server_names}
     datasets: dict[str, list[Dataset]] = {}
-    connection_counts, shards = Counter[str](), {}
+    connection_counts, shards = Counter[str](), dict[str, Shard]()
     for overview in overviews:
         connected_sites = [site.name for site in overview.sites if site.is_connected]
         connection_counts.update(connected_sites)
         servers[overview.server] = Server(overview.server, "online", len(connected_sites), len(overview.shards))
         for shard in overview.shards:
-            shards[shard.name] = Shard(shard.name, "busy" if shard.is_busy else "idle", overview.server)
+            if shard.name not in shards or shard.is_busy or (shard.is_home and shards[shard.name].state == "idle"):
+                shards[shard.name] = Shard(shard.name, "busy" if shard.is_busy else "idle", overview.server)
         for site in overview.sites:
             if site.is_connected or not datasets.get(site.name):  # The catalog of a disconnected site may be outdated.
                 datasets[site.name] = [

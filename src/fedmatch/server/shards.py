@@ -4,9 +4,10 @@ import asyncio
 import logging
 import random
 import time
-from collections import Counter
-from collections.abc import Awaitable, Callable
+from collections import Counter, defaultdict
+from collections.abc import Awaitable, Callable, Iterator
 from dataclasses import dataclass, field
+from itertools import islice
 
 from msgspec.structs import replace
 
@@ -64,6 +65,8 @@ class Shard:
     connection: Connection
     address: messages.ShardAddress
     health: _Health = field(default_factory=_Health)
+    is_home: bool = True
+    is_busy_elsewhere: bool = False
     is_busy: bool = False
     researcher: str | None = None
     """Whose solve the shard leads."""
@@ -165,27 +168,37 @@ class ShardPool:
             return
         name, version = connection.peer.name, messages.NodeVersion(message.protocol_version, message.algorithm_version)
         if version == messages.NODE_VERSION:
-            health = self._health.setdefault(name, _Health())
-            self.shards[connection] = Shard(connection, messages.ShardAddress(name, message.url), health)
-            connection.notify(self._server_status)
+            shard = self.shards.get(connection) or self._attach_shard(connection, message.url)
+            shard.is_home, shard.is_busy_elsewhere = message.is_home, message.is_busy_elsewhere
             self.dispatch_waiters()
         else:
             outdated_node = f"shard {name}" if version < messages.NODE_VERSION else f"server {self._server}"
             self._version_errors[connection] = messages.describe_upgrade(outdated_node)
             _LOGGER.error("not using shard %s: %s", name, self._version_errors[connection])
-        self._on_change()
+            self._on_change()
 
-    def _list_idle_shards(self, failed_shards: set[str]) -> list[Shard]:
-        """Return the idle ones among the best shards: not failed in this solve, and not suspended."""
-        ranks = {
-            shard: (shard.address.name in failed_shards, shard.health.is_suspended)
-            for shard in self.shards.values()
-            if shard.overdue_solve is None
-        }
-        best_rank = min(ranks.values(), default=None)
-        return [
-            shard for shard, rank in ranks.items() if rank == best_rank and shard.is_responsive and not shard.is_busy
-        ]
+    def _attach_shard(self, connection: Connection, url: str) -> Shard:
+        address = messages.ShardAddress(connection.peer.name, url)
+        self.shards[connection] = Shard(connection, address, self._health.setdefault(address.name, _Health()))
+        connection.notify(self._server_status)
+        self._on_change()
+        return self.shards[connection]
+
+    def _list_best_shards(self, failed_shards: set[str]) -> list[Shard]:
+        """Prefer those that have not failed in this solve, and then those that are not suspended."""
+        now, groups = time.monotonic(), defaultdict[tuple[bool, bool], list[Shard]](list)
+        for shard in self.shards.values():
+            if shard.overdue_solve is None:
+                groups[shard.address.name in failed_shards, now < shard.health.suspension_end].append(shard)
+        return groups[min(groups)] if groups else []
+
+    def _select_lead(self, failed_shards: set[str]) -> Shard | None:
+        """A solve queues behind that of another server only at a home shard, or if this server has no other one."""
+        shards = self._list_best_shards(failed_shards)
+        shard = next(_iterate_free_shards(shards), None)
+        if shard and shard.is_busy_elsewhere and not shard.is_home and any(other.is_busy for other in shards):
+            return None
+        return shard
 
     def dispatch_waiters(self) -> None:
         """Give each idle shard to the first waiting solve of the researcher who occupies the fewest shards.
@@ -197,9 +210,9 @@ class ShardPool:
             researchers = {waiter.context.researcher for waiter in self._waiters}
             ranks = {name: (lead_counts[name], self._dispatch_times.get(name, 0.0)) for name in researchers}
             for attempt in sorted(self._waiters, key=lambda waiter: ranks[waiter.context.researcher]):
-                if not attempt.assignment.done() and (shards := self._list_idle_shards(attempt.failed_shards)):
+                if not attempt.assignment.done() and (lead := self._select_lead(attempt.failed_shards)):
                     self._waiters.remove(attempt)
-                    attempt.lead = shards[0]
+                    attempt.lead = lead
                     attempt.lead.is_busy, attempt.lead.researcher = True, attempt.context.researcher
                     self._dispatch_times[attempt.context.researcher] = time.monotonic()
                     attempt.assignment.set_result(attempt.lead)
@@ -228,8 +241,9 @@ class ShardPool:
     def _reserve_scan_shards(self, message: messages.Solve, run_count: int) -> list[Shard]:
         if min(map(len, message.summaries.values())) < _MIN_SHARED_SUMMARY_BYTES:
             return []
-        count = min(_MAX_SCAN_SHARDS, len(self.shards) // run_count - 1)
-        shards = self._list_idle_shards(set())[: max(count, 0)]
+        count = min(_MAX_SCAN_SHARDS, sum(shard.is_home for shard in self.shards.values()) // run_count - 1)
+        free_shards = islice(_iterate_free_shards(self._list_best_shards(set())), max(count, 0))
+        shards = [shard for shard in free_shards if not shard.is_busy_elsewhere]
         for shard in shards:
             shard.is_busy = True
         return shards
@@ -311,6 +325,12 @@ class ShardPool:
             for timer in timers:
                 timer.cancel()
             self._release_shards([lead, *scan_shards])
+
+
+def _iterate_free_shards(shards: list[Shard]) -> Iterator[Shard]:
+    """Yield the shards that have no work of this server: the idle ones first, and among them its home shards."""
+    ranked = sorted((s for s in shards if not s.is_busy), key=lambda s: (s.is_busy_elsewhere, not s.is_home))
+    return (shard for shard in ranked if shard.is_responsive)
 
 
 def _suspend_shard(shard: Shard, lost_seconds: float) -> None:
