@@ -38,6 +38,7 @@ Where = str | tuple[str, Iterable[object]]
 _Reply = TypeVar("_Reply")
 _MAX_INTEGER = 2**63 - 1
 _LONG_POLL_SECONDS = 1.5
+_MIN_POLL_SECONDS = 0.05
 _RELAY_SECONDS = 60.0
 _RETRY_SECONDS = 0.2
 
@@ -173,7 +174,7 @@ class Client:
         Outages of the servers are waited out. `on_progress` gets the status after each round and every few seconds.
         """
         deadline = time.monotonic() + (float("inf") if timeout_seconds is None else timeout_seconds)
-        status = None
+        status, interval_seconds = None, _MIN_POLL_SECONDS
         while True:
             start_time, previous = time.monotonic(), status
             wait_seconds = min(max(deadline - start_time, 0.0), _LONG_POLL_SECONDS)
@@ -188,8 +189,11 @@ class Client:
                     on_progress(status)
                 if status.is_terminal or time.monotonic() >= deadline:
                     return status
-            if status is None or (previous is not None and status.rounds == previous.rounds):
-                time.sleep(max(start_time + _RETRY_SECONDS - time.monotonic(), 0.0))
+            if status is not None and (previous is None or status.rounds != previous.rounds):
+                interval_seconds = _MIN_POLL_SECONDS
+            else:  # A server replies at once unless it drives the run.
+                time.sleep(max(min(start_time + interval_seconds, deadline) - time.monotonic(), 0.0))
+                interval_seconds = min(2 * interval_seconds, _LONG_POLL_SECONDS)
 
     def cancel_run(self, run_id: str) -> api.RunStatus:
         """Stop the run's work. Unless the run has ended before, its state becomes `cancelled`.

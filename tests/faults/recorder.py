@@ -201,10 +201,10 @@ class Recorder:
     def install_wrappers(self):
         call, notify, serve = Connection.call, Connection.notify, Connection.serve
 
-        async def record_call(connection, message):
+        async def record_call(connection, message, rank=0):
             call_id = next(self._call_ids)
             self.record_message("send", connection, message, call_id)
-            reply = await call(connection, message)
+            reply = await call(connection, message, rank)
             self.record_message("receive", connection, reply, call_id)
             return reply
 

@@ -15,8 +15,8 @@ from fedmatch.transport.connection import Connection
 def main():
     path, call = Path(sys.argv.pop(1)), Connection.call
 
-    async def record_call(connection, message):
-        reply = await call(connection, message)
+    async def record_call(connection, message, rank=0):
+        reply = await call(connection, message, rank)
         payload = msgspec.msgpack.encode((connection.peer.name, message, reply))
         with path.open("ab") as file:
             file.write(len(payload).to_bytes(4, "little") + payload)

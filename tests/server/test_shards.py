@@ -13,7 +13,7 @@ from fedmatch.transport.connection import ConnectionClosedError, RemoteError
 
 POSITION = messages.Position("0" * 24, 0, "0" * 64, 1)
 SOLVE = messages.Solve(POSITION, ALGORITHM_VERSION, Parameters(), (), {"protein": b"", "rna": b""})
-SOLVED = messages.Solved(POSITION, {}, {}, RoundReport(0, 0, False))
+SOLVED = messages.Solved(POSITION, {}, {}, {}, RoundReport(0, 0, False))
 
 
 class ShardConnection:

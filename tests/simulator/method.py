@@ -94,8 +94,7 @@ def solve_round(message, error=0):
     is_final = round_index == seed % 3
     report = RoundReport(1000, matching % 1000, is_final, "the verdict failed" if is_final and seed % 8 == 7 else None)
     assignments = {side: encode_arrays(pack_values(*protein[:3], matching, index)) for index, side in enumerate(SIDES)}
-    digests = {side: compute_digest(message.summaries[side]) for side in SIDES}
-    return messages.Solved(message.position, digests, assignments, report)
+    return messages.create_solved(message, assignments, report)
 
 
 def alter_assignment(assignment):

@@ -63,7 +63,7 @@ class Site(Node):
         self._run_id = None
         egress = Egress(None, self.name, registry=self, audit_log=self)
         storage, create_model = RunStorage(self.layout), partial(EncodedModel, Executors())
-        self.host = SiteHost(self.name, self.ledger, storage, self, egress, _VERIFIER, lambda _: None, create_model)
+        self.host = SiteHost(self.name, self.ledger, storage, self, egress, _VERIFIER, lambda *_: None, create_model)
         self.queue = _SynchronousQueue(self.host, 1)
         self.queue.admission.max_weight = self._max_open_runs
         for checker in self.simulation.checkers.values():

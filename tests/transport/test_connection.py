@@ -10,7 +10,7 @@ from fedmatch.errors import UnavailableError
 from fedmatch.pki.identity import Identity
 from fedmatch.transport.config import ServerAddress
 from fedmatch.transport.connection import ConnectionClosedError, RemoteError
-from fedmatch.transport.endpoints import maintain_connection, start_listener
+from fedmatch.transport.endpoints import accept, maintain_connection, start_listener
 from fedmatch.transport.framing import CHUNK_BYTES
 from tests.transport.consortium import OPTIONS, SERVER, Echo, echo_message, run_async, wait_until
 
@@ -78,7 +78,7 @@ async def test_handler_exception_reaches_the_caller_as_its_type_name_only(consor
 @run_async
 async def test_reply_to_a_cancelled_call_is_ignored(consortium):
     async with consortium.listen(), consortium.connect() as connection:
-        call = asyncio.create_task(connection.call(Echo(0)))
+        call = connection.call(Echo(0))
         await asyncio.sleep(0)
         call.cancel()
         assert await connection.call(Echo(1)) == Echo(1)
@@ -89,7 +89,7 @@ async def test_reply_to_a_cancelled_call_is_ignored(consortium):
 async def test_close_fails_pending_calls_and_lets_handlers_finish(consortium):
     handler = BlockingHandler()
     async with consortium.listen(handler.handle_message) as listener, consortium.connect() as connection:
-        call = asyncio.create_task(connection.call(Echo(0)))
+        call = connection.call(Echo(0))
         await wait_until(lambda: handler.started_count)
         await listener.close()
         for awaitable in (call, connection.call(Echo(1))):
@@ -149,3 +149,17 @@ async def test_occupied_port_is_reported(consortium):
     async with consortium.listen():
         with pytest.raises(UnavailableError, match=f"cannot listen on 127.0.0.1:{consortium.port}"):
             await start_listener(consortium.server, web.Application(), "127.0.0.1", consortium.port)
+
+
+@run_async
+async def test_request_of_a_peer_that_has_left_logs_no_error(consortium, caplog, monkeypatch):
+    def abort_and_accept(request, *arguments):
+        request.transport.abort()
+        return accept(request, *arguments)
+
+    monkeypatch.setattr("tests.transport.consortium.accept", abort_and_accept)
+    async with consortium.listen():
+        with pytest.raises(UnavailableError):
+            await consortium.assert_serving()
+    assert consortium.request_count
+    assert not caplog.records

@@ -2,6 +2,7 @@
 
 import functools
 import logging
+import os
 import ssl
 import time
 from pathlib import Path
@@ -19,6 +20,7 @@ class Credentials:
 
     def __init__(self, directory: Path) -> None:
         self._directory = directory
+        self._paths = [str(directory / name) for name in (CA_FILE, CERTIFICATE_FILE, KEY_FILE, CRL_FILE)]
         self._file_versions = self._get_file_versions()
         self._refresh_time = time.monotonic()
         self._load_files()
@@ -52,7 +54,7 @@ class Credentials:
 
     def _get_file_versions(self) -> list[tuple[int, int, int]] | None:
         try:
-            statuses = [(self._directory / name).stat() for name in (CA_FILE, CERTIFICATE_FILE, KEY_FILE, CRL_FILE)]
+            statuses = list(map(os.stat, self._paths))
         except OSError:
             return None
         return [(status.st_ino, status.st_ctime_ns, status.st_size) for status in statuses]

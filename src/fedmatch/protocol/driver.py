@@ -18,7 +18,7 @@ from fedmatch.protocol.instructions import CallShard, CallSites, Procedure, Read
 from fedmatch.protocol.messages import Position, StepOutput
 from fedmatch.protocol.records import Commit, Outcome, OutcomeStage, RunRecord, TerminalState, propose_outcome
 from fedmatch.protocol.spec import ALGORITHM_VERSION, PARTNER_SIDES, SIDES, Side
-from fedmatch.protocol.versions import compute_digest, compute_version
+from fedmatch.protocol.versions import compute_version
 
 _Reply = TypeVar("_Reply")
 
@@ -124,7 +124,7 @@ def _compute_round(
     while True:
         for side in SIDES:
             _check_position(position, outputs[side].position)
-            transcripts[side].append(compute_digest(outputs[side].arrays))
+            transcripts[side].append(outputs[side].digest)
         position = replace(position, step_index=position.step_index + 1)
         if outputs["protein"].is_summary != outputs["rna"].is_summary:
             raise RejectionError("unavailable", f"only one site sent its summary in round {round_index}")
@@ -144,7 +144,7 @@ def _compute_round(
     if solved.summary_digests != {side: transcripts[side][-1] for side in SIDES}:
         raise RejectionError("out_of_sync", f"the shard solved other summaries than those of round {round_index}")
     for side in SIDES:
-        transcripts[side].append(compute_digest(solved.assignments[side]))
+        transcripts[side].append(solved.assignment_digests[side])
     commit = Commit(compute_version(round_index, position.parent_version, transcripts, solved.report), solved.report)
     if round_index < len(record.commits) and commit.version != record.commits[round_index].version:
         raise RejectionError("failed", f"the replay of round {round_index} differs from its committed version")

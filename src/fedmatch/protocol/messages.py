@@ -1,6 +1,7 @@
 """The closed set of messages between servers, sites and shards.
 
-Arrays travel as the bytes of `fedmatch.arrays.encode_arrays`. Servers hash and relay them without decoding.
+Arrays travel as the bytes of `fedmatch.arrays.encode_arrays`. Servers relay them without decoding or hashing: the
+sender adds the digest, and a wrong one makes the two sites acknowledge different versions.
 
 Nodes of different versions exchange records, statuses and outcomes, so a field of those messages keeps its encoded
 name and a new one has a default. A node sends a new message type only to a peer whose protocol version has it.
@@ -13,6 +14,7 @@ import msgspec
 
 from fedmatch.protocol.records import MAX_ROUND_COUNT, Digest, Name, Outcome, RunId, RunRecord, Signed
 from fedmatch.protocol.spec import ALGORITHM_VERSION, Parameters, RoundReport, Side
+from fedmatch.protocol.versions import compute_digest
 
 MAX_MESSAGE_BYTES = 128 << 20
 MAX_STEP_COUNT = 16
@@ -106,6 +108,7 @@ class StepOutput(Message, frozen=True):
     position: Position
     arrays: bytes
     is_summary: bool
+    digest: Digest
 
 
 class Accept(Message, frozen=True):
@@ -237,7 +240,9 @@ class Withdrawals(Message, frozen=True):
 
 
 class RecordsChanged(Message, frozen=True):
-    """Asks the receiver to pull."""
+    """Asks the receiver to pull, or to merge `record` if that is the only change."""
+
+    record: RunRecord | None = None
 
 
 class DatasetInfo(msgspec.Struct, frozen=True):
@@ -340,7 +345,15 @@ class Solved(Message, frozen=True):
     position: Position
     summary_digests: dict[Side, Digest]
     assignments: dict[Side, bytes]
+    assignment_digests: dict[Side, Digest]
     report: RoundReport
+
+
+def create_solved(request: Solve, assignments: dict[Side, bytes], report: RoundReport) -> Solved:
+    summary_digests, assignment_digests = (
+        {side: compute_digest(data) for side, data in arrays.items()} for arrays in (request.summaries, assignments)
+    )
+    return Solved(request.position, summary_digests, assignments, assignment_digests, report)
 
 
 class LoadProblem(Message, frozen=True):

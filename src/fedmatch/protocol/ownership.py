@@ -39,6 +39,11 @@ def select_owner(
     ready, but it can still settle a cancellation or a refusal. The ready servers that have `declined` the run, because
     their shards have failed it, come after the other ready ones.
     """
+    is_ready = (
+        preferred_server in drivers and protein_servers.get(preferred_server) and rna_servers.get(preferred_server)
+    )
+    if is_ready and preferred_server not in declined:
+        return preferred_server
     ranked = [
         server for server in _rank_server_set(run_id, drivers) if server in protein_servers and server in rna_servers
     ]

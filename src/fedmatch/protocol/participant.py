@@ -84,7 +84,8 @@ class Participant:
     def _advance_round(self, current: _Round, partner_arrays: bytes) -> StepOutput:
         self._round = None  # A computation that raised an exception cannot continue.
         position = replace(current.start, step_index=len(current.outputs))
-        current.outputs.append(StepOutput(position, *current.computation.compute_step(partner_arrays)))
+        arrays, is_summary = current.computation.compute_step(partner_arrays)
+        current.outputs.append(StepOutput(position, arrays, is_summary, compute_digest(arrays)))
         current.input_digests.append(compute_digest(partner_arrays))
         self._round = current
         return current.outputs[-1]
@@ -121,9 +122,7 @@ class Participant:
         yield from self._store_record(message.record)
         self._check_not_stopped()
         self._round = None
-        own_digests = [compute_digest(output.arrays) for output in current.outputs] + [
-            compute_digest(message.assignment)
-        ]
+        own_digests = [output.digest for output in current.outputs] + [compute_digest(message.assignment)]
         partner_digests = [
             *current.input_digests[1:],
             message.partner_summary_digest,

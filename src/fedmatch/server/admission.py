@@ -19,6 +19,20 @@ class Admission:
         self.driver_count = 0
         self._server = server
         self._counts = Counter[Hashable]()
+        self._ranks: dict[str, tuple[str, int]] = {}
+        """The researcher and the rank of each driven run."""
+
+    def add_run(self, run: ActiveRun) -> None:
+        """The run's rank follows those of its researcher's other runs. A researcher's first run waits for no other."""
+        request, ranks = run.record.request, self._ranks.values()
+        first_rank = min((rank for _, rank in ranks), default=0)
+        run.rank = max((rank + 1 for researcher, rank in ranks if researcher == request.researcher), default=first_rank)
+        self._ranks[run.record.run_id] = request.researcher, run.rank
+        self.count_run(request, 1)
+
+    def remove_run(self, run: ActiveRun) -> None:
+        del self._ranks[run.record.run_id]
+        self.count_run(run.record.request, -1)
 
     def count_run(self, request: RunRequest, change: int) -> None:
         self.driver_count += change

@@ -2,8 +2,9 @@
 
 import asyncio
 import time
-from collections.abc import Awaitable, Callable, Collection, Iterable
+from collections.abc import Awaitable, Callable, Collection
 from contextlib import suppress
+from itertools import islice
 
 import msgspec
 from aiohttp import web
@@ -35,6 +36,12 @@ _SECOND_SITE_SECONDS = 1.0
 """How long a write waits for its second site. Without it, the client has a second server store the request."""
 _POLL_SECONDS = 0.02
 _LIST_PAGE_COUNT = 100
+_REQUESTS_PER_ITERATION = 16
+"""Further requests wait for the next iteration of the event loop, so that heartbeats and rounds pass in between."""
+_MAX_UNFINISHED_COUNT = 10_000
+"""Bounds a server's memory and the duration of a scheduling pass."""
+_RESERVED_UNFINISHED_COUNT = 100
+"""What each researcher may have even at a full server."""
 _DECODER = msgspec.msgpack.Decoder(api.Request)
 
 
@@ -59,10 +66,14 @@ class ResearcherApi:
         self._verifier, self._expected_sites = verifier, expected_sites
         self._catch_up, self._members = scheduler.sites.catch_up, scheduler.members
         self._site_calls: set[asyncio.Task[bool]] = set()
+        self._request_starts = asyncio.Semaphore(_REQUESTS_PER_ITERATION)
+        self._list_pages = asyncio.Lock()
 
     async def handle_request(self, request: web.Request) -> web.Response:
         researcher = get_request_identity(request, "researcher")
         body = await request.read()
+        async with self._request_starts:
+            await asyncio.sleep(0)
         return await create_response(lambda: self._dispatch_request(researcher.name, _DECODER.decode(body)))
 
     async def _dispatch_request(self, researcher: str, request: api.Request) -> api.Reply:
@@ -166,18 +177,18 @@ class ResearcherApi:
 
         if len(self._members.placement.servers) > 1 and (fault := self._runs.describe_ledger_fault()):
             raise UnavailableError(fault)  # The other servers know of newer runs.
-        run_ids, statuses = await self._list_held_run_ids(researcher, request.count), dict[str, api.RunStatus]()
-
-        def add_statuses(records: Iterable[RunRecord]) -> None:
-            for record in filter(is_visible, records):
-                statuses[record.run_id] = get_run_status(record, self._scheduler)
-
-        for start in range(0, len(run_ids), _LIST_PAGE_COUNT):
-            page = run_ids[start : start + _LIST_PAGE_COUNT]
-            add_statuses(await self._runs.worker.call(self._runs.ledger.read_records, page))
+        async with self._list_pages:
+            run_ids = await self._list_held_run_ids(researcher, request.count)
         if request.include_unfinished:
-            add_statuses(run.record for run in self._runs.active.values() if not run.record.is_settled)
-        return sorted(statuses.values(), key=lambda status: -status.submitted_at)
+            unfinished = (run_id for run_id, run in self._runs.active.items() if not run.record.is_settled)
+            run_ids = list(dict.fromkeys((*run_ids, *unfinished)))
+        statuses = []
+        for start in range(0, len(run_ids), _LIST_PAGE_COUNT):
+            async with self._list_pages:
+                page = run_ids[start : start + _LIST_PAGE_COUNT]
+                records = await self._runs.worker.call(self._runs.ledger.read_records, page)
+                statuses += [get_run_status(record, self._scheduler) for record in records if is_visible(record)]
+        return sorted(statuses, key=lambda status: -status.submitted_at)
 
     async def _list_held_run_ids(self, researcher: str, count: int) -> list[str]:
         """After a change of servers, the ledger also has runs that this server no longer holds."""
@@ -248,7 +259,7 @@ class ResearcherApi:
                 while not run.record.is_settled:
                     if request.known_rounds is not None and len(run.record.commits) > request.known_rounds:
                         break
-                    await run.progress.wait()
+                    await (run.is_settled if request.known_rounds is None else run.progress).wait()
         return self._get_status(run.record)
 
     async def _submit_run(self, researcher: str, request: api.SubmitRun) -> api.RunStatus:
@@ -259,8 +270,18 @@ class ResearcherApi:
             )
         if request.is_assigned or await self._runs.read_record(record.run_id):
             return await self._store_durably(record)
+        self._check_capacity(researcher)
         with self._scheduler.balancer.assign_run(record, request.loads) as assigned:
             return await self._store_durably(assigned)
+
+    def _check_capacity(self, researcher: str) -> None:
+        if len(runs := self._runs.active.values()) < _MAX_UNFINISHED_COUNT:
+            return
+        own_runs = (run for run in reversed(runs) if run.solve_context.researcher == researcher)
+        if any(islice(own_runs, _RESERVED_UNFINISHED_COUNT - 1, None)):
+            raise UnavailableError(
+                f"server {self._scheduler.name} has {len(runs)} unfinished runs; wait for some, or cancel them"
+            )
 
     async def _command_run(self, researcher: str, signed_command: Signed) -> api.RunStatus:
         command = msgspec.msgpack.decode(signed_command.body, type=RunCommand)

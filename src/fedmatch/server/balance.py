@@ -16,6 +16,9 @@ from fedmatch.server.shards import ShardPool
 from fedmatch.server.sites import SiteRegistry
 
 _LENDING_INTERVAL_SECONDS = 1.0
+_MAX_EXACT_COUNT = 64
+_COUNT_DELAY_SECONDS = 0.001
+"""For each run; about fifty times the cost of counting it."""
 
 
 class Balancer:
@@ -23,24 +26,31 @@ class Balancer:
         self._server, self._members, self._runs, self._sites, self._shards = server, members, runs, sites, shards
         self._pending: dict[str, RunRecord] = {}
         """The assigned runs that are still on their way to the ledger."""
+        self._counts, self._count_time = Counter[str | None](), 0.0
         self._unready_servers: set[str] = set()
         self._next_lending_time = 0.0
 
     def count_owned_runs(self) -> Counter[str | None]:
-        """Return how many of the unfinished runs that this server holds each server owns."""
-        records = self._pending | {run_id: run.record for run_id, run in self._runs.active.items()}
-        held = (record for run_id, record in records.items() if self._members.is_holder(run_id))
-        return Counter(self._sites.select_owner(record) for record in held if not record.is_settled)
+        """Return how many of the unfinished runs that this server holds each server owns.
+
+        A long queue is counted again only after a delay. Until then, the count follows this server's assignments.
+        """
+        run_count, now = len(self._runs.active) + len(self._pending), time.monotonic()
+        if run_count <= _MAX_EXACT_COUNT or now >= self._count_time + run_count * _COUNT_DELAY_SECONDS:
+            records = self._pending | {run_id: run.record for run_id, run in self._runs.active.items()}
+            held = (record for run_id, record in records.items() if self._members.is_holder(run_id))
+            self._counts = Counter(self._sites.select_owner(record) for record in held if not record.is_settled)
+            self._count_time = now
+        return self._counts
 
     @contextmanager
     def assign_run(self, record: RunRecord, reported_loads: Mapping[str, int]) -> Iterator[RunRecord]:
         """Yield `record` with the least loaded of its ready servers as the preferred one. This server wins a tie."""
-        statuses, counts = (
-            list(filter(None, map(self._sites.get_status, record.request.sites))),
-            self.count_owned_runs(),
-        )
+        statuses = list(filter(None, map(self._sites.get_status, record.request.sites)))
+        drivers = self._members.placement.get_drivers(record.run_id)
+        counts = self.count_owned_runs() if len(drivers) > 1 else Counter()
         preferred_server = min(
-            rank_servers(record.run_id, self._members.placement.get_drivers(record.run_id)),
+            rank_servers(record.run_id, drivers),
             key=lambda server: (
                 not all(status.servers.get(server) for status in statuses),
                 max(counts[server], reported_loads.get(server, 0)),
@@ -49,6 +59,7 @@ class Balancer:
             default=None,
         )
         self._pending[record.run_id] = record = replace(record, preferred_server=preferred_server)
+        counts[preferred_server] += 1
         try:
             yield record
         finally:

@@ -57,11 +57,11 @@ class DriverHost:
     async def _execute_instruction(self, instruction: instructions.Instruction) -> Any:
         match instruction:
             case instructions.CallSites(requests):
-                calls = [asyncio.create_task(self._call_site(side, request)) for side, request in requests.items()]
+                calls = {side: self._call_site(side, request) for side, request in requests.items()}
                 try:
-                    return dict(zip(requests, await asyncio.gather(*calls), strict=True))
+                    return {side: await self._receive_reply(side, call) for side, call in calls.items()}
                 finally:
-                    for call in calls:
+                    for call in calls.values():
                         call.cancel()
             case instructions.CallShard(message):
                 return await self._solve_round(message)
@@ -71,15 +71,17 @@ class DriverHost:
                 return time.time()
         raise TypeError(f"a server cannot execute {type(instruction).__name__}")
 
-    async def _call_site(self, side: Side, request: messages.RunMessage) -> messages.RunReply:
+    def _call_site(self, side: Side, request: messages.RunMessage) -> asyncio.Future[messages.RunReply]:
         connection = self._connections[side]
         if isinstance(request, messages.Open) and request.is_blocking:
             self._run.queue_reason = f"waiting for capacity at site {connection.peer.name}"
+        return asyncio.ensure_future(connection.call(request, self._run.rank))
+
+    async def _receive_reply(self, side: Side, call: asyncio.Future[messages.RunReply]) -> messages.RunReply:
         try:
-            reply: messages.RunReply = await connection.call(request)
-            match reply:
+            match reply := await call:
                 case messages.Opened(record=record) | messages.Merged(record=record):
-                    self._verifier.verify_record(record, connection.peer.name)
+                    self._verifier.verify_record(record, self._connections[side].peer.name)
                 case messages.StepOutput(arrays=arrays) | messages.Accepted(next_output=messages.StepOutput(_, arrays)):
                     self._run.is_computing = True
                     _SITE_BYTES.inc(len(arrays))

@@ -1,11 +1,13 @@
 """The server's access to its ledger, which never waits for a disk that has stopped responding."""
 
 import asyncio
+import threading
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, TypeVar
 
-from fedmatch.storage.ledger import LedgerError
+from fedmatch.protocol.records import RunRecord
+from fedmatch.storage.ledger import Ledger, LedgerError
 from fedmatch.storage.timer import OperationTimer
 
 _BLOCKED_SECONDS = 2.5
@@ -16,6 +18,25 @@ _Result = TypeVar("_Result")
 
 class BlockedLedgerError(LedgerError):
     """An operation has not returned yet. It may still succeed."""
+
+
+class WriteBatch:
+    """Records that share one transaction and flush. More can join until the worker's thread starts it."""
+
+    def __init__(self, ledger: Ledger, record: RunRecord) -> None:
+        self.records = [record]
+        self._ledger, self._lock, self._has_started = ledger, threading.Lock(), False
+
+    def add_record(self, record: RunRecord) -> bool:
+        with self._lock:
+            if not self._has_started:
+                self.records.append(record)
+            return not self._has_started
+
+    def store_records(self) -> list[tuple[RunRecord | None, RunRecord]]:
+        with self._lock:
+            self._has_started = True
+        return self._ledger.store_records(self.records)
 
 
 class LedgerWorker:
@@ -34,7 +55,7 @@ class LedgerWorker:
         seconds = self.get_blocked_seconds()
         return f"the disk of server {self._server} has not responded for {seconds:.0f} s" if seconds else None
 
-    def _check_not_blocked(self) -> None:
+    def check_not_blocked(self) -> None:
         if reason := self.describe_blockage():
             raise BlockedLedgerError(reason)
 
@@ -43,7 +64,7 @@ class LedgerWorker:
             return operation(*arguments)
 
     def start_operation(self, operation: Callable[..., _Result], *arguments: Any) -> asyncio.Future[_Result]:
-        self._check_not_blocked()
+        self.check_not_blocked()
         future = asyncio.get_running_loop().run_in_executor(
             self._executor, self._execute_operation, operation, *arguments
         )
@@ -53,7 +74,7 @@ class LedgerWorker:
     async def wait_for_result(self, future: asyncio.Future[_Result]) -> _Result:
         """Raise `BlockedLedgerError` if the disk blocks. Neither that nor a cancellation stops the operation."""
         while not (await asyncio.wait([future], timeout=_POLL_SECONDS))[0]:
-            self._check_not_blocked()
+            self.check_not_blocked()
         return future.result()
 
     async def call(self, operation: Callable[..., _Result], *arguments: Any) -> _Result:

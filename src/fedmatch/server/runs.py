@@ -12,7 +12,7 @@ from prometheus_client import Counter, Histogram
 from fedmatch.protocol.instructions import RejectionError
 from fedmatch.protocol.messages import Cursor
 from fedmatch.protocol.records import RunRecord, merge_records
-from fedmatch.server.ledger import LedgerWorker
+from fedmatch.server.ledger import LedgerWorker, WriteBatch
 from fedmatch.server.shards import SolveContext
 from fedmatch.storage.ledger import Ledger, LedgerError
 
@@ -31,6 +31,8 @@ class ActiveRun:
 
     record: RunRecord
     driver: asyncio.Task[None] | None = None
+    rank: int = 0
+    """The position of the current attempt's arrays on a saturated link."""
     is_computing: bool = False
     pause: RejectionError | None = None
     """Why the last attempt failed; cleared by progress."""
@@ -49,6 +51,7 @@ class ActiveRun:
     solve_context: SolveContext = field(init=False)
     progress: asyncio.Event = field(default_factory=asyncio.Event)
     """Set, and replaced, when the record changes."""
+    is_settled: asyncio.Event = field(default_factory=asyncio.Event)
 
     def __post_init__(self) -> None:
         self.solve_context = SolveContext(self.record.request.researcher)
@@ -59,6 +62,8 @@ class ActiveRun:
             self.record, self.pause, self.failure_count, self.retry_time = merged, None, 0, 0.0
             self.progress.set()
             self.progress = asyncio.Event()
+            if merged.is_settled:
+                self.is_settled.set()
 
 
 class RunTable:
@@ -68,6 +73,7 @@ class RunTable:
         self.on_addition: Callable[[RunRecord], None] = lambda record: None
         """Called with each record that has gained something which its sites may not learn from a driver."""
         self._server, self._on_change = server, on_change
+        self._last_write: tuple[WriteBatch, asyncio.Future[_Changes]] | None = None
         self._write_error: str | None = None
         self._write_retry: asyncio.Task[None] | None = None
 
@@ -80,7 +86,15 @@ class RunTable:
         return run.record if run else await self.worker.call(self.ledger.read_record, run_id)
 
     async def store_record(self, record: RunRecord) -> RunRecord:
-        return (await self.store_records([record]))[0]
+        """Like `store_records`, but concurrent calls share a flush."""
+        self.worker.check_not_blocked()
+        if self._last_write is None or not self._last_write[0].add_record(record):
+            batch = WriteBatch(self.ledger, record)
+            self._last_write = batch, self.worker.start_operation(batch.store_records)
+            self._last_write[1].add_done_callback(partial(self._finish_write, batch.records))
+        batch, write = self._last_write
+        index = len(batch.records) - 1
+        return (await self.worker.wait_for_result(write))[index][1]
 
     async def store_records(
         self, records: Sequence[RunRecord], peer_cursor: tuple[str, Cursor] | None = None

@@ -12,7 +12,6 @@ from fedmatch.method.self_test import check_kernels
 from fedmatch.method.shard.lead import solve_round
 from fedmatch.protocol import messages
 from fedmatch.protocol.spec import ALGORITHM_VERSION, SIDES
-from fedmatch.protocol.versions import compute_digest
 from fedmatch.shard.links import ServerLinks
 from fedmatch.shard.scans import RemoteScanPool, ScanSession
 from fedmatch.shard.worker import Worker
@@ -61,9 +60,8 @@ def _solve(message: messages.Solve, pool: RemoteScanPool) -> messages.Solved:
         solution = solve_round(
             message.parameters, message.previous_reports, protein, rna, pool if pool.worker_count > 1 else None
         )
-    return messages.Solved(
-        message.position,
-        {side: compute_digest(message.summaries[side]) for side in SIDES},
+    return messages.create_solved(
+        message,
         {"protein": encode_arrays(solution.protein_assignment), "rna": encode_arrays(solution.rna_assignment)},
         solution.report,
     )

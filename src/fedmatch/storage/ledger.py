@@ -22,6 +22,7 @@ from fedmatch.storage.ledger_format import (
     FORMAT_VERSION,
     CorruptionError,
     decode_record,
+    encode_record,
     is_corruption,
     migrate_database,
     read_format_version,
@@ -306,9 +307,8 @@ def _select_record(database: sqlite3.Connection, run_id: str) -> RunRecord | Non
 
 
 def _replace_record(database: sqlite3.Connection, record: RunRecord) -> None:
-    data = msgspec.msgpack.encode(record)
     flags = (record.is_settled, record.tombstone is not None, record.has_result)
     database.execute(
         "REPLACE INTO runs VALUES (NULL, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
-        (record.run_id, *record.request.sites, record.submitted_at, *flags, zlib.crc32(data), data),
+        (record.run_id, *record.request.sites, record.submitted_at, *flags, *encode_record(record)),
     )

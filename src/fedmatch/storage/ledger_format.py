@@ -59,6 +59,9 @@ FORMAT_VERSION = len(MIGRATIONS)
 _MAX_FORMAT_VERSION = 0xFFFF
 """Any larger value is a corrupt header."""
 _DECODER = msgspec.msgpack.Decoder(RunRecord)
+_MAX_RECENT_RECORD_COUNT = 256
+_recent_records: dict[int, tuple[bytes, RunRecord]] = {}
+"""By checksum. Every round reads the record that the previous one has written, at a site three times."""
 
 
 class CorruptionError(Exception):
@@ -141,6 +144,22 @@ def verify_checksum(checksum: int, data: bytes) -> None:
         raise CorruptionError("a run record does not match its checksum")
 
 
+def _cache_record(checksum: int, data: bytes, record: RunRecord) -> RunRecord:
+    if len(_recent_records) >= _MAX_RECENT_RECORD_COUNT:
+        _recent_records.clear()
+    _recent_records[checksum] = data, record
+    return record
+
+
+def encode_record(record: RunRecord) -> tuple[int, bytes]:
+    """Return the columns `checksum` and `record`."""
+    data = msgspec.msgpack.encode(record)
+    _cache_record(checksum := zlib.crc32(data), data, record)
+    return checksum, data
+
+
 def decode_record(checksum: int, data: bytes) -> RunRecord:
+    if (recent := _recent_records.get(checksum)) and recent[0] == data:
+        return recent[1]
     verify_checksum(checksum, data)
-    return _DECODER.decode(data)
+    return _cache_record(checksum, data, _DECODER.decode(data))

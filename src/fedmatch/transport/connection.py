@@ -16,6 +16,8 @@ from fedmatch.pki.credentials import Credentials
 from fedmatch.pki.tls import get_peer_certificate
 from fedmatch.transport.framing import (
     CHUNK_BYTES,
+    MAX_RANK,
+    RANK_SHIFT,
     Envelope,
     FrameAssembler,
     FrameKind,
@@ -28,6 +30,8 @@ logger = logging.getLogger(__name__)
 Handler = Callable[["Connection", Any], Awaitable[Any]]
 
 _CREDENTIALS_REFRESH_SECONDS = 1.0
+_TIMER_RESOLUTION_SECONDS = 0.01
+_MAX_UNYIELDED_BYTES = 4 * CHUNK_BYTES
 _HEARTBEAT = Envelope(FrameKind.HEARTBEAT, 0, b"")
 _ENCODER = msgspec.msgpack.Encoder()
 _ERROR_DECODER = msgspec.msgpack.Decoder(Annotated[str, msgspec.Meta(pattern=r"^\w{1,200}\Z")])
@@ -66,7 +70,7 @@ class LinkOptions:
 class Connection:
     """One end of an authenticated link. `serve` must be running for replies and heartbeats to be read.
 
-    Messages of at most CHUNK_BYTES arrive in order and may overtake larger ones, which also keep their order.
+    Messages of one rank arrive in order, except that those of at most CHUNK_BYTES may overtake larger ones.
     All methods must be called on the event loop's thread.
     """
 
@@ -109,17 +113,20 @@ class Connection:
         now = time.monotonic()
         return max(0.0, (now if self.is_closed else min(now, self._check_time)) - self._receive_time)
 
-    async def call(self, message: Any) -> Any:
-        """Send `message` and return the reply; raise RemoteError or ConnectionClosedError if there is none."""
-        call_id = self._last_call_id = self._last_call_id + 1
+    def call(self, message: Any, rank: int = 0) -> Awaitable[Any]:
+        """Send `message` now. The result is the reply, or RemoteError or ConnectionClosedError if there is none.
+
+        On a saturated link, the messages and replies of a lower `rank` leave first.
+        """
+        self._last_call_id += 1
+        call_id = min(rank, MAX_RANK) << RANK_SHIFT | self._last_call_id
         self._send_envelope(Envelope(FrameKind.CALL, call_id, _ENCODER.encode(message)))
+        reply = self._loop.create_future()
         if self.is_closed:
-            raise self._create_closed_error()
-        reply = self._pending_calls[call_id] = self._loop.create_future()
-        try:
-            return await reply
-        finally:
-            del self._pending_calls[call_id]
+            reply.set_exception(self._create_closed_error())
+        else:
+            self._pending_calls[call_id] = reply
+        return reply
 
     def notify(self, message: Any) -> None:
         """Send `message` without a reply. It is discarded if the connection is closed."""
@@ -175,7 +182,7 @@ class Connection:
                     await self._websocket.send_bytes(frame)
                     # send_bytes suspends only when the socket is full, so a fast peer would starve other tasks.
                     unyielded_bytes += len(frame)
-                    if unyielded_bytes >= CHUNK_BYTES:
+                    if unyielded_bytes >= _MAX_UNYIELDED_BYTES:
                         unyielded_bytes = 0
                         await asyncio.sleep(0)
         except (OSError, RuntimeError):  # uvloop raises RuntimeError for a write to a closed transport.
@@ -215,10 +222,10 @@ class Connection:
             _running_handlers.add(task)
             task.add_done_callback(_running_handlers.discard)
         elif kind != FrameKind.HEARTBEAT:
-            if not 0 < call_id <= self._last_call_id:
+            if not 0 < call_id % (1 << RANK_SHIFT) <= self._last_call_id:
                 raise ProtocolError("a reply refers to a call that was never made")
             result = _decode_payload(self._reply_decoder if kind == FrameKind.REPLY else _ERROR_DECODER, payload)
-            reply = self._pending_calls.get(call_id)
+            reply = self._pending_calls.pop(call_id, None)
             if reply is None or reply.done():
                 return  # The call was cancelled.
             if kind == FrameKind.REPLY:
@@ -247,6 +254,8 @@ class Connection:
         # All connections check at the same multiples of the interval, so that they share one wake-up of the process.
         interval_seconds = self._options.heartbeat_seconds
         self._check_time = (round(now / interval_seconds) + 1) * interval_seconds
+        timeout_time = self._receive_time + self._options.timeout_seconds
+        self._check_time = min(self._check_time, timeout_time + _TIMER_RESOLUTION_SECONDS)
         self._check_timer = self._loop.call_later(self._check_time - now, self._check_link)
 
     def _check_link(self) -> None:

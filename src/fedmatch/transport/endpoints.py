@@ -7,7 +7,7 @@ import socket
 import ssl
 import weakref
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
-from contextlib import asynccontextmanager, closing
+from contextlib import asynccontextmanager, closing, suppress
 from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
@@ -19,7 +19,7 @@ from aiohttp.http import HttpProcessingError
 from fedmatch.errors import UnavailableError
 from fedmatch.pki.credentials import Credentials, load_credentials
 from fedmatch.pki.identity import Identity, Role
-from fedmatch.pki.tls import get_peer_certificate, verify_peer
+from fedmatch.pki.tls import PeerCertificate, get_peer_certificate, verify_peer
 from fedmatch.transport.config import ServerAddress
 from fedmatch.transport.connection import Connection, LinkOptions
 from fedmatch.transport.framing import CHUNK_BYTES, MAX_FRAME_BYTES, SUBPROTOCOL
@@ -45,6 +45,7 @@ _WEBSOCKET_OPTIONS: dict[str, Any] = {
 }
 _CREDENTIALS_KEY = web.AppKey("credentials", Credentials)
 _CONNECTIONS_KEY = web.AppKey("connections", weakref.WeakSet[Connection])
+_peer_certificates = weakref.WeakKeyDictionary[ssl.SSLObject, PeerCertificate]()
 
 
 class AcceptedConnection(Connection):
@@ -102,7 +103,8 @@ def get_request_identity(request: web.Request, *roles: Role) -> Identity:
     ssl_object = request.get_extra_info("ssl_object")
     if ssl_object is None:
         raise web.HTTPForbidden(text="the connection has closed")
-    certificate = get_peer_certificate(ssl_object)
+    if (certificate := _peer_certificates.get(ssl_object)) is None:
+        certificate = _peer_certificates[ssl_object] = get_peer_certificate(ssl_object)
     credentials = request.config_dict[_CREDENTIALS_KEY]
     credentials.refresh_files()
     rejection = credentials.find_rejection(certificate)
@@ -121,7 +123,8 @@ async def accept(request: web.Request, options: LinkOptions, *roles: Role) -> Ac
     if request.headers.get(aiohttp.hdrs.SEC_WEBSOCKET_PROTOCOL) != SUBPROTOCOL:
         raise web.HTTPUpgradeRequired(text=f"this node supports only the WebSocket subprotocol {SUBPROTOCOL}")
     response = web.WebSocketResponse(**_WEBSOCKET_OPTIONS)
-    await response.prepare(request)
+    with suppress(ConnectionError):  # After a partition, requests arrive whose senders have timed out.
+        await response.prepare(request)
     transport = request.transport
     if transport is None or transport.is_closing():
         raise web.HTTPBadRequest(text="the connection has closed")

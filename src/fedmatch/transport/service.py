@@ -27,6 +27,8 @@ logger = logging.getLogger(__name__)
 _EXPIRY_WARNING_PERIOD = timedelta(days=30)
 _EXPIRY_CHECK_SECONDS = 3600
 _PARENT_CHECK_SECONDS = 1.0
+_GC_ALLOCATION_COUNT = 10_000
+"""The default of 700 is a few messages, whose objects a collection would find alive and keep traversing."""
 _STANDARD_RECORD_FIELDS = {*vars(logging.makeLogRecord({})), "message"}
 _CERTIFICATE_EXPIRY = prometheus_client.Gauge(
     "fedmatch_certificate_expiry_timestamp_seconds", "Unix time at which this node's certificate expires."
@@ -64,6 +66,7 @@ def run_service(directory: Path, main: Coroutine[Any, Any, None]) -> None:
         logging.captureWarnings(True)
         _start_metrics_server(load_node_config(directory))
         gc.freeze()  # Full collections would otherwise traverse the objects of all imported modules.
+        gc.set_threshold(_GC_ALLOCATION_COUNT)
         uvloop.run(_run_until_signal(directory, main))
 
 

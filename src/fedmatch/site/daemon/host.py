@@ -45,7 +45,7 @@ class SiteHost:
     registry: DatasetRegistry
     egress: Egress
     verifier: RecordVerifier
-    on_announcement: Callable[[str], None]
+    on_announcement: Callable[[str, messages.RecordsChanged], None]
     """Called with a run that gains what all its servers have to learn: a request, an addition or an outcome."""
     create_model: Callable[[PreparedDataset, Spec, Selection | None], RunModel]
     selections: SelectionResolver | None = None
@@ -127,7 +127,7 @@ class SiteHost:
     def _execute_instruction(self, context: RunContext, instruction: instructions.Instruction) -> Any:
         match instruction:
             case instructions.StoreRecord(record):
-                return self.store_records([record])[0]
+                return self.store_records([record], is_pushed=True)[0]
             case instructions.CheckRequest(record):
                 return self._check_request(record)
             case instructions.StartRound(record, round_index, state):
@@ -192,8 +192,13 @@ class SiteHost:
         self.replays.remove_run(record.run_id)
 
     def store_records(
-        self, records: Sequence[RunRecord], peer_cursor: tuple[str, messages.Cursor] | None = None
+        self,
+        records: Sequence[RunRecord],
+        peer_cursor: tuple[str, messages.Cursor] | None = None,
+        *,
+        is_pushed: bool = False,
     ) -> list[RunRecord]:
+        """With `is_pushed`, an announcement carries its record. Bulk changes need the flow control of a pull."""
         with self.disk_timer.track_operation():
             records = [
                 advance_outcome(record, record.request.get_side(self.site), self.ledger.read_record)
@@ -202,12 +207,12 @@ class SiteHost:
             changes = self.ledger.store_records(records, peer_cursor)
         for previous, record in changes:
             if previous is None or _get_lifecycle_fields(previous) != _get_lifecycle_fields(record):
-                self._apply_change(previous, record)
+                self._apply_change(previous, record, is_pushed)
         return [record for _, record in changes]
 
-    def _apply_change(self, previous: RunRecord | None, record: RunRecord) -> None:
+    def _apply_change(self, previous: RunRecord | None, record: RunRecord, is_pushed: bool) -> None:
         if _needs_announcement(previous, record, self.site):
-            self.on_announcement(record.run_id)
+            self.on_announcement(record.run_id, messages.RecordsChanged(record if is_pushed else None))
         with self.disk_timer.track_operation():
             self.storage.discard_obsolete_files(record)
             self._update_replay(record)
@@ -218,7 +223,7 @@ def _get_lifecycle_fields(record: RunRecord) -> tuple[object, ...]:
 
 
 def _needs_announcement(previous: RunRecord | None, record: RunRecord, site: str) -> bool:
-    """Every announcement makes three servers pull, so of the outcome's stages only the last is announced, once."""
+    """Every announcement goes to three servers, so of the outcome's stages only the last is announced, once."""
     if previous is None or previous.additions != record.additions:
         return True
     return record.is_settled and (site == record.request.protein_site or previous.is_settled)

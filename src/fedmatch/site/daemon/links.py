@@ -100,12 +100,12 @@ class ServerLinks:
     def _notify_server(self, link: ServerLink, message: messages.SiteToServer) -> None:
         link.connection.notify(self._host.egress.authorize_message(message, link.name))
 
-    def announce_record(self, run_id: str) -> None:
-        """Have the servers that hold the run pull it."""
+    def announce_record(self, run_id: str, message: messages.RecordsChanged) -> None:
+        """Send `message` to the servers that hold the run."""
         holders = self._members.placement.get_holders(run_id)
         for name, link in self.links.items():
             if name in holders or link.is_outdated:
-                self._notify_server(link, messages.RecordsChanged())
+                self._notify_server(link, message)
 
     def report_status(self, status: messages.SiteStatus) -> None:
         """Send each server whatever has changed since it was last told."""

@@ -66,7 +66,7 @@ class _Site:
             registry,
             Egress(layout.directory, site, registry, AuditLog(layout)),
             RecordVerifier(layout.directory),
-            on_announcement=lambda run_id: self._call_on_loop(lambda: self._servers.announce_record(run_id)),
+            on_announcement=lambda *change: self._call_on_loop(lambda: self._servers.announce_record(*change)),
             create_model=self._workers.create_model,
             selections=SelectionResolver(layout, jobs),
         )

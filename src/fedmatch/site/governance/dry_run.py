@@ -19,6 +19,7 @@ from fedmatch.protocol.instructions import RejectionError
 from fedmatch.protocol.records import Commit, RunRecord, RunRequest, Signed
 from fedmatch.protocol.releases import ReleaseKind, create_release_request
 from fedmatch.protocol.spec import MAX_LINK_COUNT, SIDES, Link, Parameters, RoundReport, Side, Spec
+from fedmatch.protocol.versions import compute_digest
 from fedmatch.releases.kinds import KINDS
 from fedmatch.site.daemon.registry import DatasetRegistry
 from fedmatch.site.governance.audit import AuditEntry
@@ -61,7 +62,8 @@ def _run_rounds(
     def send_message(side: Side, round_index: int, step_index: int, message: Message) -> None:
         if side == dataset.side:
             position = messages.Position(record.run_id, round_index, _VERSION, step_index)
-            send(messages.StepOutput(position, encode_arrays(message.arrays), message.is_summary))
+            data = encode_arrays(message.arrays)
+            send(messages.StepOutput(position, data, message.is_summary, compute_digest(data)))
 
     states, reports = run_rounds(models, spec.parameters, send_message)
     if reports[-1].failure:  # A real run may succeed, and then pair any shared meta-cell.
