@@ -1,7 +1,9 @@
 """The matching method on a prepared dataset, behind the protocol's interface of encoded arrays."""
 
 import os
+import threading
 from concurrent.futures import Executor, ThreadPoolExecutor
+from contextlib import AbstractContextManager, nullcontext
 from typing import NamedTuple, Protocol
 
 import numpy as np
@@ -39,6 +41,8 @@ class Executors(NamedTuple):
 
     cells: Executor | None = None
     results: Executor | None = None
+    step_limit: AbstractContextManager[object] = nullcontext()
+    """Bounds the steps that compute at once, and so their scratch memory. Further requests may wait for the disk."""
 
 
 def create_executors(thread_count: int) -> Executors:
@@ -46,7 +50,11 @@ def create_executors(thread_count: int) -> Executors:
         return ThreadPoolExecutor(size, initializer=os.setpriority, initargs=(os.PRIO_PROCESS, 0, niceness))
 
     niceness = os.nice(0) + _RESULT_NICENESS
-    return Executors(create_executor(thread_count) if thread_count > 1 else None, create_executor(1))
+    return Executors(
+        create_executor(thread_count) if thread_count > 1 else None,
+        create_executor(1),
+        threading.Semaphore(max(thread_count // 4, 2)),
+    )
 
 
 def create_model(
@@ -62,7 +70,7 @@ class EncodedModel:
 
     def __init__(self, executors: Executors, dataset: PreparedDataset, spec: Spec, selection: Selection | None) -> None:
         self._model = create_model(dataset, spec, executors.cells, selection)
-        self._result_executor = executors.results
+        self._executors = executors
 
     @property
     def is_restricted(self) -> bool:
@@ -72,7 +80,8 @@ class EncodedModel:
         self._steps = self._model.run_round(round_index, self._decode_state(state) if state else {})
 
     def compute_step(self, partner_arrays: bytes) -> tuple[bytes, bool]:
-        message = self._steps.send(decode_arrays(partner_arrays)) if partner_arrays else next(self._steps)
+        with self._executors.step_limit:
+            message = self._steps.send(decode_arrays(partner_arrays)) if partner_arrays else next(self._steps)
         return encode_arrays(message.arrays), message.is_summary
 
     def compute_state(self, assignment: bytes) -> bytes:
@@ -82,7 +91,7 @@ class EncodedModel:
         def compute_bytes() -> bytes:
             return encode_result(self._model.compute_result(self._decode_state(state)))
 
-        return self._result_executor.submit(compute_bytes).result() if self._result_executor else compute_bytes()
+        return self._executors.results.submit(compute_bytes).result() if self._executors.results else compute_bytes()
 
     def _decode_state(self, state: bytes) -> Arrays:
         """Return the arrays of a checkpoint, or raise `RejectionError` if it was computed from other inputs."""

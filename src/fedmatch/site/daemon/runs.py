@@ -17,6 +17,8 @@ from fedmatch.site.daemon.executor import RunExecutor
 from fedmatch.site.daemon.host import RunContext, SiteHost
 from fedmatch.transport.connection import Connection
 
+_FLUSH_THREAD_COUNT = 4
+"""Threads for steps beyond the number of cores, which keep those busy while flushes are in progress."""
 _OPEN_RUNS = Gauge("fedmatch_site_open_runs", "Runs that hold memory at this site.")
 _STEP_SECONDS = Summary("fedmatch_site_step_seconds", "Time spent on requests, without queueing.", ["message"])
 
@@ -37,8 +39,7 @@ class RunQueue:
         self._runs: dict[str, _OpenRun] = {}
         self._restricted_pairs: set[tuple[str, ...]] = set()
         """Pairs of dataset digests whose runs leave out meta-cells here. Only the partner's first message tells."""
-        # The second thread on a single core computes while the first one waits for the disk.
-        self._step_executor = RunExecutor(max(thread_count, 2))
+        self._step_executor = RunExecutor(thread_count + _FLUSH_THREAD_COUNT)
         self._result_executor = RunExecutor(max(thread_count, 2))
         _OPEN_RUNS.set_function(lambda: len(self._runs))
 

@@ -6,6 +6,7 @@ A file is a 4-byte magic number, a format version, a CRC-32 and a MessagePack bo
 import logging
 import struct
 import zlib
+from collections.abc import Iterable
 from pathlib import Path
 from typing import TypeVar
 
@@ -25,10 +26,20 @@ def _compute_checksum(format_version: int, body: bytes | memoryview) -> int:
     return zlib.crc32(body, zlib.crc32(format_version.to_bytes(4, "little")))
 
 
-def write_content(path: Path, content: msgspec.Struct) -> None:
+def encode_content(content: msgspec.Struct) -> tuple[bytes, ...]:
+    """Return the parts of the file."""
     body = msgspec.msgpack.encode(content)
-    create_directory(path.parent)
-    write_file(path, _HEADER.pack(_MAGIC, FORMAT_VERSION, _compute_checksum(FORMAT_VERSION, body)), body)
+    return _HEADER.pack(_MAGIC, FORMAT_VERSION, _compute_checksum(FORMAT_VERSION, body)), body
+
+
+def write_copies(paths: Iterable[Path], parts: tuple[bytes, ...]) -> None:
+    for path in paths:
+        create_directory(path.parent)
+        write_file(path, *parts)
+
+
+def write_content(path: Path, content: msgspec.Struct) -> None:
+    write_copies([path], encode_content(content))
 
 
 def read_content(path: Path, content_type: type[_Content]) -> _Content | None:

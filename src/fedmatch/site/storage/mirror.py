@@ -12,7 +12,7 @@ from functools import partial, reduce
 from pathlib import Path
 from typing import Any, Generic, TypeVar
 
-from fedmatch.site.storage.content import read_content, write_content
+from fedmatch.site.storage.content import encode_content, read_content, write_copies
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.storage.files import copy_file, create_directory, delete_path, lock_file
 
@@ -52,7 +52,7 @@ class MirroredStore(Generic[_Content]):
     lock_path: Path
     read_copy: Callable[[Path], _Content | None]
     """Returns None for a corrupt copy, and returns None or raises `FileNotFoundError` for a missing one."""
-    write_copy: Callable[[Path, Any], None] = write_content
+    encode_copy: Callable[[Any], tuple[bytes, ...]] = encode_content
     pattern: str = HEX_NAME_PATTERN
     """The glob pattern of all names. It must not match temporary files, which start with a dot."""
     merge_copies: Callable[[_Content, _Content], _Content] = _select_last_copy
@@ -82,9 +82,7 @@ class MirroredStore(Generic[_Content]):
 
     def write_file(self, name: str, content: _Content) -> None:
         with self.exclude_repairs():
-            for path in self.get_paths(name):
-                create_directory(path.parent)
-                self.write_copy(path, content)
+            write_copies(self.get_paths(name), self.encode_copy(content))
 
     def delete_file(self, name: str) -> None:
         """Durably delete every copy of the file or directory `name`."""
@@ -128,7 +126,7 @@ class MirroredStore(Generic[_Content]):
                 _LOGGER.log(logging.WARNING if path.exists() else logging.INFO, "restoring %s from another copy", path)
                 create_directory(path.parent)
                 if source is None:
-                    self.write_copy(path, status.content)
+                    write_copies([path], self.encode_copy(status.content))
                 else:
                     self.restore_copy(source, path)
         return status

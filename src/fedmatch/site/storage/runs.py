@@ -14,7 +14,7 @@ from fedmatch.protocol.instructions import Checkpoint
 from fedmatch.protocol.records import OutcomeStage, RunRecord
 from fedmatch.results.encoding import decode_result, encode_result, redact_cells
 from fedmatch.results.version_1 import merge_final_state
-from fedmatch.site.storage.content import read_content, write_content
+from fedmatch.site.storage.content import encode_content, read_content, write_content, write_copies
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.mirror import create_content_store
 from fedmatch.site.storage.releases import create_release_store
@@ -66,8 +66,8 @@ class RunStorage:
         return _list_names(self._roots)
 
     def write_checkpoint(self, run_id: str, checkpoint: Checkpoint) -> None:
-        for root in self._checkpoint_roots[: 2 if checkpoint.is_final else 1]:
-            write_content(root / run_id / checkpoint.version, checkpoint)
+        roots = self._checkpoint_roots[: 2 if checkpoint.is_final else 1]
+        write_copies([root / run_id / checkpoint.version for root in roots], encode_content(checkpoint))
 
     def read_checkpoint(self, run_id: str, version: str) -> Checkpoint | None:
         for root in self._checkpoint_roots:

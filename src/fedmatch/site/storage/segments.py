@@ -8,7 +8,6 @@ import msgspec
 
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.mirror import MirroredStore
-from fedmatch.storage.files import write_file
 
 Lines = tuple[bytes, ...]
 _CHECKSUM_KEY = b',"crc32":'
@@ -42,8 +41,8 @@ def _read_lines(path: Path) -> Lines | None:
     return lines if lines or is_torn else None
 
 
-def _write_lines(path: Path, lines: Lines) -> None:
-    write_file(path, b"".join(line + b"\n" for line in lines))
+def _encode_lines(lines: Lines) -> tuple[bytes, ...]:
+    return tuple(line + b"\n" for line in lines)
 
 
 def _merge_lines(first: Lines, last: Lines) -> Lines:
@@ -54,4 +53,4 @@ def _merge_lines(first: Lines, last: Lines) -> Lines:
 def create_audit_store(layout: SiteLayout) -> MirroredStore[Lines]:
     roots = layout.data_directory / "audit", layout.mirror_directory / "audit"
     lock_path = layout.directory / "audit.lock"
-    return MirroredStore("audit segments", roots, lock_path, _read_lines, _write_lines, "*.jsonl", _merge_lines)
+    return MirroredStore("audit segments", roots, lock_path, _read_lines, _encode_lines, "*.jsonl", _merge_lines)
