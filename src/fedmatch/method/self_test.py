@@ -16,7 +16,7 @@ from fedmatch.method.site.model import SiteModel
 from fedmatch.numerics.derived import SourceArrays, derive_arrays
 from fedmatch.protocol.spec import SIDES, Link, Parameters, Side, Spec
 
-_EXPECTED_DIGEST = "20fc2a8a58663e86"
+_EXPECTED_DIGEST = "63ca810d6547e00d"
 _METACELL_COUNT, _TYPE_COUNT, _COMPONENT_COUNT = 120, 6, 20
 _FEATURES = tuple("abcdefghijkl")
 

@@ -14,9 +14,10 @@ from fedmatch.method.site.candidates import CandidateSearch
 from fedmatch.method.site.choice import choose_pairs, create_projection
 from fedmatch.method.site.confidence import Metacells, collect_evidence, judge_choices
 from fedmatch.method.site.dataset import CalledDataset, SiteDataset
-from fedmatch.method.site.lanes import CHOICE_DIMENSION_COUNT, DIRECTION_WORD_COUNT
+from fedmatch.method.site.lanes import CHOICE_DIMENSION_COUNT
 from fedmatch.method.site.partners import build_partner_table
 from fedmatch.method.site.votes import Voter, measure_conflicts
+from fedmatch.numerics.kernels import allocate_aligned
 from fedmatch.numerics.vectors import transform_rows
 
 _CELLS_PER_CHUNK = 80_000
@@ -54,6 +55,11 @@ def _list_chunks(dataset: CalledDataset, is_kept: Array) -> list[_Chunk]:
     ]
 
 
+def _prefetch_rows(rows: Array) -> None:
+    """Load `rows` into the cache in order. A kernel visits them in the order of the graph, and would wait for each."""
+    rows.max()
+
+
 class CellChoices:
     """The choices of the cells of the whole `dataset`. `pair_metacells` has each pair's meta-cell in `part`."""
 
@@ -85,6 +91,8 @@ class CellChoices:
 
         def judge_chunk(chunk: _Chunk, choices: Array) -> None:
             rows, cells, bounds = chunk
+            _prefetch_rows(self._table[rows])
+            _prefetch_rows(self._means[rows])
             metacells = Metacells(bounds, self._candidates[rows], neighbors[rows], populations[rows])
             pair_numbers[cells] = judge_choices(choices, masks[cells], metacells, evidence, codes[cells])
 
@@ -117,10 +125,11 @@ class CellChoices:
     def _choose_pairs(self, search: CandidateSearch) -> tuple[list[Array], Array]:
         """Return the choices of each chunk, and the mean direction of each meta-cell's chosen partners."""
         projection = create_projection(self._loadings, self._dataset.component_deviations)
-        means = np.empty((len(self._table), DIRECTION_WORD_COUNT), np.int32)
+        means = allocate_aligned(self._table.shape, np.int32)
 
         def choose_chunk(chunk: _Chunk) -> Array:
             rows, residuals = chunk.metacells, self._dataset.cell_residuals[chunk.cells]
+            _prefetch_rows(self._table[rows])
             vectors, candidates = search.vectors[rows], search.candidates[rows]
             choices = choose_pairs(residuals, chunk.bounds, vectors, candidates, self._table, projection, means[rows])
             release_pages(residuals)

@@ -22,7 +22,7 @@ from fedmatch.method.site.lanes import (
     pack_word,
     unpack_word,
 )
-from fedmatch.method.site.partners import COLUMN_COUNT, FACTOR, FACTOR_SCALE
+from fedmatch.method.site.partners import COLUMN_COUNT, FACTOR, FACTOR_SCALE, ROW_TYPE
 from fedmatch.numerics.kernels import compile_borrowing, compile_inlined
 from fedmatch.numerics.linear_algebra import sum_rows
 from fedmatch.numerics.residuals import COMPONENT_COUNT, WORD_COUNT
@@ -30,6 +30,8 @@ from fedmatch.numerics.vectors import freeze_array
 
 _GROUP_SIZE = 16
 """Cells of one meta-cell that choose together. With 32, a third of the lanes would be empty."""
+_CANDIDATES_PER_STEP = 4
+_KEYS_START = DIRECTION_WORD_COUNT * _GROUP_SIZE
 _KEY_SCALE = DIRECTION_NORM * DIRECTION_NORM * FACTOR_SCALE * CANDIDATE_COUNT
 """A key is this multiple of the sum of similarity and bias, plus the index of the candidate."""
 _SIMILARITY_SHIFT = 18
@@ -61,20 +63,20 @@ class _Scratch(NamedTuple):
     residuals: Array
     levels: Array
     sums: Array
-    directions: Array
-    keys: Array
+    group: Array
     offsets: Array
     counts: Array
-    totals: Array
+    partners: Array
+    partner_rows: Array
     steps: Array
     coordinates: Array
 
 
 @compile_inlined
 def _project_residuals(residuals: Array, weights: Array, tile: Array, levels: Array, sums: Array) -> None:
-    for lane in range(len(residuals)):
+    for lane in range(len(residuals) // WORD_COUNT):
         for word in range(WORD_COUNT):
-            tile[word * LANE_COUNT + lane] = residuals[lane, word]
+            tile[word * LANE_COUNT + lane] = residuals[lane * WORD_COUNT + word]
     for lane in range(LANE_COUNT):
         for row in range(COMPONENT_COUNT // 2):
             pair = np.int32(tile[row // 4 * LANE_COUNT + lane] >> row % 4 * 4) & 0x000F000F
@@ -104,34 +106,32 @@ def _compute_directions(
 
 
 @compile_inlined
-def _compute_key(total: np.int32, partner: Array, offset: np.int32) -> np.int32:
-    return np.int32(np.int32(total >> 16) * np.int32(partner[FACTOR] * CANDIDATE_COUNT) + offset)
+def _gather_partners(table: Array, candidates: Array, rows: Array, offsets: Array, counts: Array) -> None:
+    """Copy the candidates' `rows` of `table`, write their keys at similarity 0 to `offsets`, and clear `counts`."""
+    for index in range(len(candidates)):
+        rows[index] = table[candidates[index] & ROW_MASK]
+    for index in range(len(candidates)):
+        offsets[index], counts[index] = np.int32(candidates[index] >> ROW_BIT_COUNT) * _BIAS_FACTOR + index, 0
 
 
 @compile_inlined
-def _find_best_keys(directions: Array, table: Array, candidates: Array, offsets: Array, keys: Array) -> None:
-    """Four candidates at a time share the loads of `directions`."""
-    for index in range(0, len(candidates), 4):
-        rows, own_offsets = candidates[index:], offsets[index:]
-        a, b, c, d = (
-            table[rows[0] & ROW_MASK],
-            table[rows[1] & ROW_MASK],
-            table[rows[2] & ROW_MASK],
-            table[rows[3] & ROW_MASK],
-        )
+def _find_best_keys(partners: Array, offsets: Array, group: Array) -> None:
+    """Write the largest key of each direction in `group` to its last row."""
+    for lane in range(_GROUP_SIZE):
+        group[_KEYS_START + lane] = -(2**31)
+    for step in range(len(partners) // (_CANDIDATES_PER_STEP * COLUMN_COUNT)):
+        first = step * _CANDIDATES_PER_STEP
+        rows, step_offsets = partners[first * COLUMN_COUNT :], offsets[first:]
         for lane in range(_GROUP_SIZE):
-            total_a = total_b = total_c = total_d = np.int32(0)
-            for word in range(DIRECTION_WORD_COUNT):
-                direction = directions[word * _GROUP_SIZE + lane]
-                total_a, total_b = np.int32(total_a + direction * a[word]), np.int32(total_b + direction * b[word])
-                total_c, total_d = np.int32(total_c + direction * c[word]), np.int32(total_d + direction * d[word])
-            keys[lane] = max(
-                _compute_key(total_a, a, own_offsets[0]),
-                _compute_key(total_b, b, own_offsets[1]),
-                _compute_key(total_c, c, own_offsets[2]),
-                _compute_key(total_d, d, own_offsets[3]),
-                keys[lane] if index else np.int32(-(2**31)),
-            )
+            key = group[_KEYS_START + lane]
+            for index in range(_CANDIDATES_PER_STEP):
+                start, total = index * COLUMN_COUNT, np.int32(0)
+                for word in range(DIRECTION_WORD_COUNT):
+                    total = np.int32(total + rows[start + word] * group[word * _GROUP_SIZE + lane])
+                key = max(
+                    key, np.int32(np.int32(total >> 16) * rows[start + FACTOR] * CANDIDATE_COUNT + step_offsets[index])
+                )
+            group[_KEYS_START + lane] = key
 
 
 @compile_inlined
@@ -144,31 +144,21 @@ def _record_choices(keys: Array, offsets: Array, counts: Array, choices: Array) 
 
 
 @compile_inlined
-def _average_partners(
-    table: Array, candidates: Array, counts: Array, cell_count: int, totals: Array, mean: Array
-) -> None:
-    """Write the mean direction of the chosen partners to the words `mean`."""
-    for word in range(DIRECTION_WORD_COUNT):
-        totals[word] = 0
-    weight, cumulative_count, previous = (128 << 32) // max(cell_count, 1) + 1, 0, 0
-    for index in range(len(candidates)):
-        cumulative_count += counts[index]
-        current = cumulative_count * weight >> 32
-        counts[index], previous = current - previous, current
-    for index in range(0, len(candidates), 4):
-        rows, weights = candidates[index:], counts[index:]
-        a, b, c, d = (
-            table[rows[0] & ROW_MASK],
-            table[rows[1] & ROW_MASK],
-            table[rows[2] & ROW_MASK],
-            table[rows[3] & ROW_MASK],
-        )
-        wa, wb, wc, wd = weights[0], weights[1], weights[2], weights[3]
-        for word in range(len(totals)):
-            totals[word] += wa * a[word] + wb * b[word] + wc * c[word] + wd * d[word]
-    for word in range(DIRECTION_WORD_COUNT):
-        low, high = unpack_word(totals[word])
-        mean[word] = ((low + 64) >> 7) + ((high + 64) >> 7 << 16)
+def _average_partners(partners: Array, counts: Array, cell_count: int, sums: Array, mean: Array) -> None:
+    """Write the mean direction of the chosen partners to the first words of the row `mean`."""
+    for column in range(2 * COLUMN_COUNT):
+        sums[column] = 0
+    for step in range(len(counts) // 8):
+        rows, step_counts = partners[8 * step * COLUMN_COUNT :], counts[8 * step :]
+        for column in range(COLUMN_COUNT):
+            low_sum, high_sum = sums[column], sums[COLUMN_COUNT + column]
+            for index in range(8):
+                (low, high), count = unpack_word(rows[index * COLUMN_COUNT + column]), step_counts[index]
+                low_sum, high_sum = np.int32(low_sum + count * low), np.int32(high_sum + count * high)
+            sums[column], sums[COLUMN_COUNT + column] = low_sum, high_sum
+    weight = np.float32(1) / np.float32(max(cell_count, 1))
+    for column in range(len(mean)):
+        mean[column] = pack_word(weight * np.float32(sums[column]), weight * np.float32(sums[COLUMN_COUNT + column]))
 
 
 @compile_borrowing
@@ -185,26 +175,24 @@ def _choose_pairs(
 ) -> None:
     origin, factor = -LANE_COUNT, np.float32(2**-16) / projection.vector_factor
     for metacell in range(len(bounds)):
-        start, stop, own_candidates = bounds[metacell, 0], bounds[metacell, 1], candidates[metacell]
-        for index in range(len(own_candidates)):
-            scratch.offsets[index] = np.int32(own_candidates[index] >> ROW_BIT_COUNT) * _BIAS_FACTOR + index
-            scratch.counts[index] = 0
+        start, stop = bounds[metacell, 0], bounds[metacell, 1]
+        _gather_partners(table, candidates[metacell], scratch.partner_rows, scratch.offsets, scratch.counts)
         for first in range(start, stop, _GROUP_SIZE):
             end = min(first + _GROUP_SIZE, stop)
             if end > origin + LANE_COUNT:
                 origin = first
                 _project_residuals(
-                    residuals[first : first + LANE_COUNT],
+                    residuals[first * WORD_COUNT : (first + LANE_COUNT) * WORD_COUNT],
                     projection.weights,
                     scratch.residuals,
                     scratch.levels,
                     scratch.sums,
                 )
             sums, steps = scratch.sums[first - origin :], scratch.steps[first - origin :]
-            _compute_directions(sums, steps, vectors[metacell], factor, scratch.coordinates, scratch.directions)
-            _find_best_keys(scratch.directions, table, own_candidates, scratch.offsets, scratch.keys)
-            _record_choices(scratch.keys, scratch.offsets, scratch.counts, choices[first:end])
-        _average_partners(table, own_candidates, scratch.counts, stop - start, scratch.totals, means[metacell])
+            _compute_directions(sums, steps, vectors[metacell], factor, scratch.coordinates, scratch.group)
+            _find_best_keys(scratch.partners, scratch.offsets, scratch.group)
+            _record_choices(scratch.group[_KEYS_START:], scratch.offsets, scratch.counts, choices[first:end])
+        _average_partners(scratch.partners, scratch.counts, stop - start, scratch.group, means[metacell])
 
 
 def choose_pairs(
@@ -222,12 +210,27 @@ def choose_pairs(
     """
     # A group that starts in the last lanes of a tile reads on into the next row, so two tiles have a spare row.
     tile_sizes = [count * LANE_COUNT for count in (WORD_COUNT + 1, COMPONENT_COUNT // 2, CHOICE_DIMENSION_COUNT + 1)]
-    sizes = *tile_sizes, DIRECTION_WORD_COUNT * _GROUP_SIZE, _GROUP_SIZE, CANDIDATE_COUNT, CANDIDATE_COUNT, COLUMN_COUNT
+    sizes = *tile_sizes, _KEYS_START + _GROUP_SIZE, CANDIDATE_COUNT, CANDIDATE_COUNT, CANDIDATE_COUNT * COLUMN_COUNT
     arrays = [allocate_zeros(size, np.int32) for size in sizes]
     steps = arrays[0][(WORD_COUNT - 1) * LANE_COUNT :].view(np.float32)
-    scratch = _Scratch._make([*arrays, steps, allocate_zeros((CHOICE_DIMENSION_COUNT + 1) * _GROUP_SIZE, np.float32)])
+    scratch = _Scratch._make(
+        [
+            *arrays,
+            arrays[-1].view(ROW_TYPE),
+            steps,
+            allocate_zeros((CHOICE_DIMENSION_COUNT + 1) * _GROUP_SIZE, np.float32),
+        ]
+    )
     choices = np.zeros(len(residuals), np.uint16)
     _choose_pairs(
-        freeze_array(residuals, np.int32), bounds, vectors, candidates, table, projection, scratch, choices, means
+        freeze_array(residuals, np.int32).ravel(),
+        bounds,
+        vectors,
+        candidates,
+        table.view(ROW_TYPE).ravel(),
+        projection,
+        scratch,
+        choices,
+        means,
     )
     return choices

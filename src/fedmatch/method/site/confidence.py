@@ -64,11 +64,23 @@ def _average_neighbors(neighbors: Array, means: Array, query: Array) -> None:
         query[word] = 0
     for neighbor in neighbors:
         mean = means[neighbor]
-        for word in range(DIRECTION_WORD_COUNT):
+        for word in range(len(mean)):
             query[word] += mean[word]
     for word in range(DIRECTION_WORD_COUNT):
         low, high = unpack_word(query[word])
         query[word] = pack_word(weight * np.float32(high), weight * np.float32(low))
+
+
+@compile_inlined
+def _list_chosen_indices(choices: Array, indices: Array) -> int:
+    """Begin `indices` with the candidates that occur in `choices`, and return their count."""
+    bits, count = np.uint32(0), 0
+    for cell in range(len(choices)):
+        bits = np.uint32(bits | np.uint32(1) << np.uint32(choices[cell] % CANDIDATE_COUNT))
+    for index in range(CANDIDATE_COUNT):
+        indices[np.uint64(count)] = index
+        count += np.int64(bits) >> index & 1
+    return count
 
 
 @compile_borrowing
@@ -82,13 +94,14 @@ def _judge_choices(
     codes: Array,
 ) -> None:
     bounds, candidates, neighbors, populations = metacells
-    query, logits, numbers, masks = scratch[0], scratch[1], scratch[2], scratch[3]
+    query, logits, numbers, masks, indices = scratch[0], scratch[1], scratch[2], scratch[3], scratch[4]
     for metacell in range(len(bounds)):
         min_similarity = evidence.min_similarities[populations[metacell]]
         _average_neighbors(neighbors[metacell], evidence.means, query)
         population_logits = evidence.population_logits[populations[metacell]]
-        for index, candidate in enumerate(candidates[metacell]):
-            partner, total = evidence.table[candidate & ROW_MASK], np.int32(0)
+        for position in range(_list_chosen_indices(choices[bounds[metacell, 0] : bounds[metacell, 1]], indices)):
+            index = np.uint32(indices[position])
+            partner, total = evidence.table[candidates[metacell, index] & ROW_MASK], np.int32(0)
             for word in range(DIRECTION_WORD_COUNT):
                 total = np.int32(total + query[word] * partner[word])
             logits[index] = population_logits[np.uint32(partner[POPULATION])] + _NEIGHBOR_SLOPE * (total >> 16)
@@ -109,7 +122,7 @@ def judge_choices(choices: Array, cell_masks: Array, metacells: Metacells, evide
 
     Empty `cell_masks` permit any lineage.
     """
-    pair_numbers, scratch = np.zeros(len(choices), np.uint32), np.empty((4, CANDIDATE_COUNT), np.int32)
+    pair_numbers, scratch = np.zeros(len(choices), np.uint32), np.empty((5, CANDIDATE_COUNT), np.int32)
     neighbors = freeze_array(metacells.neighbors, np.int32).view(np.uint32)
     metacells = metacells._replace(neighbors=neighbors, populations=freeze_array(metacells.populations, np.uint8))
     _judge_choices(choices, freeze_array(cell_masks, np.uint16), metacells, evidence, scratch, pair_numbers, codes)

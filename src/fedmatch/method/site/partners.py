@@ -19,6 +19,8 @@ from fedmatch.numerics.vectors import freeze_array
 COLUMN_COUNT = DIRECTION_WORD_COUNT + 4
 FACTOR, POPULATION, LINEAGE_MASK, PAIR_NUMBER = range(DIRECTION_WORD_COUNT, COLUMN_COUNT)
 """The columns after the words of the partner's direction. A pair's number is its id plus 1."""
+ROW_TYPE = np.dtype([("words", np.int32, COLUMN_COUNT)])
+"""A kernel copies a row of this type with one vector instruction."""
 FACTOR_SCALE = 512
 """The factor of a perfectly compact partner."""
 
