@@ -79,7 +79,7 @@ def _list_chosen_indices(choices: Array, indices: Array) -> int:
         bits = np.uint32(bits | np.uint32(1) << np.uint32(choices[cell] % CANDIDATE_COUNT))
     for index in range(CANDIDATE_COUNT):
         indices[np.uint64(count)] = index
-        count += np.int64(bits) >> index & 1
+        count += int(np.int64(bits) >> index & 1)
     return count
 
 
