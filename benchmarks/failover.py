@@ -11,6 +11,7 @@ import statistics
 import sys
 import tempfile
 import time
+from collections import defaultdict
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, ExitStack, contextmanager
@@ -29,7 +30,7 @@ _SITES = ("protein-1", "rna-1")
 _ROUND_DEADLINE_SECONDS = 10.0
 _POLL_SECONDS = 0.01
 _SETTLE_SECONDS = 3.0
-"""Shards return to their home server within this time."""
+"""Shards and sites redial a server within this time."""
 
 
 class FailoverBenchmark:
@@ -140,15 +141,18 @@ def measure_failover(cluster: LocalCluster, trial_count: int, run_count: int) ->
     for name, measure in measures.items():
         add_figure(name, [measure() for _ in range(trial_count)])
 
-    percentiles = []
+    percentiles = defaultdict(list)
+    failing_nodes = ["server-1", *cluster.list_names("shard")[1::11]]
     for _ in range(trial_count):
         seconds, versions = benchmark.measure_burst(run_count, [])
-        failures = [benchmark.fail_node(name, "kill") for name in ("server-1", "shard-2")]
-        failure_seconds, failure_versions = benchmark.measure_burst(run_count, failures)
-        benchmark.violation_count += versions != failure_versions
-        percentiles.append((seconds, failure_seconds))
-    add_figure("burst_p95_seconds", [pair[0] for pair in percentiles])
-    add_figure("burst_p95_seconds_without_a_server_and_a_shard", [pair[1] for pair in percentiles])
+        percentiles["burst_p95_seconds"].append(seconds)
+        for action in ("kill", "stop"):
+            failures = [benchmark.fail_node(name, action) for name in failing_nodes]
+            seconds, failure_versions = benchmark.measure_burst(run_count, failures)
+            benchmark.violation_count += versions != failure_versions
+            percentiles[f"burst_p95_seconds_after_server_and_shard_{action}"].append(seconds)
+    for name, values in percentiles.items():
+        add_figure(name, values)
     return figures | {"violations": benchmark.violation_count}
 
 

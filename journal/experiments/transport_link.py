@@ -37,13 +37,18 @@ def set_chunk_bytes(chunk_bytes):
     endpoints._WEBSOCKET_OPTIONS["max_msg_size"] = chunk_bytes + framing.HEADER.size + 1
 
 
-def limit_tls_buffer(transport, limit_unsent_bytes=endpoints._limit_unsent_bytes):
-    limit_unsent_bytes(transport)
-    transport.set_write_buffer_limits(64 << 10)
+def set_buffer_limits(kernel_bytes, tls_bytes):
+    def limit_unsent_bytes(transport):
+        transport.get_extra_info("socket").setsockopt(socket.IPPROTO_TCP, endpoints._TCP_NOTSENT_LOWAT, kernel_bytes)
+        transport.set_write_buffer_limits(tls_bytes)
+
+    endpoints._limit_unsent_bytes = limit_unsent_bytes
 
 
 VARIANTS = {
-    "tls-buffer-64k": lambda: setattr(endpoints, "_limit_unsent_bytes", limit_tls_buffer),
+    "buffers-0.2.0": lambda: set_buffer_limits(256 << 10, 512 << 10),
+    "tls-buffer-64k": lambda: set_buffer_limits(256 << 10, 64 << 10),
+    "buffers-16k": lambda: set_buffer_limits(16 << 10, 16 << 10),
     "asyncio": lambda: setattr(uvloop, "run", asyncio.run),
     "chunk-64k": lambda: set_chunk_bytes(64 << 10),
     "chunk-1m": lambda: set_chunk_bytes(1 << 20),

@@ -38,3 +38,13 @@ def test_third_partner_starts_while_two_others_fill_a_site():
             admission.count_run(request, 1)
             admitted.append(rna_site)
     assert admitted == ["rna-1"] * 4 + ["rna-2"] * 2 + ["rna-3"]
+
+
+def test_ranks_follow_the_admission_and_a_new_researcher_starts_at_the_first():
+    admission, runs = Admission("server-1"), [create_run(index, name) for index, name in enumerate("aaabba")]
+    for run in runs[:3]:
+        admission.add_run(run)
+    admission.remove_run(runs[0])
+    for run in runs[3:]:
+        admission.add_run(run)
+    assert ([run.rank for run in runs], admission.driver_count) == ([0, 1, 2, 1, 2, 3], 5)

@@ -5,6 +5,7 @@ The cluster has two servers and one shard, whose home is server-1.
 
 import shutil
 from contextlib import contextmanager
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -117,6 +118,15 @@ def test_queued_run_names_the_site_that_it_waits_for_and_its_position(cluster):
     wait_for_reason(cluster, run_ids[-1], "queued", "waiting for capacity at site protein-1, at position")
     for run_id in run_ids:
         cluster.client.cancel_run(run_id)
+
+
+def test_client_backs_off_while_a_site_is_absent(cluster):
+    cluster.nodes["rna-1"].kill_process()
+    run_id, client = submit_run(cluster), Client(cluster.directory)
+    client._servers.post_request = Mock(wraps=client._servers.post_request)
+    assert not client.wait_for_run(run_id, timeout_seconds=3).is_terminal
+    assert client._servers.post_request.call_count <= 8 * len(SERVERS)
+    client.cancel_run(run_id)
 
 
 @pytest.mark.parametrize("absent_sites", [("rna-1",), SITES])

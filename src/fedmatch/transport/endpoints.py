@@ -22,7 +22,7 @@ from fedmatch.pki.identity import Identity, Role
 from fedmatch.pki.tls import PeerCertificate, get_peer_certificate, verify_peer
 from fedmatch.transport.config import ServerAddress
 from fedmatch.transport.connection import Connection, LinkOptions
-from fedmatch.transport.framing import CHUNK_BYTES, MAX_FRAME_BYTES, SUBPROTOCOL
+from fedmatch.transport.framing import MAX_FRAME_BYTES, SUBPROTOCOL
 from fedmatch.transport.https import DNS_TIMEOUT_SECONDS, create_dial_error
 from fedmatch.transport.proxy import select_proxy
 from fedmatch.transport.resolver import HostResolver, resolve_host
@@ -31,6 +31,7 @@ logger = logging.getLogger(__name__)
 
 _TCP_NOTSENT_LOWAT = 25
 """From linux/tcp.h. A Python that was built with older headers, such as conda-forge's, lacks the socket constant."""
+_MAX_UNSENT_BYTES = 64 << 10
 _LISTEN_BACKLOG = 2048
 _SHUTDOWN_TIMEOUT_SECONDS = 0.1
 _MIN_BACKOFF_SECONDS = 0.05
@@ -136,8 +137,9 @@ async def accept(request: web.Request, options: LinkOptions, *roles: Role) -> Ac
 
 
 def _limit_unsent_bytes(transport: asyncio.Transport) -> None:
-    """Keep the backlog in the frame queue, where small messages can overtake it, rather than in the kernel."""
-    transport.get_extra_info("socket").setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, CHUNK_BYTES)
+    """Keep the backlog in the frame queue, where small messages can overtake it, rather than in TLS or the kernel."""
+    transport.get_extra_info("socket").setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, _MAX_UNSENT_BYTES)
+    transport.set_write_buffer_limits(_MAX_UNSENT_BYTES)
 
 
 class _VerifyingConnector(aiohttp.TCPConnector):

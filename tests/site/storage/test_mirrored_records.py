@@ -1,6 +1,8 @@
 import errno
 import shutil
+import time
 from contextlib import closing
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -12,6 +14,7 @@ from fedmatch.site.storage.records import SiteLedger, read_site_record
 from fedmatch.storage.ledger import Ledger, LedgerError
 from fedmatch.transport.config import NodeConfig
 from tests.protocol.test_records import COMMITS, RECORD, SETTLED
+from tests.storage.test_ledger import create_ended_run, restore_backup
 
 
 @pytest.fixture
@@ -80,3 +83,25 @@ def test_a_record_that_only_the_ledger_has_updated_is_mirrored_by_a_repair(layou
     ledger.close()
     shutil.rmtree(layout.data_directory)
     assert read_site_record(layout, RECORD.run_id) == SETTLED
+
+
+def test_a_start_reads_only_the_files_that_are_newer_than_its_ledger(layout, tmp_path, monkeypatch):
+    def start_ledger():
+        with closing(SiteLedger(layout)) as ledger:
+            ledger.read_merged_record = Mock(wraps=ledger.read_merged_record)
+            ledger.restore_records()
+            return ledger
+
+    monkeypatch.setattr("fedmatch.site.storage.records._MERGED_TIME_LAG_SECONDS", 0.0)
+    records = [create_ended_run(index) for index in range(3)]
+    removed = replace(records[0], tombstone=RECORD.signed_request)
+    with closing(start_ledger()) as ledger:
+        for record in records:
+            ledger.store_records([record])
+            time.sleep(0.02)  # The resolution of a file's timestamps.
+        shutil.copytree(layout.data_directory, tmp_path / "backup")
+        ledger.store_records([removed])
+        restore_backup(ledger, layout.data_directory, tmp_path / "backup")
+    with closing(start_ledger()) as ledger:
+        assert ledger.read_record(removed.run_id) == removed
+        assert {call.args[0] for call in ledger.read_merged_record.mock_calls} == {removed.run_id, records[2].run_id}

@@ -4,9 +4,12 @@ The file is written when a record gains its request, an addition or a stage of i
 run can be recomputed, so a round writes none.
 """
 
+import math
+import os
 import threading
+import time
 from collections.abc import Callable, Sequence
-from contextlib import closing
+from contextlib import closing, suppress
 from dataclasses import dataclass
 from functools import partial
 
@@ -15,9 +18,13 @@ from fedmatch.protocol.records import RunRecord, merge_records
 from fedmatch.site.storage.content import read_content
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.mirror import FileStatus, MirroredStore
-from fedmatch.storage.ledger import Ledger
+from fedmatch.storage.ledger import Ledger, LedgerError
 
 _LOCK_COUNT = 64
+_MERGED_TIME_SETTING = "mirror_merged_time"
+"""A time of the mirror's clock. The ledger includes the files that are older, so a start does not read them."""
+_MERGED_TIME_LAG_SECONDS = 10.0
+"""Covers the interval between the two writes of a record, during which no peer can have learned of the change."""
 
 
 def _get_mirrored_fields(record: RunRecord | None) -> tuple[object, ...] | None:
@@ -54,7 +61,7 @@ class SiteLedger(Ledger):
         self.store = _RecordStore("run records", roots, layout.directory / "records.lock", read_copy, ledger=self)
         self._run_locks = [threading.Lock() for _ in range(_LOCK_COUNT)]
         self._restore_lock = threading.Lock()
-        self._needs_restore = is_owner
+        self._needs_restore, self._next_advance_time = is_owner, 0.0 if is_owner else math.inf
 
     def list_all_run_ids(self) -> set[str]:
         with self._open_transaction() as database:
@@ -65,11 +72,26 @@ class SiteLedger(Ledger):
         with self._restore_lock:
             if not self._needs_restore:
                 return
-            run_ids = self.store.list_names()
+            run_ids = sorted(set(self.store.list_names()) - self._list_merged_run_ids())
             for start in range(0, len(run_ids), PAGE_RECORD_COUNT):
                 records = map(self.read_merged_record, run_ids[start : start + PAGE_RECORD_COUNT])
                 super().store_records(list(filter(None, records)))
             self._needs_restore = False
+        self._advance_merged_time()
+
+    def _list_merged_run_ids(self) -> set[str]:
+        merged_time = self.read_setting(_MERGED_TIME_SETTING, float) or 0.0
+        settled_run_ids = self.list_all_run_ids() - {record.run_id for record in self.list_unsettled_records()}
+        with suppress(OSError), os.scandir(self.store.roots[0]) as entries:
+            return settled_run_ids.intersection(entry.name for entry in entries if entry.stat().st_ctime < merged_time)
+        return set()
+
+    def _advance_merged_time(self) -> None:
+        if self._needs_restore or time.monotonic() < self._next_advance_time:
+            return
+        self._next_advance_time = time.monotonic() + _MERGED_TIME_LAG_SECONDS
+        with suppress(OSError, LedgerError):  # The next start then reads more files.
+            self.store_setting(_MERGED_TIME_SETTING, self.store.roots[0].stat().st_ctime - _MERGED_TIME_LAG_SECONDS)
 
     def read_merged_record(self, run_id: str) -> RunRecord | None:
         """Return the merge of both copies, or the ledger's copy if the mirror is unreadable."""
@@ -89,7 +111,9 @@ class SiteLedger(Ledger):
     def store_records(
         self, records: Sequence[RunRecord], peer_cursor: tuple[str, Cursor] | None = None
     ) -> list[tuple[RunRecord | None, RunRecord]]:
-        return super().store_records([self._mirror_record(record) for record in records], peer_cursor)
+        changes = super().store_records([self._mirror_record(record) for record in records], peer_cursor)
+        self._advance_merged_time()
+        return changes
 
     def _mirror_record(self, received: RunRecord) -> RunRecord:
         """Return what the ledger has to store. Of two concurrent outcomes, both copies get the mirror's first."""
