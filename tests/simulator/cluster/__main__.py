@@ -1,0 +1,34 @@
+"""Simulates the production servers, sites, shards, clients and changes of servers under random faults.
+
+Example: python -m tests.simulator.cluster --seeds 0:1000. A single seed prints its trace.
+"""
+
+import argparse
+import sys
+import traceback
+from collections import Counter
+
+from tests.simulator.cluster.schedule import simulate_seed
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--seeds", default="0:100", help="SEED, or FIRST:END without END")
+    first, _, end = parser.parse_args().seeds.partition(":")
+    totals = Counter()
+    for seed in range(int(first), int(end or int(first) + 1)):
+        trace = []
+        try:
+            totals += simulate_seed(seed, trace)
+        except Exception as error:
+            totals["violations"] += 1
+            print(f"seed {seed}: {error!r}", flush=True)
+            trace.append(traceback.format_exc())
+        if not end:
+            print("\n".join(trace))
+    print(dict(sorted(totals.items())))
+    return int(totals["violations"] > 0)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

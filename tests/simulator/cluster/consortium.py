@@ -1,0 +1,134 @@
+"""A consortium of production services on the virtual loop, each with a real directory and ledger."""
+
+import asyncio
+import shutil
+import tempfile
+from contextlib import closing
+from pathlib import Path
+
+import msgspec
+
+from fedmatch.client import Client, RunPlan
+from fedmatch.deploy.nodes import Node, create_nodes, get_node_directory
+from fedmatch.pki.authority import issue_node
+from fedmatch.pki.identity import Identity
+from fedmatch.pki.signatures import sign_message
+from fedmatch.protocol.records import RunRequest, Signed, compute_run_id
+from fedmatch.server.service import serve_server
+from fedmatch.shard.service import serve_shard
+from fedmatch.site.daemon.service import serve_site
+from fedmatch.storage.continuity import invalidate_stamp
+from fedmatch.storage.ledger import Ledger
+from fedmatch.transport.config import NodeConfig, ServerAddress, write_node_config
+from tests.simulator.cluster.environment import patch_environment
+from tests.simulator.cluster.loop import Process, VirtualLoop
+from tests.simulator.cluster.network import Network
+from tests.simulator.method import create_spec
+
+SITES = ("protein-1", "rna-1", "rna-2")
+_SERVICES = {"server": serve_server, "site": serve_site, "shard": serve_shard}
+
+
+class Consortium:
+    def __init__(self, directory, seed, server_count, trace):
+        self.directory, self.processes, self.databases, self._trace = directory, {}, [], trace
+        nodes = [Node(f"server-{number}", "server", "host.invalid", number) for number in range(1, server_count + 1)]
+        nodes += [Node(name, "shard", "host.invalid") for name in ("shard-1", "shard-2", "shard-3")]
+        nodes += [Node(name, "site", "host.invalid") for name in SITES]
+        create_nodes(directory, nodes, NodeConfig(thread_count=1))
+        self.identities = {node.name: Identity(node.name, node.role) for node in nodes}
+        self.network = Network(seed, self.identities)
+
+    def log_event(self, text):
+        self._trace.append(f"{asyncio.get_running_loop().time():8.3f} {text}")
+
+    def list_names(self, *roles):
+        return [name for name, identity in self.identities.items() if identity.role in roles]
+
+    def get_data_directory(self, name):
+        return get_node_directory(self.directory, name) / "data"
+
+    def start_node(self, name):
+        if name not in self.processes or not self.processes[name].is_running:
+            self.log_event(f"{name} starts")
+            service = _SERVICES[self.identities[name].role](get_node_directory(self.directory, name))
+            self._start_process(name, service).add_done_callback(lambda task: task.cancelled() or task.result())
+
+    def _start_process(self, name, coroutine):
+        process = self.processes[name] = Process(name)
+        return asyncio.create_task(coroutine, context=process.context.copy())
+
+    def kill_node(self, name):
+        self.processes[name].kill()
+        for path, database in self.databases:
+            if Path(path).parent == self.get_data_directory(name):
+                database.close()
+
+    def replace_disk(self, name, backup_directory=None):
+        """Give the killed node an empty data directory, or a copy of an old one. A site also loses its mirror."""
+        data_directory = self.get_data_directory(name)
+        for directory in (data_directory, data_directory.with_name("mirror")):
+            shutil.rmtree(directory, ignore_errors=True)
+        if backup_directory is not None:
+            shutil.copytree(backup_directory, data_directory)
+            invalidate_stamp(data_directory)  # A simulated minute can be shorter than the resolution of file times.
+
+    def block_routes(self, routes, change=1):
+        for route in routes:
+            self.network.blocked_routes[frozenset(route)] += change
+        for process in self.processes.values():
+            for connection in process.connections:
+                connection.check_route()
+
+    def create_server(self):
+        name = f"server-{len(self.list_names('server')) + 1}"
+        issue_node(self.directory / "authority", directory := get_node_directory(self.directory, name), name, "server")
+        write_node_config(directory, NodeConfig(sites=SITES))
+        self.identities[name] = Identity(name, "server")
+        self.start_node(name)
+        return ServerAddress(name, f"https://{name}.invalid:1")
+
+    def create_client(self, name):
+        """Return a client with its own copy of the researcher's first directory."""
+        (directory := self.directory / name).mkdir(exist_ok=True)
+        for path in (*self.directory.glob("*.pem"), self.directory / "node.toml"):
+            shutil.copy(path, directory)
+        return Client(directory)
+
+    def start_researcher(self, name, function, *arguments):
+        """Return a task that calls the blocking `function` on the researcher's machine `name`."""
+        self.identities[name] = Identity("researcher", "researcher")
+        return self._start_process(name, asyncio.to_thread(function, *arguments))
+
+    def create_plan(self, nonce, rna_site, seed):
+        body = msgspec.msgpack.encode(RunRequest(nonce, "researcher", SITES[0], rna_site, create_spec(seed)))
+        return RunPlan(compute_run_id(body), Signed(body, *sign_message(self.directory, body)), None)
+
+    def read_record(self, name, run_id):
+        with closing(Ledger(self.get_data_directory(name), is_owner=False)) as ledger:
+            return ledger.read_record(run_id)
+
+
+def simulate_consortium(scenario, seed, server_count, trace=None):
+    """Return the result of `await scenario(consortium)`. An exception in any service or handler is raised too."""
+    errors = []
+
+    async def execute_scenario():
+        for name in consortium.list_names(*_SERVICES):
+            consortium.start_node(name)
+        try:
+            return await scenario(consortium)
+        finally:
+            for name in consortium.processes:
+                consortium.kill_node(name)
+            await asyncio.sleep(1)
+
+    with tempfile.TemporaryDirectory(prefix="fedmatch-") as directory, closing(VirtualLoop()) as loop:
+        consortium = Consortium(Path(directory), seed, server_count, [] if trace is None else trace)
+        loop.set_exception_handler(lambda _, context: "handle" in context and errors.append(context["exception"]))
+        with patch_environment(seed, loop, consortium.network) as consortium.databases:
+            try:
+                return loop.run_until_complete(loop.create_task(execute_scenario(), context=Process("test").context))
+            finally:
+                if errors:
+                    raise errors[0]

@@ -1,0 +1,81 @@
+"""An event loop with a virtual clock, on which all processes of a consortium share one thread."""
+
+import asyncio
+import contextvars
+import itertools
+from types import SimpleNamespace
+
+from greenlet import getcurrent, greenlet
+
+CURRENT_PROCESS = contextvars.ContextVar("process")
+_THREAD_SECONDS = 0.001
+
+
+class Process:
+    """One start of a node. Once it is killed, its connections are closed and its threads do nothing more."""
+
+    def __init__(self, name):
+        self.name, self.is_running = name, True
+        self.tasks, self.connections = {}, []
+        self.context = contextvars.Context()
+        self.context.run(CURRENT_PROCESS.set, self)
+
+    def kill(self):
+        self.is_running = False
+        for connection in self.connections:
+            connection.close("the process was killed")
+        for task in list(self.tasks):
+            task.cancel()
+
+
+class VirtualLoop(asyncio.BaseEventLoop):
+    def __init__(self):
+        super().__init__()
+        self._seconds, self._timer_numbers = 0.0, itertools.count()
+        self._selector = SimpleNamespace(select=self._advance_clock)
+
+    def _advance_clock(self, timeout_seconds):
+        self._seconds += timeout_seconds
+
+    def _process_events(self, events):
+        pass
+
+    def _write_to_self(self):
+        pass
+
+    def time(self):
+        return self._seconds
+
+    def call_at(self, when, callback, *arguments, context=None):
+        """Timers of equal time fire in the order of their creation."""
+        return super().call_at(when + 1e-12 * next(self._timer_numbers), callback, *arguments, context=context)
+
+    def create_task(self, coroutine, *, context=None, **options):
+        task = super().create_task(coroutine, context=context, **options)
+        tasks = (context[CURRENT_PROCESS] if context else CURRENT_PROCESS.get()).tasks
+        tasks[task] = None
+        task.add_done_callback(tasks.pop)
+        return task
+
+    def run_in_executor(self, executor, function, *arguments):
+        """A greenlet stands for the thread. It runs without interruption until it calls `wait_for_result`."""
+        result, process, context = self.create_future(), CURRENT_PROCESS.get(), contextvars.copy_context()
+
+        def call_function():
+            try:
+                complete, value = result.set_result, function(*arguments)
+            except Exception as error:
+                complete, value = result.set_exception, error
+            if not result.done():
+                complete(value)
+
+        self.call_later(_THREAD_SECONDS, lambda: process.is_running and greenlet(context.run).switch(call_function))
+        return result
+
+
+def wait_for_result(coroutine):
+    """Block the calling thread of `run_in_executor` until `coroutine` has ended."""
+    task, thread, process = asyncio.create_task(coroutine), getcurrent(), CURRENT_PROCESS.get()
+    task.add_done_callback(lambda _: thread.switch() if process.is_running else thread.throw())
+    thread.parent.switch()
+    return task.result()

@@ -1,0 +1,122 @@
+"""The random schedule of one seed: researchers, an operator who changes the servers, and faults."""
+
+import asyncio
+import shutil
+import time
+from contextlib import suppress
+from random import Random
+
+from fedmatch.deploy.servers import change_servers
+from fedmatch.errors import InputError, UnavailableError
+from fedmatch.transport.membership import read_server_names
+from tests.simulator.cluster.checker import HistoryChecker
+from tests.simulator.cluster.consortium import SITES, simulate_consortium
+from tests.simulator.method import SEED_COUNT
+
+_FAULT_SECONDS = 60.0
+_MAX_FAULT_SECONDS = 25.0
+_RECOVERY_SECONDS = 20.0
+
+
+class Schedule:
+    def __init__(self, consortium, seed):
+        self._consortium, self._seed, self._random = consortium, seed, Random(seed)
+        self._checker = HistoryChecker(consortium)
+        self._has_lost_disk, self._backups = False, {}
+
+    async def execute_steps(self):
+        consortium = self._consortium
+        await asyncio.sleep(3)
+        await asyncio.gather(
+            *(consortium.start_researcher(name, self._send_requests, name) for name in ("client-1", "client-2")),
+            *(self._inject_faults() for _ in range(self._random.randint(1, 4))),
+            self._change_servers(self._random.choice((0, 1, 3))),
+        )
+        consortium.log_event("THE FAULTS STOP")
+        await asyncio.sleep(_RECOVERY_SECONDS / 2)
+        if self._checker.totals["changes"]:
+            await self._run_operator([], [])
+        await asyncio.sleep(_RECOVERY_SECONDS)
+        await consortium.start_researcher("client-3", self._checker.check_final_state)
+        return self._checker.totals
+
+    def _send_requests(self, name):
+        """Each request has a new client, as a command has, so that none can repair a loss from its memory."""
+        random, checker = Random(f"{self._seed}/{name}"), self._checker
+        while time.monotonic() < _FAULT_SECONDS:
+            client, draw = self._consortium.create_client(name), random.random()
+            run_id = random.choice(list(checker.runs)[-random.choice((2, 1000)) :] or [None])
+            with suppress(UnavailableError):
+                if run_id is None or draw < 0.25:
+                    fields = str(random.random()), random.choice(SITES[1:]), random.randrange(SEED_COUNT)
+                    checker.submit_run(client, self._consortium.create_plan(*fields))
+                elif draw < 0.45:
+                    checker.list_runs(client)
+                else:
+                    actions = checker.get_status, checker.cancel_run, checker.remove_run
+                    random.choices(actions, (5, 4, 1))[0](client, run_id)
+            time.sleep(random.expovariate(1.0))
+
+    def _run_operator(self, added, removed):
+        directory = self._consortium.directory
+        arguments = directory, directory / "authority", added, removed
+        return self._consortium.start_researcher("operator", change_servers, *arguments)
+
+    async def _change_servers(self, change_count):
+        """A removed server keeps running, and one change in four is killed."""
+        consortium, random = self._consortium, self._random
+        for _ in range(change_count):
+            await asyncio.sleep(random.uniform(0, _FAULT_SECONDS / change_count))
+            added_count, removed_count = random.choice(((1, 0), (0, 1), (1, 1)))
+            removed = random.sample(sorted(read_server_names(consortium.directory)), removed_count)
+            added = [consortium.create_server() for _ in range(added_count)]
+            consortium.log_event(f"the operator adds {[server.name for server in added]} and removes {removed}")
+            self._checker.totals["changes"] += 1
+            try:
+                await asyncio.wait_for(
+                    self._run_operator(added, removed), random.choice((*[None] * 3, 2 * random.random()))
+                )
+                self._checker.totals["completed changes"] += 1
+                consortium.log_event("the change is complete")
+            except (TimeoutError, UnavailableError, InputError) as error:
+                consortium.kill_node("operator")
+                consortium.log_event(f"the change has failed: {error!r}")
+
+    async def _inject_faults(self):
+        random = self._random
+        while (remaining_seconds := _FAULT_SECONDS - time.monotonic()) > 0:
+            await asyncio.sleep(random.uniform(0, 8))
+            fault = random.choice((self._kill_node, self._kill_node, self._cut_routes))
+            name = random.choice(
+                self._consortium.list_names(random.choice(("site", "site", "server", "server", "shard")))
+            )
+            await fault(name, random.uniform(0, min(_MAX_FAULT_SECONDS, remaining_seconds)))
+
+    async def _kill_node(self, name, seconds):
+        """In each seed, one node may return with an old or empty disk."""
+        consortium, data_directory = self._consortium, self._consortium.get_data_directory(name)
+        consortium.log_event(f"FAULT {name} is killed")
+        consortium.kill_node(name)
+        if data_directory.exists() and not self._has_lost_disk and self._random.random() < 0.3:
+            consortium.log_event(f"FAULT {name} gets an {'old' if name in self._backups else 'empty'} disk")
+            consortium.replace_disk(name, self._backups.get(name))
+            self._has_lost_disk = True
+            self._checker.totals["lost disks"] += 1
+        elif data_directory.exists() and name not in self._backups:
+            self._backups[name] = shutil.copytree(data_directory, data_directory.with_name("backup"))
+        await asyncio.sleep(seconds)
+        consortium.start_node(name)
+
+    async def _cut_routes(self, name, seconds):
+        consortium = self._consortium
+        routes = [(name, other) for other in consortium.identities if self._random.random() < 0.6]
+        consortium.log_event(f"FAULT {name} cannot reach {[other for _, other in routes]} for {seconds:.1f} s")
+        consortium.block_routes(routes)
+        await asyncio.sleep(seconds)
+        consortium.block_routes(routes, -1)
+
+
+def simulate_seed(seed, trace=None):
+    """Return the counts of what has happened, or raise `ViolationError`."""
+    server_count = Random(f"servers/{seed}").choice((1, 2, 3, 3, 3, 4, 6))
+    return simulate_consortium(lambda consortium: Schedule(consortium, seed).execute_steps(), seed, server_count, trace)

@@ -1,0 +1,33 @@
+"""Counts of messages, which unlike CPU time are exact."""
+
+import asyncio
+from collections import Counter
+
+from tests.simulator.cluster.consortium import SITES, simulate_consortium
+
+RUN_COUNT = 40
+
+
+async def execute_burst(consortium):
+    """Return the messages by type, and the runs by owner, of simultaneous runs from independent clients."""
+
+    def execute_run(name):
+        client, plan = consortium.create_client(name), consortium.create_plan(name, SITES[1], seed=2)
+        owner = client.submit_plan(plan).server
+        assert client.wait_for_run(plan.run_id, timeout_seconds=300).state == "succeeded"
+        return owner
+
+    await asyncio.sleep(10)
+    consortium.network.message_counts.clear()
+    names = [f"client-{index}" for index in range(RUN_COUNT)]
+    owners = await asyncio.gather(*(consortium.start_researcher(name, execute_run, name) for name in names))
+    return consortium.network.message_counts.copy(), Counter(owners)
+
+
+def test_messages_of_a_run_do_not_grow_with_the_number_of_servers():
+    (few, few_owners), (many, many_owners) = (simulate_consortium(execute_burst, 0, count) for count in (3, 24))
+    assert many.total() <= 1.1 * few.total()
+    assert many["Pull"] <= 12 * RUN_COUNT
+    assert max(few["Open"], many["Open"]) <= 6 * RUN_COUNT
+    assert max(few_owners.values()) <= 15
+    assert max(many_owners.values()) <= 4
