@@ -68,9 +68,9 @@ class Scheduler:
             self.balancer.lend_shards()
             self.shards.dispatch_waiters()
             self._admit_runs([run for run in list(self.runs.active.values()) if self._schedule_run(run)])
-            is_driving = any(run.driver or run.retry_time > start_time for run in self.runs.active.values())
+            is_retry_due = any(run.retry_time > start_time for run in self.runs.active.values())
             await asyncio.sleep(10 * (time.monotonic() - start_time))  # At most a tenth of the time goes to passes.
-            await wait_for_event(self._is_changed, _TICK_SECONDS if is_driving else _IDLE_TICK_SECONDS)
+            await wait_for_event(self._is_changed, _TICK_SECONDS if is_retry_due else _IDLE_TICK_SECONDS)
 
     def _announce_status(self) -> None:
         is_ledger_available, now = self.runs.describe_ledger_fault() is None, time.monotonic()
