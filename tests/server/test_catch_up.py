@@ -11,6 +11,7 @@ from fedmatch.errors import UnavailableError
 from fedmatch.protocol.spec import SIDES
 from fedmatch.site.governance.audit import read_audit_entries
 from fedmatch.site.storage.layout import load_layout
+from fedmatch.storage.continuity import write_stamp
 from fedmatch.synthetic.writer import simulate_pair
 from tests.faults.cluster import RecordedCluster
 from tests.system.commands import run_command, wait_until
@@ -77,13 +78,17 @@ def complete_run(cluster):
     return cluster.wait_for_end(cluster.client.submit_run(*SIDES).run_id)
 
 
-def test_restarted_nodes_with_intact_disks_need_only_one_server(cluster):
+def test_starting_site_needs_two_servers_and_a_serving_one_needs_one(cluster):
     complete_run(cluster)
     kill_nodes(cluster, *SERVERS, *SIDES)
-    start_nodes(cluster, "server-3", *SIDES)
+    start_nodes(cluster, *SERVERS[1:], *SIDES)
+    wait_for_sites(cluster, SERVERS[1:], SIDES)
+    assert complete_run(cluster).state == "succeeded"
+    kill_nodes(cluster, *SERVERS[1:])
+    start_nodes(cluster, "server-3")
     wait_for_sites(cluster, ["server-3"], SIDES)
     assert complete_run(cluster).state == "succeeded"
-    assert len(cluster.client.list_runs()) == 2
+    assert len(cluster.client.list_runs()) == 3
 
 
 def test_cancellation_is_confirmed_only_if_no_server_can_complete_the_run(cluster):
@@ -193,6 +198,7 @@ def test_restored_site_sends_nothing_of_a_donor_whose_withdrawal_its_only_server
     output = run_command("site", "withdraw", "--directory", directory, "--dataset", "cells", "--donor", donor)
     assert "too few servers" not in output.stderr
     restore_node(cluster, "protein", tmp_path / "site.zip")
+    write_stamp(cluster.nodes["protein"].data_directory)  # As after the rollback of a snapshot.
     kill_nodes(cluster, "server-1", "server-2")  # The shard moves to server-3.
     start_nodes(cluster, "server-3", "protein")
     wait_for_sites(cluster, ["server-3"], SIDES)

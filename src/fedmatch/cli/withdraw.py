@@ -56,7 +56,7 @@ def confirm_site_withdrawals(
     directory: NodeDirectory,
     is_confirmed: Annotated[bool, typer.Option("--yes", help="Confirm that the list is complete.")] = False,
 ) -> None:
-    """List the withdrawn donors. With --yes, let a restored site send data although it has not caught up."""
+    """List the withdrawn donors. With --yes, let the site send data although it has not caught up."""
     from fedmatch.site.storage.layout import load_layout
     from fedmatch.site.storage.tombstones import list_withdrawals
     from fedmatch.storage.continuity import write_stamp
@@ -71,7 +71,7 @@ def confirm_site_withdrawals(
         return
     for path in filter(Path.exists, (layout.directory, layout.data_directory)):
         write_stamp(path)
-    print("The list is confirmed, and the site may send data.")
+    print("The list is confirmed, and the site may send data until its process ends.")
 
 
 def _print_scope(layout: "SiteLayout", scope: "WithdrawalScope") -> None:

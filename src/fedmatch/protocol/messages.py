@@ -209,6 +209,8 @@ class Page(Message, frozen=True):
     """Whether the sender counts towards a read quorum; see `quorum.py`."""
     membership_version: int | None = None
     """From a site: the membership by which it has selected the server's records. None stands for all records."""
+    has_withdrawals: bool = True
+    """From a site: whether it knows of all its confirmed withdrawals, and the server has stored them."""
 
 
 class Membership(Message, frozen=True):

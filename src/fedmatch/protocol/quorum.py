@@ -1,7 +1,7 @@
 """The catch-up rule: which nodes confirm a write, and which a node must hear from before it answers or sends.
 
-The holders of a run's record are its two sites and its servers; those of a withdrawal are its site and that site's
-servers. A write quorum is a majority of the holders, or all the servers. A read quorum is at least half of the holders,
+The holders of a run's record are its two sites and its servers; those of a withdrawal are the servers of its
+site. A write quorum is a majority of the holders, or all the servers. A read quorum is at least half of the holders,
 or all the servers. Both include a server, so every read quorum intersects every write quorum.
 
 A holder whose disk is empty or restored is no member of a read quorum until it has caught up. While the servers

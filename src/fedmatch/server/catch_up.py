@@ -36,10 +36,10 @@ class CatchUp:
     def reset_sites(self) -> None:
         self.reported_sites, self.caught_up_sites = set(), frozenset()
 
-    def add_site(self, site: str) -> bool:
+    def add_site(self, site: str, has_withdrawals: bool) -> bool:
         """Record that `site` has reported, and return whether `store_sites` is due."""
         self.reported_sites.add(site)
-        if self.caught_up_sites is None or site in self.caught_up_sites:
+        if not has_withdrawals or self.caught_up_sites is None or site in self.caught_up_sites:
             return False
         self.caught_up_sites |= {site}
         return True

@@ -29,8 +29,8 @@ _LOGGER = logging.getLogger(__name__)
 class SiteLink:
     connection: Connection
     puller: RecordPuller
+    start_time: float
     pull_task: asyncio.Task[None] = field(init=False)
-    start_time: float = field(default_factory=time.monotonic)
     is_pulled: bool = False
     has_reported: bool = False
     """Whether the site had caught up itself when it was pulled."""
@@ -174,7 +174,7 @@ class SiteRegistry:
         if previous := self.links.get(site):
             previous.connection.close("replaced by a new connection")
         puller = RecordPuller(connection, site, self._runs.ledger, self._verifier, self._runs.store_records)
-        link = self.links[site] = SiteLink(connection, puller)
+        link = self.links[site] = SiteLink(connection, puller, time.monotonic())
         link.pull_task = asyncio.create_task(
             puller.pull_continuously(partial(self._finish_pull, link), lambda: len(self._members.placement.servers))
         )
@@ -193,7 +193,7 @@ class SiteRegistry:
         is_caught_up = page.is_caught_up and not is_outdated
         link.is_pulled = True
         link.has_reported |= is_caught_up
-        if is_caught_up and self.catch_up.add_site(link.connection.peer.name):
+        if is_caught_up and self.catch_up.add_site(link.connection.peer.name, page.has_withdrawals):
             link.connection.notify(messages.RecordsChanged())  # The site learns that this server has caught up.
             with suppress(LedgerError):  # The next process then waits for the site again.
                 self._runs.worker.start_operation(self.catch_up.store_sites)

@@ -7,7 +7,7 @@ from fedmatch.protocol.messages import Rejected, WithdrawalKey
 from fedmatch.protocol.placement import Group, Placement, get_site_key
 from fedmatch.protocol.quorum import is_read_quorum
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.storage.continuity import has_valid_stamp, write_stamp
+from fedmatch.storage.continuity import has_valid_stamp, invalidate_stamp, write_stamp
 from fedmatch.storage.ledger import Ledger
 from fedmatch.transport.membership import MembershipStore
 
@@ -26,8 +26,14 @@ class CatchUp:
         self._stored_servers = ledger.read_setting("servers", frozenset[str]) or frozenset()
         """Those for which the records have been offered. A restored site also waits for them."""
         self._connect_time = time.monotonic()
-        self._has_records = has_valid_stamp(layout.data_directory)
-        self._has_withdrawals = has_valid_stamp(layout.directory)
+        self._has_records = self._had_records_at_start = has_valid_stamp(layout.data_directory)
+        self.has_withdrawals = self._is_confirmed_by_steward = False
+        """A restored snapshot looks like an intact disk, so every process asks the servers for the withdrawals."""
+        self._accepted_withdrawals = (
+            ledger.read_setting("accepted_withdrawals", frozenset[WithdrawalKey]) or frozenset()
+        )
+        """Those that the site could not repeat when its steward confirmed the list."""
+        self._first_withdrawals: frozenset[WithdrawalKey] | None = None
         self._connected_servers: set[str] = set()
         self._heard_servers: dict[str, bool] = {}
         """The connected servers whose withdrawals and records are stored, and whether each had caught up itself."""
@@ -42,6 +48,17 @@ class CatchUp:
 
     def add_server(self, server: str, is_caught_up: bool) -> None:
         self._heard_servers[server] = is_caught_up
+        self._accept_unchanged_withdrawals()
+
+    def _accept_unchanged_withdrawals(self) -> None:
+        """After an ordinary restart, this saves the wait for the erasure thread's pass over the whole ledger."""
+        if self._had_records_at_start and self._first_withdrawals is not None and not self.has_withdrawals:
+            known = self._first_withdrawals | self._accepted_withdrawals
+            if self.has_withdrawal_quorum() and self.reported_withdrawals <= known:
+                self.has_withdrawals = True
+
+    def _list_missing_withdrawals(self) -> set[WithdrawalKey]:
+        return self.reported_withdrawals.difference(self.local_withdrawals or (), self._accepted_withdrawals)
 
     def remove_server(self, server: str) -> None:
         self._connected_servers.discard(server)
@@ -75,22 +92,22 @@ class CatchUp:
         return placement.get_groups(get_site_key(self._site))
 
     def has_withdrawal_quorum(self) -> bool:
-        return self._has_quorum(set(), (self._site,), self._list_withdrawal_groups())
+        return self._has_quorum(set(), (), self._list_withdrawal_groups())
 
     def is_complete(self, server: str) -> bool:
         """Return whether a pull gives `server` every confirmed write of this site's runs that it has to hold."""
-        if not self._has_withdrawals or self._stored_servers != self._members.placement.servers:
+        if self._stored_servers != self._members.placement.servers:
             return False
         is_intact = self._has_records and self._heard_servers.get(server, False)
         return is_intact or self._has_record_quorum(self._list_groups(server))
 
     def find_rejection(self, run_id: str) -> Rejected | None:
         """Return why the site cannot send data for the run yet, or None."""
-        groups = self._members.placement.get_groups(run_id) if self._has_withdrawals else self._list_withdrawal_groups()
-        if self._has_withdrawals and self._has_record_quorum(groups):
+        groups = self._members.placement.get_groups(run_id) if self.has_withdrawals else self._list_withdrawal_groups()
+        if self.has_withdrawals and self._has_record_quorum(groups):
             return None
-        if not self._has_withdrawals and self.has_withdrawal_quorum():
-            is_blocked = not self.reported_withdrawals <= (self.local_withdrawals or frozenset())
+        if not self.has_withdrawals and self.has_withdrawal_quorum():
+            is_blocked = bool(self._list_missing_withdrawals())
             reason = f"it has to repeat the withdrawals that followed its backup; if that fails, see {_REMEDY}"
         else:
             is_blocked = bool(servers := sorted(frozenset.union(*groups) - self._connected_servers))
@@ -100,24 +117,36 @@ class CatchUp:
         return Rejected("busy" if time.monotonic() - self._connect_time < _WAIT_SECONDS else "unavailable", reason)
 
     def set_local_withdrawals(self, keys: frozenset[WithdrawalKey]) -> None:
-        previous, self.local_withdrawals = self.local_withdrawals, keys
-        if self._has_withdrawals and previous not in (None, keys):
-            write_stamp(self._layout.directory)  # A tool that restores only changed files now replaces the anchor.
+        self.local_withdrawals = keys
+        if self._first_withdrawals is None:
+            self._first_withdrawals = keys
+            self._accept_unchanged_withdrawals()
 
-    def store_progress(self, are_withdrawals_complete: bool) -> bool:
-        """Stamp the directories that have caught up, adopt the steward's stamps, and return whether any is new."""
-        layout, previous = self._layout, (self._has_withdrawals, self._has_records, self._stored_servers)
-        if not self._has_withdrawals:
-            if are_withdrawals_complete:
-                write_stamp(layout.directory)
-            self._has_withdrawals = has_valid_stamp(layout.directory)
+    def _adopt_confirmation(self) -> None:
+        """`site confirm-withdrawals` stamps the node directory. That counts for one process."""
+        if has_valid_stamp(self._layout.directory):
+            invalidate_stamp(self._layout.directory)
+            self.has_withdrawals = self._is_confirmed_by_steward = True
+        if self._is_confirmed_by_steward and (missing := self._list_missing_withdrawals()):
+            self._ledger.store_setting("accepted_withdrawals", self._accepted_withdrawals | missing)
+            self._accepted_withdrawals |= missing
+
+    def store_progress(self, has_applied_quorum: bool) -> bool:
+        """Return whether the site has caught up further.
+
+        `has_applied_quorum` says that the caller's pass started with a withdrawal quorum and left no search pending.
+        """
+        layout, previous = self._layout, (self.has_withdrawals, self._has_records, self._stored_servers)
+        self._adopt_confirmation()
+        if has_applied_quorum and not self._list_missing_withdrawals():
+            self.has_withdrawals = True
         if not self._has_records:
             if self._has_record_quorum(self._list_groups()):
                 write_stamp(layout.data_directory)
             self._has_records = has_valid_stamp(layout.data_directory)
-        if self._has_withdrawals and self._stored_servers != self._members.placement.servers:
+        if self.has_withdrawals and self._stored_servers != self._members.placement.servers:
             self._offer_moved_records(Placement(self._members.placement.servers, self._stored_servers))
-        return previous != (self._has_withdrawals, self._has_records, self._stored_servers)
+        return previous != (self.has_withdrawals, self._has_records, self._stored_servers)
 
     def _offer_moved_records(self, change: Placement) -> None:
         """The cursor of a server that gains a removed server's records has already passed them."""

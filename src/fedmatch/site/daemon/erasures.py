@@ -95,7 +95,7 @@ class ErasureWorker:
                 self._repeat_withdrawal(key)
         is_searching = any(self._layout.pending_withdrawal_directory.glob("[0-9a-f]*"))
         with _log_errors():
-            if self._catch_up.store_progress(has_quorum and not missing_keys and not is_searching):
+            if self._catch_up.store_progress(has_quorum and not is_searching):
                 self._on_change()
         if is_cleanup:
             self._complete_killed_commands()

@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -24,6 +25,16 @@ _UNKNOWN_STATUS = messages.ServerStatus(False, messages.NodeVersion(0, 0))
 _RETRY_SECONDS = 1.0
 
 
+class _Progress(NamedTuple):
+    """Whether a server that pulls now lacks none of the site's confirmed records, and none of its withdrawals."""
+
+    is_caught_up: bool
+    has_withdrawals: bool
+
+
+_NO_PROGRESS = _Progress(False, False)
+
+
 @dataclass
 class ServerLink:
     connection: Connection
@@ -31,7 +42,7 @@ class ServerLink:
     server_status: messages.ServerStatus = _UNKNOWN_STATUS
     are_withdrawals_due: asyncio.Event = field(default_factory=asyncio.Event)
     stored_withdrawals: frozenset[messages.WithdrawalKey] | None = None
-    is_catch_up_announced: bool = False
+    announced_progress: _Progress = _NO_PROGRESS
     is_catalog_pending: bool = True
     sent_catalog: messages.Catalog | None = None
     sent_status: messages.SiteStatus | None = None
@@ -89,7 +100,7 @@ class ServerLinks:
                     )
                 await self._is_membership_changed.wait()
                 for link in self.links.values():
-                    link.is_catch_up_announced = False
+                    link.announced_progress = _NO_PROGRESS
                 self._on_change()
 
     def restart_catch_up(self) -> None:
@@ -121,15 +132,14 @@ class ServerLinks:
                 link.sent_status = link_status
             if link.stored_withdrawals not in (None, withdrawals):
                 link.are_withdrawals_due.set()
-            if not link.is_catch_up_announced and self._is_caught_up(link):
-                link.is_catch_up_announced = True
+            if not all(link.announced_progress) and (progress := self._get_progress(link)) != link.announced_progress:
+                link.announced_progress = progress
                 self._notify_server(link, messages.RecordsChanged())
 
-    def _is_caught_up(self, link: ServerLink) -> bool:
-        """Return whether the server of `link` lacks no confirmed write of this site once it has pulled."""
+    def _get_progress(self, link: ServerLink) -> _Progress:
         withdrawals = self.catch_up.local_withdrawals
-        has_withdrawals = withdrawals is not None and link.stored_withdrawals == withdrawals
-        return has_withdrawals and self.catch_up.is_complete(link.name)
+        are_stored = withdrawals is not None and link.stored_withdrawals == withdrawals
+        return _Progress(self.catch_up.is_complete(link.name), are_stored and self.catch_up.has_withdrawals)
 
     async def _exchange_withdrawals(self, link: ServerLink) -> None:
         """Wait until an exchange is due, and repeat it until it succeeds."""
@@ -151,7 +161,7 @@ class ServerLinks:
         def finish_pull(page: messages.Page) -> None:
             if not link.connection.is_closed:
                 self.catch_up.add_server(link.name, page.is_caught_up)
-            if not link.is_catch_up_announced:
+            if not all(link.announced_progress):
                 self._on_change()
 
         await self._exchange_withdrawals(link)
@@ -201,12 +211,12 @@ class ServerLinks:
             link.are_withdrawals_due.set()
 
     async def _read_page(self, link: ServerLink, cursor: messages.Cursor) -> messages.Page:
-        host, version, is_caught_up = self._host, self._members.membership.version, self._is_caught_up(link)
-        link.is_catch_up_announced &= is_caught_up
+        host, version, progress = self._host, self._members.membership.version, self._get_progress(link)
+        link.announced_progress = progress
 
         def is_held(run_id: str) -> bool:
             return link.is_outdated or link.name in self._members.placement.get_holders(run_id)
 
         with host.disk_timer.track_operation():
             page = await asyncio.to_thread(host.ledger.read_page, cursor, host.site, is_held)
-        return replace(page, is_caught_up=is_caught_up, membership_version=version)
+        return replace(page, membership_version=version, **progress._asdict())

@@ -29,4 +29,4 @@ def publish_withdrawals(layout: SiteLayout) -> bool:
             placement.get_holders(get_site_key(site)), message, messages.Withdrawals, messages.WITHDRAWALS_PATH
         )
         if servers.members.placement is placement:
-            return is_write_quorum({site, *replies}, (site,), placement.get_groups(get_site_key(site)))
+            return is_write_quorum(replies.keys(), (), placement.get_groups(get_site_key(site)))
