@@ -53,6 +53,7 @@ class Balancer:
             rank_servers(record.run_id, drivers),
             key=lambda server: (
                 not all(status.servers.get(server) for status in statuses),
+                bool(reported_loads) and server not in reported_loads,
                 max(counts[server], reported_loads.get(server, 0)),
                 server != self._server,
             ),
