@@ -10,6 +10,8 @@ change, a quorum is needed in both the old and the new group; see `placement.py`
 
 from collections.abc import Collection, Iterable, Set
 
+from fedmatch.protocol.records import OutcomeStage, RunRecord
+
 
 def _is_quorum(nodes: Set[str], sites: Collection[str], servers: Collection[str], min_count: int) -> bool:
     server_count, site_count = (sum(name in nodes for name in names) for names in (servers, sites))
@@ -24,3 +26,9 @@ def is_write_quorum(nodes: Set[str], sites: Collection[str], groups: Iterable[Co
 def is_read_quorum(nodes: Set[str], sites: Collection[str], groups: Iterable[Collection[str]]) -> bool:
     """Return whether `nodes` together know every confirmed write whose holders are `sites` and `groups`."""
     return all(_is_quorum(nodes, sites, group, (len(sites) + len(group) + 1) // 2) for group in groups)
+
+
+def list_informed_sites(record: RunRecord, has_protein_site: bool) -> tuple[str, ...]:
+    """Return the sites that can count for `record`. The RNA site is not told when its copied outcome is settled."""
+    is_uncertain = record.outcome_stage == OutcomeStage.COPIED and not has_protein_site
+    return (record.request.protein_site,) if is_uncertain else record.request.sites

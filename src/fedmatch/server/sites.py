@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from fedmatch.errors import UnavailableError
 from fedmatch.protocol import messages
 from fedmatch.protocol.ownership import select_owner
+from fedmatch.protocol.quorum import list_informed_sites
 from fedmatch.protocol.records import RunRecord
 from fedmatch.protocol.spec import ALGORITHM_VERSION
 from fedmatch.server.catch_up import CatchUp
@@ -95,9 +96,10 @@ class SiteRegistry:
 
         A site that is still catching up counts for a run without an outcome, whose status says what the site waits for.
         """
-        links = {site: self.links[site] for site in record.request.sites if self.get_status(site)}
+        candidates = list_informed_sites(record, self.is_current(record.request.protein_site))
+        links = {site: self.links[site] for site in candidates if self.get_status(site)}
         sites = {site for site, link in links.items() if (link.has_reported if record.is_settled else link.is_pulled)}
-        is_witness = sites or any(self.catch_up.has_caught_up_with([site]) for site in record.request.sites)
+        is_witness = sites or any(self.catch_up.has_caught_up_with([site]) for site in candidates)
         return frozenset({*sites, self._server} if is_witness else ())
 
     def get_absence_seconds(self, site: str) -> float:
