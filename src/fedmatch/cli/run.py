@@ -65,7 +65,7 @@ def _print_status(status: RunStatus, as_json: bool) -> None:
         if fields[name] not in (None, ""):
             print(f"{name}: {fields[name]}")
     if status.is_cancel_requested and not status.is_terminal:
-        print("The work has stopped. The run ends as cancelled once both sites have heard of it.")
+        print("The work has stopped. Unless it was complete, the run ends as cancelled once both sites have heard.")
 
 
 @app.command("submit", epilog="Example: fedmatch run submit --cluster DIR --protein-site protein-1 --rna-site rna-1")

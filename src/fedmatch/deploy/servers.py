@@ -123,6 +123,10 @@ def change_servers(
         for address in (*pool.members.addresses.values(), *added):
             pool.add_endpoint(address)
         lost_servers = _send_membership(pool, pool.members.membership, change)
+        if change.previous_servers.keys() <= lost_servers:
+            raise UnavailableError(
+                "no current server answers, so no node would learn of the change; start one, even with an empty disk"
+            )
         joint = _sign_membership(pool, authority_directory, replace(change, lost_servers=tuple(sorted(lost_servers))))
         reachable = {name: url for name, url in change.previous_servers.items() if name not in lost_servers}
         change = replace(change, previous_servers=reachable)

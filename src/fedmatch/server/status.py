@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from fedmatch.lineages.overlap import read_overlap
 from fedmatch.protocol.api import RunState, RunStatus
-from fedmatch.protocol.records import RunRecord
+from fedmatch.protocol.records import OutcomeStage, RunRecord
 from fedmatch.server.scheduler import Scheduler
 
 
@@ -89,6 +89,8 @@ def _get_unsettled_state(
         return "queued", run.queue_reason, ()
     if not delays:
         return state, "waiting for both sites to start it" if state == "queued" else None, ()
+    if record.outcome_stage == OutcomeStage.COPIED:
+        delays.append(_Delay(f"the run has ended, and site {record.request.protein_site} has its outcome", False))
     waiting_for = tuple(dict.fromkeys(delay.site for delay in delays if delay.site))
     is_paused = any(delay.is_paused for delay in delays)
     return "paused" if is_paused else state, "; ".join(delay.reason for delay in delays), waiting_for

@@ -65,7 +65,8 @@ class HistoryChecker:
             require(run.state in (None, status.state), "run %s was %s, and is %s", run_id, run.state, status.state)
             run.state, run.end_time = status.state, min(run.end_time, time.monotonic())
         else:
-            require(run.end_time > due_time, "stale answer: run %s has ended, but is %s", run_id, status.state)
+            is_explained = run.end_time > due_time or "the run has ended" in (status.reason or "")
+            require(is_explained, "stale answer: run %s has ended, but is %s", run_id, status.state)
             require(run.cancel_time > due_time or status.is_cancel_requested, "stale answer: %s is cancelled", run_id)
         if status.state == "succeeded":
             require(status.version == compute_reference(status.seed)[-1].version, "run %s has another version", run_id)

@@ -1,14 +1,16 @@
 """The random schedule of one seed: researchers, an operator who changes the servers, and faults."""
 
 import asyncio
+import itertools
 import shutil
 import time
 from contextlib import suppress
 from random import Random
 
+from fedmatch.deploy.nodes import get_node_directory
 from fedmatch.deploy.servers import change_servers
 from fedmatch.errors import InputError, UnavailableError
-from fedmatch.transport.membership import read_server_names
+from fedmatch.transport.membership import MEMBERSHIP_FILE, read_server_names
 from tests.simulator.cluster.checker import HistoryChecker
 from tests.simulator.cluster.consortium import SITES, simulate_consortium
 from tests.simulator.method import SEED_COUNT
@@ -36,9 +38,19 @@ class Schedule:
         await asyncio.sleep(_RECOVERY_SECONDS / 2)
         if self._checker.totals["changes"]:
             await self._run_operator([], [])
+            self._reconfigure_isolated_nodes()
         await asyncio.sleep(_RECOVERY_SECONDS)
         await consortium.start_researcher("client-3", self._checker.check_final_state)
         return self._checker.totals
+
+    def _reconfigure_isolated_nodes(self):
+        """As the manual says, a node whose servers were all removed during its absence gets the operator's list."""
+        consortium, servers = self._consortium, set(read_server_names(self._consortium.directory))
+        for name in consortium.list_names("site", "shard"):
+            if servers.isdisjoint(read_server_names(directory := get_node_directory(consortium.directory, name))):
+                consortium.kill_node(name)
+                shutil.copy(consortium.directory / MEMBERSHIP_FILE, directory)
+                consortium.start_node(name)
 
     def _send_requests(self, name):
         """Each request has a new client, as a command has, so that none can repair a loss from its memory."""
@@ -86,7 +98,7 @@ class Schedule:
         random = self._random
         while (remaining_seconds := _FAULT_SECONDS - time.monotonic()) > 0:
             await asyncio.sleep(random.uniform(0, 8))
-            fault = random.choice((self._kill_node, self._kill_node, self._cut_routes))
+            fault = random.choice((self._kill_node, self._kill_node, self._cut_routes, self._split_network))
             name = random.choice(
                 self._consortium.list_names(random.choice(("site", "site", "server", "server", "shard")))
             )
@@ -108,9 +120,19 @@ class Schedule:
         consortium.start_node(name)
 
     async def _cut_routes(self, name, seconds):
+        others = [other for other in self._consortium.identities if self._random.random() < 0.6]
+        await self._separate_nodes([name], others, seconds)
+
+    async def _split_network(self, name, seconds):
+        """Each side has a client, so one side's writes have to show in the other's answers, or prevent them."""
         consortium = self._consortium
-        routes = [(name, other) for other in consortium.identities if self._random.random() < 0.6]
-        consortium.log_event(f"FAULT {name} cannot reach {[other for _, other in routes]} for {seconds:.1f} s")
+        side = ["client-1", *(n for n in consortium.list_names("site", "server") if self._random.random() < 0.5)]
+        others = ["client-2", *(n for n in consortium.list_names("site", "server") if n not in side)]
+        await self._separate_nodes(side, others, seconds)
+
+    async def _separate_nodes(self, side, others, seconds):
+        consortium, routes = self._consortium, list(itertools.product(side, others))
+        consortium.log_event(f"FAULT {side} cannot reach {others} for {seconds:.1f} s")
         consortium.block_routes(routes)
         await asyncio.sleep(seconds)
         consortium.block_routes(routes, -1)
