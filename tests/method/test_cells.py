@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from fedmatch.lineages.reasons import LINEAGE_CONFLICT, NO_COUNTERPART
+from fedmatch.method.directions import decode_directions
 from fedmatch.method.site.cells import CellChoices, Part
 from fedmatch.method.site.confidence import compute_code_scores
 from fedmatch.method.site.exemplars import select_exemplars
@@ -15,6 +16,10 @@ from tests.method.cell_reference import compare_cells, compute_scores, get_cell_
 from tests.method.harness import replace_arrays
 
 PAIR_ARRAYS = ("partner_vectors", "partner_compactness", "partner_populations", "partner_lineages")
+
+
+def get_final_state(run, side):
+    return run.states[side] | {"partner_vectors": decode_directions(run.states[side], "partner_")}
 
 
 def find_exemplar_pairs(state, pair_metacells):
@@ -52,7 +57,7 @@ def check_cells(dataset, state, pair_metacells, masks):
 @pytest.mark.parametrize("pair_step", [1, 9, 1000])
 @pytest.mark.parametrize("side", SIDES)
 def test_cells_match_the_reference(small_case, small_run, side, pair_step):
-    dataset, state = small_case.datasets[SIDES.index(side)], small_run.states[side]
+    dataset, state = small_case.datasets[SIDES.index(side)], get_final_state(small_run, side)
     pair_metacells = small_run.models[side].get_pair_metacells(state)[::pair_step].copy()
     state = state | {name: state[name][::pair_step] for name in PAIR_ARRAYS}
     check_cells(dataset, state, pair_metacells, np.zeros(dataset.metacell_count, np.uint16))
@@ -61,7 +66,7 @@ def test_cells_match_the_reference(small_case, small_run, side, pair_step):
 @pytest.mark.parametrize("component_count", [13, 50])
 def test_uneven_metacells_with_lineages_match_the_reference(small_case, small_run, component_count):
     """Meta-cells have from 1 to over 300 unrelated cells, and some of the populations have no support."""
-    dataset, state, random = small_case.datasets[1], small_run.states["rna"], np.random.default_rng(0)
+    dataset, state, random = small_case.datasets[1], get_final_state(small_run, "rna"), np.random.default_rng(0)
     pair_metacells, kept = small_run.models["rna"].get_pair_metacells(state), slice(component_count)
     starts = np.sort(random.choice(np.arange(300, dataset.cell_count), dataset.metacell_count - 1, replace=False))
     arrays = {
@@ -81,7 +86,7 @@ def test_uneven_metacells_with_lineages_match_the_reference(small_case, small_ru
 
 def test_extreme_residuals_do_not_overflow(small_case, small_run):
     """Every level has the sign of its loading in one dimension, and every partner is that dimension's axis."""
-    dataset, state = small_case.datasets[1], small_run.states["rna"]
+    dataset, state = small_case.datasets[1], get_final_state(small_run, "rna")
     pair_metacells = small_run.models["rna"].get_pair_metacells(state)
     signs = np.resize(
         np.vstack([state["loadings"][:48].T > 0, state["loadings"][:48].T < 0]), (dataset.cell_count, 6, 8)

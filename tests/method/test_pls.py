@@ -1,8 +1,12 @@
 import numpy as np
+import pytest
 import scipy.linalg
 
+from fedmatch.method.alignment import align_scores
 from fedmatch.method.parameters import METHOD
-from fedmatch.method.site.pls import Block, align_scores, orthonormalize_columns
+from fedmatch.method.site.pls import Block
+from fedmatch.method.wire import FRACTION_SCALE
+from fedmatch.numerics.linear_algebra import orthonormalize_columns
 
 
 def compute_pooled_cca(left, right):
@@ -16,21 +20,26 @@ def compute_pooled_cca(left, right):
     return left @ left_vectors, right @ right_vectors.T
 
 
-def test_iterated_federated_pls_converges_to_pooled_regularized_cca():
+@pytest.mark.parametrize("is_whitened", [True, False])
+def test_iterated_federated_pls_converges_to_pooled_regularized_cca(is_whitened):
     generator = np.random.default_rng(0)
     latent = generator.normal(size=(3000, 6)) * [1.5, 1.0, 0.7, 0.5, 0.35, 0.25]
     protein, rna = (
         latent @ generator.normal(size=(6, width)) + 2 * generator.normal(size=(3000, width)) + 5 for width in (24, 30)
     )
-    protein_block, rna_block = Block(protein, np.arange(3000)), Block(rna, np.arange(3000))
-    protein_scores, rna_scores = protein_block.encode_scores(np.eye(24, 6)), rna_block.encode_scores(np.eye(30, 6))
+    features = protein, rna
+    blocks = [Block(values.astype(np.float32), np.arange(3000)) for values in features]
+    loadings = [block.create_first_loadings(6) for block in blocks]
     for _ in range(30):
-        protein_loadings, rna_loadings = protein_block.fit_loadings(rna_scores), rna_block.fit_loadings(protein_scores)
-        protein_scores, rna_scores = (
-            protein_block.encode_scores(protein_loadings),
-            rna_block.encode_scores(rna_loadings),
-        )
-    protein_rotation, rna_rotation, correlations = align_scores(protein_scores, rna_scores)
+        scores = [values @ matrix for values, matrix in zip(features, loadings, strict=True)]
+        loadings = list(map(Block.fit_loadings, blocks, scores[::-1]))
+    penalties = None
+    if not is_whitened:
+        loadings = [matrix @ (np.eye(6) + np.triu(generator.uniform(0, 1, (6, 6)))) * 2 for matrix in loadings]
+        models = [block.create_model(matrix, np.zeros(6)) for block, matrix in zip(blocks, loadings, strict=True)]
+        penalties = [model["penalty"] / FRACTION_SCALE for model in models]
+    protein_scores, rna_scores = protein @ loadings[0], rna @ loadings[1]
+    (protein_rotation, rna_rotation), correlations = align_scores([protein_scores, rna_scores], penalties)
 
     expected_protein, expected_rna = compute_pooled_cca(protein, rna)
     for index in range(6):

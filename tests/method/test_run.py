@@ -21,6 +21,13 @@ def test_new_models_resume_each_round_with_the_same_bytes(small_case, spec, smal
     assert all(encode_arrays(states[side]) == encode_arrays(small_run.states[side]) for side in SIDES)
 
 
+def test_a_run_has_twelve_steps_and_sends_few_bytes_for_each_row(small_case, spec, small_run):
+    assert small_run.step_count == 12
+    for side, dataset in zip(SIDES, small_case.datasets, strict=True):
+        sample_bytes = spec.parameters.sample_size * (220 + 5 * len(spec.links))
+        assert small_run.upload_bytes[side] < sample_bytes + 17 * dataset.metacell_count
+
+
 def test_messages_are_integers_at_the_metacell_level(small_case, spec):
     def check_message(side, round_index, step_index, message):
         for array in message.arrays.values():
@@ -110,7 +117,7 @@ def test_the_lead_refuses_a_malformed_summary(first_round, spec, name, corrupt):
 
 
 @pytest.mark.parametrize("name", ["pair_rows", "partner_pivots"])
-@pytest.mark.parametrize("offset", [-10_000, 10_000])
+@pytest.mark.parametrize("offset", [np.int32(-10_000), np.uint16(10_000)])
 def test_a_site_refuses_indices_out_of_range(first_round, name, offset):
     steps, _, assignment = first_round
     with pytest.raises(InputError, match=name):

@@ -140,7 +140,7 @@ def measure_dominated_share(run, donors):
     """Return the share of the rows that the server received in which one donor has over half of the cells."""
     counts = np.zeros((run.cell_metacells.max() + 1, donors.max() + 1))
     np.add.at(counts, (run.cell_metacells, donors), 1)
-    counts = counts[: len(run.sent[-1]["vectors"])]
+    counts = counts[: len(run.sent[-1]["direction_codes"])]
     return np.mean((2 * counts.max(axis=1) > counts.sum(axis=1)) | (np.count_nonzero(counts, axis=1) < FLOOR))
 
 
@@ -166,7 +166,7 @@ def test_clone_of_one_donor_is_not_recovered(consortium):
     highest_links = consortium.client.get_record(run.run_id).commits[-1].report.metrics["rna_population_links"]
     tables["report"] = np.eye(len(run.markers))[np.array(highest_links, int)]
     figures = {"dominated_share": (measure_dominated_share(run, get_donors(cells)), 0)}
-    figures["clone_cells_in_rows"] = (np.sum(run.cell_metacells[clone] < len(run.sent[-1]["vectors"])), 0)
+    figures["clone_cells_in_rows"] = (np.sum(run.cell_metacells[clone] < len(run.sent[-1]["direction_codes"])), 0)
     for name, table in tables.items():
         table = table[:, [run.markers.index(probe) for probe in PROBES[1:]]].astype(float)
         statistics = [table.max(axis=0), table.std(axis=0), np.percentile(table, 95, axis=0)]

@@ -7,38 +7,52 @@ import numpy as np
 from fedmatch.arrays import Arrays
 from fedmatch.errors import InputError
 from fedmatch.lineages.names import CALL_NAMES
+from fedmatch.method.directions import CHOICE_DIMENSION_COUNT
 from fedmatch.method.lineages import LineageHeader
+from fedmatch.method.packing import count_row_bytes
 from fedmatch.numerics.embedding import DIMENSION_COUNT
 
 FINAL_ROUND_INDEX = 8
 """Earlier rounds match samples and only fit the model; this one matches every meta-cell."""
+EXCHANGE_ROUND_INDICES = (1, FINAL_ROUND_INDEX)
+"""These rounds begin with an exchange of scores. In the others, the previous assignment has brought the partner's."""
 MAX_POPULATION_COUNT = 127
 
 
 class Field(NamedTuple):
     data_type: str
     shape: tuple[int | str, ...]
-    """A name stands for a length: "rows" and "populations" of meta-cells, or the run's "links"."""
+    """A name stands for a length: "rows" and "populations" of meta-cells, the run's "links", or their "link_bytes"."""
 
 
 Schema = dict[str, Field]
 
-_SCORES: Schema = {"scores": Field("int16", ("rows", DIMENSION_COUNT))}
+_SCORES: Schema = {"scores": Field("int8", ("rows", DIMENSION_COUNT))}
 _HEADER: Schema = {"lineage_header": Field("uint16", (len(LineageHeader._fields),))}
 _OVERLAP = _HEADER | {"lineage_counts": Field("int32", (2, len(CALL_NAMES)))}
 _LINEAGES: Schema = {"lineages": Field("uint16", ("rows",))}
-_SAMPLE = _LINEAGES | {"masses": Field("uint16", ("rows",)), "links": Field("int8", ("rows", "links"))}
+_SAMPLE = _LINEAGES | {"masses": Field("uint16", ("rows",))}
 _FILTER: Schema = {"selection_digest": Field("uint8", (32,))}
 _POPULATIONS: Schema = {
     "population_shares": Field("int16", ("populations",)),
     "population_links": Field("int8", ("populations", "links")),
 }
-_EMBEDDING: Schema = {
-    "vectors": Field("int8", ("rows", DIMENSION_COUNT)),
+_FIRST_SUMMARY = (_SAMPLE | _POPULATIONS | _OVERLAP) | {"links": Field("int8", ("rows", "links"))}
+_FIT: Schema = {
     "correlations": Field("int16", (DIMENSION_COUNT,)),
     "link_agreement": Field("int16", ("links",)),
 }
-_FINAL_SUMMARY = (_EMBEDDING | _POPULATIONS | _LINEAGES) | {
+_EARLY_SUMMARY = (_SAMPLE | _FIT) | {
+    "link_codes": Field("uint8", ("rows", "link_bytes")),
+    "link_peaks": Field("uint8", ("rows",)),
+    "score_codes": Field("uint8", ("rows", count_row_bytes(DIMENSION_COUNT))),
+    "score_peaks": Field("uint8", ("rows",)),
+    "weights": Field("int16", (DIMENSION_COUNT,)),
+    "penalty": Field("int16", (DIMENSION_COUNT, DIMENSION_COUNT)),
+}
+_FINAL_SUMMARY = (_FIT | _POPULATIONS | _LINEAGES) | {
+    "direction_codes": Field("uint8", ("rows", count_row_bytes(CHOICE_DIMENSION_COUNT))),
+    "direction_peaks": Field("uint8", ("rows",)),
     "population_signatures": Field("int8", ("populations", "links")),
     "population_vectors": Field("int8", ("populations", DIMENSION_COUNT)),
     "population_selection": Field("int8", ("populations",)),
@@ -50,12 +64,11 @@ _FINAL_SUMMARY = (_EMBEDDING | _POPULATIONS | _LINEAGES) | {
 def get_schemas(round_index: int) -> tuple[Schema, ...]:
     """Return the schema of each step of a round. The last step is the summary; the others go to the partner."""
     if round_index == 0:
-        return _HEADER, _SAMPLE | _POPULATIONS | _OVERLAP
-    if round_index < FINAL_ROUND_INDEX:
-        return _SCORES, _SCORES, _SAMPLE | _EMBEDDING
-    if round_index == FINAL_ROUND_INDEX:
-        return _SCORES, _SCORES, _FINAL_SUMMARY
-    return ()
+        return _HEADER, _FIRST_SUMMARY
+    if round_index > FINAL_ROUND_INDEX:
+        return ()
+    summary = _FINAL_SUMMARY if round_index == FINAL_ROUND_INDEX else _EARLY_SUMMARY
+    return (_SCORES, summary) if round_index in EXCHANGE_ROUND_INDICES else (summary,)
 
 
 def create_empty_summary(link_count: int) -> Arrays:
@@ -79,7 +92,7 @@ def check_message(
         schema = schema | _FILTER
     if arrays.keys() != schema.keys():
         raise InputError(f"the message has the arrays {sorted(arrays)}; expected {sorted(schema)}")
-    lengths: dict[int | str, int] = {"links": link_count}
+    lengths: dict[int | str, int] = {"links": link_count, "link_bytes": count_row_bytes(link_count)}
     for name, (data_type, shape) in schema.items():
         array = arrays[name]
         expected = tuple(

@@ -11,6 +11,8 @@ LINK_SCALE = 80
 """The int8 value of the range of a linked feature."""
 FRACTION_SCALE = 10_000
 """The int16 value of a correlation, share or support of 1."""
+SCORE_SCALE = 16
+"""The integer value of a whitened score of 1 in a summary."""
 
 
 def encode_values(values: Array, scale: float, data_type: type[np.integer]) -> Array:
@@ -18,6 +20,16 @@ def encode_values(values: Array, scale: float, data_type: type[np.integer]) -> A
     limits, scaled = np.iinfo(data_type), values * float(scale)
     np.rint(scaled, out=scaled)
     return np.clip(scaled, max(limits.min, -limits.max), limits.max, out=scaled).astype(data_type)
+
+
+def encode_block(values: Array, data_type: type[np.integer] = np.int8) -> Array:
+    """Return `values` scaled so that the largest magnitude is the maximum of `data_type`."""
+    return encode_values(values, np.iinfo(data_type).max / max(float(np.abs(values).max()), 1e-12), data_type)
+
+
+def encode_indices(indices: Array, limit: int) -> Array:
+    """Return `indices`, which are in `range(limit)`, in the narrowest unsigned type that holds `limit`."""
+    return indices.astype(np.min_scalar_type(limit))
 
 
 def decode_values(values: Array, scale: float) -> Array:
@@ -42,10 +54,13 @@ def get_array(arrays: Arrays, name: str, data_type: type[np.integer], *shape: in
 
 
 def get_indices(
-    arrays: Arrays, name: str, limit: int, length: int | None = None, data_type: type[np.integer] = np.int32
+    arrays: Arrays, name: str, limit: int, length: int | None = None, data_type: type[np.integer] | None = None
 ) -> Array:
-    """Return the received array `name` after checking that its values are in `range(limit)`."""
-    indices = get_array(arrays, name, data_type, length)
+    """Return the received array `name` after checking that its values are in `range(limit)`.
+
+    The default `data_type` is that of `encode_indices`.
+    """
+    indices = get_array(arrays, name, data_type or np.min_scalar_type(limit).type, length)
     if len(indices) and (indices.min() < 0 or indices.max() >= limit):
         raise InputError(f"the received array {name!r} has a value outside range({limit})")
     return indices

@@ -16,7 +16,7 @@ from fedmatch.numerics.vectors import freeze_array, transform_rows
 DIMENSION_COUNT = 32
 _CELLS_PER_CHUNK = 80_000
 """With smaller chunks, threads mostly wait for the GIL; see journal/speed-sites.md."""
-_TERM_COUNT = 25
+TERM_COUNT = 25
 """Components per pass of the kernel. A constant lets the compiler keep the sums in registers."""
 
 
@@ -48,7 +48,7 @@ class Chunk(NamedTuple):
 
 
 @compile_borrowing
-def _normalize_cells(directions: Array, norms: Array) -> None:
+def normalize_scores(directions: Array, norms: Array) -> None:
     """Scale each cell of the flat `directions` to unit length, and write its previous length to `norms`."""
     for cell in range(len(norms)):
         square_sum = np.float32(0)
@@ -62,14 +62,35 @@ def _normalize_cells(directions: Array, norms: Array) -> None:
             directions[cell * DIMENSION_COUNT + column] *= scale
 
 
+def pad_loadings(loadings: Array) -> Array:
+    """Return `loadings` as `add_scores` requires them: flat, and followed by `TERM_COUNT` rows of zeros."""
+    padded = allocate_aligned(((len(loadings) + TERM_COUNT) * DIMENSION_COUNT,), np.float32)
+    padded[: loadings.size], padded[loadings.size :] = loadings.ravel(), 0
+    return padded
+
+
+@compile_borrowing
+def add_scores(values: Array, row_count: int, width: int, loadings: Array, sums: Array) -> None:
+    """Add `values @ loadings` to `sums`; all are flat. `TERM_COUNT` finite elements follow the rows of `values`."""
+    for start in range(0, width, TERM_COUNT):
+        factors = loadings[start * DIMENSION_COUNT :]
+        for row in range(row_count):
+            terms, totals = values[row * width + start :], sums[row * DIMENSION_COUNT :]
+            for column in range(DIMENSION_COUNT):
+                total = totals[column]
+                for term in range(TERM_COUNT):
+                    total += terms[term] * factors[term * DIMENSION_COUNT + column]
+                totals[column] = total
+
+
 @compile_borrowing
 def _embed_cells(
     cells: Array, offsets: Array, loadings: Array, shifts: Array, values: Array, directions: Array, norms: Array
 ) -> None:
     """Normalise `cells @ loadings + shifts[metacell]`; all but `shifts` are flat.
 
-    `loadings` is padded with zeros to a multiple of `_TERM_COUNT` rows. `values` is finite scratch memory for the
-    cells of one meta-cell and that padding. Each step is a separate loop over cells, so that the CPU overlaps them.
+    `values` is scratch memory in which `add_scores` reads the cells of one meta-cell. Each step is a separate loop over
+    cells, so that the CPU overlaps them.
     """
     width = len(cells) // max(len(norms), 1)
     for row in range(len(shifts)):
@@ -80,16 +101,8 @@ def _embed_cells(
         for cell in range(stop - first):
             for column in range(DIMENSION_COUNT):
                 sums[cell * DIMENSION_COUNT + column] = shifts[row, column]
-        for start in range(0, width, _TERM_COUNT):
-            factors = loadings[start * DIMENSION_COUNT :]
-            for cell in range(stop - first):
-                terms, totals = values[cell * width + start :], sums[cell * DIMENSION_COUNT :]
-                for column in range(DIMENSION_COUNT):
-                    total = totals[column]
-                    for term in range(_TERM_COUNT):
-                        total += terms[term] * factors[term * DIMENSION_COUNT + column]
-                    totals[column] = total
-        _normalize_cells(sums, norms[first:stop])
+        add_scores(values, stop - first, width, loadings, sums)
+        normalize_scores(sums, norms[first:stop])
 
 
 class Embedding:
@@ -112,9 +125,7 @@ class Embedding:
         dataset = self._dataset
         all_offsets = np.array(dataset.metacell_offsets, np.int64)
         all_offsets[-1] -= dataset.empty_cell_count
-        padded = np.pad(self._loadings * dataset.component_scales[:, None], ((0, _TERM_COUNT), (0, 0)))
-        loadings = allocate_aligned((padded.size,), np.float32)
-        loadings[:] = padded.ravel()
+        loadings = pad_loadings(self._loadings * dataset.component_scales[:, None])
 
         def embed_chunk(start: int, stop: int) -> None:
             offsets = all_offsets[start : stop + 1]
@@ -123,7 +134,7 @@ class Embedding:
             components, offsets = freeze_array(dataset.cell_components[cells], np.int16), offsets - offsets[0]
             directions = allocate_aligned((len(components), DIMENSION_COUNT), np.float32)
             norms = np.empty(len(components), np.float32)
-            values = np.zeros(np.diff(offsets).max() * components.shape[1] + _TERM_COUNT, np.float32)
+            values = np.zeros(np.diff(offsets).max() * components.shape[1] + TERM_COUNT, np.float32)
             shifts = metacell_weight * vectors - self._intercept
             _embed_cells(components.ravel(), offsets, loadings, shifts, values, directions.ravel(), norms)
             release_pages(components)

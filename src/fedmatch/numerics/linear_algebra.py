@@ -6,7 +6,7 @@ BLAS and LAPACK choose their summation order by CPU model and thread count.
 import numpy as np
 
 from fedmatch.arrays import Array
-from fedmatch.numerics.kernels import compile_kernel
+from fedmatch.numerics.kernels import compile_borrowing, compile_kernel
 from fedmatch.numerics.vectors import compute_mean, divide_safely, transform_rows
 
 _MAX_JACOBI_SWEEPS = 60
@@ -86,6 +86,51 @@ def sum_rows(matrix: Array) -> Array:
         for value in matrix[row]:
             sums[row] += value
     return sums
+
+
+@compile_borrowing
+def _orthonormalize_rows(basis: Array, tolerance: float) -> None:
+    for index in range(len(basis)):
+        vector, square_sum = basis[index], 0.0
+        for value in vector:
+            square_sum += value * value
+        factor = 1 / np.sqrt(square_sum) if np.sqrt(square_sum) > tolerance else 0.0
+        for column in range(len(vector)):
+            vector[column] *= factor
+        for other in basis[index + 1 :]:
+            dot = 0.0
+            for column in range(len(vector)):
+                dot += other[column] * vector[column]
+            for column in range(len(vector)):
+                other[column] -= dot * vector[column]
+
+
+def orthonormalize_columns(matrix: Array) -> Array:
+    """Return the Gram-Schmidt basis of the columns; a linearly dependent column becomes zero."""
+    basis = np.array(matrix.T, np.float64, order="C")
+    _orthonormalize_rows(basis, 1e-5 * float(np.sqrt(sum_rows(basis * basis).max())))
+    return basis.T
+
+
+@compile_borrowing
+def _eliminate_rows(rows: Array) -> None:
+    for index in range(len(rows)):
+        source = rows[index]
+        scale = 1 / np.sqrt(source[index]) if source[index] > 0 else 0.0
+        for column in range(len(source)):
+            source[column] *= scale
+        for other in range(index + 1, len(rows)):
+            target, factor = rows[other], source[other]
+            for column in range(len(source)):
+                target[column] -= factor * source[column]
+
+
+def invert_cholesky(matrix: Array) -> Array:
+    """Return the upper triangular `W` for which `W.T @ matrix @ W` is the identity, or zeros for a zero `matrix`."""
+    rows = np.zeros((len(matrix), 2 * len(matrix)))
+    rows[:, : len(matrix)], rows[:, len(matrix) :] = matrix, np.eye(len(matrix))
+    _eliminate_rows(rows)
+    return rows[:, len(matrix) :].T
 
 
 def compute_whitening(centered: Array, ridge: float) -> Array:

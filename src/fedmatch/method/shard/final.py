@@ -8,6 +8,7 @@ from fedmatch.arrays import Array, Arrays
 from fedmatch.assignment.solver import UNIT, VECTOR_NORM, Assignment, find_best_dots, solve_assignment
 from fedmatch.assignment.tasks import ScanPool
 from fedmatch.errors import InputError
+from fedmatch.method.directions import decode_directions
 from fedmatch.method.parameters import METHOD
 from fedmatch.method.populations import (
     Populations,
@@ -19,7 +20,7 @@ from fedmatch.method.populations import (
     find_selected_partners,
 )
 from fedmatch.method.shard.matching import Matching, Metrics
-from fedmatch.method.wire import FRACTION_SCALE, decode_values, encode_values
+from fedmatch.method.wire import FRACTION_SCALE, decode_values, encode_indices, encode_values
 from fedmatch.numerics.elementary import compute_sigmoid
 from fedmatch.numerics.vectors import compute_mean, normalize_rows
 from fedmatch.protocol.spec import SIDES
@@ -65,7 +66,7 @@ def match_all_metacells(summaries: list[Arrays], pool: ScanPool | None) -> Match
     agreement = decode_values(summaries[0]["link_agreement"], FRACTION_SCALE)
     populations = [decode_populations(summary, len(agreement)) for summary in summaries]
     metrics: Metrics = {
-        "metacell_counts": [len(summary["vectors"]) for summary in summaries],
+        "metacell_counts": [len(summary["populations"]) for summary in summaries],
         "link_agreement": agreement,
     }
     supports, is_matched, vectors = [], [], []
@@ -74,7 +75,7 @@ def match_all_metacells(summaries: list[Arrays], pool: ScanPool | None) -> Match
             raise InputError(f"the received array 'populations' has a value outside range({len(own.shares)})")
         supports.append(estimate_support(own, partner, agreement, bool(summary["lineages"].any())))
         is_matched.append((supports[-1] >= METHOD.min_support) & find_selected_partners(own, partner, agreement))
-        vectors.append(summary["vectors"][:, :_DIMENSION] * is_matched[-1][summary["populations"], None])
+        vectors.append(decode_directions(summary)[:, :_DIMENSION] * is_matched[-1][summary["populations"], None])
         description = _describe_populations(own, partner, agreement) | {
             "support": supports[-1],
             "matched": is_matched[-1],
@@ -83,17 +84,17 @@ def match_all_metacells(summaries: list[Arrays], pool: ScanPool | None) -> Match
 
     assignment = _assign_rows(vectors[0], vectors[1], pool)
     order = np.lexsort((assignment.rows, -assignment.dots))
-    slots = assignment.rows[order].astype(np.int32), assignment.columns[order].astype(np.int32)
+    slots = assignment.rows[order], assignment.columns[order]
     pivot_count = round(_PIVOT_FRACTION * len(order))
     assignments = []
     for own_index, partner_index in ((0, 1), (1, 0)):
         arrays = {
-            "slots": slots[own_index],
+            "slots": encode_indices(slots[own_index], len(vectors[own_index])),
             "pivot_count": np.array([pivot_count], np.int32),
             "support": encode_values(supports[own_index] * is_matched[own_index], FRACTION_SCALE, np.int16),
         }
-        for name in ("vectors", "compactness", "populations", "lineages"):
-            arrays[f"partner_{name}"] = summaries[partner_index][name][slots[partner_index]]
+        for name in ("direction_codes", "direction_peaks", "compactness", "populations", "lineages"):
+            arrays[f"partner_{name}"] = summaries[partner_index][name].take(slots[partner_index], axis=0)
         # The site learns nothing about the partner's populations that have no counterpart.
         is_known = supports[partner_index] >= METHOD.min_support
         known = Populations(*((values.T * is_known).T for values in populations[partner_index]))

@@ -89,11 +89,12 @@ def _round_metrics(metrics: Metrics) -> dict[str, tuple[float, ...]]:
 
 
 def _check_summaries(summaries: list[Arrays], round_index: int) -> None:
-    links = get_array(
-        summaries[0], "population_links" if round_index == FINAL_ROUND_INDEX else "links", np.int8, None, None
-    )
+    if round_index:
+        link_count = len(get_array(summaries[0], "link_agreement", np.int16, None))
+    else:
+        link_count = get_array(summaries[0], "links", np.int8, None, None).shape[1]
     step_index = len(get_schemas(round_index)) - 1
     for summary in summaries:
-        check_message(summary, round_index, step_index, True, metacell_count=MAX_SIZE, link_count=links.shape[1])
-        if not links.size or not summary.get("masses", np.ones(1)).all():
+        check_message(summary, round_index, step_index, True, metacell_count=MAX_SIZE, link_count=link_count)
+        if not link_count or not summary.get("masses", np.ones(1)).all():
             raise InputError("a summary has no link or a row of mass 0")

@@ -1,12 +1,12 @@
-"""The sampling frame of a run: denoised meta-cells, and links on a scale that does not depend on the composition."""
+"""The sampling frame of a run: denoised links, on a scale that does not depend on the composition."""
 
 import numpy as np
 
-from fedmatch.arrays import Array
+from fedmatch.arrays import Array, Arrays
 from fedmatch.method.links import compute_directions, compute_first_directions
 from fedmatch.method.parameters import METHOD
 from fedmatch.method.site.dataset import SiteDataset
-from fedmatch.method.wire import encode_values
+from fedmatch.method.wire import decode_values, encode_values
 from fedmatch.numerics.elementary import compute_exponential, compute_logarithm, compute_power
 from fedmatch.numerics.sampling import draw_sample
 from fedmatch.numerics.structure import Structure
@@ -20,7 +20,9 @@ from fedmatch.numerics.vectors import (
 from fedmatch.protocol.spec import Spec
 
 _FRAME_FACTOR = 4
-_LINKS_PER_CHUNK = 64
+_LINKS_PER_CHUNK = 8
+_STORED_SCALE = 2048
+"""The int16 value of a calibrated link of 1."""
 _MASS_SCALE = 64
 _GOLDEN_RATIO = 0.6180339887498949
 _MIN_NOISE_SHARE = 0.02
@@ -30,8 +32,13 @@ _PROTEIN_COFACTOR, _RNA_COFACTOR = 0.6, 0.3
 """Relative to the median link: the level at which a marker's logarithm sets in, and a gene counts as expressed."""
 
 
+def standardize_links(links: Array, state: Arrays) -> Array:
+    """`state` has the arrays of `Frame.fit_standardization`."""
+    return (links - state["link_centers"]) * state["link_factors"]
+
+
 class Frame:
-    """The first `4 * sample_size` slots. Row `i` of `components` and of `links` belongs to slot `i`.
+    """The first `4 * sample_size` slots.
 
     A calibrated link is 0 in the population with the least of it. In the one with the most it is near 1, or less if
     that range is small against the noise of single cells. Means would depend on the sizes of the populations.
@@ -42,14 +49,13 @@ class Frame:
         self._sample_size = spec.parameters.sample_size or len(slot_order)
         self._metacells = metacells = slot_order[: _FRAME_FACTOR * self._sample_size]
         self._masses = self._structure.masses[metacells]
-        self.components = dataset.smoothed_components[metacells].astype(np.float16)
         feature_indices = {name: index for index, name in enumerate(dataset.linkable_features)}
         features = [[feature_indices[name] for name in link.get_features(dataset.side)] for link in spec.links]
         chunks = (features[start : start + _LINKS_PER_CHUNK] for start in range(0, len(features), _LINKS_PER_CHUNK))
         links, self.population_links, means = map(
             np.hstack, zip(*(self._calibrate_links(chunk) for chunk in chunks), strict=True)
         )
-        self.links = links.astype(np.float16)
+        self._links = np.ascontiguousarray(links)
         levels = self._compute_levels(means, [indices[0] for indices in features])
         self.signatures = normalize_rows(
             compute_directions(levels, 1, 1e-6) + compute_first_directions(self.population_links)
@@ -64,12 +70,16 @@ class Frame:
         slots, counts = np.unique(rows, return_counts=True)
         return slots, encode_values(counts, 1, np.uint16)
 
-    def standardize_links(self, links: Array, paired_slots: Array) -> Array:
-        """Centre and scale `links` on the pairs, whose composition is the same at both sites."""
-        reference = self.links[paired_slots].astype(np.float32)
+    def get_links(self, slots: Array) -> Array:
+        """Return the calibrated links of `slots`."""
+        return decode_values(self._links.take(slots, axis=0), _STORED_SCALE)
+
+    def fit_standardization(self, paired_slots: Array) -> Arrays:
+        """Return the centre and the factor of each link on the pairs, whose composition is the same at both sites."""
+        reference = self.get_links(paired_slots)
         deviations = np.sqrt(np.square(compute_deviations(reference)) + METHOD.deviation_floor * METHOD.deviation_floor)
         factors = compute_power(_NOMINAL_DEVIATION / deviations, METHOD.deviation_exponent)
-        return (links - average_columns(reference)) * factors
+        return {"link_centers": average_columns(reference), "link_factors": factors}
 
     def _read_links(self, features: list[list[int]]) -> tuple[Array, Array, Array]:
         """Sum the `features` of each link: their denoised values, their populations' means, and their variances."""
@@ -81,7 +91,7 @@ class Frame:
         for link, row, deviation in zip(links, rows, deviations, strict=True):
             values[link] += row.take(columns)
             variances[link] += deviation * deviation
-        denoised, means = np.split(np.ascontiguousarray(values.T), [len(self._metacells)])
+        denoised, means = np.split(values.T, [len(self._metacells)])
         return denoised, means, variances
 
     def _calibrate_links(self, features: list[list[int]]) -> tuple[Array, Array, Array]:
@@ -101,7 +111,7 @@ class Frame:
             origin = compute_power(np.array(_POWER_OFFSET), METHOD.link_exponent)
             return (compute_power(positions, METHOD.link_exponent) - origin) * reliabilities
 
-        return calibrate_rows(values), calibrate_rows(means), means
+        return encode_values(calibrate_rows(values), _STORED_SCALE, np.int16), calibrate_rows(means), means
 
     def _compute_levels(self, means: Array, features: list[int]) -> Array:
         """Return each population's expression on a scale that all links share.

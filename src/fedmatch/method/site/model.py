@@ -7,6 +7,7 @@ import numpy as np
 
 from fedmatch.arrays import Array, Arrays
 from fedmatch.lineages.reasons import FILTERED, MATCHED
+from fedmatch.method.directions import decode_directions
 from fedmatch.method.lineages import LineageHeader, decode_header, encode_header, has_too_few_metacells
 from fedmatch.method.parameters import METHOD
 from fedmatch.method.schema import create_empty_summary
@@ -86,6 +87,7 @@ class SiteModel:
     def compute_result(self, final_state: Arrays) -> Arrays:
         """Return what the site stores of a succeeded run, in the compact encoding of `fedmatch.results.encoding`."""
         part, rounds = self._get_part(decode_header(final_state))
+        final_state = final_state | {"partner_vectors": decode_directions(final_state, "partner_")}
         choices = CellChoices(self._dataset, part, rounds.get_pair_metacells(final_state), final_state, self._executor)
         pair_metacells = self.get_pair_metacells(final_state)
         pair_numbers, codes = self._judge_cells(choices, pair_metacells)

@@ -7,7 +7,10 @@ import numpy as np
 
 from fedmatch.arrays import Array, Arrays
 from fedmatch.errors import InputError
+from fedmatch.method.alignment import align_scores
+from fedmatch.method.directions import CHOICE_DIMENSION_COUNT, encode_directions
 from fedmatch.method.lineages import get_masks
+from fedmatch.method.packing import get_packed_rows, pack_rows
 from fedmatch.method.parameters import METHOD
 from fedmatch.method.populations import (
     Populations,
@@ -17,26 +20,29 @@ from fedmatch.method.populations import (
     find_selected_partners,
     measure_similarity,
 )
-from fedmatch.method.schema import FINAL_ROUND_INDEX
+from fedmatch.method.schema import EXCHANGE_ROUND_INDICES, FINAL_ROUND_INDEX
 from fedmatch.method.site.compactness import estimate_compactness
 from fedmatch.method.site.dataset import SiteDataset
-from fedmatch.method.site.frame import Frame
-from fedmatch.method.site.pls import SCORE_TYPE, Block, align_scores
+from fedmatch.method.site.frame import Frame, standardize_links
+from fedmatch.method.site.pls import Block
+from fedmatch.method.site.projection import compute_directions, compute_scores, create_projection
 from fedmatch.method.site.slots import compute_slot_order
 from fedmatch.method.wire import (
     FRACTION_SCALE,
     LINK_SCALE,
+    SCORE_SCALE,
     UNIT_SCALE,
     decode_values,
+    encode_block,
+    encode_indices,
     encode_values,
     get_array,
     get_indices,
 )
-from fedmatch.numerics.elementary import compute_power
 from fedmatch.numerics.embedding import DIMENSION_COUNT
 from fedmatch.numerics.structure import Structure
-from fedmatch.numerics.vectors import divide_safely, normalize_rows, transform_rows
-from fedmatch.protocol.spec import Side, Spec
+from fedmatch.numerics.vectors import normalize_rows, transform_rows
+from fedmatch.protocol.spec import SIDES, Side, Spec
 
 
 class Message(NamedTuple):
@@ -56,18 +62,6 @@ def finish_round(steps: Steps, assignment: Arrays) -> Arrays:
     except StopIteration as stop:
         return stop.value
     raise RuntimeError("the method produced another step after its summary")
-
-
-def _read_partner_scores(received: Arrays, partner_pivots: Array) -> Array:
-    """Return the partner's scores in pair order."""
-    return get_array(received, "scores", SCORE_TYPE, int(partner_pivots.max()) + 1, DIMENSION_COUNT)[partner_pivots]
-
-
-def _embed_components(components: Array, model: Arrays) -> Array:
-    loadings = model["loadings"] * model["weights"]
-    vectors = transform_rows(components, loadings)
-    vectors -= transform_rows(model["mean"][None], loadings)
-    return vectors
 
 
 class RoundModel:
@@ -92,11 +86,11 @@ class RoundModel:
         self._frame: Frame | None = None
 
     def run_round(self, round_index: int, state: Arrays) -> Steps:
+        if round_index in EXCHANGE_ROUND_INDICES:
+            state = state | (yield from self._exchange_scores(state))
         if round_index < FINAL_ROUND_INDEX:
-            model = (yield from self._refine_model(state)) if round_index else {}
-            return model | (yield from self._match_sample(round_index, state, model))
-        model = yield from self._refine_model(state)
-        return model | (yield from self._match_all(state, model))
+            return (yield from self._match_sample(round_index, state))
+        return (yield from self._match_all(state))
 
     def get_pair_metacells(self, final_state: Arrays) -> Array:
         return self._slot_order[final_state["slots"]].astype(np.int32)
@@ -105,98 +99,108 @@ class RoundModel:
         frame = self._frame = self._frame or Frame(self._dataset, self._structure, self._spec, self._slot_order)
         return frame
 
-    def _refine_model(self, state: Arrays) -> Steps:
-        """Run one PLS pass on the pairs of `state`; both sites update their loadings at the same time."""
-        components = self._dataset.metacell_components
-        block = Block(components[self._slot_order[state["pivot_slots"]]], state["pair_pivots"])
-        loadings = state.get("loadings", np.eye(components.shape[1], DIMENSION_COUNT))
-        received = yield Message({"scores": block.encode_scores(loadings)}, False)
-        loadings = block.fit_loadings(_read_partner_scores(received, state["partner_pivots"]))
-        scores = block.encode_scores(loadings)
-        received = yield Message({"scores": scores}, False)
-        own_scores = scores[state["pair_pivots"]]
-        partner_scores = _read_partner_scores(received, state["partner_pivots"])
+    def _create_block(self, pairs: Arrays) -> Block:
+        metacells = self._slot_order[pairs["pivot_slots"]]
+        return Block(self._dataset.smoothed_components.take(metacells, axis=0), pairs["pair_pivots"])
 
-        if self._side == "protein":
-            rotation, _, correlations = align_scores(own_scores, partner_scores)
+    def _exchange_scores(self, state: Arrays) -> Steps:
+        """Align the loadings with the partner's on the pairs of `state`, and return the model.
+
+        The summary of round 0 has no scores, so round 1 starts from the leading components and also fits the loadings.
+        """
+        block, partner_pivots = self._create_block(state), state["partner_pivots"]
+        is_fitted = "loadings" in state
+        loadings = state["loadings"] if is_fitted else block.create_first_loadings(DIMENSION_COUNT)
+        own_scores = block.encode_scores(loadings)
+        received = yield Message({"scores": own_scores}, False)
+        partner_scores = get_array(received, "scores", np.int8, int(partner_pivots.max()) + 1, DIMENSION_COUNT)
+        own_index, scores = SIDES.index(self._side), [partner_scores[partner_pivots]]
+        scores.insert(own_index, own_scores[state["pair_pivots"]])
+        rotations, correlations = align_scores(scores)
+        if is_fitted:
+            loadings = transform_rows(loadings, rotations[own_index])
         else:
-            _, rotation, correlations = align_scores(partner_scores, own_scores)
-        loadings = transform_rows(loadings, rotation)
-        weights = compute_power(correlations / (METHOD.weight_pole - correlations), METHOD.weight_exponent)
+            loadings = block.fit_loadings(transform_rows(scores[1 - own_index], rotations[1 - own_index]))
+        return block.create_model(loadings, encode_values(correlations, FRACTION_SCALE, np.int16))
+
+    def _summarize_first_sample(self, slots: Array) -> Arrays:
+        frame, structure = self._get_frame(), self._structure
+        population_links = frame.population_links[: structure.shared_population_count]
         return {
-            "mean": block.mean,
-            "loadings": loadings,
-            "weights": divide_safely(weights, block.compute_deviations(loadings)),
-            "correlations": encode_values(correlations, FRACTION_SCALE, np.int16),
+            "links": encode_values(frame.get_links(slots), LINK_SCALE, np.int8),
+            "population_shares": encode_values(structure.shares, FRACTION_SCALE, np.int16),
+            "population_links": encode_values(population_links, LINK_SCALE, np.int8),
         }
 
-    def _summarize_sample(self, round_index: int, state: Arrays, model: Arrays) -> tuple[Arrays, Array]:
-        """Return the summary of an early round, and the slot of each of its rows."""
-        frame, structure = self._get_frame(), self._structure
-        slots, masses = frame.draw_slots(round_index)
-        links = frame.links[slots].astype(np.float32)
-        if round_index == 0:
-            population_links = frame.population_links[: structure.shared_population_count]
-            summary = {
-                "population_shares": encode_values(structure.shares, FRACTION_SCALE, np.int16),
-                "population_links": encode_values(population_links, LINK_SCALE, np.int8),
-            }
-        else:
-            links = frame.standardize_links(links, state["pivot_slots"][state["pair_pivots"]])
-            vectors = normalize_rows(_embed_components(frame.components[slots], model))
-            summary = {
-                "vectors": encode_values(vectors, UNIT_SCALE, np.int8),
-                "correlations": model["correlations"],
-                "link_agreement": state["link_agreement"],
-            }
-        summary["lineages"] = self._masks[self._slot_order[slots]]
-        return summary | {"masses": masses, "links": encode_values(links, LINK_SCALE, np.int8)}, slots
-
-    def _match_sample(self, round_index: int, state: Arrays, model: Arrays) -> Steps:
-        summary, slots = self._summarize_sample(round_index, state, model)
-        assignment = yield Message(summary, True)
-        if not assignment:
-            return FAILED_STATE
-        pair_rows = get_indices(assignment, "pair_rows", len(slots))
-        if len(pair_rows) == 0:
-            raise InputError("the received array 'pair_rows' is empty")
-        pivot_slots, pair_pivots = np.unique(slots[pair_rows], return_inverse=True)
-        return {
-            "pivot_slots": pivot_slots.astype(np.int32),
-            "pair_pivots": pair_pivots.astype(np.int32),
-            "partner_pivots": get_indices(assignment, "partner_pivots", len(pair_pivots), len(pair_pivots)),
-            "link_agreement": get_array(assignment, "link_agreement", np.int16, len(self._spec.links)),
-        }
-
-    def _summarize_all(self, state: Arrays, model: Arrays) -> tuple[Arrays, Populations]:
-        """Return the final summary, and all populations, of which it holds the shared ones."""
-        frame, structure = self._get_frame(), self._structure
-        self._frame = None
-        links = frame.standardize_links(frame.population_links, state["pivot_slots"][state["pair_pivots"]])
-        vectors = _embed_components(self._dataset.smoothed_components, model)
-        compactness = estimate_compactness(self._dataset, model["loadings"] * model["weights"], vectors)
-        vectors = normalize_rows(vectors)
-        is_selected = self._is_selected[:, None]
-        populations = Populations(
-            shares=(np.bincount(structure.populations) / len(self._slot_order)).astype(np.float32),
-            links=links,
-            signatures=frame.signatures,
-            vectors=normalize_rows(structure.average_populations(vectors)),
-            selection=structure.average_populations(is_selected)[:, 0],
+    def _summarize_sample(self, slots: Array, state: Arrays) -> Arrays:
+        links = standardize_links(self._get_frame().get_links(slots), state)
+        projection = create_projection(
+            self._dataset.smoothed_components, state["mean"], SCORE_SCALE * state["loadings"]
         )
-        summary = {
-            "vectors": encode_values(vectors * is_selected, UNIT_SCALE, np.int8)[self._slot_order],
-            "compactness": encode_values(compactness, UNIT_SCALE, np.int8)[self._slot_order],
-            "lineages": self._masks[self._slot_order],
-            "populations": structure.populations[self._slot_order].astype(np.int8),
-            "correlations": model["correlations"],
+        return {
+            **pack_rows("link", encode_values(links, LINK_SCALE, np.int8)),
+            **pack_rows("score", compute_scores(projection, self._slot_order[slots])),
+            **{name: state[name] for name in ("correlations", "link_agreement", "penalty")},
+            "weights": encode_block(state["weights"], np.int16),
+        }
+
+    def _match_sample(self, round_index: int, state: Arrays) -> Steps:
+        slots, masses = self._get_frame().draw_slots(round_index)
+        summary = self._summarize_sample(slots, state) if round_index else self._summarize_first_sample(slots)
+        assignment = yield Message(summary | {"masses": masses, "lineages": self._masks[self._slot_order[slots]]}, True)
+        return self._fit_pairs(round_index, slots, assignment) if assignment else FAILED_STATE
+
+    def _fit_pairs(self, round_index: int, slots: Array, assignment: Arrays) -> Arrays:
+        """Return the state after an early round, whose summary had a row for each of `slots`."""
+        paired_slots = slots[get_indices(assignment, "pair_rows", len(slots))]
+        if (pair_count := len(paired_slots)) == 0:
+            raise InputError("the received array 'pair_rows' is empty")
+        pivot_slots, pair_pivots = np.unique(paired_slots, return_inverse=True)
+        pairs = {
+            "pivot_slots": encode_indices(pivot_slots, len(self._slot_order)),
+            "pair_pivots": encode_indices(pair_pivots, pair_count),
+        }
+        state = self._get_frame().fit_standardization(paired_slots)
+        state["link_agreement"] = get_array(assignment, "link_agreement", np.int16, len(self._spec.links))
+        if round_index:
+            block = self._create_block(pairs)
+            loadings = block.fit_loadings(get_array(assignment, "partner_scores", np.int8, pair_count, DIMENSION_COUNT))
+            correlations = get_indices(assignment, "correlations", FRACTION_SCALE + 1, DIMENSION_COUNT, np.int16)
+            state |= block.create_model(loadings, correlations)
+        if round_index + 1 in EXCHANGE_ROUND_INDICES:
+            state |= pairs | {"partner_pivots": get_indices(assignment, "partner_pivots", pair_count, pair_count)}
+        return state
+
+    def _summarize_all(self, state: Arrays) -> tuple[Arrays, Populations]:
+        """Return the final summary, and all populations, of which it holds the shared ones."""
+        frame, structure, order = self._get_frame(), self._structure, self._slot_order
+        self._frame = None
+        loadings = state["loadings"] * state["weights"]
+        projection = create_projection(self._dataset.smoothed_components, state["mean"], loadings)
+        vectors, norms, sums = compute_directions(projection, np.arange(len(self._masks)), structure.populations)
+        populations = Populations(
+            shares=(np.bincount(structure.populations) / len(order)).astype(np.float32),
+            links=standardize_links(frame.population_links, state),
+            signatures=frame.signatures,
+            vectors=normalize_rows(sums.astype(np.float32)),
+            selection=structure.average_populations(self._is_selected[:, None])[:, 0],
+        )
+        summary = encode_populations(populations.select_rows(slice(structure.shared_population_count))) | {
+            "compactness": encode_values(estimate_compactness(self._dataset, loadings, norms), UNIT_SCALE, np.int8)[
+                order
+            ],
+            "lineages": self._masks[order],
+            "populations": structure.populations[order].astype(np.int8),
+            "correlations": state["correlations"],
             "link_agreement": state["link_agreement"],
         }
-        shared = populations.select_rows(slice(structure.shared_population_count))
-        return summary | encode_populations(shared), populations
+        directions = encode_directions(
+            vectors.take(order, axis=0), self._is_selected[order], summary["populations"], summary["population_vectors"]
+        )
+        return summary | directions, populations
 
-    def _match_all(self, state: Arrays, model: Arrays) -> Steps:
-        summary, populations = self._summarize_all(state, model)
+    def _match_all(self, state: Arrays) -> Steps:
+        summary, populations = self._summarize_all(state)
         assignment = yield Message(summary, True)
         if not assignment:
             return FAILED_STATE
@@ -211,9 +215,10 @@ class RoundModel:
         support *= (support >= METHOD.min_support) & find_selected_partners(populations, partner, agreement)
         support[: len(shared_support)] = decode_values(shared_support, FRACTION_SCALE)
         return encode_populations(partner) | {
+            **{name: state[name] for name in ("mean", "loadings", "weights")},
+            **get_packed_rows(assignment, "partner_direction", len(slots), CHOICE_DIMENSION_COUNT),
             "slots": slots,
-            "pivot_count": get_indices(assignment, "pivot_count", len(slots) + 1, 1),
-            "partner_vectors": get_array(assignment, "partner_vectors", np.int8, len(slots), DIMENSION_COUNT),
+            "pivot_count": get_indices(assignment, "pivot_count", len(slots) + 1, 1, np.int32),
             "partner_compactness": get_array(assignment, "partner_compactness", np.int8, len(slots)),
             "partner_lineages": get_masks(assignment, "partner_lineages", len(slots)),
             "partner_populations": get_indices(

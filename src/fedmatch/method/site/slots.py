@@ -19,5 +19,8 @@ def compute_slot_order(dataset: SiteDataset, spec: Spec) -> Array:
     key = hmac.digest(
         dataset.secret, b"slot order " + msgspec.msgpack.encode([spec.parameters.seed, spec.links]), "sha256"
     )
-    sort_keys = np.frombuffer(hashlib.shake_256(key).digest(8 * dataset.shared_metacell_count), "<u8")
-    return np.argsort(sort_keys, kind="stable").astype(np.int32)
+    count = dataset.shared_metacell_count
+    # Each key ends in its index. Distinct keys need no stable sort, which is ten times slower.
+    index_mask = np.uint64((1 << count.bit_length()) - 1)
+    sort_keys = np.frombuffer(hashlib.shake_256(key).digest(8 * count), "<u8") & ~index_mask
+    return (np.sort(sort_keys | np.arange(count, dtype=np.uint64)) & index_mask).astype(np.int32)
