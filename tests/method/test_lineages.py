@@ -16,6 +16,7 @@ from fedmatch.method.in_process import run_round, run_rounds
 from fedmatch.method.site.dataset import Selection
 from fedmatch.method.site.model import SiteModel
 from fedmatch.protocol.spec import SIDES, CellFilter
+from fedmatch.results.encoding import expand_cells
 from fedmatch.synthetic.panel import TISSUE_PANEL, get_declared_lineage
 from tests.method.harness import compute_result, create_models, run_in_process
 
@@ -78,7 +79,9 @@ def test_a_restricted_run_is_the_same_after_a_restart_in_every_round(prepare_sit
         states, report = run_round(restart_models(), states, spec.parameters, expected.reports[:index])
         assert report == expected_report
     for side, model in restart_models().items():
-        assert encode_arrays(model.compute_result(states[side])) == encode_arrays(compute_result(expected, side))
+        assert encode_arrays(expand_cells(model.compute_result(states[side]))) == encode_arrays(
+            compute_result(expected, side)
+        )
 
 
 def test_declared_datasets_without_a_common_lineage_fail_even_if_inconclusive_runs_are_accepted(prepare_site, spec):
@@ -130,7 +133,7 @@ def test_two_filters_on_one_type_keep_the_cells_that_resemble_another(
         cells, offsets = np.isin(truth, lineages), dataset.metacell_offsets
         selection = Selection(cells, 2 * np.add.reduceat(cells.astype(int), offsets[:-1]) > np.diff(offsets))
         models[side] = SiteModel(dataset, side, spec, selection=selection)
-    result = models["protein"].compute_result(run_rounds(models, spec.parameters).states["protein"])
+    result = expand_cells(models["protein"].compute_result(run_rounds(models, spec.parameters).states["protein"]))
     truth = prepare_site("protein", BLOOD)[1]
     assert (result["pair"][truth == "B"] >= 0).mean() == pytest.approx(float(is_kept), abs=0.03)
     assert (result["cell_reason"][~np.isin(truth, protein_lineages)] == reasons.FILTERED).all()

@@ -48,3 +48,23 @@ def test_reasons_take_no_additional_bytes():
     assert decoded.keys() == arrays.keys()
     for name, expected in arrays.items():
         np.testing.assert_array_equal(decoded[name], expected, strict=True)
+
+
+@pytest.mark.parametrize("pair_count", [4, 70_000])
+def test_compact_cells_are_expanded(pair_count):
+    compact = {
+        "compact_pair_numbers": np.array([2, 1, 0, pair_count, 1, 3], np.min_scalar_type(pair_count)),
+        "compact_codes": np.array([128, 0, 4, 64, 255, 32], np.uint8),
+        "compact_code_scores": (np.arange(256) / 256).astype(np.float16),
+        "compact_metacell_sizes": np.array([3, 2, 1], np.int32),
+        "compact_pivot_count": np.array([2], np.int32),
+        "pair_metacells": np.r_[1, 0, 2:pair_count].astype(np.int32),
+    }
+    expected = {
+        "pair": np.array([1, 0, -1, pair_count - 1, 0, 2], np.int32),
+        "status": np.array([2, 1, 0, 1, 2, 1], np.uint8),
+        "score": np.array([0.5, 0, 0, 0.25, 255 / 256, 0.125], np.float16),
+        "cell_reason": np.array([0, 0, 4, 0, 0, 0], np.uint8),
+        "pair_metacells": compact["pair_metacells"],
+    }
+    assert encode_arrays(decode_result(encode_result(compact))) == encode_arrays(expected)

@@ -48,7 +48,7 @@ class MethodParameters:
     # Cells
     metacell_weight: float = 0.3
     """Of its meta-cell's scores in a cell's coordinates; it averages out part of the cell's noise."""
-    compactness_exponent: float = 2.2
+    compactness_exponent: float = 1.9
     """A partner's similarity is scaled by this power of its compactness, so that cells avoid mixed meta-cells."""
     vote_sharpness: float = 1.2
     """Divided by the site's mean distance to the partner's populations: the noisier, the more abundance counts."""
@@ -62,9 +62,9 @@ class MethodParameters:
     """A pair gains `weight * log(vote + floor)`. The floor lets a cell differ from the rest of its meta-cell."""
     lineage_size_exponent: float = 0.4
     """Of the number of populations that share a vote, by which it is divided; it protects rare lineages."""
-    link_weight: float = 0.16
+    link_weight: float = 0.2
     """Of the populations' link similarity in a cell's choice."""
-    score_intercept: float = -3.72
+    score_intercept: float = -3.75
     score_similarity_slope: float = 3.0
     score_neighbor_slope: float = 1.55
     score_link_slope: float = 1.5

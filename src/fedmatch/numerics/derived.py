@@ -9,10 +9,10 @@ import numpy as np
 
 from fedmatch.arrays import Array, Arrays
 from fedmatch.numerics.graph import Graph
-from fedmatch.numerics.linear_algebra import compute_whitening
+from fedmatch.numerics.linear_algebra import compute_whitening, sum_rows
 from fedmatch.numerics.residuals import encode_residuals, measure_variances
 from fedmatch.numerics.structure import find_structure
-from fedmatch.numerics.vectors import average_columns, compute_row_dots, transform_rows
+from fedmatch.numerics.vectors import average_columns, transform_rows
 
 _OWN_WEIGHT = 0.9
 """Of a meta-cell itself when it is smoothed on the graph. More smoothing merges subtypes."""
@@ -20,6 +20,8 @@ _REGRESSION_WEIGHT = 0.48
 """Of a feature's regression on the components, which removes noise that the graph keeps."""
 _REGRESSION_RIDGE = 0.1
 """Relative to the mean variance; it bounds the gain of components that are noise."""
+_NEIGHBOR_VARIANCE_WEIGHT = 0.25
+"""Of the neighbours' mean in a meta-cell's variance, which is noisy for ten cells."""
 _OUTLIER_COUNT = 2
 _METACELLS_PER_OUTLIER = 1000
 _FEATURES_PER_CHUNK = 32
@@ -59,6 +61,11 @@ def _clip_outliers(values: Array, shared_count: int) -> Array:
     limits = np.partition(values[:, :shared_count], [count, -1 - count], axis=1)[:, [count, -1 - count]]
     # The sign of a zero limit depends on numpy's algorithm; adding 0 makes it positive.
     return np.clip(values, limits[:, :1], limits[:, 1:]) + np.float32(0)
+
+
+def _smooth_variances(variances: Array, neighbors: Array) -> Array:
+    neighbor_means = sum_rows(variances[neighbors]) / neighbors.shape[1]
+    return (variances + _NEIGHBOR_VARIANCE_WEIGHT * (neighbor_means - variances)).astype(np.float32)
 
 
 class SourceArrays(NamedTuple):
@@ -101,7 +108,7 @@ def derive_arrays(source: SourceArrays) -> Arrays:
         metacell_populations=denoiser.structure.populations,
         smoothed_components=denoiser.smoothed_components,
         denoised_values=denoiser.denoise_features(source.linkable_values),
-        metacell_variances=compute_row_dots(variances, np.ones_like(variances)),
+        metacell_variances=_smooth_variances(sum_rows(variances.astype(np.float64)), source.neighbors),
         component_deviations=deviations,
         cell_residuals=encode_residuals(*cells, source.metacell_components, deviations),
     )._asdict()

@@ -1,11 +1,10 @@
-"""The joint embedding of a site's meta-cells and cells.
+"""The joint embedding of a site's cells.
 
 Results store the embedding's parameters and not its values, so the arithmetic here is part of their format.
 """
 
-from collections.abc import Callable
 from concurrent.futures import Executor
-from typing import NamedTuple, Protocol
+from typing import Protocol
 
 import numpy as np
 
@@ -33,18 +32,6 @@ class Components(Protocol):
     def component_scales(self) -> Array: ...
     @property
     def empty_cell_count(self) -> int: ...
-
-
-class Chunk(NamedTuple):
-    """Consecutive meta-cells and their cells; `offsets` start at 0."""
-
-    metacells: slice
-    cells: slice
-    offsets: Array
-    metacell_vectors: Array
-    directions: Array
-    """The unit vector of each cell."""
-    norms: Array
 
 
 @compile_borrowing
@@ -105,44 +92,10 @@ def _embed_cells(
         normalize_scores(sums, norms[first:stop])
 
 
-class Embedding:
-    """The affine map `(components - mean) @ loadings`. An `executor` processes chunks of cells in parallel."""
-
-    def __init__(self, dataset: Components, mean: Array, loadings: Array, executor: Executor | None) -> None:
-        self._dataset, self._loadings, self._executor = dataset, loadings, executor
-        self._intercept = transform_rows(mean[None], loadings)
-
-    def embed_components(self, components: Array) -> Array:
-        vectors = transform_rows(components, self._loadings)
-        vectors -= self._intercept
-        return vectors
-
-    def embed_cells(self, consume_chunk: Callable[[Chunk], None], metacell_weight: float) -> None:
-        """Pass each cell's scores plus `metacell_weight` times its meta-cell's to `consume_chunk`.
-
-        Chunks arrive in any order and on any thread. Empty cells are left out.
-        """
-        dataset = self._dataset
-        all_offsets = np.array(dataset.metacell_offsets, np.int64)
-        all_offsets[-1] -= dataset.empty_cell_count
-        loadings = pad_loadings(self._loadings * dataset.component_scales[:, None])
-
-        def embed_chunk(start: int, stop: int) -> None:
-            offsets = all_offsets[start : stop + 1]
-            metacells, cells = slice(start, stop), slice(offsets[0], offsets[-1])
-            vectors = self.embed_components(dataset.metacell_components[metacells])
-            components, offsets = freeze_array(dataset.cell_components[cells], np.int16), offsets - offsets[0]
-            directions = allocate_aligned((len(components), DIMENSION_COUNT), np.float32)
-            norms = np.empty(len(components), np.float32)
-            values = np.zeros(np.diff(offsets).max() * components.shape[1] + TERM_COUNT, np.float32)
-            shifts = metacell_weight * vectors - self._intercept
-            _embed_cells(components.ravel(), offsets, loadings, shifts, values, directions.ravel(), norms)
-            release_pages(components)
-            consume_chunk(Chunk(metacells, cells, offsets, vectors, directions, norms))
-
-        starts = np.unique(all_offsets[:-1] // _CELLS_PER_CHUNK, return_index=True)[1].tolist()
-        stops = [*starts[1:], len(all_offsets) - 1]
-        list(self._executor.map(embed_chunk, starts, stops) if self._executor else map(embed_chunk, starts, stops))
+def split_metacells(first_cells: Array) -> list[slice]:
+    """Return chunks of consecutive meta-cells, given the index of each one's first cell."""
+    starts = np.flatnonzero(np.diff(first_cells // _CELLS_PER_CHUNK, prepend=-1)).tolist()
+    return list(map(slice, starts, [*starts[1:], len(first_cells)]))
 
 
 def embed_cells(dataset: Components, result: Arrays, cell_rows: Array | None, executor: Executor | None) -> Array:
@@ -152,11 +105,26 @@ def embed_cells(dataset: Components, result: Arrays, cell_rows: Array | None, ex
     `embedding_metacell_weight` times those of its meta-cell's. An empty cell is at the origin.
     """
     coordinates = np.zeros((len(dataset.cell_components), DIMENSION_COUNT), np.float32)
+    loadings, metacell_weight = result["embedding_loadings"], float(result["embedding_metacell_weight"][0])
+    intercept = transform_rows(result["embedding_mean"][None], loadings)
+    cell_loadings = pad_loadings(loadings * dataset.component_scales[:, None])
+    all_offsets = np.array(dataset.metacell_offsets, np.int64)
+    all_offsets[-1] -= dataset.empty_cell_count
 
-    def store_chunk(chunk: Chunk) -> None:
-        rows = chunk.cells if cell_rows is None else cell_rows[chunk.cells]
-        coordinates[rows] = np.multiply(chunk.directions, chunk.norms[:, None], out=chunk.directions)
+    def embed_chunk(metacells: slice) -> None:
+        offsets = all_offsets[metacells.start : metacells.stop + 1]
+        cells = slice(offsets[0], offsets[-1])
+        components, offsets = freeze_array(dataset.cell_components[cells], np.int16), offsets - offsets[0]
+        directions = allocate_aligned((len(components), DIMENSION_COUNT), np.float32)
+        norms = np.empty(len(components), np.float32)
+        values = np.zeros(np.diff(offsets).max() * components.shape[1] + TERM_COUNT, np.float32)
+        vectors = transform_rows(dataset.metacell_components[metacells], loadings) - intercept
+        shifts = metacell_weight * vectors - intercept
+        _embed_cells(components.ravel(), offsets, cell_loadings, shifts, values, directions.ravel(), norms)
+        release_pages(components)
+        directions *= norms[:, None]
+        coordinates[cells if cell_rows is None else cell_rows[cells]] = directions
 
-    embedding = Embedding(dataset, result["embedding_mean"], result["embedding_loadings"], executor)
-    embedding.embed_cells(store_chunk, float(result["embedding_metacell_weight"][0]))
+    chunks = split_metacells(all_offsets[:-1])
+    list(executor.map(embed_chunk, chunks) if executor else map(embed_chunk, chunks))
     return coordinates

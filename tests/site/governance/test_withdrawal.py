@@ -10,6 +10,7 @@ import pytest
 from fedmatch.cli.governance import remove_site_dataset
 from fedmatch.cli.withdraw import withdraw_site_donor
 from fedmatch.errors import InputError, NotFoundError, UnavailableError
+from fedmatch.numerics.derived import DerivedArrays
 from fedmatch.site.export import load_result
 from fedmatch.site.governance.audit import read_audit_entries
 from fedmatch.site.governance.erasure import complete_erasures, count_pending_erasures
@@ -48,6 +49,7 @@ def assert_donors_are_erased(archive, layout, is_withdrawn):
     assert {path.name for path in list_stored_directories(layout)[digest]} == {dataset.directory.name}
     is_erased = is_withdrawn[dataset.cell_order]
     assert not np.asarray(dataset.cell_components)[is_erased].any()
+    assert not any(np.asarray(getattr(dataset, name)).any() for name in DerivedArrays._fields)
     # Subtracting the other cells from a mean that still included an erased cell would restore that cell.
     starts, components = dataset.metacell_offsets[:-1], dataset.cell_components[:] * dataset.component_scales[:]
     counts = np.add.reduceat(components.any(axis=1), starts, dtype=int)

@@ -8,9 +8,9 @@ from typing import NamedTuple
 import numpy as np
 
 from fedmatch.arrays import Array
+from fedmatch.method.directions import CHOICE_DIMENSION_COUNT
 from fedmatch.method.site.exemplars import decode_partners, select_exemplars
 from fedmatch.method.site.lanes import (
-    CHOICE_DIMENSION_COUNT,
     LANE_COUNT,
     MIN_NORM,
     allocate_zeros,

@@ -9,19 +9,18 @@ import numpy as np
 from fedmatch.arrays import Array, Arrays, release_pages
 from fedmatch.lineages.names import FULL_MASK
 from fedmatch.lineages.reasons import MATCHED, NO_COUNTERPART
+from fedmatch.method.directions import CHOICE_DIMENSION_COUNT
 from fedmatch.method.populations import decode_populations
 from fedmatch.method.site.candidates import CandidateSearch
 from fedmatch.method.site.choice import choose_pairs, create_projection
 from fedmatch.method.site.confidence import Metacells, collect_evidence, judge_choices
 from fedmatch.method.site.dataset import CalledDataset, SiteDataset
-from fedmatch.method.site.lanes import CHOICE_DIMENSION_COUNT
 from fedmatch.method.site.partners import build_partner_table
 from fedmatch.method.site.votes import Voter, measure_conflicts
+from fedmatch.numerics.embedding import split_metacells
 from fedmatch.numerics.kernels import allocate_aligned
 from fedmatch.numerics.vectors import transform_rows
 
-_CELLS_PER_CHUNK = 80_000
-"""With smaller chunks, threads mostly wait for the GIL; see journal/speed-sites.md."""
 _DISTANCE_SAMPLE_SIZE = 2000
 
 
@@ -48,10 +47,9 @@ def _list_chunks(dataset: CalledDataset, is_kept: Array) -> list[_Chunk]:
     offsets = np.array(dataset.metacell_offsets, np.int64)
     offsets[-1] -= dataset.empty_cell_count
     bounds = np.column_stack([offsets[:-1][is_kept], offsets[1:][is_kept]])
-    starts = np.flatnonzero(np.diff(bounds[:, 0] // _CELLS_PER_CHUNK, prepend=-1)).tolist()
     return [
-        _Chunk(slice(start, stop), slice(bounds[start, 0], bounds[stop - 1, 1]), bounds[start:stop] - bounds[start, 0])
-        for start, stop in zip(starts, [*starts[1:], len(bounds)], strict=True)
+        _Chunk(rows, slice(bounds[rows.start, 0], bounds[rows.stop - 1, 1]), bounds[rows] - bounds[rows.start, 0])
+        for rows in split_metacells(bounds[:, 0])
     ]
 
 

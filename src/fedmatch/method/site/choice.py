@@ -9,10 +9,10 @@ from typing import NamedTuple
 import numpy as np
 
 from fedmatch.arrays import Array
+from fedmatch.method.directions import CHOICE_DIMENSION_COUNT
 from fedmatch.method.parameters import METHOD
 from fedmatch.method.site.candidates import BIAS_SCALE, CANDIDATE_COUNT, ROW_BIT_COUNT, ROW_MASK
 from fedmatch.method.site.lanes import (
-    CHOICE_DIMENSION_COUNT,
     DIRECTION_NORM,
     DIRECTION_WORD_COUNT,
     LANE_COUNT,
@@ -31,6 +31,7 @@ from fedmatch.numerics.vectors import freeze_array
 _GROUP_SIZE = 16
 """Cells of one meta-cell that choose together. With 32, a third of the lanes would be empty."""
 _CANDIDATES_PER_STEP = 4
+"""They share the loads of a group's directions."""
 _KEYS_START = DIRECTION_WORD_COUNT * _GROUP_SIZE
 _KEY_SCALE = DIRECTION_NORM * DIRECTION_NORM * FACTOR_SCALE * CANDIDATE_COUNT
 """A key is this multiple of the sum of similarity and bias, plus the index of the candidate."""

@@ -15,13 +15,12 @@ from typing import Any
 import numpy as np
 
 from fedmatch.arrays import Array
+from fedmatch.method.directions import CHOICE_DIMENSION_COUNT
 from fedmatch.numerics.kernels import allocate_aligned, compile_borrowing, compile_inlined
 
 LANE_COUNT = 128
 TERM_COUNT = 12
 """Terms in each pass of `multiply_tile`; two rows of that many factors stay in registers."""
-CHOICE_DIMENSION_COUNT = 24
-"""The leading dimensions of the embedding, in which cells choose. 16 lose 0.007 of accuracy on large datasets."""
 DIRECTION_WORD_COUNT = CHOICE_DIMENSION_COUNT // 2
 DIRECTION_NORM = 176
 """The integer length of a unit vector; the dot product of two rounded ones fits into an int16."""

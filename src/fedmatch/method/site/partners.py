@@ -3,9 +3,9 @@
 import numpy as np
 
 from fedmatch.arrays import Array, Arrays
+from fedmatch.method.directions import CHOICE_DIMENSION_COUNT
 from fedmatch.method.parameters import METHOD
 from fedmatch.method.site.lanes import (
-    CHOICE_DIMENSION_COUNT,
     DIRECTION_NORM,
     DIRECTION_WORD_COUNT,
     allocate_zeros,
@@ -38,7 +38,7 @@ def _fill_table(vectors: Array, columns: Array, pair_metacells: Array, table: Ar
             row[DIRECTION_WORD_COUNT + column] = columns[column, pair]
 
 
-def compute_factors(final_state: Arrays) -> Array:
+def _compute_factors(final_state: Arrays) -> Array:
     """Return the factor, from 0 to 1, of the similarities with each pair's partner."""
     compactness = decode_values(final_state["partner_compactness"], UNIT_SCALE)
     return compute_power(compactness, METHOD.compactness_exponent)
@@ -51,7 +51,7 @@ def build_partner_table(final_state: Arrays, pair_metacells: Array, metacell_cou
     """
     table = allocate_zeros(metacell_count * COLUMN_COUNT, np.int32).reshape(-1, COLUMN_COUNT)
     columns = [
-        encode_values(compute_factors(final_state), FACTOR_SCALE, np.int16),
+        encode_values(_compute_factors(final_state), FACTOR_SCALE, np.int16),
         final_state["partner_populations"],
         final_state["partner_lineages"],
         np.arange(1, len(pair_metacells) + 1),

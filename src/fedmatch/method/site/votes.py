@@ -6,9 +6,10 @@ import numpy as np
 
 from fedmatch.arrays import Array
 from fedmatch.lineages.names import FULL_MASK
+from fedmatch.method.directions import CHOICE_DIMENSION_COUNT
 from fedmatch.method.parameters import METHOD
 from fedmatch.method.populations import Populations, compute_lineage_kernel
-from fedmatch.method.site.lanes import CHOICE_DIMENSION_COUNT, LANE_COUNT, multiply_tile, pad_factors
+from fedmatch.method.site.lanes import LANE_COUNT, multiply_tile, pad_factors
 from fedmatch.numerics.elementary import compute_logarithm, compute_scalar_exponential, compute_scalar_logarithm
 from fedmatch.numerics.kernels import compile_borrowing
 from fedmatch.numerics.vectors import compute_mean, compute_row_dots, divide_safely, normalize_rows, transform_rows
