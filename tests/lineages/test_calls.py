@@ -54,6 +54,11 @@ def test_a_uniform_marker_is_ignored_only_if_other_markers_contradict_it():
     assert [CALL_NAMES[index] for index in call_markers([T + TCR, TCR]).indices] == ["T", "T"]
 
 
+def test_a_specific_marker_with_a_high_background_is_kept():
+    calls = call_markers([T + TCR, B + 0.3 * TCR, MYELOID + 0.3 * TCR], [TCR], ("T", "B", "myeloid"))
+    assert [CALL_NAMES[index] for index in calls.indices] == ["T", "B", "myeloid", "T"]
+
+
 def test_a_dataset_has_only_the_declared_lineages_of_its_shared_populations():
     calls = call_markers([T, B, BLANK], [EPITHELIAL], ("T", "B", "myeloid", "epithelial", "stromal"))
     assert [CALL_NAMES[index] for index in calls.indices] == ["T", "B", "unknown", "epithelial"]

@@ -79,7 +79,7 @@ class MarkerPanel:
             self._drop_unspecific_channel(channel)
 
     def _drop_unspecific_channel(self, channel: int) -> None:
-        """Ignore a uniform `channel` if, without it, both its lineage and others that cannot express it are evident.
+        """Ignore a uniform `channel` that is hardly brighter in its lineage than in others, as called without it.
 
         Uniformity alone is no fault: it is how a dataset of one lineage shows its markers.
         """
@@ -87,8 +87,10 @@ class MarkerPanel:
         self._is_defining[:, channel] = self._is_expressed[:, channel] = False
         ratios, sizes = self.compute_ratios(self._levels[: self._shared_count], ()), self._sizes[: self._shared_count]
         is_evident = (ratios >= EVIDENT_RATIO) & self._detect_lineages(ratios, sizes)
-        counts = [sizes[is_evident[:, lineages].any(axis=1)].sum() for lineages in (is_defined, ~is_expressing)]
-        if min(counts) < _MIN_CONTRADICTING_SHARE * sizes.sum():
+        weights = np.array([sizes * is_evident[:, lineages].any(axis=1) for lineages in (is_defined, ~is_expressing)])
+        counts = weights.sum(axis=1)
+        own, other = divide_safely(transform_rows(weights, self._levels[: len(sizes)])[:, channel], counts)
+        if counts.min() < _MIN_CONTRADICTING_SHARE * sizes.sum() or own >= EVIDENT_RATIO * other:
             self._is_defining[:, channel], self._is_expressed[:, channel] = is_defined, is_expressing
 
     def compute_ratios(self, levels: Array, declared: tuple[str, ...]) -> Array:
