@@ -67,3 +67,8 @@ longer JSON.
 
 The scrubber's rate is fixed, so a pass takes longer as runs accumulate: at least 20 ms for each file. Missing copies are
 therefore restored before the site connects, and a repair adds no delay.
+
+The first scrubber slept for every file, changed or not, and took the results last. The fault check then saw a result copy
+that was corrupted during an outage stay so for 62 s, at only 440 runs. Now a scan reads all timestamps without sleeping,
+and then pauses for 100 times its CPU time. Changed files alternate with those of the full pass. Both queues start with
+the files whose copies' timestamps differ. Newest first was rejected unbuilt: the open audit segment is always the newest.

@@ -1,79 +1,125 @@
 """Verifies and repairs a serving site's mirrored files in the background, at a rate that ignores their number."""
 
 import logging
+import math
 import threading
 import time
-from collections.abc import Sequence
-from typing import Any
+from collections import OrderedDict
+from collections.abc import Callable, Sequence
+from typing import Any, NamedTuple
 
 from fedmatch.errors import FedmatchError
 from fedmatch.site.storage.mirror import MirroredStore
 
 _LOGGER = logging.getLogger(__name__)
-_PASS_DELAY_SECONDS = 2.0
+_MIN_SCAN_DELAY_SECONDS = 2.0
 _FILE_DELAY_SECONDS = 0.02
 _DELAY_PER_CPU_SECOND = 100.0
-"""Limits the verification to 1% of one core."""
+"""Limits the verification to 1% of one core, and likewise the scans of the timestamps."""
 _FULL_PASS_INTERVAL_SECONDS = 24 * 3600.0
 """A full pass finds damage that changes no timestamp."""
 _TIMESTAMP_RESOLUTION_SECONDS = 1.0
 
 
-def _is_changed(store: MirroredStore[Any], name: str, since_time: float) -> bool:
+class _File(NamedTuple):
+    store_index: int
+    name: str
+
+
+class _Change(NamedTuple):
+    """The greater one is the more urgent."""
+
+    is_partial: bool
+    """Whether a copy is missing or has changed without the others. A write changes all copies at once."""
+    time: float
+
+
+def _read_change(store: MirroredStore[Any], name: str) -> _Change:
     try:
-        return any(path.stat().st_ctime >= since_time for path in store.get_paths(name))
+        times = [path.stat().st_ctime for path in store.get_paths(name)]
     except OSError:
-        return True
+        return _Change(True, math.inf)
+    return _Change(max(times) - min(times) > _TIMESTAMP_RESOLUTION_SECONDS, max(times))
 
 
 class Scrubber:
     def __init__(self, stores: Sequence[MirroredStore[Any]]) -> None:
         self._stores = stores
-        self._failed_files: set[tuple[str, str]] = set()
-        """The kind and name of each file whose last repair raised an error."""
+        self._failed_files: set[_File] = set()
+        """Those whose last repair raised an error."""
+        self._changed_files = OrderedDict[_File, None]()
+        self._full_pass_files: list[_File] = []
+        """The next one is last."""
+        self._scan_time, self._full_pass_time = math.inf, -math.inf
 
     def restore_missing_copies(self) -> None:
         """Call it before the site connects, so that a connected site survives the loss of its other disk."""
-        for store in self._stores:
+        for index, store in enumerate(self._stores):
             for name in store.list_incomplete_names():
-                self._repair_file(store, name)
+                self._repair_file(_File(index, name))
 
     def start_thread(self) -> None:
         threading.Thread(target=self._scrub_continuously, daemon=True).start()
 
     def _scrub_continuously(self) -> None:
-        since_time, full_pass_time = 0.0, time.time()
+        time.sleep(_MIN_SCAN_DELAY_SECONDS)
         while True:
-            time.sleep(_PASS_DELAY_SECONDS)
-            if (start_time := time.time()) > full_pass_time + _FULL_PASS_INTERVAL_SECONDS:
-                since_time, full_pass_time = 0.0, start_time
-            try:
-                self.scrub_files(since_time)
-                since_time = start_time - _TIMESTAMP_RESOLUTION_SECONDS
-            except (FedmatchError, OSError) as error:
-                _LOGGER.error("cannot list the mirrored files: %s", error)
-            except Exception:
-                _LOGGER.exception("cannot verify the mirrored files")
+            delay_seconds = max(_run_task(self.scan_files), _MIN_SCAN_DELAY_SECONDS)
+            next_scan_time = time.monotonic() + delay_seconds
+            while (self._changed_files or self._full_pass_files) and time.monotonic() < next_scan_time:
+                time.sleep(_run_task(self.verify_next_files))
+            time.sleep(max(next_scan_time - time.monotonic(), 0))
 
-    def scrub_files(self, since_time: float) -> None:
-        """Verify each file of which a copy is missing or has changed after `since_time`. A repair adds no delay."""
-        for store in self._stores:
-            for name in store.list_names():
-                start_cpu_seconds = time.thread_time()
-                is_due = (store.kind, name) in self._failed_files or _is_changed(store, name, since_time)
-                if not (is_due and self._repair_file(store, name)):
-                    time.sleep(_FILE_DELAY_SECONDS + _DELAY_PER_CPU_SECOND * (time.thread_time() - start_cpu_seconds))
+    def scan_files(self) -> None:
+        """Queue the files that have changed since the last scan, and all files at the start and once a day."""
+        since_time, start_time = self._scan_time - _TIMESTAMP_RESOLUTION_SECONDS, time.time()
+        is_full = not self._full_pass_files and start_time > self._full_pass_time + _FULL_PASS_INTERVAL_SECONDS
+        changes = sorted(
+            (change, _File(index, name))
+            for index, store in enumerate(self._stores)
+            for name in store.list_names()
+            if (change := _read_change(store, name)).time >= since_time or is_full
+        )
+        self._changed_files.update(dict.fromkeys(self._failed_files))
+        for change, file in changes:
+            if change.time >= since_time and file not in self._failed_files:
+                self._changed_files[file] = None
+                if change.is_partial:
+                    self._changed_files.move_to_end(file, last=False)
+        if is_full:
+            self._full_pass_files, self._full_pass_time = [file for _, file in changes], start_time
+        self._scan_time = start_time
 
-    def _repair_file(self, store: MirroredStore[Any], name: str) -> bool:
+    def verify_next_files(self) -> bool:
+        """Verify one file of each queue, so that neither starves the other. Return whether a copy has been replaced."""
+        files = [self._changed_files.popitem(last=False)[0]] if self._changed_files else []
+        files += [self._full_pass_files.pop()] if self._full_pass_files else []
+        return sum(map(self._repair_file, files)) > 0
+
+    def _repair_file(self, file: _File) -> bool:
         """Return whether a copy has been replaced."""
+        store, name = self._stores[file.store_index], file.name
         try:
             status = store.repair_file(name)
         except (FedmatchError, OSError) as error:
-            if (store.kind, name) not in self._failed_files:
+            if file not in self._failed_files:
                 _LOGGER.error("cannot repair the file %s of the %s: %s", name, store.kind, error)
-            self._failed_files.add((store.kind, name))
+            self._failed_files.add(file)
             return False
-        self._failed_files.discard((store.kind, name))
+        self._failed_files.discard(file)
         if status.is_lost:
             _LOGGER.error("no copy of the file %s of the %s is intact", name, store.kind)
         return bool(status.damaged_paths) and not status.is_lost
+
+
+def _run_task(task: Callable[[], bool | None]) -> float:
+    """Return the delay that the CPU time of `task` requires. There is none if it returns True, which means a repair."""
+    start_cpu_seconds = time.thread_time()
+    try:
+        if task():
+            return 0.0
+    except (FedmatchError, OSError) as error:
+        _LOGGER.error("cannot list the mirrored files: %s", error)
+    except Exception:
+        _LOGGER.exception("cannot verify the mirrored files")
+    return _FILE_DELAY_SECONDS + _DELAY_PER_CPU_SECOND * (time.thread_time() - start_cpu_seconds)
