@@ -172,7 +172,7 @@ def test_dataset_secret_stays_at_its_site(cluster, coordinator_files, name):
 @pytest.mark.parametrize("name", SITES)
 def test_slot_order_is_unrelated_to_cell_order_and_to_other_runs(cluster, runs, name):
     dataset = load_site_dataset(cluster, name)
-    first, second = (compute_slot_order(dataset, spec) for spec in runs.specs)
+    first, second = (compute_slot_order(dataset, spec, dataset.shared_metacell_count) for spec in runs.specs)
     mean_rows = np.add.reduceat(dataset.cell_order, dataset.metacell_offsets[:-1]) / np.diff(dataset.metacell_offsets)
     tolerance = 4 / np.sqrt(len(first))
     for values in (first, mean_rows[first], np.argsort(second)[first]):

@@ -44,6 +44,14 @@ def prepare_site(site_only_case, tmp_path_factory):
     return prepare_subset
 
 
+def has_common_type(case, dataset):
+    """Return whether both sides of `case` have the type of each cell of its subset `dataset`."""
+    whole, labels = (values[SIDES.index(dataset.side)] for values in case)
+    is_common = whole.restore_input_order(np.isin(labels, np.intersect1d(*case[1])))
+    names = set(whole.read_cell_names().filter(is_common).to_pylist())
+    return np.array([name in names for name in dataset.read_cell_names().to_pylist()])[dataset.cell_order]
+
+
 def accept_inconclusive(spec):
     return replace(spec, parameters=replace(spec.parameters, accept_inconclusive=True))
 
@@ -54,16 +62,16 @@ def test_the_genes_of_the_tables_do_not_become_linkable(prepare_site):
     assert {"BANK1", "THEMIS", "LST1"} <= set(dataset.feature_names) - set(dataset.linkable_features)
 
 
-def test_a_declared_run_matches_only_the_common_lineages(prepare_site, spec):
+def test_a_declared_run_matches_only_the_common_lineages(prepare_site, spec, site_only_case):
     sites = prepare_site("protein", ("T", "NK", "B")), prepare_site("rna", ("T", "NK", "myeloid"))
     run = run_in_process(sites[0][0], sites[1][0], spec)
     overlap = read_overlap(run.reports[-1].metrics)
     assert (run.reports[-1].failure, overlap.common_lineages) == (None, ("T", "NK"))
-    for side, (_, truth), missing in zip(SIDES, sites, ("B", "myeloid"), strict=True):
+    for side, (dataset, truth), missing in zip(SIDES, sites, ("B", "myeloid"), strict=True):
         result = compute_result(run, side)
         np.testing.assert_array_equal(result["pair"] >= 0, result["cell_reason"] == reasons.MATCHED)
         assert (result["cell_reason"][truth == missing] == reasons.MISSING_LINEAGE).mean() > 0.97
-        assert (result["pair"][truth != missing] >= 0).mean() > 0.85
+        assert (result["pair"][(truth != missing) & has_common_type(site_only_case, dataset)] >= 0).mean() > 0.85
         assert overlap.sites[side].unshared[missing] == pytest.approx((truth == missing).mean(), abs=0.01)
         assert overlap.describe_unshared(side)[0].startswith(missing)
 

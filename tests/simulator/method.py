@@ -64,8 +64,6 @@ def unpack_values(arrays):
 class HashModel:
     """The interface of `SiteModel`. Round r has r + 1 steps."""
 
-    is_restricted = False
-
     def __init__(self, dataset, spec, executor=None, selection=None):
         self._dataset, self._seed, self.input_digests = dataset, spec.parameters.seed, {}
 

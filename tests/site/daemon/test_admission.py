@@ -23,9 +23,6 @@ class Site:
         self.admission.request_lease(Lease(server, record, footprint), on_decision, is_blocking=is_blocking)
         return self.decisions.pop(name, None)
 
-    def resize_run(self, name, weight):
-        return self.admission.resize_run(self._run_ids[name], Footprint(weight * BYTES_PER_WEIGHT))
-
     def close_run(self, name, server="server-1"):
         """Return the decisions that this causes."""
         self.decisions.clear()
@@ -81,16 +78,10 @@ def test_runs_of_one_dataset_share_its_memory():
     assert [site.open_run(name, dataset=dataset) for name, dataset in enumerate("aaabb")] == [True] * 4 + [None]
 
 
-def test_run_cannot_grow_once_the_others_have_used_the_memory():
-    site = Site(6)
-    assert all(site.open_run(name, weight=0) for name in range(3))
-    assert [site.resize_run(name, 3) for name in (0, 1, 2, 0)] == [True, True, False, True]
-
-
-def test_weight_grows_with_the_meta_cells_the_sample_and_a_restriction():
-    def estimate_weight(metacell_count, is_restricted=False, **parameters):
+def test_weight_grows_with_the_meta_cells_and_the_sample():
+    def estimate_weight(metacell_count, **parameters):
         spec = replace(create_record(0).request.spec, parameters=Parameters(**parameters))
-        return estimate_footprint(spec, "rna", metacell_count, is_restricted=is_restricted).weight
+        return estimate_footprint(spec, "rna", metacell_count).weight
 
     assert estimate_weight(1000) == estimate_weight(60_000) == 1
-    assert min(estimate_weight(600_000), estimate_weight(60_000, True), estimate_weight(60_000, sample_size=None)) > 1
+    assert min(estimate_weight(600_000), estimate_weight(60_000, sample_size=None)) > 1

@@ -5,7 +5,8 @@ import numpy as np
 from fedmatch.arrays import Array, Arrays
 from fedmatch.method.links import compute_directions, compute_first_directions
 from fedmatch.method.parameters import METHOD
-from fedmatch.method.site.dataset import SiteDataset
+from fedmatch.method.site.dataset import CalledDataset
+from fedmatch.method.site.restriction import Restriction
 from fedmatch.method.wire import decode_values, encode_values
 from fedmatch.numerics.elementary import compute_exponential, compute_logarithm, compute_power
 from fedmatch.numerics.sampling import draw_sample
@@ -44,11 +45,13 @@ class Frame:
     that range is small against the noise of single cells. Means would depend on the sizes of the populations.
     """
 
-    def __init__(self, dataset: SiteDataset, structure: Structure, spec: Spec, slot_order: Array) -> None:
-        self._dataset, self._structure = dataset, structure
+    def __init__(self, dataset: CalledDataset, restriction: Restriction, spec: Spec, slot_order: Array) -> None:
+        self._dataset, self._structure = dataset, restriction.structure
+        self._whole_structure = Structure(dataset.metacell_masses, dataset.metacell_populations)
+        self._population_indices = restriction.population_indices
         self._sample_size = spec.parameters.sample_size or len(slot_order)
-        self._metacells = metacells = slot_order[: _FRAME_FACTOR * self._sample_size]
-        self._masses = self._structure.masses[metacells]
+        rows = slot_order[: _FRAME_FACTOR * self._sample_size]
+        self._metacells, self._masses = restriction.metacells[rows], self._structure.masses[rows]
         feature_indices = {name: index for index, name in enumerate(dataset.linkable_features)}
         features = [[feature_indices[name] for name in link.get_features(dataset.side)] for link in spec.links]
         chunks = (features[start : start + _LINKS_PER_CHUNK] for start in range(0, len(features), _LINKS_PER_CHUNK))
@@ -84,7 +87,7 @@ class Frame:
     def _read_links(self, features: list[list[int]]) -> tuple[Array, Array, Array]:
         """Sum the `features` of each link: their denoised values, their populations' means, and their variances."""
         dataset, indices = self._dataset, [index for link in features for index in link]
-        columns = np.append(self._metacells, np.arange(-self._structure.population_count, 0))
+        columns = np.append(self._metacells, np.arange(-self._whole_structure.population_count, 0))
         values, variances = np.zeros((len(features), len(columns)), np.float32), np.zeros(len(features), np.float32)
         links = np.repeat(np.arange(len(features)), list(map(len, features)))
         rows, deviations = dataset.denoised_values[indices], dataset.linkable_deviations[indices]
@@ -96,12 +99,14 @@ class Frame:
 
     def _calibrate_links(self, features: list[list[int]]) -> tuple[Array, Array, Array]:
         """Return the calibrated links of the frame and of the populations, and the populations' plain means."""
-        structure, (values, means, variances) = self._structure, self._read_links(features)
+        structure, (values, means, variances) = self._whole_structure, self._read_links(features)
         shared = means[: structure.shared_population_count]
         center = transform_rows(structure.shares[None], shared)
         explained = transform_rows(structure.shares[None], np.square(shared - center))[0]
         noise_factor = METHOD.protein_noise_factor if self._dataset.side == "protein" else METHOD.rna_noise_factor
         noise = np.maximum(variances - explained, _MIN_NOISE_SHARE * variances) * (noise_factor * noise_factor)
+        means = means[self._population_indices]
+        shared = means[: self._structure.shared_population_count]
         backgrounds = shared.min(axis=0)
         ranges = shared.max(axis=0) - backgrounds
         reliabilities = divide_safely(ranges * ranges, ranges * ranges + noise)

@@ -13,10 +13,10 @@ from fedmatch.method.parameters import METHOD
 from fedmatch.method.schema import create_empty_summary
 from fedmatch.method.site.cells import CellChoices, Part
 from fedmatch.method.site.confidence import compute_code_scores
-from fedmatch.method.site.dataset import CalledDataset, Selection, SiteDataset
+from fedmatch.method.site.dataset import CalledDataset, Selection
 from fedmatch.method.site.filters import selects_same_types
 from fedmatch.method.site.lineages import LineageCalls
-from fedmatch.method.site.restriction import RestrictedDataset
+from fedmatch.method.site.restriction import Restriction
 from fedmatch.method.site.rounds import FAILED_STATE, Message, RoundModel, Steps, finish_round
 from fedmatch.protocol.spec import Side, Spec
 from fedmatch.protocol.versions import compute_spec_digest
@@ -30,7 +30,7 @@ def _expand_populations(part: Part) -> Array:
     return expanded
 
 
-def _compute_selection_digest(dataset: SiteDataset, spec: Spec, selection: Selection) -> Array:
+def _compute_selection_digest(dataset: CalledDataset, spec: Spec, selection: Selection) -> Array:
     """Return a digest of the masks. The secret prevents testing a guess, and the spec prevents comparing filters."""
     masks = np.packbits(np.append(selection.cells, selection.metacells))
     content = b"selection" + compute_spec_digest(spec).encode() + masks.tobytes()
@@ -60,12 +60,7 @@ class SiteModel:
         """Identifies the inputs that the spec does not. It is in the first summary, so every version covers it."""
         if selection is not None:
             self.input_digests["selection_digest"] = _compute_selection_digest(dataset, spec, selection)
-        self._part: tuple[LineageHeader, Part, RoundModel] | None = None
-
-    @property
-    def is_restricted(self) -> bool:
-        """Whether the run is known to leave out meta-cells, and therefore holds copies of the others' arrays."""
-        return self._part is not None and self._part[1].dataset is not self._dataset
+        self._rounds: tuple[LineageHeader, RoundModel] | None = None
 
     def run_round(self, round_index: int, state: Arrays) -> Steps:
         """Yield the messages of one round and return the next state.
@@ -77,16 +72,17 @@ class SiteModel:
             steps = self._run_first_round(partner)
         else:
             partner = decode_header(state)
-            steps = self._get_part(partner)[1].run_round(round_index, state)
+            steps = self._get_rounds(partner).run_round(round_index, state)
         return (yield from steps) | encode_header(partner)
 
     def get_pair_metacells(self, final_state: Arrays) -> Array:
-        part, rounds = self._get_part(decode_header(final_state))
-        return np.flatnonzero(part.reasons == MATCHED).astype(np.int32)[rounds.get_pair_metacells(final_state)]
+        rounds = self._get_rounds(decode_header(final_state))
+        return rounds.restriction.metacells[rounds.get_pair_metacells(final_state)]
 
     def compute_result(self, final_state: Arrays) -> Arrays:
         """Return what the site stores of a succeeded run, in the compact encoding of `fedmatch.results.encoding`."""
-        part, rounds = self._get_part(decode_header(final_state))
+        rounds = self._get_rounds(decode_header(final_state))
+        part = Part(rounds.restriction.create_graph(), rounds.restriction.reasons, rounds.masks)
         final_state = final_state | {"partner_vectors": decode_directions(final_state, "partner_")}
         choices = CellChoices(self._dataset, part, rounds.get_pair_metacells(final_state), final_state, self._executor)
         pair_metacells = self.get_pair_metacells(final_state)
@@ -123,23 +119,21 @@ class SiteModel:
         if self._calls.header.is_declared and partner.is_declared and has_too_few_metacells(overlap["lineage_counts"]):
             yield Message(create_empty_summary(len(self._spec.links)) | overlap, True)
             return FAILED_STATE
-        steps = self._get_part(partner)[1].run_round(0, {})
+        steps = self._get_rounds(partner).run_round(0, {})
         return finish_round(steps, (yield Message(next(steps).arrays | overlap, True)))
 
-    def _get_part(self, partner: LineageHeader) -> tuple[Part, RoundModel]:
+    def _get_rounds(self, partner: LineageHeader) -> RoundModel:
         """A repeated round 0 may bring another `partner`, so it is part of the cache's key."""
-        if self._part is None or self._part[0] != partner:
-            self._part = partner, *self._create_part(partner)
-        return self._part[1:]
+        if self._rounds is None or self._rounds[0] != partner:
+            self._rounds = partner, self._create_rounds(partner)
+        return self._rounds[1]
 
-    def _create_part(self, partner: LineageHeader) -> tuple[Part, RoundModel]:
+    def _create_rounds(self, partner: LineageHeader) -> RoundModel:
         calls = self._calls
-        reasons = calls.find_excluded_metacells(partner)
-        is_kept, is_selected = reasons == MATCHED, np.ones(len(reasons), bool)
+        restriction = Restriction(self._dataset, calls.find_excluded_metacells(partner))
+        metacells, is_selected = restriction.metacells, np.ones(len(restriction.reasons), bool)
         if self._selection is not None:
             is_selected[: len(self._selection.metacells)] = self._selection.metacells
-        dataset: SiteDataset = self._dataset if is_kept.all() else RestrictedDataset(self._dataset, is_kept)
         uses_lineages = all(header.is_declared and header.is_callable for header in (calls.header, partner))
-        masks = calls.masks.permitted[is_kept] * uses_lineages
-        rounds = RoundModel(dataset, self._side, self._spec, masks, is_selected[is_kept])
-        return Part(dataset, reasons, masks), rounds
+        masks = calls.masks.permitted.take(metacells) * uses_lineages
+        return RoundModel(self._dataset, restriction, self._side, self._spec, masks, is_selected.take(metacells))

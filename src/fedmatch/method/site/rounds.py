@@ -22,10 +22,11 @@ from fedmatch.method.populations import (
 )
 from fedmatch.method.schema import EXCHANGE_ROUND_INDICES, FINAL_ROUND_INDEX
 from fedmatch.method.site.compactness import estimate_compactness
-from fedmatch.method.site.dataset import SiteDataset
+from fedmatch.method.site.dataset import CalledDataset
 from fedmatch.method.site.frame import Frame, standardize_links
 from fedmatch.method.site.pls import Block
 from fedmatch.method.site.projection import compute_directions, compute_scores, create_projection
+from fedmatch.method.site.restriction import Restriction
 from fedmatch.method.site.slots import compute_slot_order
 from fedmatch.method.wire import (
     FRACTION_SCALE,
@@ -40,7 +41,6 @@ from fedmatch.method.wire import (
     get_indices,
 )
 from fedmatch.numerics.embedding import DIMENSION_COUNT
-from fedmatch.numerics.structure import Structure
 from fedmatch.numerics.vectors import normalize_rows, transform_rows
 from fedmatch.protocol.spec import SIDES, Side, Spec
 
@@ -65,24 +65,20 @@ def finish_round(steps: Steps, assignment: Arrays) -> Arrays:
 
 
 class RoundModel:
-    """`dataset` holds the meta-cells that take part, and `masks` their permitted lineages, or zeros to ignore those.
+    """`masks` and `is_selected` have an element for each meta-cell of `restriction`.
 
-    The partner's cells can be matched only to meta-cells with `is_selected`.
+    The masks are their permitted lineages, or zeros to ignore those. The partner's cells can be matched only to
+    selected meta-cells.
     """
 
     def __init__(
-        self,
-        dataset: SiteDataset,
-        side: Side,
-        spec: Spec,
-        masks: Array,
-        is_selected: Array,
+        self, dataset: CalledDataset, restriction: Restriction, side: Side, spec: Spec, masks: Array, is_selected: Array
     ) -> None:
-        self._dataset, self._structure = dataset, Structure(dataset.metacell_masses, dataset.metacell_populations)
+        self._dataset, self.restriction, self._structure = dataset, restriction, restriction.structure
         self._side = side
         self._spec = spec
-        self._slot_order = compute_slot_order(dataset, spec)
-        self._masks, self._is_selected = masks, is_selected
+        self._slot_order = compute_slot_order(dataset, spec, len(self._structure.masses))
+        self.masks, self._is_selected = masks, is_selected
         self._frame: Frame | None = None
 
     def run_round(self, round_index: int, state: Arrays) -> Steps:
@@ -93,14 +89,18 @@ class RoundModel:
         return (yield from self._match_all(state))
 
     def get_pair_metacells(self, final_state: Arrays) -> Array:
-        return self._slot_order[final_state["slots"]].astype(np.int32)
+        """Return the index of each pair's meta-cell among those of the restriction."""
+        return self._slot_order[final_state["slots"]]
 
     def _get_frame(self) -> Frame:
-        frame = self._frame = self._frame or Frame(self._dataset, self._structure, self._spec, self._slot_order)
+        frame = self._frame = self._frame or Frame(self._dataset, self.restriction, self._spec, self._slot_order)
         return frame
 
+    def _get_metacells(self, slots: Array) -> Array:
+        return self.restriction.metacells[self._slot_order[slots]]
+
     def _create_block(self, pairs: Arrays) -> Block:
-        metacells = self._slot_order[pairs["pivot_slots"]]
+        metacells = self._get_metacells(pairs["pivot_slots"])
         return Block(self._dataset.smoothed_components.take(metacells, axis=0), pairs["pair_pivots"])
 
     def _exchange_scores(self, state: Arrays) -> Steps:
@@ -139,7 +139,7 @@ class RoundModel:
         )
         return {
             **pack_rows("link", encode_values(links, LINK_SCALE, np.int8)),
-            **pack_rows("score", compute_scores(projection, self._slot_order[slots])),
+            **pack_rows("score", compute_scores(projection, self._get_metacells(slots))),
             **{name: state[name] for name in ("correlations", "link_agreement", "penalty")},
             "weights": encode_block(state["weights"], np.int16),
         }
@@ -147,7 +147,7 @@ class RoundModel:
     def _match_sample(self, round_index: int, state: Arrays) -> Steps:
         slots, masses = self._get_frame().draw_slots(round_index)
         summary = self._summarize_sample(slots, state) if round_index else self._summarize_first_sample(slots)
-        assignment = yield Message(summary | {"masses": masses, "lineages": self._masks[self._slot_order[slots]]}, True)
+        assignment = yield Message(summary | {"masses": masses, "lineages": self.masks[self._slot_order[slots]]}, True)
         return self._fit_pairs(round_index, slots, assignment) if assignment else FAILED_STATE
 
     def _fit_pairs(self, round_index: int, slots: Array, assignment: Arrays) -> Arrays:
@@ -177,7 +177,8 @@ class RoundModel:
         self._frame = None
         loadings = state["loadings"] * state["weights"]
         projection = create_projection(self._dataset.smoothed_components, state["mean"], loadings)
-        vectors, norms, sums = compute_directions(projection, np.arange(len(self._masks)), structure.populations)
+        vectors, norms, sums = compute_directions(projection, self.restriction.metacells, structure.populations)
+        compactness = estimate_compactness(self._dataset, self.restriction.metacells, loadings, norms)
         populations = Populations(
             shares=(np.bincount(structure.populations) / len(order)).astype(np.float32),
             links=standardize_links(frame.population_links, state),
@@ -186,10 +187,8 @@ class RoundModel:
             selection=structure.average_populations(self._is_selected[:, None])[:, 0],
         )
         summary = encode_populations(populations.select_rows(slice(structure.shared_population_count))) | {
-            "compactness": encode_values(estimate_compactness(self._dataset, loadings, norms), UNIT_SCALE, np.int8)[
-                order
-            ],
-            "lineages": self._masks[order],
+            "compactness": encode_values(compactness, UNIT_SCALE, np.int8)[order],
+            "lineages": self.masks[order],
             "populations": structure.populations[order].astype(np.int8),
             "correlations": state["correlations"],
             "link_agreement": state["link_agreement"],

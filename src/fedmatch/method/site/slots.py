@@ -7,19 +7,18 @@ import msgspec
 import numpy as np
 
 from fedmatch.arrays import Array
-from fedmatch.method.site.dataset import SiteDataset
+from fedmatch.method.site.dataset import CalledDataset
 from fedmatch.protocol.spec import Spec
 
 
-def compute_slot_order(dataset: SiteDataset, spec: Spec) -> Array:
-    """Return the shared meta-cell at each slot: an order that only the site can compute.
+def compute_slot_order(dataset: CalledDataset, spec: Spec, count: int) -> Array:
+    """Return a permutation of the run's `count` shared meta-cells that only the site can compute.
 
     The datasets' digests are not in the key, because they cover row order and cell names, which must change no result.
     """
     key = hmac.digest(
         dataset.secret, b"slot order " + msgspec.msgpack.encode([spec.parameters.seed, spec.links]), "sha256"
     )
-    count = dataset.shared_metacell_count
     # Each key ends in its index. Distinct keys need no stable sort, which is ten times slower.
     index_mask = np.uint64((1 << count.bit_length()) - 1)
     sort_keys = np.frombuffer(hashlib.shake_256(key).digest(8 * count), "<u8") & ~index_mask

@@ -26,16 +26,16 @@ class Footprint(NamedTuple):
         return max(self.run_bytes / BYTES_PER_WEIGHT, 1.0)
 
 
-def estimate_footprint(spec: Spec, side: Side, metacell_count: int, *, is_restricted: bool) -> Footprint:
-    """A run that `is_restricted` to some meta-cells copies their arrays. See journal/site-admission.md."""
+def estimate_footprint(spec: Spec, side: Side, metacell_count: int) -> Footprint:
+    """See journal/site-admission.md."""
     sample_size = min(spec.parameters.sample_size or metacell_count, metacell_count)
-    frame_bytes = min(4 * sample_size, metacell_count) * (100 + 2 * len(spec.links))
+    frame_bytes = min(4 * sample_size, metacell_count) * (8 + 2 * len(spec.links))
     round_bytes = sample_size * (200 + 2 * len(spec.links))
-    run_bytes = frame_bytes + round_bytes + metacell_count * (600 if is_restricted else 50)
+    run_bytes = frame_bytes + round_bytes + 50 * metacell_count
     return Footprint(run_bytes, spec.get_dataset(side), 450 * metacell_count)
 
 
-@dataclass(eq=False)
+@dataclass(frozen=True, eq=False)
 class Lease:
     """The claim of one server's `connection` on the capacity for a run. The leases of one run share that capacity."""
 
@@ -70,16 +70,6 @@ class Admission:
             self._waiters[lease] = on_decision
         else:
             on_decision(False)
-
-    def resize_run(self, run_id: str, footprint: Footprint) -> bool:
-        """Correct the footprint of an open run. Return False if it has grown and the other runs leave no memory."""
-        leases = self._leases.get(run_id, [])
-        has_grown = any(lease.footprint.run_bytes < footprint.run_bytes for lease in leases)
-        if has_grown and self._count_bytes(run_id) >= self.max_weight * BYTES_PER_WEIGHT:
-            return False
-        for lease in leases:
-            lease.footprint = footprint
-        return True
 
     def release_leases(self, connection: Hashable, run_id: str | None = None) -> None:
         """Release the leases of `connection` on one run, or on all runs, and deny those that are still waiting."""

@@ -28,9 +28,6 @@ class ModelLostError(Exception):
 class RunModel(RoundComputation, Protocol):
     """A site's side of one run. It has at most one round in progress."""
 
-    @property
-    def is_restricted(self) -> bool: ...
-
     def start_round(self, round_index: int, state: bytes | None) -> None: ...
 
     def compute_result(self, state: bytes) -> bytes: ...
@@ -71,10 +68,6 @@ class EncodedModel:
     def __init__(self, executors: Executors, dataset: PreparedDataset, spec: Spec, selection: Selection | None) -> None:
         self._model = create_model(dataset, spec, executors.cells, selection)
         self._executors = executors
-
-    @property
-    def is_restricted(self) -> bool:
-        return self._model.is_restricted
 
     def start_round(self, round_index: int, state: bytes | None) -> None:
         self._steps = self._model.run_round(round_index, self._decode_state(state) if state else {})

@@ -11,7 +11,6 @@ from prometheus_client import Gauge, Summary
 from fedmatch.protocol import messages
 from fedmatch.protocol.participant import Participant
 from fedmatch.protocol.records import RunRequest
-from fedmatch.protocol.spec import SIDES
 from fedmatch.site.daemon.admission import Admission, Footprint, Lease, estimate_footprint
 from fedmatch.site.daemon.executor import RunExecutor
 from fedmatch.site.daemon.host import RunContext, SiteHost
@@ -37,8 +36,6 @@ class RunQueue:
         self.admission = Admission()
         self._host = host
         self._runs: dict[str, _OpenRun] = {}
-        self._restricted_pairs: set[tuple[str, ...]] = set()
-        """Pairs of dataset digests whose runs leave out meta-cells here. Only the partner's first message tells."""
         self._step_executor = RunExecutor(thread_count + _FLUSH_THREAD_COUNT)
         self._result_executor = RunExecutor(max(thread_count, 2))
         _OPEN_RUNS.set_function(lambda: len(self._runs))
@@ -86,10 +83,7 @@ class RunQueue:
         run.request_count += 1
         try:
             async with run.lock:
-                reply = await self._queue_message(run.context, message, server)
-                if self._update_footprint(run.context):
-                    return reply
-                return self._host.egress.authorize_message(self._create_busy_reply(), server)
+                return await self._queue_message(run.context, message, server)
         finally:
             run.request_count -= 1
             self._free_unused_run(run.context.participant.record.run_id)
@@ -106,25 +100,13 @@ class RunQueue:
 
     def _estimate_footprint(self, request: RunRequest) -> Footprint:
         side, metacell_count = request.get_side(self._host.site), self._host.registry.get_metacell_count(request)
-        is_restricted = _get_dataset_pair(request) in self._restricted_pairs
-        return estimate_footprint(request.spec, side, metacell_count, is_restricted=is_restricted)
-
-    def _update_footprint(self, context: RunContext) -> bool:
-        """Return False if the run needs more memory than its admission assumed, and has to queue again."""
-        record = context.participant.record
-        if context.model is None or not context.model.is_restricted:
-            return True
-        self._restricted_pairs.add(_get_dataset_pair(record.request))
-        return self.admission.resize_run(record.run_id, self._estimate_footprint(record.request))
-
-    def _create_busy_reply(self) -> messages.Rejected:
-        return messages.Rejected("busy", f"{self.admission.run_count} runs are open")
+        return estimate_footprint(request.spec, side, metacell_count)
 
     def _find_run(
         self, connection: Connection, message: messages.RunMessage, is_granted: bool
     ) -> _OpenRun | messages.Rejected:
         if not is_granted:
-            return self._create_busy_reply()
+            return messages.Rejected("busy", f"{self.admission.run_count} runs are open")
         run_id = message.position.run_id if isinstance(message, messages.Step) else message.record.run_id
         if isinstance(message, messages.Open | messages.Merge):
             if self._host.site not in message.record.request.sites:
@@ -147,7 +129,3 @@ class RunQueue:
     def _execute_message(self, context: RunContext, message: messages.RunMessage, server: str) -> messages.SiteToServer:
         with _STEP_SECONDS.labels(type(message).__name__).time():
             return self._host.handle_message(context, message, server)
-
-
-def _get_dataset_pair(request: RunRequest) -> tuple[str, ...]:
-    return tuple(map(request.spec.get_dataset, SIDES))

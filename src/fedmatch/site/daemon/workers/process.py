@@ -61,7 +61,6 @@ class RemoteModel:
         self._worker, self._inputs = worker, (dataset_digest, spec, selection)
         self._channel: Channel | None = None
         self._deferred_calls: list[Callable[[Any], Any]] = []
-        self.is_restricted = False
         worker.dataset_digests.add(dataset_digest)
         worker.models.add(self)
 
@@ -89,5 +88,4 @@ class RemoteModel:
             raise ModelLostError("the run's worker process has ended") from error
         if isinstance(reply, Exception):
             raise reply
-        result, self.is_restricted = reply
-        return result
+        return reply
