@@ -82,9 +82,7 @@ def count_coverage(history):
         column_edits=sum(len(history.list_events("injector", name)) for name in ("filter-edit", "label-correction")),
         restores=sum(e["name"] == "restore" and not e["code"] for e in history.list_events("injector", "command")),
         repaired_files=sum(event["file_count"] for event in history.list_events("injector", "repair")),
-        confirmed_withdrawals=sum(
-            event["is_confirmed"] and not event["code"] for event in history.list_events("injector", "withdrawal")
-        ),
+        confirmed_withdrawals=sum(event["is_confirmed"] for event in history.list_events("injector", "withdrawal")),
         runs_lost_with_all_copies=sum(
             history.was_lost_with_all_copies("submit", r) for r in run_ids - {*history.outcomes}
         ),

@@ -96,8 +96,10 @@ class Steward:
         if kill_operation:
             self._run_fedmatch(site, *arguments, kill_operation=kill_operation)
         code, output = self._run_fedmatch(site, *arguments)
-        is_confirmed = "too few servers" not in output
-        self._writer.write_event("withdrawal", **fields, code=code, is_confirmed=is_confirmed, text=output[-600:])
+        # An error about other, unreadable datasets leaves the withdrawal from this one complete.
+        fields["is_complete"] = code == 0 or "that could not be searched" in output
+        fields["is_confirmed"] = fields["is_complete"] and "too few servers" not in output
+        self._writer.write_event("withdrawal", **fields, code=code, text=output[-2000:])
 
     def export_run(self, site, run_id, kill_operation=0):
         """Export to a new directory, after a killed attempt if `kill_operation` is set."""

@@ -6,7 +6,7 @@ from tests.faults.history import CLOCK_TOLERANCE_SECONDS, LOSS_OF_BOTH_COPIES
 def _find_effective_withdrawal(history, run_id, site, time):
     """Only a restore without the mirror may undo a withdrawal, and only if the command warned of that."""
     withdrawal = history.find_dataset_event("withdrawal", run_id, site)
-    if not withdrawal or withdrawal["code"] or time < withdrawal["time"] + CLOCK_TOLERANCE_SECONDS:
+    if not withdrawal or not withdrawal["is_complete"] or time < withdrawal["time"] + CLOCK_TOLERANCE_SECONDS:
         return None
     is_restored = history.list_faults(site, withdrawal["time"], time, "restored-disk-and-mirror")
     return withdrawal if withdrawal["is_confirmed"] or not is_restored else None
