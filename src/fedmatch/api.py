@@ -101,7 +101,7 @@ def match(
     seed : int
         Equal inputs and seeds give an identical result.
     sample_size : int or "all"
-        Meta-cells per side in the early rounds.
+        The most meta-cells per side in an early round.
     metacell_count : int
         Upper limit of the number of meta-cells per side.
     protein_layer, rna_layer : str, optional

@@ -5,6 +5,8 @@ import pytest
 from fedmatch.arrays import encode_arrays
 from fedmatch.errors import InputError
 from fedmatch.method.in_process import run_round
+from fedmatch.method.sampling import get_round_sample_size
+from fedmatch.method.schema import FINAL_ROUND_INDEX
 from fedmatch.method.shard.lead import solve_round
 from fedmatch.protocol.spec import MAX_LINK_COUNT, SIDES
 from fedmatch.results.stored import STATUS_NAMES
@@ -26,6 +28,11 @@ def test_a_run_has_twelve_steps_and_sends_few_bytes_for_each_row(small_case, spe
     for side, dataset in zip(SIDES, small_case.datasets, strict=True):
         sample_bytes = spec.parameters.sample_size * (220 + 5 * len(spec.links))
         assert small_run.upload_bytes[side] < sample_bytes + 17 * dataset.metacell_count
+
+
+@pytest.mark.parametrize(("sample_size", "expected"), [(500, [500] * 8), (2800, [2000] * 4 + [2100] * 2 + [2800] * 2)])
+def test_the_sample_grows_to_its_size(sample_size, expected):
+    assert [get_round_sample_size(sample_size, index) for index in range(FINAL_ROUND_INDEX)] == expected
 
 
 def test_messages_are_integers_at_the_metacell_level(small_case, spec):

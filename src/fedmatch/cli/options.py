@@ -27,7 +27,7 @@ RunIdArgument = Annotated[
 ]
 JsonFlag = Annotated[bool, typer.Option("--json", help="Print JSON.")]
 Seed = Annotated[int, typer.Option(min=0, max=2**63 - 1, help="Equal inputs and seeds give an identical result.")]
-SampleSize = Annotated[str, typer.Option(metavar="N|all", help="Meta-cells per site in the early rounds.")]
+SampleSize = Annotated[str, typer.Option(metavar="N|all", help="The most meta-cells per site in an early round.")]
 LinksPath = Annotated[
     Path | None, typer.Option("--links", help="CSV with the columns protein,gene. Default: the built-in table.")
 ]

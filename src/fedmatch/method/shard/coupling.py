@@ -9,6 +9,7 @@ from fedmatch.arrays import Array
 from fedmatch.assignment.solver import find_best_dots, solve_assignment
 from fedmatch.assignment.tasks import ScanPool
 from fedmatch.method.parameters import METHOD
+from fedmatch.method.sampling import get_round_sample_size
 from fedmatch.method.wire import encode_values
 from fedmatch.numerics.elementary import compute_logarithm
 from fedmatch.numerics.sampling import draw_sample, draw_uniform
@@ -51,7 +52,8 @@ def couple_samples(samples: list[Sample], parameters: Parameters, round_index: i
     unbalanced transport. A population can therefore be many times larger at one site, or have no pair at all.
     """
     row_count = max(len(sample.masses) for sample in samples)
-    copy_count = max(row_count, min(_COPIES_PER_ROW * row_count, parameters.sample_size or DEFAULT_SAMPLE_SIZE))
+    sample_size = get_round_sample_size(parameters.sample_size or DEFAULT_SAMPLE_SIZE, round_index)
+    copy_count = max(row_count, min(_COPIES_PER_ROW * row_count, sample_size))
 
     rows, vectors, biases = [], [], []
     for side_index, sample in enumerate(samples):

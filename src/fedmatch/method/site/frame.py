@@ -5,6 +5,7 @@ import numpy as np
 from fedmatch.arrays import Array, Arrays
 from fedmatch.method.links import compute_directions, compute_first_directions
 from fedmatch.method.parameters import METHOD
+from fedmatch.method.sampling import get_round_sample_size
 from fedmatch.method.site.dataset import CalledDataset
 from fedmatch.method.site.restriction import Restriction
 from fedmatch.method.wire import decode_values, encode_values
@@ -69,7 +70,8 @@ class Frame:
         """Return the ascending slots of a round's sample and their uint16 masses."""
         if len(self._masses) <= self._sample_size:
             return np.arange(len(self._masses)), np.maximum(encode_values(self._masses, _MASS_SCALE, np.uint16), 1)
-        rows = draw_sample(self._masses, self._sample_size, (0.5 + round_index * _GOLDEN_RATIO) % 1)
+        count = get_round_sample_size(self._sample_size, round_index)
+        rows = draw_sample(self._masses, count, (0.5 + round_index * _GOLDEN_RATIO) % 1)
         slots, counts = np.unique(rows, return_counts=True)
         return slots, encode_values(counts, 1, np.uint16)
 
