@@ -48,6 +48,14 @@ def test_iterated_federated_pls_converges_to_pooled_regularized_cca(is_whitened)
         assert abs(correlations[index] - np.corrcoef(expected_protein[:, index], expected_rna[:, index])[0, 1]) < 1e-3
 
 
+def test_an_outlier_does_not_coarsen_the_other_scores():
+    features = np.random.default_rng(0).normal(size=(100_000, 3)).astype(np.float32)
+    features[:, 2] = 1000 * (np.arange(len(features)) == 0)
+    block = Block(features, np.arange(len(features)))
+    scores = block.encode_scores(block.create_first_loadings(3))
+    assert np.corrcoef(scores[:, 0], features[:, 0])[0, 1] > 0.99
+
+
 def test_orthonormalization_zeroes_dependent_columns():
     matrix = np.random.default_rng(0).normal(size=(3, 5))
     basis = orthonormalize_columns(matrix)

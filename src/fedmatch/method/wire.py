@@ -13,6 +13,7 @@ FRACTION_SCALE = 10_000
 """The int16 value of a correlation, share or support of 1."""
 SCORE_SCALE = 16
 """The integer value of a whitened score of 1 in a summary."""
+_MAX_SCORE = 32
 
 
 def encode_values(values: Array, scale: float, data_type: type[np.integer]) -> Array:
@@ -22,9 +23,14 @@ def encode_values(values: Array, scale: float, data_type: type[np.integer]) -> A
     return np.clip(scaled, max(limits.min, -limits.max), limits.max, out=scaled).astype(data_type)
 
 
-def encode_block(values: Array, data_type: type[np.integer] = np.int8) -> Array:
+def encode_block(values: Array, data_type: type[np.integer]) -> Array:
     """Return `values` scaled so that the largest magnitude is the maximum of `data_type`."""
     return encode_values(values, np.iinfo(data_type).max / max(float(np.abs(values).max()), 1e-12), data_type)
+
+
+def encode_scores(scores: Array) -> Array:
+    """Return whitened `scores` as an int8 block. They are clipped, so that one outlier cannot coarsen the others."""
+    return encode_block(np.clip(scores, -_MAX_SCORE, _MAX_SCORE), np.int8)
 
 
 def encode_indices(indices: Array, limit: int) -> Array:

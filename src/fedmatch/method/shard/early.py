@@ -20,8 +20,8 @@ from fedmatch.method.wire import (
     LINK_SCALE,
     SCORE_SCALE,
     decode_values,
-    encode_block,
     encode_indices,
+    encode_scores,
     encode_values,
 )
 from fedmatch.numerics.embedding import DIMENSION_COUNT
@@ -72,7 +72,7 @@ def _forward_scores(summaries: list[Arrays], paired_scores: list[Array], assignm
     """Add the partner's aligned scores to each side's assignment. The site fits its next loadings to them."""
     rotations, correlations = align_scores(paired_scores, decode_both(summaries, "penalty", FRACTION_SCALE))
     for assignment, scores, rotation in zip(assignments[::-1], paired_scores, rotations, strict=True):
-        assignment["partner_scores"] = encode_block(transform_rows(scores, rotation))
+        assignment["partner_scores"] = encode_scores(transform_rows(scores, rotation))
         assignment["correlations"] = encode_values(correlations, FRACTION_SCALE, np.int16)
 
 

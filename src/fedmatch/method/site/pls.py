@@ -5,10 +5,13 @@ import numpy as np
 from fedmatch.arrays import Array, Arrays
 from fedmatch.method.alignment import compute_paired_forms
 from fedmatch.method.parameters import METHOD
-from fedmatch.method.wire import FRACTION_SCALE, decode_values, encode_block, encode_values
+from fedmatch.method.wire import FRACTION_SCALE, decode_values, encode_scores, encode_values
 from fedmatch.numerics.elementary import compute_power
 from fedmatch.numerics.linear_algebra import invert_cholesky, multiply_matrices, orthonormalize_columns
-from fedmatch.numerics.vectors import average_columns, compute_mean, divide_safely, transform_rows
+from fedmatch.numerics.vectors import average_columns, compute_mean, transform_rows
+
+_MIN_VARIANCE = 1e-3
+"""Of a whitened score. It bounds the weight of a component that is constant on the pivots."""
 
 
 class Block:
@@ -37,18 +40,18 @@ class Block:
 
     def encode_scores(self, loadings: Array) -> Array:
         """Return the pivots' scores, with one scale for the whole block."""
-        return encode_block(transform_rows(self._features - self._mean, loadings))
+        return encode_scores(transform_rows(self._features - self._mean, loadings))
 
     def create_model(self, loadings: Array, correlations: Array) -> Arrays:
         """Return the part of a site's state that defines its embedding. `correlations` are in their wire encoding."""
         values = decode_values(correlations, FRACTION_SCALE)
         weights = compute_power(values / (METHOD.weight_pole - values), METHOD.weight_exponent)
-        deviations = np.sqrt(np.maximum(compute_paired_forms(loadings, self._covariance, loadings), 0))
+        deviations = np.sqrt(np.maximum(compute_paired_forms(loadings, self._covariance, loadings), _MIN_VARIANCE))
         penalty = self._ridge * multiply_matrices(loadings.T, loadings)
         return {
             "mean": self._mean,
             "loadings": loadings,
-            "weights": divide_safely(weights, deviations.astype(np.float32)),
+            "weights": weights / deviations.astype(np.float32),
             "correlations": correlations,
             "penalty": encode_values(penalty, FRACTION_SCALE, np.int16),
         }
