@@ -29,6 +29,8 @@ from fedmatch.transport.events import wait_for_event
 _LOGGER = logging.getLogger(__name__)
 _TICK_SECONDS = 0.1
 _IDLE_TICK_SECONDS = 0.5
+_PASS_DELAY_SECONDS = 0.00015
+"""For each run; about ten times its cost in a pass. A multiple of the measured time would amplify a preemption."""
 _MIN_RETRY_SECONDS = 0.1
 _MAX_SITE_RETRY_SECONDS = 2.0
 _MAX_SHARD_RETRY_SECONDS = 60.0
@@ -69,7 +71,7 @@ class Scheduler:
             self.shards.dispatch_waiters()
             self._admit_runs([run for run in list(self.runs.active.values()) if self._schedule_run(run)])
             is_retry_due = any(run.retry_time > start_time for run in self.runs.active.values())
-            await asyncio.sleep(10 * (time.monotonic() - start_time))  # At most a tenth of the time goes to passes.
+            await asyncio.sleep(_PASS_DELAY_SECONDS * len(self.runs.active))
             await wait_for_event(self._is_changed, _TICK_SECONDS if is_retry_due else _IDLE_TICK_SECONDS)
 
     def _announce_status(self) -> None:
@@ -135,7 +137,7 @@ class Scheduler:
         host = DriverHost(run, connections, self.runs, self._verifier, partial(self._solve_round, run))
         if run.record.is_stopped:
             self._stopped_run_ids.add(run.record.run_id)
-        self._admission.count_run(request, 1)
+        self._admission.add_run(run)
         run.driver = asyncio.create_task(host.drive_run())
         run.driver.add_done_callback(partial(self._end_driver, run))
 
@@ -145,7 +147,7 @@ class Scheduler:
     def _end_driver(self, run: ActiveRun, driver: asyncio.Task[None]) -> None:
         run.driver, run.is_computing, run.stall_time, run.queue_reason = None, False, None, None
         self._stopped_run_ids.discard(run.record.run_id)
-        self._admission.count_run(run.record.request, -1)
+        self._admission.remove_run(run)
         self._is_changed.set()
         if not driver.cancelled():
             _plan_retry(run, driver.exception(), self.name)
