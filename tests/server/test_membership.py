@@ -104,13 +104,11 @@ def count_owners_of_a_burst(cluster):
     """Return how many of 40 simultaneous runs, each from its own client, each server owns."""
     clients = [Client(cluster.directory) for _ in range(40)]
     plans = [client.plan_run(*SITES) for client in clients]
-    cluster.stop_processes(["shard-1"])
-    wait_until(lambda: not any(overview.shards for overview in clients[0].get_overviews()))
+    complete_run(clients[0])  # The sites have then seen that the shard serves all three servers.
     with ThreadPoolExecutor(len(clients)) as executor:
         statuses = list(executor.map(Client.submit_plan, clients, plans))
     for plan in plans:
         clients[0].cancel_run(plan.run_id)
-    start_cluster(cluster)
     wait_until(lambda: all(status.is_terminal for status in clients[0].list_runs(1000)))
     return Counter(status.server for status in statuses)
 

@@ -47,12 +47,13 @@ class Balancer:
     def assign_run(self, record: RunRecord, reported_loads: Mapping[str, int]) -> Iterator[RunRecord]:
         """Yield `record` with the least loaded of its ready servers as the preferred one. This server wins a tie."""
         statuses = list(filter(None, map(self._sites.get_status, record.request.sites)))
-        drivers = self._members.placement.get_drivers(record.run_id)
+        drivers = rank_servers(record.run_id, self._members.placement.get_drivers(record.run_id))
         counts = self.count_owned_runs() if len(drivers) > 1 else Counter()
+        # A server of the previous release knows no preference, and is ready only for the sites of that release.
+        is_current = statuses and all(status.version == messages.NODE_VERSION for status in statuses)
         preferred_server = min(
-            rank_servers(record.run_id, drivers),
+            (server for server in drivers if is_current and all(status.servers.get(server) for status in statuses)),
             key=lambda server: (
-                not all(status.servers.get(server) for status in statuses),
                 bool(reported_loads) and server not in reported_loads,
                 max(counts[server], reported_loads.get(server, 0)),
                 server != self._server,
