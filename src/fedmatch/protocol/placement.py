@@ -80,13 +80,21 @@ class Placement:
 
     @cached_property
     def sources(self) -> dict[str, set[str]]:
-        """For each server that gains records in the change, the servers that have held them so far."""
+        """For each server that has to copy records in the change, the servers that have held them so far."""
         sources: dict[str, set[str]] = {}
         for groups in self.distinct_groups:
-            for server in groups[0] - groups[-1]:
-                sources.setdefault(server, set()).update(groups[-1])
+            for server in _select_copy_targets(groups):
+                sources.setdefault(server, set()).update(groups[-1] - {server})
         return sources
 
     def get_new_holders(self, key: str) -> Group:
         groups = self.get_groups(key)
         return groups[0] - groups[-1]
+
+    def get_copy_targets(self, key: str) -> Group:
+        return _select_copy_targets(self.get_groups(key))
+
+
+def _select_copy_targets(groups: tuple[Group, ...]) -> Group:
+    """If no new holder replaces a leaving one, those that stay may lack a write that only it has confirmed."""
+    return groups[0] if len(groups[0]) < len(groups[-1]) else groups[0] - groups[-1]

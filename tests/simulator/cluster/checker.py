@@ -9,7 +9,9 @@ from fedmatch.client import Client
 from fedmatch.errors import FedmatchError, InputError, NotFoundError, UnavailableError
 from fedmatch.protocol import messages
 from fedmatch.protocol.placement import Placement
+from fedmatch.storage.ledger import LEDGER_FILE_NAME
 from fedmatch.transport.membership import read_server_names
+from tests.simulator.cluster.consortium import SITES
 from tests.simulator.method import compute_reference, require
 
 _LAG_SECONDS = 4.0
@@ -27,6 +29,7 @@ class _Run:
     state: str | None = None
     is_removal_requested: bool = False
     is_cancelled_in_time: bool = False
+    is_cancelled_by_sole_server: bool = False
 
 
 class HistoryChecker:
@@ -38,6 +41,16 @@ class HistoryChecker:
     def _observe_message(self, sender, message):
         if isinstance(message, messages.Finish):
             self._finishing_run_ids.add(message.record.run_id)
+
+    def note_disk_loss(self):
+        """While its sites are absent, a sole server confirms a cancellation with one copy, which it can lose."""
+        consortium = self._consortium
+        for run_id, run in self.runs.items():
+            if run.is_cancelled_by_sole_server:
+                names = (name for name in SITES if (consortium.get_data_directory(name) / LEDGER_FILE_NAME).exists())
+                records = filter(None, (consortium.read_record(name, run_id) for name in names))
+                if not any(record.is_settled for record in records):
+                    self.runs[run_id] = _Run(run.submit_time, is_removal_requested=run.is_removal_requested)
 
     def _call_client(self, method, argument, run_id=""):
         """Return the reply, and the time before which every confirmed write must show in it."""
@@ -83,6 +96,7 @@ class HistoryChecker:
         status, due_time = self._call_client(client.cancel_run, run_id, run_id)
         run = self.runs[run_id]
         run.cancel_time = min(run.cancel_time, time.monotonic())
+        run.is_cancelled_by_sole_server |= len(client._servers.names) == 1
         run.is_cancelled_in_time |= run_id not in self._finishing_run_ids
         self._check_status(status, due_time)
 

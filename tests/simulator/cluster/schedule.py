@@ -113,6 +113,8 @@ class Schedule:
             consortium.log_event(f"FAULT {name} gets an {'old' if name in self._backups else 'empty'} disk")
             consortium.replace_disk(name, self._backups.get(name))
             self._has_lost_disk = True
+            if name not in SITES:
+                self._checker.note_disk_loss()
             self._checker.totals["lost disks"] += 1
         elif data_directory.exists() and name not in self._backups:
             self._backups[name] = shutil.copytree(data_directory, data_directory.with_name("backup"))
