@@ -11,7 +11,7 @@ from fedmatch.errors import UnavailableError
 from fedmatch.protocol.spec import SIDES
 from fedmatch.site.governance.audit import read_audit_entries
 from fedmatch.site.storage.layout import load_layout
-from fedmatch.storage.continuity import write_stamp
+from fedmatch.storage.continuity import delete_anchor, write_stamp
 from fedmatch.synthetic.writer import simulate_pair
 from tests.faults.cluster import RecordedCluster
 from tests.system.commands import run_command, wait_until
@@ -189,6 +189,25 @@ def test_steward_lets_a_restored_site_send_with_one_server(cluster, tmp_path):
     assert cluster.wait_for_end(run_id).state == "succeeded"
 
 
+def test_restored_site_needs_its_steward_if_two_servers_were_replaced_too(cluster, tmp_path):
+    complete_run(cluster)
+    kill_nodes(cluster, "protein")
+    cluster.start_processes()
+    complete_run(cluster)  # The site now has a cursor for each server.
+    for name in ("protein", "server-1"):
+        write_backup(cluster.nodes[name].directory, tmp_path / name)
+    kill_nodes(cluster, "protein", "server-1", "server-2")
+    for name in ("protein", "server-1"):
+        restore_node(cluster, name, tmp_path / name)
+    shutil.rmtree(cluster.nodes["server-2"].data_directory)
+    delete_anchor(cluster.nodes["server-2"].directory)  # As on a new machine.
+    cluster.start_processes()
+    run_id = cluster.client.submit_run(*SIDES).run_id
+    wait_until(lambda: "may have lost withdrawals" in (cluster.client.get_status(run_id).reason or ""))
+    run_command("site", "confirm-withdrawals", "--directory", cluster.nodes["protein"].directory, "--yes")
+    assert cluster.wait_for_end(run_id).state == "succeeded"
+
+
 def test_restored_site_sends_nothing_of_a_donor_whose_withdrawal_its_only_server_missed(cluster, sources, tmp_path):
     directory = cluster.nodes["protein"].directory
     donor = anndata.read_h5ad(sources / "protein.h5ad").obs["donor"].iloc[0]
@@ -205,6 +224,7 @@ def test_restored_site_sends_nothing_of_a_donor_whose_withdrawal_its_only_server
     cluster.client.submit_plan(plan)
     status = wait_until(lambda: (s := cluster.client.get_status(plan.run_id)).state != "queued" and s)
     assert (status.state, "has not caught up" in status.reason) == ("paused", True)
+    shutil.rmtree(cluster.nodes["server-2"].data_directory)  # Its node directory has the withdrawal too.
     start_nodes(cluster, "server-2")
     status = cluster.wait_for_end(plan.run_id)
     assert (status.state, "withdrawn" in status.reason) == ("failed", True)

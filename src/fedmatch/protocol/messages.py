@@ -210,7 +210,7 @@ class Page(Message, frozen=True):
     membership_version: int | None = None
     """From a site: the membership by which it has selected the server's records. None stands for all records."""
     has_withdrawals: bool = True
-    """From a site: whether it knows of all its confirmed withdrawals, and the server has stored them."""
+    """Whether the sender has lost none of the site's withdrawals, and the receiver has been sent them."""
 
 
 class Membership(Message, frozen=True):
@@ -231,7 +231,7 @@ class Membership(Message, frozen=True):
 
 class WithdrawalKey(msgspec.Struct, frozen=True, order=True, array_like=True):
     dataset_digest: Digest
-    token: Annotated[str, msgspec.Meta(max_length=64)]
+    token: Digest
     """As in `SiteNotice`."""
 
 

@@ -18,14 +18,16 @@ def detect_replaced_ledger(directory: Path, data_directory: Path, ledger: Ledger
             ledger.store_setting(_SITES_SETTING, ())
             write_stamp(data_directory)
         if not has_anchor(directory):
-            invalidate_stamp(directory)
+            write_stamp(directory)
     except OSError as error:
         raise LedgerError(f"the ledger is unavailable: {error.strerror}") from error
 
 
 class CatchUp:
-    def __init__(self, server: str, ledger: Ledger) -> None:
-        self._server, self._ledger = server, ledger
+    def __init__(self, directory: Path, ledger: Ledger) -> None:
+        self.directory, self._ledger = directory, ledger
+        self.has_all_withdrawals = has_valid_stamp(directory)
+        """Whether the node directory has every withdrawal that this server was ever to hold."""
         self.reported_sites: set[str] = set()
         """The sites whose records this process has merged after they had caught up themselves."""
         self.caught_up_sites: frozenset[str] | None = None
@@ -45,6 +47,8 @@ class CatchUp:
         return True
 
     def store_sites(self) -> None:
+        if not self.has_all_withdrawals and has_valid_stamp(self.directory):
+            invalidate_stamp(self.directory)
         self._ledger.store_setting(_FIRST_LEDGER_SETTING, False)
         self._ledger.store_setting(_SITES_SETTING, self.caught_up_sites)
 

@@ -14,7 +14,7 @@ class Members:
     """Until the operator has signed a list, the servers are those that the sites have in their node.toml."""
 
     def __init__(self, server: str, store: MembershipStore) -> None:
-        self._server, self._store = server, store
+        self._server, self._store, self.directory = server, store, store.directory
         self._site_lists: dict[str, tuple[str, ...]] = {}
         self._list_counts = Counter[tuple[str, ...]]()
         self._configured_placement = Placement([server])

@@ -19,6 +19,7 @@ from fedmatch.protocol.spec import ALGORITHM_VERSION
 from fedmatch.server.catch_up import CatchUp
 from fedmatch.server.members import Members
 from fedmatch.server.runs import RunTable
+from fedmatch.server.withdrawals import merge_withdrawals
 from fedmatch.storage.ledger import LedgerError
 from fedmatch.storage.replication import RecordPuller, RecordVerifier
 from fedmatch.transport.connection import Connection
@@ -32,6 +33,7 @@ class SiteLink:
     puller: RecordPuller
     start_time: float
     pull_task: asyncio.Task[None] = field(init=False)
+    is_cursor_checked: bool = False
     is_pulled: bool = False
     has_reported: bool = False
     """Whether the site had caught up itself when it was pulled."""
@@ -50,7 +52,7 @@ class SiteRegistry:
         """Those whose last status has missing results."""
         self.links: dict[str, SiteLink] = {}
         self.catalogs = runs.ledger.read_catalogs()
-        self.catch_up = CatchUp(server, runs.ledger)
+        self.catch_up = CatchUp(members.directory, runs.ledger)
         self._start_time = self.catch_up_time = time.monotonic()
         self._runs, self._verifier, self._on_change = runs, verifier, on_change
         self._disconnect_times: dict[str, float] = {}
@@ -76,11 +78,28 @@ class SiteRegistry:
         """Vouch for no site until it has reported under `membership_version`, as a server has lost gained records."""
         if membership_version != self._required_version:
             self._min_membership_version = self._required_version = membership_version
-            self.catch_up.reset_sites()
-            for link in self.links.values():
-                link.has_reported = False
-                link.puller.request_pull()
+            self._discard_reports()
         await self._runs.worker.call(self.catch_up.store_sites)
+
+    def _discard_reports(self) -> None:
+        self.catch_up.reset_sites()
+        self.catch_up.has_all_withdrawals = False
+        for link in self.links.values():
+            link.has_reported = False
+            link.puller.request_pull()
+
+    async def _read_page(self, link: SiteLink, cursor: messages.Cursor) -> messages.Page:
+        """A cursor from an unknown ledger shows that this server replaces another one with the same name."""
+        site, worker, ledger = link.connection.peer.name, self._runs.worker, self._runs.ledger
+        is_check_due = cursor.epoch and not link.is_cursor_checked and self.catch_up.caught_up_sites is None
+        if is_check_due and not await worker.call(ledger.has_epoch, cursor.epoch):
+            self._discard_reports()
+            await worker.call(self.catch_up.store_sites)
+        link.is_cursor_checked, is_caught_up = True, self.catch_up.has_caught_up_with([site])
+        page = await worker.call(ledger.read_page, cursor, site)
+        return replace(
+            page, is_caught_up=is_caught_up, has_withdrawals=is_caught_up or self.catch_up.has_all_withdrawals
+        )
 
     def get_status(self, site: str) -> messages.SiteStatus | None:
         """Return the status of `site`, or None if it is not connected."""
@@ -201,9 +220,8 @@ class SiteRegistry:
                 self._runs.worker.start_operation(self.catch_up.store_sites)
 
     async def merge_withdrawals(self, site: str, message: messages.Withdrawals) -> messages.Withdrawals:
-        return messages.Withdrawals(
-            await self._runs.worker.call(self._runs.ledger.merge_withdrawals, site, message.keys)
-        )
+        arguments = self._members.directory, self._runs.ledger, site, message.keys
+        return messages.Withdrawals(await self._runs.worker.call(merge_withdrawals, *arguments))
 
     async def _handle_message(self, link: SiteLink, message: messages.SiteToServer) -> messages.ServerToSite | None:
         site = link.connection.peer.name
@@ -219,9 +237,7 @@ class SiteRegistry:
             case messages.RecordsChanged():
                 link.puller.request_pull()
             case messages.Pull():
-                is_caught_up = self.catch_up.has_caught_up_with([site])
-                page = await self._runs.worker.call(self._runs.ledger.read_page, message.cursor, site)
-                return replace(page, is_caught_up=is_caught_up)
+                return await self._read_page(link, message.cursor)
             case messages.Membership():
                 return await self._members.adopt_membership(message)
             case messages.Withdrawals():

@@ -12,6 +12,7 @@ from fedmatch.protocol import api
 from fedmatch.protocol.messages import Page
 from fedmatch.server.api import create_response
 from fedmatch.server.scheduler import Scheduler
+from fedmatch.server.withdrawals import read_withdrawals
 from fedmatch.storage.replication import RecordVerifier
 from fedmatch.transport.endpoints import get_request_identity
 from fedmatch.transport.membership import MembershipStore
@@ -53,13 +54,14 @@ class MembershipApi:
         placement, ledger = self._members.placement, self._runs.ledger
         is_caught_up = self._sites.catch_up.has_caught_up_with(self._sites.catalogs)
         page = await self._runs.worker.call(
-            ledger.read_page, request.cursor, None, lambda run_id: target in placement.get_new_holders(run_id)
+            ledger.read_page, request.cursor, None, lambda run_id: target in placement.get_copy_targets(run_id)
         )
         moved = api.MovedRecords(replace(page, is_caught_up=is_caught_up))
         if not page.is_last:
             return moved
         catalogs = {site: catalog for site, catalog in self._sites.catalogs.items() if site not in request.known_sites}
-        return replace(moved, catalogs=catalogs, withdrawals=await self._runs.worker.call(ledger.read_withdrawals))
+        withdrawals = await self._runs.worker.call(read_withdrawals, self._directory, ledger)
+        return replace(moved, catalogs=catalogs, withdrawals=withdrawals)
 
     async def _copy_records(self, request: api.CopyRecords) -> Page:
         """Store one page of the records that this server gains from `request.source`; return it without them."""

@@ -6,7 +6,7 @@ A stamp file holds the status change time of an anchor file. No program can set 
 import uuid
 from pathlib import Path
 
-from fedmatch.storage.files import write_file
+from fedmatch.storage.files import sync_path, write_file
 
 _ANCHOR_NAME, _STAMP_NAME = ".anchor", ".caught-up"
 
@@ -30,6 +30,12 @@ def has_valid_stamp(directory: Path) -> bool:
 def invalidate_stamp(directory: Path) -> None:
     (directory / _STAMP_NAME).unlink(missing_ok=True)
     write_file(directory / _ANCHOR_NAME, uuid.uuid4().hex.encode())
+
+
+def delete_anchor(directory: Path) -> None:
+    for name in (_STAMP_NAME, _ANCHOR_NAME):
+        (directory / name).unlink(missing_ok=True)
+    sync_path(directory)
 
 
 def write_stamp(directory: Path) -> None:

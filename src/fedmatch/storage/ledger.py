@@ -267,10 +267,14 @@ class Ledger:
         with self._open_transaction() as database:
             _replace_setting(database, name, value)
 
-    def read_withdrawals(self) -> dict[str, frozenset[WithdrawalKey]]:
+    def has_epoch(self, epoch: str) -> bool:
         with self._open_transaction() as database:
-            names = database.execute("SELECT name FROM settings WHERE name LIKE 'withdrawals/%'").fetchall()
-        return {(site := name.partition("/")[2]): self.merge_withdrawals(site, frozenset()) for (name,) in names}
+            return database.execute("SELECT 1 FROM epochs WHERE epoch = ?", (epoch,)).fetchone() is not None
+
+    def list_withdrawal_sites(self) -> list[str]:
+        with self._open_transaction() as database:
+            rows = database.execute("SELECT name FROM settings WHERE name LIKE 'withdrawals/%'")
+            return [name.partition("/")[2] for (name,) in rows]
 
     def merge_withdrawals(self, site: str, keys: frozenset[WithdrawalKey]) -> frozenset[WithdrawalKey]:
         """Add `keys` to the withdrawals of `site`, and return all of them."""

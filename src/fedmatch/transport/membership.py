@@ -28,7 +28,7 @@ class MembershipStore:
     """Thread-safe. `membership` has version 0 and no servers while node.toml applies."""
 
     def __init__(self, directory: Path, config: NodeConfig) -> None:
-        self._directory, self._path = directory, directory / MEMBERSHIP_FILE
+        self.directory, self._path = directory, directory / MEMBERSHIP_FILE
         self._configured = {server.name: server for server in config.servers}
         self._lock = threading.Lock()
         self.addresses = self._configured
@@ -52,7 +52,7 @@ class MembershipStore:
             return False
         from fedmatch.pki.signatures import verify_authority_signature  # Slow to import, and a client rarely needs it.
 
-        verify_authority_signature(self._directory, membership.encode_body(), membership.signature)
+        verify_authority_signature(self.directory, membership.encode_body(), membership.signature)
         return True
 
     def adopt_membership(self, membership: Membership) -> None:

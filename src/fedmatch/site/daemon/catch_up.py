@@ -1,13 +1,13 @@
 """Decides when a site may send data, by the rule of `fedmatch.protocol.quorum`."""
 
 import time
-from collections.abc import Collection, Iterable
+from collections.abc import Iterable
 
-from fedmatch.protocol.messages import Rejected, WithdrawalKey
+from fedmatch.protocol.messages import Page, Rejected, WithdrawalKey
 from fedmatch.protocol.placement import Group, Placement, get_site_key
 from fedmatch.protocol.quorum import is_read_quorum
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.storage.continuity import has_valid_stamp, invalidate_stamp, write_stamp
+from fedmatch.storage.continuity import delete_anchor, has_anchor, has_valid_stamp, write_stamp
 from fedmatch.storage.ledger import Ledger
 from fedmatch.transport.membership import MembershipStore
 
@@ -34,6 +34,10 @@ class CatchUp:
         )
         """Those that the site could not repeat when its steward confirmed the list."""
         self._first_withdrawals: frozenset[WithdrawalKey] | None = None
+        self._is_restored = has_anchor(layout.directory)
+        """`fedmatch restore` leaves an anchor, which stays until the withdrawals are complete."""
+        self._withdrawal_servers: set[str] = set()
+        """The heard servers that have lost no withdrawal."""
         self._connected_servers: set[str] = set()
         self._heard_servers: dict[str, bool] = {}
         """The connected servers whose withdrawals and records are stored, and whether each had caught up itself."""
@@ -46,8 +50,10 @@ class CatchUp:
         self._connected_servers.add(server)
         self._connect_time = time.monotonic()
 
-    def add_server(self, server: str, is_caught_up: bool) -> None:
-        self._heard_servers[server] = is_caught_up
+    def add_server(self, server: str, page: Page) -> None:
+        self._heard_servers[server] = page.is_caught_up
+        if page.has_withdrawals:
+            self._withdrawal_servers.add(server)
         self._accept_unchanged_withdrawals()
 
     def _accept_unchanged_withdrawals(self) -> None:
@@ -68,18 +74,17 @@ class CatchUp:
         """Start again after the ledger has been replaced."""
         self._has_records, self._heard_servers = False, {}
 
-    def _has_quorum(self, witnesses: set[str], sites: Collection[str], groups: Iterable[Group]) -> bool:
-        """Once all of a group have answered, no other node is left to wait for, even if some have lost a disk."""
-        heard = self._heard_servers
-        return all(
-            all(server in heard for server in group)
-            or is_read_quorum(witnesses.union(filter(heard.get, group)), sites, [group])
-            for group in groups
-        )
+    def _has_heard_all(self, group: Group) -> bool:
+        """No other node is then left to wait for, even if some of `group` have lost a disk."""
+        return all(server in self._heard_servers for server in group)
 
     def _has_record_quorum(self, groups: Iterable[Group]) -> bool:
-        witnesses = {_PARTNER, self._site} if self._has_records else {_PARTNER}
-        return self._has_quorum(witnesses, (self._site, _PARTNER), groups)
+        sites, witnesses = (self._site, _PARTNER), {_PARTNER, self._site} if self._has_records else {_PARTNER}
+        return all(
+            self._has_heard_all(group)
+            or is_read_quorum(witnesses.union(filter(self._heard_servers.get, group)), sites, [group])
+            for group in groups
+        )
 
     def _list_groups(self, server: str | None = None) -> Iterable[Group]:
         groups = (group for groups in self._members.placement.distinct_groups for group in groups)
@@ -92,7 +97,11 @@ class CatchUp:
         return placement.get_groups(get_site_key(self._site))
 
     def has_withdrawal_quorum(self) -> bool:
-        return self._has_quorum(set(), (), self._list_withdrawal_groups())
+        return all(
+            is_read_quorum(self._withdrawal_servers, (), [group])
+            or (self._has_heard_all(group) and not self._is_restored)
+            for group in self._list_withdrawal_groups()
+        )
 
     def is_complete(self, server: str) -> bool:
         """Return whether a pull gives `server` every confirmed write of this site's runs that it has to hold."""
@@ -109,6 +118,8 @@ class CatchUp:
         if not self.has_withdrawals and self.has_withdrawal_quorum():
             is_blocked = bool(self._list_missing_withdrawals())
             reason = f"it has to repeat the withdrawals that followed its backup; if that fails, see {_REMEDY}"
+        elif all(map(self._has_heard_all, groups)):
+            is_blocked, reason = True, f"it was restored, and its servers may have lost withdrawals; see {_REMEDY}"
         else:
             is_blocked = bool(servers := sorted(frozenset.union(*groups) - self._connected_servers))
             reason = f"it has not caught up with {' or '.join(servers)}; if they stay down, see {_REMEDY}"
@@ -125,7 +136,7 @@ class CatchUp:
     def _adopt_confirmation(self) -> None:
         """`site confirm-withdrawals` stamps the node directory. That counts for one process."""
         if has_valid_stamp(self._layout.directory):
-            invalidate_stamp(self._layout.directory)
+            delete_anchor(self._layout.directory)
             self.has_withdrawals = self._is_confirmed_by_steward = True
         if self._is_confirmed_by_steward and (missing := self._list_missing_withdrawals()):
             self._ledger.store_setting("accepted_withdrawals", self._accepted_withdrawals | missing)
@@ -140,6 +151,9 @@ class CatchUp:
         self._adopt_confirmation()
         if has_applied_quorum and not self._list_missing_withdrawals():
             self.has_withdrawals = True
+        if self.has_withdrawals and self._is_restored:
+            delete_anchor(layout.directory)
+            self._is_restored = False
         if not self._has_records:
             if self._has_record_quorum(self._list_groups()):
                 write_stamp(layout.data_directory)

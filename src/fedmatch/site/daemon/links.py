@@ -160,7 +160,7 @@ class ServerLinks:
     async def _replicate_continuously(self, link: ServerLink) -> None:
         def finish_pull(page: messages.Page) -> None:
             if not link.connection.is_closed:
-                self.catch_up.add_server(link.name, page.is_caught_up)
+                self.catch_up.add_server(link.name, page)
             if not all(link.announced_progress):
                 self._on_change()
 
