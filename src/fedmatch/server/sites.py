@@ -11,10 +11,11 @@ from functools import partial
 from msgspec.structs import replace
 
 from fedmatch.errors import UnavailableError
+from fedmatch.pki.signatures import SignatureError
 from fedmatch.protocol import messages
 from fedmatch.protocol.ownership import select_owner
 from fedmatch.protocol.quorum import list_informed_sites
-from fedmatch.protocol.records import RunRecord
+from fedmatch.protocol.records import RunRecord, merge_records
 from fedmatch.protocol.spec import ALGORITHM_VERSION
 from fedmatch.server.catch_up import CatchUp
 from fedmatch.server.members import Members
@@ -234,6 +235,8 @@ class SiteRegistry:
                 self._on_change()
             case messages.Catalog():
                 await self.store_catalog(site, message)
+            case messages.RecordsChanged(RunRecord() as record):
+                await self._merge_record(link, record)
             case messages.RecordsChanged():
                 link.puller.request_pull()
             case messages.Pull():
@@ -245,6 +248,15 @@ class SiteRegistry:
             case _:
                 link.connection.close(f"{type(message).__name__} is not a request", logging.WARNING)
         return None
+
+    async def _merge_record(self, link: SiteLink, record: RunRecord) -> None:
+        run = self._runs.active.get(record.run_id)
+        if run is None or merge_records(run.record, record) != run.record:
+            try:
+                self._verifier.verify_record(record, link.connection.peer.name)
+                await self._runs.store_record(record)
+            except (SignatureError, LedgerError):
+                link.puller.request_pull()  # It logs the cause, and retries a write.
 
     async def store_catalog(self, site: str, catalog: messages.Catalog) -> None:
         """Keep the catalog, so that runs can be submitted while the site is offline."""
