@@ -29,15 +29,16 @@ def test_small_problem_does_not_use_the_pool():
     assert pool.sent_bytes == 0
 
 
-def test_reply_that_does_not_fit_its_task_is_refused():
-    class TruncatingPool(ThreadPool):
+@pytest.mark.parametrize("corrupt", [lambda values: values[:-1], lambda values: values + 20_000, np.negative])
+def test_reply_that_does_not_fit_its_task_is_refused(corrupt):
+    class CorruptingPool(ThreadPool):
         def run_tasks(self, tasks, run_locally):
             replies = super().run_tasks(tasks, run_locally)
-            return [reply | {"ranks": reply["ranks"][:-1]} if "ranks" in reply else reply for reply in replies]
+            return [reply | {"candidates": corrupt(reply["candidates"])} for reply in replies]
 
     left, right = generate_clusters(np.random.default_rng(9), (18_000, 18_000), 4)
     with pytest.raises(ValueError, match="do not fit"):
-        solve_assignment(left, right, UNIT // 2, pool=TruncatingPool(2))
+        solve_assignment(left, right, UNIT // 2, pool=CorruptingPool(2))
 
 
 def compute_case_digests():

@@ -1,8 +1,10 @@
 import numpy as np
 import pytest
 
-from fedmatch.assignment.auction import Auction, Side
+from fedmatch.assignment import schedule
+from fedmatch.assignment.auction import Auction
 from fedmatch.assignment.solver import UNIT, solve_assignment
+from fedmatch.assignment.state import Side
 from fedmatch.synthetic.assignment import check_certificate, generate_clusters
 from tests.assignment.instances import check_against_scipy, generate_random_case
 
@@ -23,10 +25,10 @@ def test_classes_are_the_large_groups_of_equal_vectors():
     assert sorted(classes, key=len) == [set(range(100, 110)), set(range(99))]
 
 
-@pytest.mark.parametrize("skipped_methods", [[], ["solve", "repair_rows"]])
+@pytest.mark.parametrize("skipped_methods", [[], ["solve_approximately", "repair_auction"]])
 def test_random_cases_with_copies_agree_with_scipy(monkeypatch, skipped_methods):
     for name in skipped_methods:
-        monkeypatch.setattr(Auction, name, lambda *arguments: None)
+        monkeypatch.setattr(schedule, name, lambda *arguments: None)
     for seed in range(60):
         *sides, threshold = generate_random_case(seed, max_size=300)
         copy_counts = np.random.default_rng(seed).choice([1, 7, 30, 100], 2)
@@ -40,9 +42,9 @@ def test_random_cases_with_copies_agree_with_scipy(monkeypatch, skipped_methods)
 def test_copies_do_not_multiply_the_rescans(monkeypatch, copy_counts):
     scan_candidates, scanned_counts = Auction._scan_candidates, []
 
-    def count_entries(auction, bidders, targets, entries):
+    def count_entries(auction, bidders, targets, entries, *arguments):
         scanned_counts.append(len(entries))
-        scan_candidates(auction, bidders, targets, entries)
+        scan_candidates(auction, bidders, targets, entries, *arguments)
 
     monkeypatch.setattr(Auction, "_scan_candidates", count_entries)
     sides = generate_clusters(np.random.default_rng(1), (3000, 3000), 16)

@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from fedmatch.assignment.auction import Auction
+from fedmatch.assignment import schedule
 from fedmatch.assignment.solver import MAX_SIZE, UNIT, VECTOR_NORM, find_best_dots, solve_assignment
 from fedmatch.synthetic.assignment import SHARED_INPUT_NAMES, check_certificate, generate_clusters, load_shared_input
 from tests.assignment.instances import check_against_scipy, generate_random_case
@@ -68,11 +68,11 @@ def test_shared_inputs_are_certified(shared_data, name):
         check_against_scipy(left, right, threshold, result)
 
 
-@pytest.mark.parametrize("skipped_methods", [["solve"], ["solve", "repair_rows"]])
+@pytest.mark.parametrize("skipped_methods", [["solve_approximately"], ["solve_approximately", "repair_auction"]])
 @pytest.mark.parametrize("correlation", [-2, 0.7])
 def test_certificate_rejects_an_unsolved_auction_and_fallbacks_solve_it(monkeypatch, skipped_methods, correlation):
     for name in skipped_methods:
-        monkeypatch.setattr(Auction, name, lambda *arguments: None)
+        monkeypatch.setattr(schedule, name, lambda *arguments: None)
     left, right = generate_clusters(np.random.default_rng(5), (700, 900), 16)
     assert len(solve_and_check(left, right, int(correlation * UNIT)).rows) > 300
 

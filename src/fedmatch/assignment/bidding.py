@@ -6,7 +6,7 @@ from fedmatch.arrays import Array
 from fedmatch.assignment.scan import CANDIDATE_COUNT
 from fedmatch.assignment.state import AuctionState, get_root, sift_down
 from fedmatch.assignment.tiles import EXCLUDED_PRICE
-from fedmatch.numerics.kernels import compile_borrowing, compile_inlined
+from fedmatch.numerics.kernels import compile_borrowing, compile_inlined, compile_kernel
 
 _SLOT_BITS = 6
 
@@ -22,42 +22,40 @@ def _find_top_two(candidates: Array, prices: Array) -> tuple[int, int, int]:
 
 
 @compile_borrowing
-def place_bids(bidders: AuctionState, targets: AuctionState, queue: Array, epsilon: int) -> int:
-    """Let the unmatched entries of `queue`, and those that they displace, bid until they match or reach dual 0.
+def place_bids(
+    bidders: AuctionState, targets: AuctionState, queue: Array, epsilon: int, staleness: int, round_count: int
+) -> None:
+    """Let the unmatched entries of `queue` bid, and in each further round those that the previous one displaced.
 
-    An entry whose bound exceeds its best candidate is stale. Return their count; they are at the front of `queue`.
+    An entry whose bound exceeds its best candidate by more than `staleness` stays active without a bid.
     """
-    stale_count, stop = 0, len(queue)
-    while stale_count < stop:
-        start, next_stop = stale_count, stale_count
-        for position in range(start, stop):
+    count = len(queue)
+    for _ in range(round_count):
+        stop, count = count, 0
+        for position in range(stop):
             entry = np.uint32(queue[position])
             candidates, bound = bidders.candidates[entry], bidders.bounds[entry]
             slot, best, second = _find_top_two(candidates, targets.duals)
             if best == 0 and bound == 0:
                 bidders.duals[entry] = 0
-            elif best == 0 or best < bound - epsilon // 2:
-                queue[next_stop] = queue[stale_count]
-                queue[stale_count] = entry
-                stale_count, next_stop = stale_count + 1, next_stop + 1
-            else:
-                target, dual = np.uint32(get_root(targets, candidates[slot])), max(max(second, bound) - epsilon, 0)
-                displaced = targets.partners[target]
+            elif best > 0 and best >= bound - staleness:
+                target = np.uint32(get_root(targets, candidates[slot]))
+                dual, displaced = max(max(second, min(bound, best)) - epsilon, 0), targets.partners[target]
                 bidders.duals[entry], targets.duals[target] = dual, candidates[CANDIDATE_COUNT + slot] - dual
                 bidders.partners[entry], targets.partners[target] = target, entry
                 if displaced >= 0:
-                    bidders.partners[displaced], queue[next_stop] = -1, displaced
-                    next_stop += 1
+                    bidders.partners[displaced], queue[count] = -1, displaced
+                    count += 1
                 if targets.labels[target] >= 0:
                     sift_down(bidders, targets, targets.labels[target], np.int64(0))
-        stop = next_stop
-    return stale_count
 
 
 @compile_borrowing
-def offer_targets(bidders: AuctionState, targets: AuctionState, discounted_targets: Array) -> None:
-    """Add each of `discounted_targets` to the candidates of the bidders that are its own candidates."""
-    for member in discounted_targets:
+def offer_targets(bidders: AuctionState, targets: AuctionState, seen_prices: Array, min_discount: int) -> None:
+    """Offer each target whose price is over `min_discount` below `seen_prices` to its own candidates."""
+    for member in range(len(seen_prices)):
+        if targets.duals[member] >= seen_prices[member] - min_discount:
+            continue
         offers, target = targets.candidates[member], get_root(targets, member)
         for offer in range(CANDIDATE_COUNT):
             entry, weight = np.uint32(offers[offer]), offers[CANDIDATE_COUNT + offer]
@@ -89,3 +87,13 @@ def release_violators(bidders: AuctionState, targets: AuctionState, entries: Arr
             bidders.duals[entry] = best
             if partner >= 0:
                 bidders.partners[entry] = targets.partners[partner] = -1
+
+
+@compile_kernel
+def find_best_candidates(bidders: AuctionState, prices: Array, entries: Array) -> Array:
+    """Return the best candidate of each of `entries`, or -1 if none has a positive score."""
+    targets = np.empty_like(entries)
+    for position, entry in enumerate(entries):
+        slot, best, _ = _find_top_two(bidders.candidates[entry], prices)
+        targets[position] = bidders.candidates[entry, slot] if best else -1
+    return targets

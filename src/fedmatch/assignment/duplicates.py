@@ -7,10 +7,9 @@ A class of copies instead takes its best targets at once, and prices them all ag
 import numpy as np
 
 from fedmatch.arrays import Array
-from fedmatch.assignment.pruning import ScanSettings
 from fedmatch.assignment.scan import CANDIDATE_COUNT
 from fedmatch.assignment.state import AuctionState, build_heaps
-from fedmatch.assignment.tiles import EXCLUDED_PRICE
+from fedmatch.assignment.tiles import EXCLUDED_PRICE, compute_dot
 from fedmatch.numerics.kernels import compile_inlined, compile_kernel
 
 _SCORE_SHIFT = 31  # A key holds a score, a bit that is set for a free target, and the target.
@@ -47,7 +46,7 @@ def place_class_bids(
     labels: Array,
     bidder_vectors: Array,
     target_vectors: Array,
-    settings: ScanSettings,
+    threshold: int,
     epsilon: int,
 ) -> None:
     """Match every unmatched member of the classes `labels`, or give it dual 0. Other entries can be displaced."""
@@ -56,10 +55,7 @@ def place_class_bids(
         members = bidders.members[bidders.offsets[label] : bidders.offsets[label + 1]]
         vector, unmatched_count = bidder_vectors[members[0]], 0
         for target in range(len(scores)):
-            dot = np.int32(0)
-            for axis in range(len(vector)):
-                dot = np.int32(dot + np.int32(vector[axis]) * np.int32(target_vectors[target, axis]))
-            scores[target] = ((dot - settings.threshold) & -settings.quantum) - targets.duals[target]
+            scores[target] = compute_dot(vector, target_vectors[target]) - threshold - targets.duals[target]
         for member in members:
             if bidders.partners[member] < 0:
                 unmatched_count += 1

@@ -1,15 +1,13 @@
-"""The spatial index of one side: blocks of at most 64 nearby vectors, and groups of adjacent blocks."""
+"""The spatial index of one side: blocks of at most 128 nearby vectors."""
 
 from typing import NamedTuple
 
 import numpy as np
 
 from fedmatch.arrays import Array, Arrays
-from fedmatch.assignment.tiles import BLOCK_SIZE, SLAB_AXES, SLAB_SIZE, pack_blocks, pad_vectors
+from fedmatch.assignment.tiles import BLOCK_SIZE, compute_dot, pack_blocks, pad_vectors
 from fedmatch.numerics.kernels import compile_borrowing, compile_inlined
 
-_GROUP_SIZE = 192
-_GROUP_COUNT_TARGET = 512  # Groups grow beyond `_GROUP_SIZE` to keep the group-by-block bound table small.
 _SAMPLE_SIZE = 48
 _LLOYD_ITERATIONS = 3
 
@@ -19,24 +17,9 @@ class BlockIndex(NamedTuple):
 
     words: Array  # int32[entry, axis pair]: two int16 coordinates each.
     packed: Array  # The vectors in the layout of `pack_blocks`.
-    packed_words: Array  # The same memory as int32[(block, slab), (axis pair, lane)].
-    block_groups: Array
-    group_words: Array  # Group centroids.
-    group_distances: Array  # Upper bound on each entry's distance to its group's centroid.
-    packed_centroids: Array  # Block centroids, padded to a multiple of 64 blocks.
+    packed_centroids: Array  # Block centroids, padded to a multiple of 128 blocks.
     radii: Array  # int32[block, lane]: upper bound on each entry's distance to its block's centroid.
-    radius_ranges: Array  # int32[block // 64, (minimum or maximum, block % 64)]
-
-
-@compile_inlined
-def _compute_dot(first: Array, second: Array) -> int:
-    """Return the dot product of two padded vectors."""
-    total = 0
-    for slab in range(len(first) // SLAB_AXES):
-        for offset in range(SLAB_AXES):
-            axis = np.uint32(slab * SLAB_AXES + offset)
-            total += first[axis] * second[axis]
-    return total
+    radius_ranges: Array  # int32[block // 128, (minimum or maximum, block % 128)]
 
 
 @compile_inlined
@@ -55,7 +38,7 @@ def _fit_split(vectors: Array, members: Array, sums: Array, normal: Array) -> in
     for cluster in range(2):
         reference, lowest = vectors[pole], 1 << 40
         for position in range(0, len(members), stride):
-            dot = _compute_dot(vectors[members[position]], reference)
+            dot = compute_dot(vectors[members[position]], reference)
             if dot < lowest:
                 pole, lowest = members[position], dot
         for axis in range(dimension):
@@ -73,7 +56,7 @@ def _fit_split(vectors: Array, members: Array, sums: Array, normal: Array) -> in
         lower_count = upper_count = 0
         for position in range(0, len(members), stride):
             vector = vectors[members[position]]
-            cluster = int(_compute_dot(vector, normal) >= offset)
+            cluster = int(compute_dot(vector, normal) >= offset)
             lower_count, upper_count = lower_count + 1 - cluster, upper_count + cluster
             for axis in range(dimension):
                 sums[cluster, axis] += vector[axis]
@@ -87,7 +70,7 @@ def _split_members(vectors: Array, members: Array, sums: Array, normal: Array, s
     projections, upper_members = scratch[0, :size], scratch[1]
     pivot, high = 1 << 30, -(1 << 30)
     for position in range(size):
-        projection = _compute_dot(vectors[members[position]], normal)
+        projection = compute_dot(vectors[members[position]], normal)
         projections[position], pivot, high = projection, min(pivot, projection), max(high, projection + 1)
     natural_size = _count_below(projections, offset)
     is_separable = 0 < natural_size < size
@@ -97,7 +80,7 @@ def _split_members(vectors: Array, members: Array, sums: Array, normal: Array, s
         middle = (pivot + high) >> 1
         pivot, high = (middle, high) if _count_below(projections, middle) <= lower_size else (pivot, middle)
     # Filling the last block from across a gap between clusters would make its radius useless; pad it instead.
-    if is_separable and 3 * abs(pivot - offset) > _compute_dot(normal, normal):
+    if is_separable and 3 * abs(pivot - offset) > compute_dot(normal, normal):
         pivot, lower_size = offset, natural_size
     tie_count = lower_size - _count_below(projections, pivot)
     lower_count = 0
@@ -112,20 +95,18 @@ def _split_members(vectors: Array, members: Array, sums: Array, normal: Array, s
 
 
 @compile_borrowing
-def _partition(vectors: Array, order: Array, group_size: int, sums: Array, normal: Array, scratch: Array) -> int:
-    """Bisect `order` depth first; write block sizes to `scratch[3]`, groups to `scratch[4]`; return their count."""
-    pending_stops, block_sizes, block_groups = scratch[2], scratch[3], scratch[4]
-    start = depth = block_count = group_stop = 0
-    pending_stops[0], group = len(order), -1
+def _partition(vectors: Array, order: Array, sums: Array, normal: Array, scratch: Array) -> int:
+    """Bisect `order` depth first; write block sizes to `scratch[3]` and return their count."""
+    pending_stops, block_sizes = scratch[2], scratch[3]
+    start = depth = block_count = 0
+    pending_stops[0] = len(order)
     while depth >= 0:
         stop = pending_stops[depth]
-        if start == group_stop and stop - start <= group_size:
-            group, group_stop = group + 1, stop
         if stop - start > BLOCK_SIZE:
             depth += 1
             pending_stops[depth] = start + _split_members(vectors, order[start:stop], sums, normal, scratch)
         else:
-            block_sizes[block_count], block_groups[block_count] = stop - start, group
+            block_sizes[block_count] = stop - start
             start, depth, block_count = stop, depth - 1, block_count + 1
     return block_count
 
@@ -133,11 +114,10 @@ def _partition(vectors: Array, order: Array, group_size: int, sums: Array, norma
 def partition_vectors(vectors: Array) -> tuple[Array, Arrays]:
     """Return the indices of `vectors` in block order, and the layout that `build_index` takes."""
     size, padded = len(vectors), pad_vectors(vectors, len(vectors), slice(None))
-    order, scratch = np.arange(size, dtype=np.int32), np.empty((5, size), np.int32)
+    order, scratch = np.arange(size, dtype=np.int32), np.empty((4, size), np.int32)
     sums, normal = np.empty((2, padded.shape[1]), np.int32), np.empty(padded.shape[1], np.int16)
-    block_count = _partition(padded, order, max(_GROUP_SIZE, size // _GROUP_COUNT_TARGET), sums, normal, scratch)
-    block_sizes, block_groups = scratch[3:, :block_count].copy()
-    return order, {"vectors": vectors.take(order, axis=0), "block_sizes": block_sizes, "block_groups": block_groups}
+    block_count = _partition(padded, order, sums, normal, scratch)
+    return order, {"vectors": vectors.take(order, axis=0), "block_sizes": scratch[3, :block_count].copy()}
 
 
 def find_entries(block_sizes: Array) -> Array:
@@ -146,39 +126,31 @@ def find_entries(block_sizes: Array) -> Array:
 
 
 @compile_borrowing
-def _measure_distances(vectors: Array, block_sizes: Array, labels: Array, centroids: Array, distances: Array) -> None:
+def _measure_distances(vectors: Array, block_sizes: Array, centroids: Array, distances: Array) -> None:
     for block in range(len(block_sizes)):
-        centroid = centroids[labels[block]]
-        centroid_square = _compute_dot(centroid, centroid)
+        centroid = centroids[block]
+        centroid_square = compute_dot(centroid, centroid)
         for entry in range(block * BLOCK_SIZE, block * BLOCK_SIZE + block_sizes[block]):
             vector = vectors[entry]
-            square = _compute_dot(vector, vector) - 2 * _compute_dot(vector, centroid) + centroid_square
+            square = compute_dot(vector, vector) - 2 * compute_dot(vector, centroid) + centroid_square
             distances[entry] = int(np.sqrt(np.float64(square))) + 1
 
 
-def build_index(vectors: Array, block_sizes: Array, block_groups: Array) -> BlockIndex:
+def build_index(vectors: Array, block_sizes: Array) -> BlockIndex:
     """Index a layout that `partition_vectors` returned."""
     block_count = len(block_sizes)
     padded = pad_vectors(vectors, block_count * BLOCK_SIZE, find_entries(block_sizes))
     packed = pack_blocks(padded)
     block_sums = np.einsum("blx->bx", padded.reshape(block_count, BLOCK_SIZE, -1), dtype=np.int32)
-    group_starts = np.flatnonzero(np.diff(block_groups, prepend=-1))
-    group_sums = np.add.reduceat(block_sums, group_starts)
-    group_centroids = (group_sums / np.add.reduceat(block_sizes, group_starts)[:, None]).astype(np.int16)
     centroids = np.zeros((block_count + -block_count % BLOCK_SIZE, padded.shape[1]), np.int16)
     centroids[:block_count] = block_sums / block_sizes[:, None]
-    group_distances, distances = np.zeros(len(padded), np.int32), np.zeros(len(centroids) * BLOCK_SIZE, np.int32)
-    _measure_distances(padded, block_sizes, block_groups, group_centroids, group_distances)
-    _measure_distances(padded, block_sizes, np.arange(block_count, dtype=np.int32), centroids, distances)
+    distances = np.zeros(len(centroids) * BLOCK_SIZE, np.int32)
+    _measure_distances(padded, block_sizes, centroids, distances)
     radii = distances.reshape(-1, BLOCK_SIZE, BLOCK_SIZE)
     radius_ranges = np.hstack([np.where(radii > 0, radii, radii[:, :, :1]).min(axis=2), radii.max(axis=2)])
     return BlockIndex(
         words=padded.view(np.int32),
         packed=packed,
-        packed_words=packed.view(np.int32).reshape(-1, SLAB_SIZE // 2),
-        block_groups=block_groups,
-        group_words=group_centroids.view(np.int32),
-        group_distances=group_distances,
         packed_centroids=pack_blocks(centroids),
         radii=distances.reshape(-1, BLOCK_SIZE),
         radius_ranges=radius_ranges,

@@ -1,7 +1,8 @@
 """Scans of query entries against all targets, for each query's best candidates or its maximum score.
 
-A batch of nearby queries first scores its group's seeds. That gives each query a cutoff, below which a score cannot
-affect its result. The targets that may exceed a cutoff are then gathered into full blocks and scored.
+A batch of up to 128 nearby queries takes the lanes of a block, so every query keeps its results in its own lane. The
+batch first scores a few probably good targets. That gives each query a cutoff, below which a score cannot affect its
+result. It then scores the targets that may exceed a cutoff.
 """
 
 from typing import NamedTuple
@@ -16,277 +17,220 @@ from fedmatch.assignment.pruning import (
     ScanSettings,
     compute_margins,
     create_pruner,
-    fill_tables,
+    force_targets,
+    load_centroid,
+    score_centroids,
     select_targets,
 )
 from fedmatch.assignment.tiles import (
     BLOCK_SIZE,
     EXCLUDED_PRICE,
-    KEY_SHIFT,
-    RUN_BLOCKS,
-    SLAB_PAIRS,
-    SLAB_SIZE,
     TILE_ROWS,
-    TILE_SIZE,
-    find_lane_maximum,
-    load_query,
-    merge_keys,
-    merge_maxima,
-    score_blocks,
+    Integer,
+    Tile,
+    create_tile,
+    fill_values,
+    load_row,
+    raise_maxima,
+    score_block,
 )
 from fedmatch.numerics.kernels import allocate_aligned, compile_borrowing, compile_inlined
 
-CANDIDATE_COUNT = 24
-_BATCH_TILES = 16
-_ROW_KEY_COUNT = 2 * BLOCK_SIZE
+CANDIDATE_COUNT = 16
+_KEY_SHIFT = 3  # A key is a score followed by the tile row of its target.
+_CARRY_MASK = (TILE_ROWS - 1) << 16  # What shifting a word moves from its first coordinate into its second.
+
+
+class ScanRequest(NamedTuple):
+    entries: Array
+    hints: Array  # For each entry a target with a high score, or -1. The maxima of an exact scan do not depend on it.
+    batch_offsets: Array  # Into `entries`, with its length at the end. An entry's result depends on no other batch.
 
 
 class _Batch(NamedTuple):
     """Scratch memory for the queries of one batch."""
 
-    tiles: Array
-    tile_words: Array
-    cutoffs: Array  # int32[tile, tile row]
-    distances: Array
-    keys: Array  # By tile, see `merge_keys`. A tag is a block number of `selection`, XOR the tile's salt.
-    maxima: Array
-    selection: Array  # The seeds, followed by the other targets to score.
-    gathered: Array
-    gathered_words: Array
-    gathered_prices: Array
-    row_keys: Array
-    positions: Array
-    groups: Array
-
-
-def choose_quantum(block_count: int) -> int:
-    """Return the smallest quantum that leaves room in a key for the tags of `block_count` blocks."""
-    return 1 << max(0, (block_count - 1).bit_length() - KEY_SHIFT)
+    block: Array  # The queries, shifted so that their dot products are keys.
+    block_words: Array  # The same memory as int32[word, lane].
+    cutoffs: Array
+    selection: Array
+    keys: Array  # int32[bucket, (best key or the start of its tile in `selection`, lane)]
+    other_keys: Array  # The largest key that is not the best of its bucket.
 
 
 @compile_inlined
-def _gather_targets(words: Array, prices: Array, entries: Array, batch: _Batch) -> int:
-    """Pack the vectors and prices of `entries` into the blocks of `batch.gathered`, and return the block count."""
-    block_count, slab_count = (len(entries) + BLOCK_SIZE - 1) // BLOCK_SIZE, batch.gathered.shape[1]
-    for block in range(block_count):
-        block_entries = entries[block * BLOCK_SIZE : (block + 1) * BLOCK_SIZE]
-        block_prices = batch.gathered_prices[block]
-        for lane in range(len(block_entries), BLOCK_SIZE):
-            block_prices[lane] = EXCLUDED_PRICE
-        for slab in range(slab_count):
-            destination = batch.gathered_words[block * slab_count + slab]
-            for lane in range(len(block_entries)):
-                source_block, source_lane = np.uint32(block_entries[lane] >> 6), block_entries[lane] & 63
-                block_prices[lane] = prices[source_block, source_lane]
-                source = words[np.uint64(source_block * slab_count + slab)]
-                for pair in range(SLAB_PAIRS):
-                    destination[pair * BLOCK_SIZE + lane] = source[pair * BLOCK_SIZE + source_lane]
-    return block_count
-
-
-@compile_inlined
-def _count_above(keys: Array, limit: int) -> int:
-    count = np.int32(0)
-    for index in range(len(keys)):
-        count = np.int32(count + (keys[index] > np.uint32(limit)))
-    return int(count)
-
-
-@compile_inlined
-def _extract_candidates(
-    keys: Array, tile_row: int, salt: int, prices: Array, tag_mask: int, batch: _Batch, candidates: Array
-) -> int:
-    """Write the best of a row's top two keys of each lane to `candidates`; return a bound on all other scores."""
-    row_keys, positions = batch.row_keys, batch.positions
-    for rank in range(2):
-        source, destination = keys[rank * TILE_SIZE + tile_row * BLOCK_SIZE :], row_keys[rank * BLOCK_SIZE :]
-        for lane in range(len(row_keys) // 2):
-            destination[lane] = source[lane]
-    low = limit = max(find_lane_maximum(keys, 2 * TILE_SIZE + tile_row * BLOCK_SIZE), tag_mask)
-    if _count_above(row_keys, low) > CANDIDATE_COUNT:
-        # Bisection: too many keys are above `low`, and `count` keys are above `limit`.
-        limit, count = find_lane_maximum(row_keys, np.int64(0)), 0
-        while limit - low > 1 and count < CANDIDATE_COUNT - 2:
-            middle = (low + limit) >> 1
-            middle_count = _count_above(row_keys, middle)
-            is_too_low = middle_count > CANDIDATE_COUNT
-            low, limit, count = (middle, limit, count) if is_too_low else (low, middle, middle_count)
-    count = 0
-    for position in range(_ROW_KEY_COUNT):
-        positions[np.uint64(count)] = position
-        count += row_keys[position] > limit
-    if limit - low == 1:  # Equal keys straddle the limit. Each row starts its choice among them at another lane.
-        for step in range(_ROW_KEY_COUNT):
-            positions[count] = (step + (salt + tile_row) * CANDIDATE_COUNT) % _ROW_KEY_COUNT
-            count += count < CANDIDATE_COUNT and row_keys[positions[count]] == limit
-    for slot in range(count):
-        key, lane = row_keys[np.uint32(positions[slot])], positions[slot] & 63
-        entry = np.uint32(batch.selection[np.uint32(((key ^ salt) & tag_mask) * BLOCK_SIZE + lane)])
-        weight = ((key & ~tag_mask) >> KEY_SHIFT) + prices[entry >> 6, entry & 63]
-        candidates[slot], candidates[CANDIDATE_COUNT + slot] = entry, weight
-    for slot in range(count, CANDIDATE_COUNT):
-        candidates[slot], candidates[CANDIDATE_COUNT + slot] = 0, -EXCLUDED_PRICE
-    return (limit & ~tag_mask) >> KEY_SHIFT
-
-
-@compile_inlined
-def _compute_salt(entry: int) -> int:
-    """Hash a tile's first `entry`, so that identical queries prefer different ones of many tied targets."""
-    return (entry * 0x9E3779B1) >> 16 & 0xFFFF
-
-
-@compile_inlined
-def _load_batch(queries: BlockIndex, entries: Array, radius_scale: int, batch: _Batch) -> int:
-    """Reset `batch` for `entries` and return its tile count. Unused tile rows get a cutoff that nothing exceeds."""
-    tile_count = (len(entries) + TILE_ROWS - 1) // TILE_ROWS
-    for tile in range(tile_count):
-        keys, maxima = batch.keys[tile], batch.maxima[tile]
-        for index in range(len(keys)):
-            keys[index] = 0
-        for index in range(len(maxima)):
-            maxima[index] = 0
-        for tile_row in range(TILE_ROWS):
-            batch.cutoffs[tile, tile_row], batch.distances[tile, tile_row] = EXCLUDED_PRICE, 0
-            if tile * TILE_ROWS + tile_row < len(entries):
-                entry = entries[tile * TILE_ROWS + tile_row]
-                load_query(batch.tile_words[tile], tile_row, queries.words[entry])
-                batch.cutoffs[tile, tile_row] = 0
-                batch.distances[tile, tile_row] = queries.group_distances[entry] * radius_scale // EXACT_RADIUS_SCALE
-    return tile_count
-
-
-@compile_inlined
-def _score_selection(
-    words: Array,
-    prices: Array,
-    threshold: int,
-    span: tuple[int, int],
-    entries: Array,
-    tag_mask: int,
-    pruner: Pruner,
-    batch: _Batch,
+def _score_tile(
+    words: Array, costs: Array, selection: Array, start: int, step: Integer, tile: Tile, block: Array
 ) -> None:
-    """Merge the `span` of `selection` into the keys, or into the maxima if `tag_mask` is 0, and raise the cutoffs."""
-    tile_count, scores = (len(entries) + TILE_ROWS - 1) // TILE_ROWS, pruner.scores
-    for start in range(span[0], span[1], RUN_BLOCKS * BLOCK_SIZE):
-        selected = batch.selection[start : min(start + RUN_BLOCKS * BLOCK_SIZE, span[1])]
-        run = pruner.numbers[: _gather_targets(words, prices, selected, batch)]
-        for tile in range(tile_count):
-            score_blocks(batch.tiles[tile], batch.gathered, batch.gathered_prices, threshold, run, scores)
-            salt, keys, maxima = _compute_salt(entries[tile * TILE_ROWS]), batch.keys[tile], batch.maxima[tile]
-            for position in range(len(run)):
-                if tag_mask:
-                    tag = ((start // BLOCK_SIZE + position) ^ salt) & tag_mask
-                    merge_keys(scores[position], np.int32(tag), np.int32(tag_mask), keys)
-                else:
-                    merge_maxima(scores[position], maxima)
-    for row in range(len(entries)):
-        tile, first_lane = row // TILE_ROWS, row % TILE_ROWS * BLOCK_SIZE
-        if tag_mask:  # Only a lane's top two keys can become candidates, so the third is a cutoff.
-            cutoff = (find_lane_maximum(batch.keys[tile], 2 * TILE_SIZE + first_lane) & ~tag_mask) >> KEY_SHIFT
+    """Set `tile.scores` to the keys of the first 8 targets of `selection[start::step]`."""
+    for row in range(TILE_ROWS):
+        if start + row * step < len(selection):
+            target = np.uint32(selection[np.uint64(start + row * step)])
+            load_row(tile, row, words[target], row - (costs[target] << _KEY_SHIFT))
         else:
-            cutoff = find_lane_maximum(batch.maxima[tile], first_lane)
-        batch.cutoffs[tile, row % TILE_ROWS] = max(batch.cutoffs[tile, row % TILE_ROWS], cutoff)
+            tile.offsets[row] = -EXCLUDED_PRICE << _KEY_SHIFT
+    score_block(tile, np.int64(TILE_ROWS), block)
+
+
+@compile_inlined
+def _raise_cutoffs(words: Array, costs: Array, selection: Array, tile: Tile, batch: _Batch) -> None:
+    """Raise each query's cutoff to its maximum score over `selection`."""
+    for start in range(0, len(selection), TILE_ROWS):
+        _score_tile(words, costs, selection, start, np.int64(1), tile, batch.block)
+        raise_maxima(tile.scores, _KEY_SHIFT, batch.cutoffs)
+
+
+@compile_inlined
+def _fill_buckets(words: Array, costs: Array, selection: Array, tile: Tile, batch: _Batch) -> None:
+    """Assign `selection` to 16 buckets round-robin, and find each query's best target in each bucket."""
+    fill_values(batch.other_keys, np.int64(0))
+    for bucket in range(CANDIDATE_COUNT):
+        keys = batch.keys[bucket]
+        fill_values(keys, np.int64(0))
+        for start in range(bucket, len(selection), TILE_ROWS * CANDIDATE_COUNT):
+            _score_tile(words, costs, selection, start, np.int64(CANDIDATE_COUNT), tile, batch.block)
+            for lane in range(BLOCK_SIZE):
+                best, other = keys[lane], batch.other_keys[lane]
+                for row in range(TILE_ROWS):
+                    key = tile.scores[row * BLOCK_SIZE + lane]
+                    best, other = max(best, key), max(other, min(best, key))
+                if best > keys[lane]:
+                    keys[lane + BLOCK_SIZE] = start
+                keys[lane], batch.other_keys[lane] = best, other
+
+
+@compile_inlined
+def _extract_candidates(lane: int, costs: Array, settings: ScanSettings, batch: _Batch, candidates: Array) -> int:
+    """Write the best target of each bucket to `candidates`, and return the bound on all other scores."""
+    lowest = bound = batch.other_keys[lane] >> _KEY_SHIFT
+    for bucket in range(CANDIDATE_COUNT):
+        key, start = batch.keys[bucket, lane], batch.keys[bucket, lane + BLOCK_SIZE]
+        target, weight, score = 0, -EXCLUDED_PRICE, key >> _KEY_SHIFT
+        if score:
+            target = batch.selection[np.uint32(start + key % TILE_ROWS * CANDIDATE_COUNT)]
+            weight = score + costs[np.uint32(target)] - settings.threshold
+        candidates[bucket], candidates[CANDIDATE_COUNT + bucket], lowest = target, weight, min(lowest, score)
+    if settings.radius_scale < EXACT_RADIUS_SCALE:  # The valid bound is about the sixth best score.
+        bound = (bound + 3 * lowest) // 4
+    return max(bound, batch.cutoffs[lane])
 
 
 @compile_borrowing
-def _scan_entries(
-    queries: BlockIndex,
+def _fill_batch_offsets(entries: Array, offsets: Array) -> int:
+    """Form the longest batches that hold all or none of each block's `entries`, and return their count."""
+    count = offsets[0] = 0
+    while offsets[count] < len(entries):
+        stop = min(offsets[count] + BLOCK_SIZE, len(entries))
+        while stop < len(entries) and entries[stop - 1] // BLOCK_SIZE == entries[stop] // BLOCK_SIZE:
+            stop -= 1
+        offsets[count + 1], count = stop, count + 1
+    return count
+
+
+def create_request(entries: Array, hints: Array) -> ScanRequest:
+    """Divide the ascending `entries` into batches."""
+    offsets = np.empty(2 * len(entries) // BLOCK_SIZE + 2, np.int32)
+    return ScanRequest(entries, hints, offsets[: _fill_batch_offsets(entries, offsets) + 1])
+
+
+@compile_inlined
+def _load_batch(queries: Array, entries: Array, hints: Array, batch: _Batch) -> int:
+    """Load the queries `entries`, copy their `hints` to `batch.selection` and return the number of hints."""
+    hint_count = 0
+    for lane in range(len(entries)):
+        words = queries[np.uint32(entries[lane])]
+        for word in range(len(words)):
+            batch.block_words[word, lane] = words[word] << _KEY_SHIFT & ~_CARRY_MASK
+        batch.selection[np.uint64(hint_count)], batch.cutoffs[lane] = hints[lane], 0
+        hint_count += hints[lane] >= 0
+    return hint_count
+
+
+@compile_borrowing
+def _scan_batches(
+    queries: Array,
+    query_words: Array,
     targets: BlockIndex,
-    prices: Array,
+    costs: Array,
     settings: ScanSettings,
-    entries: Array,
+    request: ScanRequest,
     outputs: Array,
     candidates: Array,
     bounds: Array,
+    tile: Tile,
     pruner: Pruner,
     batch: _Batch,
 ) -> None:
-    threshold, group_count = settings.threshold, 0
-    for position in range(len(entries)):
-        group = queries.block_groups[entries[position] // BLOCK_SIZE]
-        if not pruner.has_table[group]:
-            pruner.has_table[group], batch.groups[group_count] = True, group
-            group_count += 1
-        if group_count == TILE_ROWS or (group_count and position == len(entries) - 1):
-            fill_tables(queries.group_words, targets, prices, threshold, batch.groups[:group_count], pruner)
-            group_count = 0
-
-    start, tag_mask = 0, (settings.quantum << KEY_SHIFT) - 1 if len(candidates) else 0
-    while start < len(entries):
-        group, stop = queries.block_groups[entries[start] // BLOCK_SIZE], start + 1
-        limit = min(start + _BATCH_TILES * TILE_ROWS, len(entries))
-        while stop < limit and queries.block_groups[entries[stop] // BLOCK_SIZE] == group:
-            stop += 1
-        members, seeds = entries[start:stop], pruner.seeds[group]
-        tiles = batch.tiles[: _load_batch(queries, members, settings.radius_scale, batch)]
-        for row in range(0 if tag_mask else len(members)):
-            batch.cutoffs[row // TILE_ROWS, row % TILE_ROWS] = bounds[outputs[start + row]]
-        for position in range(len(seeds)):
-            batch.selection[position] = seeds[position]
-        span = (0, len(seeds))
-        for stage in range(2):
-            if stage:
-                compute_margins(targets, group, tiles, batch.distances, batch.cutoffs, pruner)
-                centroid, selection = queries.group_words[group], batch.selection[len(seeds) :]
-                count = select_targets(centroid, group, targets, prices, settings, pruner, selection)
-                span = (len(seeds), len(seeds) + count)
-            _score_selection(targets.packed_words, prices, threshold, span, members, tag_mask, pruner, batch)
-        for row in range(len(members)):
-            tile, tile_row, output = row // TILE_ROWS, row % TILE_ROWS, outputs[start + row]
-            if tag_mask:
-                keys, salt = batch.keys[tile], _compute_salt(members[row - tile_row])
-                bounds[output] = _extract_candidates(keys, tile_row, salt, prices, tag_mask, batch, candidates[output])
-            else:
-                bounds[output] = batch.cutoffs[tile, tile_row]
-        start = stop
+    offsets, cutoffs = request.batch_offsets, batch.cutoffs
+    for index in range(len(offsets) - 1):
+        start, stop, row = offsets[index], offsets[index + 1], index % TILE_ROWS
+        if row == 0:
+            row_count = min(TILE_ROWS, len(offsets) - 1 - index)
+            for later in range(index, index + row_count):
+                members = request.entries[offsets[later] : offsets[later + 1]]
+                load_centroid(queries, members, later - index, tile, pruner)
+            score_centroids(targets, costs, row_count, tile, pruner)
+        members = request.entries[start:stop]
+        hint_count = _load_batch(query_words, members, request.hints[start:stop], batch)
+        seeds, depth = batch.selection[:hint_count], settings.depth
+        if 4 * hint_count <= len(members):  # The centroid's best targets are further below a query's best.
+            seeds, depth = pruner.seeds[row], depth // 2
+        _raise_cutoffs(targets.words, costs, seeds, tile, batch)
+        if len(candidates):
+            force_targets(row, seeds, pruner)  # No bound may exceed the best candidate.
+            for lane in range(len(members)):
+                cutoffs[lane] = max(cutoffs[lane] - depth, 0)
+        compute_margins(queries, members, cutoffs, pruner.centroids[row], targets, settings.radius_scale, tile, pruner)
+        selection = batch.selection[: select_targets(row, targets, costs, tile, pruner, batch.selection)]
+        if len(candidates):
+            _fill_buckets(targets.words, costs, selection, tile, batch)
+            for lane in range(len(members)):
+                cutoffs[lane] = _extract_candidates(lane, costs, settings, batch, candidates[outputs[start + lane]])
+        else:
+            _raise_cutoffs(targets.words, costs, selection, tile, batch)
+        for lane in range(len(members)):
+            bounds[outputs[start + lane]] = cutoffs[lane]
 
 
 class Scanner:
     """Scans entries of `queries` against `targets`, on one thread at a time.
 
-    `entries` ascend, and `prices` has one element for each target entry, `EXCLUDED_PRICE` for padding. An entry's
-    result depends on the other `entries` only through those of its own group.
+    `prices` has one element for each target entry, and `EXCLUDED_PRICE` for padding.
     """
 
     def __init__(self, queries: BlockIndex, targets: BlockIndex) -> None:
-        block_count, slab_count, _ = targets.packed.shape
-        tiles = allocate_aligned((_BATCH_TILES, slab_count, TILE_ROWS * SLAB_SIZE), np.int16)
-        gathered = allocate_aligned((RUN_BLOCKS, slab_count, SLAB_SIZE), np.int16)
-        self.queries, self.targets, self._pruner = queries, targets, create_pruner(queries, targets)
-        self._batch = _Batch(
-            tiles=tiles,
-            tile_words=tiles.view(np.int32).reshape(_BATCH_TILES, -1, BLOCK_SIZE),
-            cutoffs=np.empty((_BATCH_TILES, TILE_ROWS), np.int32),
-            distances=np.empty((_BATCH_TILES, TILE_ROWS), np.int32),
-            keys=allocate_aligned((_BATCH_TILES, 3 * TILE_SIZE), np.uint32),
-            maxima=allocate_aligned((_BATCH_TILES, TILE_SIZE), np.int32),
-            selection=np.empty(block_count * BLOCK_SIZE + 1, np.int32),
-            gathered=gathered,
-            gathered_words=gathered.view(np.int32).reshape(-1, SLAB_SIZE // 2),
-            gathered_prices=allocate_aligned((RUN_BLOCKS, BLOCK_SIZE), np.int32),
-            row_keys=allocate_aligned((_ROW_KEY_COUNT,), np.uint32),
-            positions=np.empty(_ROW_KEY_COUNT + 1, np.int32),
-            groups=np.empty(TILE_ROWS, np.int32),
+        block = allocate_aligned(targets.packed.shape[1:], np.int16)
+        batch = _Batch(
+            block=block,
+            block_words=block.view(np.int32).reshape(-1, BLOCK_SIZE),
+            cutoffs=allocate_aligned((BLOCK_SIZE,), np.int32),
+            selection=np.empty(len(targets.words) + 1, np.int32),
+            keys=allocate_aligned((CANDIDATE_COUNT, 2 * BLOCK_SIZE), np.int32),
+            other_keys=allocate_aligned((BLOCK_SIZE,), np.int32),
         )
-
-    def clear_tables(self) -> None:
-        """Discard the cached pruning tables. Required after a price has decreased or the threshold has changed."""
-        self._pruner.has_table[:] = False
+        self._vectors = queries.words.view(np.int16), queries.words, targets
+        self._scratch = create_tile(len(block)), create_pruner(targets), batch
 
     def find_candidates(
-        self, prices: Array, settings: ScanSettings, entries: Array, outputs: Array, candidates: Array, bounds: Array
+        self,
+        prices: Array,
+        settings: ScanSettings,
+        request: ScanRequest,
+        outputs: Array,
+        candidates: Array,
+        bounds: Array,
     ) -> None:
-        """Store the results of `entries` at the indices `outputs` of `candidates` and `bounds`.
+        """Store the results of the requested entries at the indices `outputs` of `candidates` and `bounds`.
 
-        A row of `candidates` holds the best targets with a positive score, followed by their weights (score + price);
-        an empty slot has weight `-EXCLUDED_PRICE`. A bound is at least 0 and at least the score of every other target.
+        A row of `candidates` holds good targets with a positive score, followed by their weights (score + price); an
+        empty slot has weight `-EXCLUDED_PRICE`. A bound lies between 0 and the best candidate's score. With the exact
+        radius scale it is at least the score of every other target.
         """
-        arguments = prices.reshape(-1, BLOCK_SIZE), settings, entries, outputs, candidates, bounds
-        _scan_entries(self.queries, self.targets, *arguments, self._pruner, self._batch)
+        costs = prices + np.int32(settings.threshold)
+        _scan_batches(*self._vectors, costs, settings, request, outputs, candidates, bounds, *self._scratch)
 
-    def find_maxima(self, prices: Array, settings: ScanSettings, entries: Array, floors: Array) -> Array:
-        """Return the maximum score of each of `entries`, or its non-negative floor if that is larger."""
-        maxima, outputs = floors.copy(), np.arange(len(entries), dtype=np.int32)
-        self.find_candidates(prices, settings, entries, outputs, np.empty((0, 0), np.int32), maxima)
+    def find_maxima(self, prices: Array, settings: ScanSettings, request: ScanRequest) -> Array:
+        """Return the maximum score of each requested entry, or 0 if that is larger."""
+        maxima, outputs = np.empty_like(request.entries), np.arange(len(request.entries), dtype=np.int32)
+        self.find_candidates(prices, settings, request, outputs, np.empty((0, 0), np.int32), maxima)
         return maxima

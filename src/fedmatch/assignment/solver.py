@@ -6,18 +6,20 @@ from dataclasses import dataclass
 import numpy as np
 
 from fedmatch.arrays import Array
+from fedmatch.assignment import schedule
 from fedmatch.assignment.auction import Auction
+from fedmatch.assignment.refinement import center_prices, complete_matching, compute_pair_dots
 from fedmatch.assignment.tasks import ScanPool
 from fedmatch.assignment.tiles import compute_dense_maxima
+from fedmatch.numerics.kernels import compile_kernel
 
 VECTOR_NORM = 2048
 UNIT = VECTOR_NORM**2  # The dot product of a correlation of 1.
 GAP_TOLERANCE = 1e-3
-MAX_NORM = 2800  # Keeps every weight below 2**24, as scan keys require.
+MAX_NORM = 2800  # Keeps every weight below 2**24, and 8 times a coordinate within int16.
 MAX_DIMENSION = 512
 MAX_SIZE = 1_000_000
-_MAX_SLACK = int(GAP_TOLERANCE * UNIT)
-_EXCESS_SHARE = 0.35  # Of the tolerance; spent on ending the auction's slow tail.
+_EXTRA_PASS_COUNT, _EXTRA_ROUND_COUNT = 10, 50
 _MAX_REPAIRS = 2
 _FULL_MATCHING_MARGIN = UNIT // 64
 
@@ -38,6 +40,17 @@ class Assignment:
     mean_gap: float  # The bound minus the objective, in correlation units per nonzero vector of the smaller side.
 
 
+@compile_kernel
+def _sum_squares(vectors: Array) -> Array:
+    sums = np.empty(len(vectors), np.int64)
+    for row in range(len(vectors)):
+        total = 0
+        for axis in range(vectors.shape[1]):
+            total += vectors[row, axis] * vectors[row, axis]
+        sums[row] = total
+    return sums
+
+
 def _compute_squared_norms(left: Array, right: Array) -> list[Array]:
     """Validate both sides and return the squared norms of their vectors."""
     squared_norms = []
@@ -46,7 +59,7 @@ def _compute_squared_norms(left: Array, right: Array) -> list[Array]:
             raise ValueError(f"{name} must be a 2-D int16 array, got {vectors.dtype} with shape {vectors.shape}")
         if len(vectors) > MAX_SIZE or not 1 <= vectors.shape[1] <= MAX_DIMENSION:
             raise ValueError(f"{name} has shape {vectors.shape}; it must be within ({MAX_SIZE}, 1 to {MAX_DIMENSION})")
-        squared_norms.append(np.einsum("ij,ij->i", vectors, vectors, dtype=np.int64))
+        squared_norms.append(_sum_squares(np.require(vectors, requirements="CW")))
         if (largest := squared_norms[-1].max(initial=0)) > MAX_NORM**2:
             raise ValueError(f"{name} has a vector of norm {math.sqrt(largest):.0f}; the maximum is {MAX_NORM}")
     if left.shape[1] != right.shape[1]:
@@ -62,35 +75,38 @@ def find_best_dots(left: Array, right: Array) -> Array:
     return compute_dense_maxima(left, right)
 
 
-def _certify_matching(auction: Auction, feasible_duals: Array, threshold: int) -> Assignment:
-    """Return the auction's matching by entry rank, with its gap computed from the vectors and the duals alone."""
+def _certify_matching(auction: Auction, prices: Array, threshold: int) -> Assignment:
+    """Return the auction's matching by entry, with a gap that is computed from the vectors and `prices` alone.
+
+    The bound holds for every matching, so the auction continues without another scan while that can close the gap.
+    """
     rows, columns = auction.rows, auction.columns
-    partners = rows.state.partners[rows.entries]
-    row_ranks = np.flatnonzero(partners >= 0)
-    column_ranks = np.searchsorted(columns.entries, partners[row_ranks])
-    left, right = rows.layout["vectors"].take(row_ranks, axis=0), columns.layout["vectors"].take(column_ranks, axis=0)
-    dots = np.einsum("ij,ij->i", left, right, dtype=np.int32)
-    row_duals = feasible_duals.astype(np.int64) + max(auction.settings.threshold - threshold, 0)
-    column_duals = columns.duals[columns.entries].astype(np.int64)
-    gap = int(row_duals.sum()) + int(column_duals.sum()) - int(dots.sum()) + threshold * len(dots)
-    return Assignment(row_ranks, column_ranks, dots, row_duals, column_duals, gap / (UNIT * len(row_duals)))
+    row_duals = auction.compute_feasible_duals(prices).astype(np.int64) + auction.threshold - threshold
+    column_duals = prices[columns.entries].astype(np.int64)
+    for _ in range(_EXTRA_PASS_COUNT):
+        partners = complete_matching(rows, columns, threshold)
+        row_entries = np.flatnonzero(partners >= 0).astype(np.int32)
+        dots = compute_pair_dots(rows.vectors, columns.vectors, row_entries, partners[row_entries])
+        gap = int(row_duals.sum()) + int(column_duals.sum()) - int(dots.sum()) + threshold * len(dots)
+        mean_gap = gap / (UNIT * len(row_duals))
+        if not 0 < mean_gap - GAP_TOLERANCE < auction.compute_excess() / UNIT:
+            break
+        auction.run_passes(schedule.choose_settings(auction)._replace(round_count=_EXTRA_ROUND_COUNT))
+    return Assignment(row_entries, partners[row_entries], dots, row_duals, column_duals, mean_gap)
 
 
 def _run_until_certified(auction: Auction, threshold: int) -> Assignment:
-    # Rounding weights down adds less than one quantum to a row's slack of epsilon.
-    epsilon = (_MAX_SLACK + 1 - auction.settings.quantum) & -auction.settings.quantum
-    # If the threshold was raised, an unmatched row adds the difference to the gap, so the auction has to finish.
-    excess_share = _EXCESS_SHARE if auction.settings.threshold == threshold else 0
-    auction.solve(epsilon, int(excess_share * epsilon * len(auction.rows.entries)))
-    for attempt in range(_MAX_REPAIRS + 2):
-        feasible_duals = auction.compute_feasible_duals()
-        result = _certify_matching(auction, feasible_duals, threshold)
+    schedule.solve_approximately(auction)
+    for repair_count in range(_MAX_REPAIRS + 1):
+        if repair_count:
+            schedule.repair_auction(auction, repair_count)
+        result = _certify_matching(auction, center_prices(auction.rows, auction.columns), threshold)
         if result.mean_gap <= GAP_TOLERANCE:
             return result
-        if attempt < _MAX_REPAIRS:
-            auction.repair_rows(feasible_duals, epsilon)
-        elif attempt == _MAX_REPAIRS:
-            auction.finish_exactly(epsilon)
+    schedule.finish_exactly(auction)
+    result = _certify_matching(auction, auction.columns.duals, threshold)
+    if result.mean_gap <= GAP_TOLERANCE:
+        return result
     raise RuntimeError(f"the mean duality gap is {result.mean_gap:.3g} after exact passes; expected {GAP_TOLERANCE}")
 
 
@@ -114,11 +130,12 @@ def solve_assignment(left: Array, right: Array, threshold: int, *, pool: ScanPoo
     vectors = [sides[side].take(indices[side], axis=0) for side in (smaller, larger)]
     auction = Auction(vectors[0], vectors[1], limited_threshold, pool)
     result = _run_until_certified(auction, threshold)
-    for side, order, ranks, ranked_duals in (
-        (smaller, auction.rows.order, result.rows, result.row_duals),
-        (larger, auction.columns.order, result.columns, result.column_duals),
+    for index, side, entries, side_duals in (
+        (smaller, auction.rows, result.rows, result.row_duals),
+        (larger, auction.columns, result.columns, result.column_duals),
     ):
-        ranked_indices = indices[side][order]
-        pairs[side], duals[side][ranked_indices] = ranked_indices[ranks], ranked_duals
+        entry_indices = np.empty(len(side.duals), np.int32)
+        entry_indices[side.entries] = ordered_indices = indices[index][side.order]
+        pairs[index], duals[index][ordered_indices] = entry_indices[entries], side_duals
     by_row = np.argsort(pairs[0])
     return Assignment(pairs[0][by_row], pairs[1][by_row], result.dots[by_row], duals[0], duals[1], result.mean_gap)

@@ -9,8 +9,10 @@ from typing import NamedTuple
 import numpy as np
 
 from fedmatch.arrays import Array
-from fedmatch.assignment.tiles import Integer
-from fedmatch.numerics.kernels import compile_borrowing, compile_inlined, compile_kernel
+from fedmatch.assignment.index import build_index, find_entries, partition_vectors
+from fedmatch.assignment.scan import CANDIDATE_COUNT
+from fedmatch.assignment.tiles import EXCLUDED_PRICE, Integer
+from fedmatch.numerics.kernels import allocate_aligned, compile_borrowing, compile_inlined, compile_kernel
 
 _MIN_CLASS_SIZE = 6  # journal/assignment-ties.md
 _HASH_MULTIPLIER = 0x9E3779B97F4A7C15
@@ -32,20 +34,24 @@ class AuctionState(NamedTuple):
 def _hash_vectors(words: Array, entries: Array) -> Array:
     hashes = np.zeros(len(entries), np.uint64)
     for position, entry in enumerate(entries):
+        value = np.uint64(0)
         for word in words[entry]:
-            mixed = (hashes[position] ^ np.uint64(np.uint32(word))) * np.uint64(_HASH_MULTIPLIER)
-            hashes[position] = mixed ^ (mixed >> np.uint64(32))
+            mixed = (value ^ word) * np.uint64(_HASH_MULTIPLIER)
+            value = mixed ^ (mixed >> np.uint64(32))
+        hashes[position] = value
     return hashes
 
 
 def find_classes(words: Array, entries: Array) -> tuple[Array, Array, Array]:
     """Return the `labels`, `members` and `offsets` of the large groups of `entries` with equal `words`."""
-    hashes = _hash_vectors(words, entries)
+    hashes = _hash_vectors(words.view(np.uint64), entries)
     ordered = np.sort(hashes)
     frequent = ordered[_MIN_CLASS_SIZE - 1 :][ordered[_MIN_CLASS_SIZE - 1 :] == ordered[: 1 - _MIN_CLASS_SIZE]]
+    labels = np.full(len(words), -1, np.int32)
+    if len(frequent) == 0:
+        return labels, entries[:0], np.zeros(1, np.int64)
     members = entries[np.isin(hashes, frequent)]
     _, member_labels, sizes = np.unique(words[members], axis=0, return_inverse=True, return_counts=True)
-    labels = np.full(len(words), -1, np.int32)
     labels[members] = member_labels
     return labels, members[np.argsort(member_labels, kind="stable")], np.append(0, np.cumsum(sizes))
 
@@ -91,3 +97,51 @@ def equalize_duals(bidders: AuctionState, targets: AuctionState) -> None:
         targets.duals[member] -= discount
         if targets.partners[member] >= 0:
             bidders.duals[targets.partners[member]] += discount
+
+
+@compile_kernel
+def _find_active_entries(duals: Array, partners: Array, entries: Array) -> Array:
+    active, count = np.empty(len(entries) + 1, np.int32), 0
+    for entry in entries:
+        active[np.uint64(count)] = entry
+        count += (partners[np.uint32(entry)] < 0) & (duals[np.uint32(entry)] > 0)
+    return active[:count]
+
+
+class Side:
+    """The index and the auction state of the rows (`number` 0) or the columns (1)."""
+
+    def __init__(self, vectors: Array, number: int) -> None:
+        self.number = number
+        self.order, self.layout = partition_vectors(vectors)  # Entry `entries[i]` is the vector `order[i]`.
+        self.entries = find_entries(self.layout["block_sizes"])
+        self.index = build_index(**self.layout)
+        self.vectors = self.index.words.view(np.int16)  # By entry.
+        labels, members, offsets = find_classes(self.index.words, self.entries)
+        self._copies = np.delete(members, offsets[:-1])
+        size = len(self.index.words)
+        self.duals = allocate_aligned((size,), np.int32)
+        self.duals[:], self.duals[self.entries] = EXCLUDED_PRICE, 0
+        candidates = allocate_aligned((size, 2 * CANDIDATE_COUNT), np.int32)
+        self.state = AuctionState(
+            self.duals, np.full(size, -1, np.int32), candidates, np.zeros(size, np.int32), labels, members, offsets
+        )
+        self.seen_prices: Array | None = None  # The other side's duals that the candidates account for.
+
+    def get_prices(self) -> Array:
+        """Return the duals, with every member of a class but its root excluded."""
+        if len(self._copies) == 0:
+            return self.duals
+        prices = self.duals.copy()
+        prices[self._copies] = EXCLUDED_PRICE
+        return prices
+
+    def get_partners(self) -> Array:
+        return self.state.partners[self.entries]
+
+    def find_active_entries(self) -> Array:
+        """Return the unmatched entries with a positive dual, which have to bid."""
+        return _find_active_entries(self.duals, self.state.partners, self.entries)
+
+    def sum_active_duals(self) -> int:
+        return int(self.duals[self.find_active_entries()].sum())

@@ -1,10 +1,11 @@
 """Scans as pure tasks, which a solve can run on other processes.
 
-A task holds `settings` (those of the scan, then the querying side), `entries` and `prices`. With `floors` it asks for
-maxima, otherwise for candidates. It may hold the layout of its own targets, which then replace the other side.
+A task holds `settings` (those of the scan, the querying side, and the width of a row of candidates, which is 0 for
+maxima), `prices` and the fields of a `ScanRequest`.
 """
 
 from collections.abc import Callable, Sequence
+from functools import partial
 from typing import Protocol
 
 import numpy as np
@@ -12,12 +13,11 @@ import numpy as np
 from fedmatch.arrays import Array, Arrays
 from fedmatch.assignment.index import BlockIndex, build_index
 from fedmatch.assignment.pruning import ScanSettings
-from fedmatch.assignment.scan import CANDIDATE_COUNT, Scanner
-from fedmatch.assignment.tiles import BLOCK_SIZE, EXCLUDED_PRICE
-from fedmatch.numerics.kernels import allocate_aligned, compile_borrowing
+from fedmatch.assignment.scan import CANDIDATE_COUNT, Scanner, ScanRequest
 
-_LAYOUT_NAMES = ("vectors", "block_sizes", "block_groups")
-_MAX_TASK_ENTRIES = 50_000  # Limits a reply to about 10 MB.
+_LAYOUT_NAMES = ("vectors", "block_sizes")
+_MIN_POOL_ENTRIES = 5000
+_MAX_TASK_ENTRIES = 50_000  # Limits a reply to about 7 MB.
 
 
 class ScanPool(Protocol):
@@ -33,25 +33,12 @@ class ScanPool(Protocol):
 
 
 def _run_task(indexes: Sequence[BlockIndex], task: Arrays) -> Arrays:
-    *values, side = task["settings"].tolist()
-    settings, entries = ScanSettings(*values), task["entries"]
-    targets = build_index(*(task[name] for name in _LAYOUT_NAMES)) if "vectors" in task else indexes[1 - side]
-    scanner = Scanner(indexes[side], targets)
-    prices = allocate_aligned((len(targets.words),), np.int32)
-    prices[:] = task["prices"]
-    if "floors" in task:
-        return {"maxima": scanner.find_maxima(prices, settings, entries, task["floors"])}
-    candidates, bounds = np.empty((len(entries), 2 * CANDIDATE_COUNT), np.int32), np.empty(len(entries), np.int32)
-    scanner.find_candidates(prices, settings, entries, np.arange(len(entries), dtype=np.int32), candidates, bounds)
-    # A reply leaves out the empty slots, and names a target by its rank among the non-padding entries.
-    targets_by_slot, weights = candidates[:, :CANDIDATE_COUNT], candidates[:, CANDIDATE_COUNT:]
-    is_used, ranks = weights >= 0, np.cumsum(prices < EXCLUDED_PRICE) - 1
-    return {
-        "counts": is_used.sum(axis=1, dtype=np.uint8),
-        "ranks": ranks.astype(np.min_scalar_type(ranks[-1])).take(targets_by_slot[is_used]),
-        "weights": weights[is_used],
-        "bounds": bounds,
-    }
+    *values, side, width = task["settings"].tolist()
+    request, size = ScanRequest(*(task[name].copy() for name in ScanRequest._fields)), len(task["entries"])
+    candidates, bounds = np.empty((size if width else 0, width), np.int32), np.empty(size, np.int32)
+    scanner, outputs = Scanner(indexes[side], indexes[1 - side]), np.arange(size, dtype=np.int32)
+    scanner.find_candidates(task["prices"], ScanSettings(*values), request, outputs, candidates, bounds)
+    return {"candidates": candidates, "bounds": bounds}
 
 
 class ScanWorker:
@@ -64,60 +51,49 @@ class ScanWorker:
         return _run_task(self._indexes, task)
 
 
-@compile_borrowing
-def _restore_candidates(
-    entries: Array, counts: Array, ranks: Array, weights: Array, target_entries: Array, candidates: Array
-) -> None:
-    """Store the next `counts[i]` of `ranks` and `weights` as the candidates of `entries[i]`."""
-    start = 0
-    for position in range(len(entries)):
-        slots, count = candidates[entries[position]], counts[position]
-        for slot in range(count):
-            source = np.uint64(start + slot)
-            slots[slot], slots[CANDIDATE_COUNT + slot] = target_entries[ranks[source]], weights[source]
-        for slot in range(count, CANDIDATE_COUNT):
-            slots[slot], slots[CANDIDATE_COUNT + slot] = 0, -EXCLUDED_PRICE
-        start += count
+class PooledScanner(Scanner):
+    """A `Scanner` with the same results, which divides large scans among the workers of a pool."""
 
-
-class PooledScans:
-    """Spreads scans between the two sides of one problem over a pool. Results equal those of a new `Scanner`."""
-
-    def __init__(self, pool: ScanPool, layouts: Sequence[Arrays], indexes: Sequence[BlockIndex]) -> None:
-        self._pool, self._indexes = pool, indexes
-        pool.load_problem({f"{name}_{side}": layouts[side][name] for name in _LAYOUT_NAMES for side in range(2)})
-
-    def _run_scan(
-        self, side: int, settings: ScanSettings, shared_arrays: Arrays, entry_arrays: Arrays
-    ) -> list[tuple[Array, Arrays]]:
-        """Divide `entry_arrays` among tasks; return the positions in them and the reply of each task."""
-        entries = entry_arrays["entries"]
-        task_count = self._pool.worker_count * -(-len(entries) // (_MAX_TASK_ENTRIES * self._pool.worker_count))
-        # A group stays in one task. Adjacent groups cost about the same, so dealing them in turn balances the tasks.
-        task_indices = self._indexes[side].block_groups[entries // BLOCK_SIZE] % task_count
-        parts = [np.flatnonzero(task_indices == index) for index in np.flatnonzero(np.bincount(task_indices))]
-        header = shared_arrays | {"settings": np.array([*settings, side], np.int32)}
-        tasks = [header | {name: array[part] for name, array in entry_arrays.items()} for part in parts]
-        return list(zip(parts, self._pool.run_tasks(tasks, lambda task: _run_task(self._indexes, task)), strict=True))
-
-    def find_maxima(
-        self, side: int, prices: Array, settings: ScanSettings, entries: Array, floors: Array, target_layout: Arrays
-    ) -> Array:
-        """See `Scanner.find_maxima`. An empty `target_layout` stands for the other side."""
-        maxima, shared_arrays = np.empty_like(floors), target_layout | {"prices": prices}
-        for part, reply in self._run_scan(side, settings, shared_arrays, {"entries": entries, "floors": floors}):
-            maxima[part] = reply["maxima"]
-        return maxima
+    def __init__(self, pool: ScanPool, indexes: Sequence[BlockIndex], side: int) -> None:
+        super().__init__(indexes[side], indexes[1 - side])
+        self._pool, self._indexes, self._side = pool, indexes, side
 
     def find_candidates(
-        self, side: int, prices: Array, settings: ScanSettings, entries: Array, candidates: Array, bounds: Array
+        self,
+        prices: Array,
+        settings: ScanSettings,
+        request: ScanRequest,
+        outputs: Array,
+        candidates: Array,
+        bounds: Array,
     ) -> None:
-        """See `Scanner.find_candidates`; the outputs are the `entries`."""
-        target_entries = np.flatnonzero(prices < EXCLUDED_PRICE).astype(np.int32)
-        for part, reply in self._run_scan(side, settings, {"prices": prices}, {"entries": entries}):
-            counts, ranks, weights = reply["counts"], reply["ranks"].astype(np.uint32), reply["weights"]
-            has_valid_sizes = len(counts) == len(part) and counts.sum() == len(ranks) == len(weights)
-            if not has_valid_sizes or counts.max() > CANDIDATE_COUNT or ranks.max(initial=0) >= len(target_entries):
-                raise ValueError(f"a scan reply's counts and ranks do not fit its task of {len(part)} entries")
-            _restore_candidates(entries[part], counts, ranks, weights, target_entries, candidates)
-            bounds[entries[part]] = reply["bounds"]
+        if len(outputs) < _MIN_POOL_ENTRIES:
+            return super().find_candidates(prices, settings, request, outputs, candidates, bounds)
+        header = {"settings": np.array([*settings, self._side, candidates.shape[1]], np.int32), "prices": prices}
+        task_count = self._pool.worker_count * -(-len(outputs) // (_MAX_TASK_ENTRIES * self._pool.worker_count))
+        parts, tasks, sizes = [], [], np.diff(request.batch_offsets)
+        # Adjacent batches cost about the same, so assigning them round-robin balances the tasks.
+        task_indices = np.repeat(np.arange(len(sizes)) % task_count, sizes)
+        for index in range(min(task_count, len(sizes))):
+            parts.append(part := np.flatnonzero(task_indices == index))
+            offsets = np.append(0, np.cumsum(sizes[index::task_count])).astype(np.int32)
+            tasks.append(header | ScanRequest(request.entries[part], request.hints[part], offsets)._asdict())
+        for part, reply in zip(parts, self._pool.run_tasks(tasks, partial(_run_task, self._indexes)), strict=True):
+            _check_reply(reply, len(part), candidates.shape[1], len(prices))
+            bounds[outputs[part]] = reply["bounds"]
+            if len(candidates):
+                candidates[outputs[part]] = reply["candidates"]
+        return None
+
+
+def _check_reply(reply: Arrays, entry_count: int, width: int, target_count: int) -> None:
+    if (reply["bounds"].shape, reply["candidates"].shape) != ((entry_count,), (entry_count if width else 0, width)):
+        raise ValueError(f"the shapes of a scan reply do not fit its task of {entry_count} entries")
+    if reply["candidates"][:, :CANDIDATE_COUNT].astype(np.uint32).max(initial=0) >= target_count:
+        raise ValueError(f"the candidates of a scan reply do not fit its task of {target_count} targets")
+
+
+def share_problem(pool: ScanPool, layouts: Sequence[Arrays], indexes: Sequence[BlockIndex]) -> list[Scanner]:
+    """Send both `layouts` to the workers, and return the scanner of each querying side."""
+    pool.load_problem({f"{name}_{side}": layouts[side][name] for name in _LAYOUT_NAMES for side in range(2)})
+    return [PooledScanner(pool, indexes, side) for side in range(2)]

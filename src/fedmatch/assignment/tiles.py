@@ -1,30 +1,41 @@
-"""SIMD kernels that score 4 query vectors (a tile) against blocks of 64 target vectors.
+"""The SIMD kernel, which multiplies a tile of 8 vectors from any rows with a block of 128 transposed vectors.
 
-The loops are shaped for LLVM's loop vectoriser, which maps the 64 lanes of a block to vector registers. A change can
-make them ten times slower without changing a result; `benchmarks/assignment.py` prints their rate, and
+The loops are shaped for LLVM's loop vectoriser, which maps the lanes of a block to vector registers. A change can make
+them ten times slower without changing a result; `benchmarks/assignment.py` prints their rate, and
 journal/assignment-kernel.md lists the shapes that failed.
 """
 
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
 from fedmatch.arrays import Array
 from fedmatch.numerics.kernels import allocate_aligned, compile_borrowing, compile_inlined
 
-BLOCK_SIZE = 64
-TILE_ROWS = 4
-TILE_SIZE = TILE_ROWS * BLOCK_SIZE
-SLAB_AXES = 16  # A slab is this many axes of one block.
-SLAB_PAIRS = SLAB_AXES // 2
-SLAB_SIZE = SLAB_AXES * BLOCK_SIZE
-RUN_BLOCKS = 8  # Blocks that fit in the L1 cache together with their scores and a tile.
-_CACHED_BLOCKS = 128  # Blocks that fit in the L2 cache.
-EXCLUDED_PRICE = 1 << 28  # Price of a padding lane; above every dot product.
-KEY_SHIFT = 8  # A key holds a 24-bit score above its low bits.
+BLOCK_SIZE = 128
+TILE_ROWS = 8
+SLAB_AXES = 16  # A slab is this many axes of a block or tile.
+SLAB_WORDS = SLAB_AXES // 2  # A word is an int32 that holds two coordinates.
+EXCLUDED_PRICE = 1 << 26  # Price of a padding lane; above every weight.
+_WIDTH = BLOCK_SIZE // 4  # A tile repeats each word in this many lanes.
+_ROW_SIZE = SLAB_AXES * _WIDTH
 
 # Kernels pass np.int64(0) for 0, because numba compiles a callee again for each literal argument.
 Integer = int | np.integer[Any]
+
+
+class Tile(NamedTuple):
+    values: Array  # int16[slab, row // 2, (row % 2, word, lane, axis in word)]
+    words: Array  # The same memory as int32[slab, row, (word, lane)].
+    offsets: Array  # Added to the dot products of each row.
+    scores: Array  # The output, int32[(row, lane of the block)].
+
+
+def create_tile(slab_count: int) -> Tile:
+    values = allocate_aligned((slab_count, TILE_ROWS // 2, 2 * _ROW_SIZE), np.int16)
+    values[:] = 0
+    words = values.view(np.int32).reshape(slab_count, TILE_ROWS, -1)
+    return Tile(values, words, np.zeros(TILE_ROWS, np.int32), allocate_aligned((TILE_ROWS * BLOCK_SIZE,), np.int32))
 
 
 def pad_vectors(vectors: Array, row_count: int, rows: Array | slice) -> Array:
@@ -36,123 +47,134 @@ def pad_vectors(vectors: Array, row_count: int, rows: Array | slice) -> Array:
 
 
 def pack_blocks(vectors: Array) -> Array:
-    """Reorder padded `vectors` to int16[block, slab, (axis pair, lane, axis in pair)]."""
+    """Reorder padded `vectors` to int16[block, slab, (word, lane, axis in word)]."""
     block_count, dimension = len(vectors) // BLOCK_SIZE, vectors.shape[1]
     words = allocate_aligned((block_count, dimension // 2, BLOCK_SIZE), np.int32)
-    words[:] = vectors.view(np.int32).reshape(block_count, BLOCK_SIZE, -1).transpose(0, 2, 1)
-    return words.view(np.int16).reshape(block_count, -1, SLAB_SIZE)
+    words[:] = vectors.view(np.int32).reshape(block_count, BLOCK_SIZE, dimension // 2).transpose(0, 2, 1)
+    return words.view(np.int16).reshape(block_count, dimension // SLAB_AXES, SLAB_AXES * BLOCK_SIZE)
 
 
 @compile_inlined
-def load_query(query_words: Array, tile_row: Integer, words: Array) -> None:
-    """Repeat the axis pairs `words` in all lanes of `query_words`, an int32[(slab, tile row, axis pair), lane]."""
-    for pair in range(len(words)):
-        slab, slab_pair = divmod(pair, SLAB_PAIRS)
-        lanes, word = query_words[(slab * TILE_ROWS + tile_row) * SLAB_PAIRS + slab_pair], words[pair]
-        for lane in range(len(lanes)):
-            lanes[lane] = word
+def load_row(tile: Tile, row: Integer, words: Array, offset: Integer) -> None:
+    tile.offsets[row] = offset
+    for slab in range(len(tile.words)):
+        lanes, start = tile.words[slab, row], slab * SLAB_WORDS
+        low = words[start], words[start + 1], words[start + 2], words[start + 3]
+        high = words[start + 4], words[start + 5], words[start + 6], words[start + 7]
+        for lane in range(_WIDTH):
+            lanes[lane], lanes[lane + _WIDTH], lanes[lane + 2 * _WIDTH], lanes[lane + 3 * _WIDTH] = low
+            upper = lane + 4 * _WIDTH
+            lanes[upper], lanes[upper + _WIDTH], lanes[upper + 2 * _WIDTH], lanes[upper + 3 * _WIDTH] = high
 
 
 @compile_inlined
-def _add_pair(total: Any, query: Array, target: Array, tile_row: int, index: int, is_included: bool) -> Any:
+def _add_product(total: Any, block: Array, block_index: int, rows: Array, row_index: int, is_included: bool) -> Any:
     # The factor `is_included` stops LLVM from reassociating the two additions: only an intact sum of two adjacent
     # int16 products becomes pmaddwd. With AVX-512 the factor costs nothing, because it becomes a write mask.
-    query_index = tile_row * SLAB_SIZE + index
-    pair = np.int32(query[query_index] * target[index] + query[query_index + 1] * target[index + 1])
-    return np.int32(total + np.int32(pair * is_included))
+    product = np.int32(block[block_index] * rows[row_index] + block[block_index + 1] * rows[row_index + 1])
+    return np.int32(total + np.int32(product * is_included))
+
+
+@compile_inlined
+def _add_word(totals: Any, block: Array, rows: Array, word: Integer, lane: int, is_included: bool) -> Any:
+    """Add one word's products to the `totals` of two rows and four lanes."""
+    index, first = 2 * (word * BLOCK_SIZE + lane), 2 * (word * _WIDTH + lane)
+    second = first + _ROW_SIZE
+    return (
+        _add_product(totals[0], block, index, rows, first, is_included),
+        _add_product(totals[1], block, index + 2 * _WIDTH, rows, first, is_included),
+        _add_product(totals[2], block, index + 4 * _WIDTH, rows, first, is_included),
+        _add_product(totals[3], block, index + 6 * _WIDTH, rows, first, is_included),
+        _add_product(totals[4], block, index, rows, second, is_included),
+        _add_product(totals[5], block, index + 2 * _WIDTH, rows, second, is_included),
+        _add_product(totals[6], block, index + 4 * _WIDTH, rows, second, is_included),
+        _add_product(totals[7], block, index + 6 * _WIDTH, rows, second, is_included),
+    )
+
+
+@compile_inlined
+def _add_four_words(totals: Any, block: Array, rows: Array, word: Integer, lane: int, is_included: bool) -> Any:
+    # LLVM would vectorise a loop over the words instead of the one over the lanes.
+    totals = _add_word(totals, block, rows, word, lane, is_included)
+    totals = _add_word(totals, block, rows, word + 1, lane, is_included)
+    totals = _add_word(totals, block, rows, word + 2, lane, is_included)
+    return _add_word(totals, block, rows, word + 3, lane, is_included)
+
+
+@compile_inlined
+def _load_totals(scores: Array, index: int, slab: int, offset: Any) -> Any:
+    if slab == 0:
+        return offset, offset, offset, offset
+    return scores[index], scores[index + _WIDTH], scores[index + 2 * _WIDTH], scores[index + 3 * _WIDTH]
+
+
+@compile_inlined
+def _store_totals(scores: Array, index: int, totals: Any) -> None:
+    scores[index], scores[index + _WIDTH], scores[index + 2 * _WIDTH], scores[index + 3 * _WIDTH] = totals
 
 
 @compile_borrowing
-def score_blocks(query: Array, packed: Array, prices: Array, threshold: Integer, blocks: Array, scores: Array) -> None:
-    """Write `dot - threshold - price` of each of `blocks` to `scores`, an int32[len(blocks), (tile row, lane)]."""
-    for slab in range(len(query)):
-        query_slab = query[slab]
-        for position in range(len(blocks)):
-            block = np.uint32(blocks[position])
-            target, block_prices, output = packed[block, slab], prices[block], scores[position]
-            for lane in range(BLOCK_SIZE):
-                # False for padding. A comparison with a constant would compile to separate blend instructions.
-                is_included = block_prices[lane] < np.int32(EXCLUDED_PRICE // 2 - threshold)
-                initial = np.int32(-threshold - block_prices[lane])
-                total_0 = output[lane] if slab else initial
-                total_1 = output[lane + BLOCK_SIZE] if slab else initial
-                total_2 = output[lane + 2 * BLOCK_SIZE] if slab else initial
-                total_3 = output[lane + 3 * BLOCK_SIZE] if slab else initial
-                for pair in range(SLAB_PAIRS):
-                    index = 2 * (pair * BLOCK_SIZE + lane)
-                    total_0 = _add_pair(total_0, query_slab, target, 0, index, is_included)
-                    total_1 = _add_pair(total_1, query_slab, target, 1, index, is_included)
-                    total_2 = _add_pair(total_2, query_slab, target, 2, index, is_included)
-                    total_3 = _add_pair(total_3, query_slab, target, 3, index, is_included)
-                output[lane], output[lane + BLOCK_SIZE] = total_0, total_1
-                output[lane + 2 * BLOCK_SIZE], output[lane + 3 * BLOCK_SIZE] = total_2, total_3
+def _multiply_rows(values: Array, offsets: Array, row_count: Integer, block: Array, scores: Array) -> None:
+    for slab in range(len(block)):
+        for couple in range((row_count + 1) // 2):
+            block_slab, rows, output = block[slab], values[slab, couple], scores[2 * BLOCK_SIZE * couple :]
+            first, second = offsets[2 * couple], offsets[2 * couple + 1]
+            for lane in range(_WIDTH):
+                is_included = lane < len(scores)  # Always true, which LLVM cannot know.
+                totals = _load_totals(output, lane, slab, first) + _load_totals(output, lane + BLOCK_SIZE, slab, second)
+                totals = _add_four_words(totals, block_slab, rows, np.int64(0), lane, is_included)
+                totals = _add_four_words(totals, block_slab, rows, np.int64(4), lane, is_included)
+                _store_totals(output, lane, totals[:4])
+                _store_totals(output, lane + BLOCK_SIZE, totals[4:])
 
 
 @compile_inlined
-def merge_maxima(scores: Array, maxima: Array) -> None:
-    """Raise `maxima` to one block's `scores`, lane by lane."""
-    for index in range(TILE_SIZE):
-        maxima[index] = max(maxima[index], scores[index])
+def score_block(tile: Tile, row_count: Integer, block: Array) -> None:
+    """Set `tile.scores` to the dot products of the first `row_count` rows with `block`, plus the rows' offsets."""
+    _multiply_rows(tile.values, tile.offsets, np.int64(row_count), block, tile.scores)
 
 
 @compile_inlined
-def merge_keys(scores: Array, tag: Integer, tag_mask: Integer, keys: Array) -> None:
-    """Insert one block's `scores` into `keys`, the three largest of each lane as uint32[(rank, tile row, lane)].
-
-    A key is the score, with its bits under `tag_mask` replaced by the `tag` that identifies the block.
-    """
-    for index in range(TILE_SIZE):
-        key = np.uint32((max(scores[index], np.int32(0)) << KEY_SHIFT) & ~tag_mask | tag)
-        first, second = keys[index], keys[index + TILE_SIZE]
-        keys[index], key = max(first, key), min(first, key)
-        keys[index + TILE_SIZE], key = max(second, key), min(second, key)
-        keys[index + 2 * TILE_SIZE] = max(keys[index + 2 * TILE_SIZE], key)
+def raise_maxima(scores: Array, shift: Integer, maxima: Array) -> None:
+    """Raise each lane of `maxima` to the largest of a tile's `scores`, shifted right by `shift`."""
+    for lane in range(BLOCK_SIZE):
+        score = scores[lane]
+        for row in range(1, TILE_ROWS):
+            score = max(score, scores[row * BLOCK_SIZE + lane])
+        maxima[lane] = max(maxima[lane], np.int32(score >> (shift & 31)))
 
 
 @compile_inlined
-def find_lane_maximum(values: Array, start: Integer) -> int:
-    """Return the maximum of the 64 `values` from `start`."""
-    lanes = values[start : start + BLOCK_SIZE]  # A constant trip count would be unrolled to scalar instructions.
-    maximum = lanes[0]
-    for lane in range(len(lanes)):
-        maximum = max(maximum, lanes[lane])
-    return maximum + 0  # Widens uint32 and int32 alike to int64.
+def fill_values(values: Array, value: Integer) -> None:
+    for index in range(len(values)):
+        values[index] = value
+
+
+@compile_inlined
+def compute_dot(first: Array, second: Array) -> int:
+    """Return the dot product of two padded vectors."""
+    total = np.int32(0)
+    for axis in range(len(first)):
+        total = np.int32(total + np.int32(first[axis]) * np.int32(second[axis]))
+    return int(total)
 
 
 @compile_borrowing
-def _scan_dense(
-    words: Array,
-    packed: Array,
-    prices: Array,
-    blocks: Array,
-    query: Array,
-    query_words: Array,
-    scores: Array,
-    maxima: Array,
-) -> None:
-    """Raise `maxima`, an int32[tile, (tile row, lane)], to the scores of the queries `words` against `blocks`."""
-    for tile in range(len(maxima)):
-        for tile_row in range(TILE_ROWS):
-            load_query(query_words, tile_row, words[tile * TILE_ROWS + tile_row])
-        for start in range(0, len(blocks), RUN_BLOCKS):
-            run = blocks[start : start + RUN_BLOCKS]
-            score_blocks(query, packed, prices, np.int64(0), run, scores)
-            for position in range(len(run)):
-                merge_maxima(scores[position], maxima[tile])
+def _scan_dense(packed: Array, words: Array, tile: Tile, maxima: Array) -> None:
+    """Raise `maxima`, an int32[block, lane], to the dot products of `packed` with each row of `words`."""
+    for start in range(0, len(words), TILE_ROWS):
+        for row in range(TILE_ROWS):
+            load_row(tile, row, words[min(start + row, len(words) - 1)], np.int64(0))
+        for block in range(len(packed)):
+            score_block(tile, np.int64(TILE_ROWS), packed[block])
+            raise_maxima(tile.scores, np.int64(0), maxima[block])
 
 
 def compute_dense_maxima(queries: Array, targets: Array) -> Array:
     """Return the maximum dot product of each of `queries` with the non-empty `targets`, without an index."""
-    padded = pad_vectors(queries, len(queries) + -len(queries) % TILE_ROWS, slice(len(queries)))
-    packed = pack_blocks(pad_vectors(targets, len(targets) + -len(targets) % BLOCK_SIZE, slice(len(targets))))
-    prices = allocate_aligned((len(packed), BLOCK_SIZE), np.int32)
-    prices.reshape(-1)[: len(targets)], prices.reshape(-1)[len(targets) :] = 0, EXCLUDED_PRICE
-    query = allocate_aligned((packed.shape[1], TILE_ROWS * SLAB_SIZE), np.int16)
-    scores = allocate_aligned((RUN_BLOCKS, TILE_SIZE), np.int32)
-    maxima = allocate_aligned((len(padded) // TILE_ROWS, TILE_SIZE), np.int32)
+    packed = pack_blocks(pad_vectors(queries, len(queries) + -len(queries) % BLOCK_SIZE, slice(len(queries))))
+    words = pad_vectors(targets, len(targets), slice(None)).view(np.int32)
+    maxima = allocate_aligned((len(packed), BLOCK_SIZE), np.int32)
     maxima[:] = -EXCLUDED_PRICE
-    blocks, query_words = np.arange(len(packed), dtype=np.int32), query.view(np.int32).reshape(-1, BLOCK_SIZE)
-    for start in range(0, len(blocks), _CACHED_BLOCKS):
-        cached_blocks = blocks[start : start + _CACHED_BLOCKS]
-        _scan_dense(padded.view(np.int32), packed, prices, cached_blocks, query, query_words, scores, maxima)
-    return maxima.reshape(-1, BLOCK_SIZE).max(axis=1)[: len(queries)]
+    _scan_dense(packed, words, create_tile(packed.shape[1]), maxima)
+    return maxima.ravel()[: len(queries)]
