@@ -48,6 +48,9 @@ def test_copies_do_not_multiply_the_rescans(monkeypatch, copy_counts):
 
     monkeypatch.setattr(Auction, "_scan_candidates", count_entries)
     sides = generate_clusters(np.random.default_rng(1), (3000, 3000), 16)
+    solve_assignment(*sides, -UNIT)
+    distinct_count = sum(scanned_counts)
+    scanned_counts.clear()
     problem = *map(repeat_vectors, sides, copy_counts), -UNIT
     check_certificate(*problem, solve_assignment(*problem))
-    assert sum(scanned_counts) < 5 * 6000
+    assert sum(scanned_counts) < 1.2 * distinct_count

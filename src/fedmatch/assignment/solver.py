@@ -12,6 +12,7 @@ from fedmatch.assignment.refinement import center_prices, complete_matching, com
 from fedmatch.assignment.tasks import ScanPool
 from fedmatch.assignment.tiles import compute_dense_maxima
 from fedmatch.numerics.kernels import compile_kernel
+from fedmatch.numerics.vectors import freeze_array
 
 VECTOR_NORM = 2048
 UNIT = VECTOR_NORM**2  # The dot product of a correlation of 1.
@@ -59,7 +60,7 @@ def _compute_squared_norms(left: Array, right: Array) -> list[Array]:
             raise ValueError(f"{name} must be a 2-D int16 array, got {vectors.dtype} with shape {vectors.shape}")
         if len(vectors) > MAX_SIZE or not 1 <= vectors.shape[1] <= MAX_DIMENSION:
             raise ValueError(f"{name} has shape {vectors.shape}; it must be within ({MAX_SIZE}, 1 to {MAX_DIMENSION})")
-        squared_norms.append(_sum_squares(np.require(vectors, requirements="CW")))
+        squared_norms.append(_sum_squares(freeze_array(vectors, np.int16)))
         if (largest := squared_norms[-1].max(initial=0)) > MAX_NORM**2:
             raise ValueError(f"{name} has a vector of norm {math.sqrt(largest):.0f}; the maximum is {MAX_NORM}")
     if left.shape[1] != right.shape[1]:
