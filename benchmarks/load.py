@@ -60,24 +60,24 @@ def plan_runs(
     ]
 
 
+def execute_run(client: Client, plan: RunPlan, timeout_seconds: float) -> RunResult:
+    start_time = time.monotonic()
+    while True:
+        try:
+            client.submit_plan(plan)
+            break
+        except UnavailableError:
+            if time.monotonic() > start_time + timeout_seconds:
+                raise
+            time.sleep(1)
+    status = client.wait_for_run(plan.run_id, timeout_seconds=timeout_seconds)
+    return RunResult(status, time.monotonic() - start_time)
+
+
 def execute_runs(client: Client, plans: Sequence[RunPlan], timeout_seconds: float = 900.0) -> list[RunResult]:
     """Submit all `plans` at once and wait for them."""
-
-    def execute_run(plan: RunPlan) -> RunResult:
-        start_time = time.monotonic()
-        while True:
-            try:
-                client.submit_plan(plan)
-                break
-            except UnavailableError:
-                if time.monotonic() > start_time + timeout_seconds:
-                    raise
-                time.sleep(1)
-        status = client.wait_for_run(plan.run_id, timeout_seconds=timeout_seconds)
-        return RunResult(status, time.monotonic() - start_time)
-
     with ThreadPoolExecutor(len(plans)) as executor:
-        return list(executor.map(execute_run, plans))
+        return list(executor.map(lambda plan: execute_run(client, plan, timeout_seconds), plans))
 
 
 def get_percentile(results: Sequence[RunResult], percent: float) -> float:
