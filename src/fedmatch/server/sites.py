@@ -109,7 +109,10 @@ class SiteRegistry:
 
     def is_current(self, site: str) -> bool:
         """Return whether `site` is connected and has reported on this connection."""
-        return self.get_status(site) is not None and self.links[site].has_reported
+        return self._is_replicating(site) and self.links[site].has_reported
+
+    def _is_replicating(self, site: str) -> bool:
+        return self.get_status(site) is not None and not self.links[site].puller.has_failed
 
     def list_witnesses(self, record: RunRecord) -> frozenset[str]:
         """Return the holders whose knowledge of the run this server has.
@@ -117,7 +120,7 @@ class SiteRegistry:
         A site that is still catching up counts for a run without an outcome, whose status says what the site waits for.
         """
         candidates = list_informed_sites(record, self.is_current(record.request.protein_site))
-        links = {site: self.links[site] for site in candidates if self.get_status(site)}
+        links = {site: self.links[site] for site in candidates if self._is_replicating(site)}
         sites = {site for site, link in links.items() if (link.has_reported if record.is_settled else link.is_pulled)}
         is_witness = sites or any(self.catch_up.has_caught_up_with([site]) for site in candidates)
         return frozenset({*sites, self._server} if is_witness else ())
@@ -256,6 +259,7 @@ class SiteRegistry:
                 self._verifier.verify_record(record, link.connection.peer.name)
                 await self._runs.store_record(record)
             except (SignatureError, LedgerError):
+                link.puller.has_failed = True
                 link.puller.request_pull()  # It logs the cause, and retries a write.
 
     async def store_catalog(self, site: str, catalog: messages.Catalog) -> None:

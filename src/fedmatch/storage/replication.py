@@ -62,6 +62,8 @@ class RecordPuller:
         self._connection, self._site = connection, site
         self._ledger, self._verifier, self._store_records = ledger, verifier, store_records
         self._is_requested = asyncio.Event()
+        self.has_failed = False
+        """Whether a record of the peer could not be stored since the last complete pull."""
 
     def request_pull(self) -> None:
         self._is_requested.set()
@@ -77,8 +79,10 @@ class RecordPuller:
                 page = await self._pull_pages()
             except (UnavailableError, OSError) as error:
                 _LOGGER.warning("cannot catch up with %s: %s", self._connection.peer, error)
+                self.has_failed = True
                 await asyncio.sleep(_RETRY_SECONDS)
                 continue
+            self.has_failed &= self._is_requested.is_set()
             on_pulled(page)
             await wait_for_event(self._is_requested, _PULL_INTERVAL_SECONDS * max(count_servers() / COPY_COUNT, 1))
 

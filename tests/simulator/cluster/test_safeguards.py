@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 from contextlib import suppress
+from unittest.mock import patch
 
 import pytest
 
@@ -11,10 +12,14 @@ from fedmatch.errors import UnavailableError
 from fedmatch.protocol import placement, quorum, replies
 from fedmatch.server import catch_up as server_catch_up
 from fedmatch.server.members import Members
+from fedmatch.server.sites import SiteRegistry
 from fedmatch.site.daemon import catch_up as site_catch_up
+from fedmatch.storage.ledger import LedgerError
+from fedmatch.storage.replication import RecordVerifier
 from fedmatch.transport.quorum_client import QuorumClient
 from tests.simulator.cluster.checker import HistoryChecker
 from tests.simulator.cluster.consortium import SITES, simulate_consortium
+from tests.simulator.cluster.loop import CURRENT_PROCESS
 from tests.simulator.method import ViolationError
 from tests.simulator.test_mutations import mutate_function
 
@@ -88,6 +93,23 @@ async def remove_while_a_server_is_down(scenario):
     await scenario.keep_running("server-1", "server-2", "server-3")
 
 
+async def fail_to_store_a_record(scenario):
+    """The other servers stay connected to the sites, and have no other sign of a fault."""
+    verify_record = RecordVerifier.verify_record
+
+    def fail_at_other_servers(*arguments):
+        if CURRENT_PROCESS.get().name in ("server-2", "server-3"):
+            raise LedgerError("the record was not stored")
+        verify_record(*arguments)
+
+    with patch.object(RecordVerifier, "verify_record", fail_at_other_servers):
+        scenario.consortium.block_routes(routes := [("client", "server-2"), ("client", "server-3")])
+        await scenario.submit_runs()
+        scenario.consortium.block_routes(routes, -1)
+        await scenario.keep_running(*SITES, "server-2", "server-3")
+        await scenario.send_request(scenario.checker.list_runs)
+
+
 async def empty_the_confirming_server(scenario):
     await list_without_the_confirming_nodes(scenario)
     scenario.consortium.replace_disk("server-1")
@@ -119,6 +141,7 @@ CASES = [
     (submit_with_two_holders, 3, quorum.is_write_quorum, "// 2 + 1", "// 2"),
     (cancel_at_two_servers, 3, QuorumClient.cancel_without_sites, "return None", "return replies['server-1'].status"),
     (remove_while_a_server_is_down, 3, replies.merge_run_lists, "not in removed_run_ids", ""),
+    (fail_to_store_a_record, 3, SiteRegistry._is_replicating, "self.links[site].puller.has_failed", "False"),
     (empty_the_confirming_server, 3, server_catch_up.detect_replaced_ledger, "not has_anchor(directory))", "True)"),
     (remove_the_confirming_server, 3, placement._select_copy_targets, "len(groups[0]) < len(groups[-1])", "False"),
     (replace_the_dead_confirming_server, 3, Members.adopt_membership, "and membership.lost_servers", "and False"),
