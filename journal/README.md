@@ -10,7 +10,7 @@ here date from the decision; the current ones are in [benchmarks](../docs/benchm
 | Input | [Readers](input-readers.md), [built-in links](input-links.md), [classifying columns](input-columns.md), [further misreads](input-misreads.md) |
 | Preparation | [Meta-cell purity](prepare-purity.md), [scale](prepare-scale.md), [donors](prepare-donors.md), [contributor floor](prepare-floors.md), [differencing](prepare-differencing.md), [noise and caps](prepare-noise.md) |
 | Method | [Populations, and the choice of the defaults](method-tuning.md), [support, the verdict and `match_score`](method-support.md) |
-| Lineages | [Declarations, local cells and the simulator's genes](lineages-interface.md) |
+| Lineages | [Calls, the restricted run and two filters](method-lineages.md), [declarations, local cells and the simulator's genes](lineages-interface.md) |
 | Method, version 1 | [The refinement loop](method-refinement.md), [from pairs to cells](method-finish.md), [confidence](method-confidence.md), [site-only populations](method-site-only.md), [the verdict](method-verdict.md) |
 | Assignment | [The auction](assignment-auction.md), [the scan kernel](assignment-kernel.md), [pruning](assignment-pruning.md), [ties](assignment-ties.md), [the kernel cache](kernel-cache.md) |
 | Speed | [The roofline](speed-roofline.md), [CPU time and memory at the sites](speed-sites.md), [admission and order at a site](site-admission.md), [worker processes](site-workers.md), [scans on several shards](speed-fan-out.md), [queues and flushes](speed-queues.md), [many machines](scale.md), [version 2 against version 1](speed-version-2.md) |
