@@ -8,6 +8,7 @@ import multiprocessing
 import sys
 import tempfile
 import time
+from contextlib import ExitStack, contextmanager
 from functools import partial
 from pathlib import Path
 
@@ -21,20 +22,23 @@ from fedmatch.protocol import instructions, messages
 from fedmatch.protocol.participant import Participant
 from fedmatch.protocol.records import advance_outcome, merge_records
 from fedmatch.protocol.spec import SIDES, RoundReport
+from fedmatch.shard.links import ServerLinks
 from fedmatch.synthetic.truth import get_links
 from fedmatch.transport.config import NodeConfig, load_node_config
 from fedmatch.transport.connection import LinkOptions
 from fedmatch.transport.endpoints import maintain_connection
 
-RUN_COUNT, ROUND_COUNT, PROCESS_COUNT = 40, 9, 3
-UPLOAD_BYTES = int(1e6 * float(sys.argv[2] if len(sys.argv) > 2 else 3))
+RUN_COUNT, ROUND_COUNT = 40, 9
+SITE_LINK = LinkOptions(messages.ServerToSite, messages.MAX_MESSAGE_BYTES, heartbeat_seconds=1.0)
+UPLOAD_BYTES = int(1e6 * float(sys.argv[2] if len(sys.argv) > 2 else 2.3))
 SITES = [f"{side}-{number}" for number in range(1, 8) for side in SIDES]
 
 
 class Round:
     def __init__(self, round_index):
-        summary_bytes = UPLOAD_BYTES // 2 if round_index == ROUND_COUNT - 1 else UPLOAD_BYTES // 34
-        self.sizes = [UPLOAD_BYTES // 34, summary_bytes]
+        self.sizes = [UPLOAD_BYTES // 24] * (2 if round_index in (0, 1, ROUND_COUNT - 1) else 1)
+        if round_index == ROUND_COUNT - 1:
+            self.sizes[-1] *= 13
 
     def compute_step(self, partner_arrays):
         return bytes(self.sizes.pop(0)), not self.sizes
@@ -45,21 +49,33 @@ class Round:
 
 class Site:
     def __init__(self, side):
-        self.side, self.records, self.checkpoints, self.participants, self.changes = side, {}, {}, {}, {}
+        self.side, self.records, self.checkpoints, self.participants = side, {}, {}, {}
+        self.changes = {}
+        """The records that each connection has yet to pull."""
+
+    def report_status(self):
+        servers = {connection.peer.name: True for connection in self.changes}
+        status = messages.SiteStatus(servers, 32, False, (), messages.NODE_VERSION, configured_servers=self.servers)
+        for connection in self.changes:
+            connection.notify(status)
 
     async def serve_server(self, connection):
-        self.connection = connection
+        self.changes[connection] = dict(self.records)
         features = tuple({link[SIDES.index(self.side)] for link in get_links()})
         connection.notify(messages.Catalog((messages.DatasetInfo("data", "0" * 64, self.side, 1, 1, features),)))
-        connection.notify(messages.SiteStatus({"server-1": True}, 32, False, (), messages.NODE_VERSION))
+        self.report_status()
         await connection.serve(self.handle_message)
+        del self.changes[connection]
+        self.report_status()
 
     def store_record(self, received):
         previous = self.records.get(run_id := received.run_id)
         record = merge_records(previous, advance_outcome(received, self.side, self.records.get))
-        self.records[run_id] = self.changes[run_id] = record
-        if previous is None or (record.is_settled and self.side == "protein"):
-            self.connection.notify(messages.RecordsChanged(record))
+        self.records[run_id] = record
+        for connection, changes in self.changes.items():
+            changes[run_id] = record
+            if previous is None or (record.is_settled and self.side == "protein"):
+                connection.notify(messages.RecordsChanged(record))
         return record
 
     def execute_instruction(self, instruction):
@@ -69,14 +85,16 @@ class Site:
             case instructions.StartRound():
                 return Round(instruction.round_index)
             case instructions.WriteCheckpoint(run_id, checkpoint):
-                self.checkpoints[run_id] = checkpoint
-            case instructions.ReadCheckpoint(run_id):
-                return self.checkpoints[run_id]
+                self.checkpoints.setdefault(run_id, {})[checkpoint.version] = checkpoint
+            case instructions.ReadCheckpoint(run_id, version):
+                return self.checkpoints[run_id][version]
+            case instructions.ListCheckpoints(run_id):
+                return tuple(self.checkpoints.get(run_id, ()))
         return ()
 
     async def handle_message(self, connection, message):
         if isinstance(message, messages.Pull):
-            records, self.changes = tuple(self.changes.values()), {}
+            records, self.changes[connection] = tuple(self.changes[connection].values())[-200:], {}
             return messages.Page(records, messages.Cursor("epoch", time.monotonic_ns()), is_last=True)
         if not isinstance(message, messages.RunMessage):
             return None
@@ -91,31 +109,42 @@ class Site:
             return stop.value
 
 
-async def solve_round(connection, message):
-    if not isinstance(message, messages.Solve):
-        return None
+async def solve_round(message):
     metrics = {f"metric_{index}": (0.5,) * 20 for index in range(9)}
     report = RoundReport(1, 1, message.position.round_index == ROUND_COUNT - 1, metrics=metrics)
     assignments = {side: bytes(len(summary) * 9 // 10) for side, summary in message.summaries.items()}
     return messages.create_solved(message, assignments, report)
 
 
-async def serve_as_shard(connection):
-    connection.notify(messages.ShardStatus("", messages.NODE_VERSION.algorithm, messages.NODE_VERSION.protocol))
-    await connection.serve(solve_round)
-
-
-async def serve_nodes(directory, names):
+async def serve_nodes(directory, names, create_site, create_solver):
     async with asyncio.TaskGroup() as tasks:
         for name in names:
-            node_directory = get_node_directory(directory, name)
-            dial = partial(maintain_connection, node_directory, load_node_config(node_directory).servers)
-            if name in SITES:
-                options = LinkOptions(messages.ServerToSite, messages.MAX_MESSAGE_BYTES, 1.0)
-                tasks.create_task(dial(messages.SITE_PATH, options, Site(name.split("-")[0]).serve_server))
-            else:
-                options = LinkOptions(messages.ServerToShard, messages.MAX_MESSAGE_BYTES, 0.4)
-                tasks.create_task(dial(messages.SHARD_PATH, options, serve_as_shard))
+            config = load_node_config(node_directory := get_node_directory(directory, name))
+            if name not in SITES:
+                tasks.create_task(ServerLinks(node_directory, config, "", create_solver()).serve_continuously())
+                continue
+            site = create_site(name.split("-")[0])
+            site.servers = tuple(server.name for server in config.servers)
+            for server in config.servers:
+                tasks.create_task(
+                    maintain_connection(node_directory, [server], messages.SITE_PATH, SITE_LINK, site.serve_server)
+                )
+
+
+@contextmanager
+def start_cluster(server_count, create_site=Site, create_solver=lambda: solve_round):
+    """Yield the cluster, and the process that has three of its 32 shards."""
+    with tempfile.TemporaryDirectory() as directory, ExitStack() as stack:
+        cluster = LocalCluster.create(Path(directory), SITES, server_count, 32, NodeConfig())
+        cluster.start_processes(cluster.list_names("server"))
+        stack.callback(cluster.stop_processes)
+        for names in SITES, cluster.list_names("shard")[3:], cluster.list_names("shard")[:3]:
+            serve = partial(serve_nodes, cluster.directory, names, create_site, create_solver)
+            process = multiprocessing.get_context("fork").Process(target=lambda serve=serve: uvloop.run(serve()))
+            process.start()
+            stack.callback(process.kill)
+        cluster.wait_until_ready()
+        yield cluster, process
 
 
 def measure_burst(cluster, seed):
@@ -132,20 +161,9 @@ def measure_burst(cluster, seed):
 
 
 def main():
-    with tempfile.TemporaryDirectory() as directory:
-        cluster = LocalCluster.create(Path(directory), SITES, 1, 32, NodeConfig())
-        cluster.start_processes(["server-1"])
-        names = SITES + cluster.list_names("shard")
-        try:
-            for index in range(PROCESS_COUNT):
-                serve = partial(serve_nodes, cluster.directory, names[index::PROCESS_COUNT])
-                context = multiprocessing.get_context("fork")
-                context.Process(target=lambda serve=serve: uvloop.run(serve()), daemon=True).start()
-            cluster.wait_until_ready()
-            for seed in range(int(sys.argv[1] if len(sys.argv) > 1 else 3)):
-                measure_burst(cluster, seed)
-        finally:
-            cluster.stop_processes()
+    with start_cluster(1) as (cluster, _):
+        for seed in range(int(sys.argv[1] if len(sys.argv) > 1 else 3)):
+            measure_burst(cluster, seed)
 
 
 if __name__ == "__main__":

@@ -13,6 +13,8 @@ from fedmatch.storage.timer import OperationTimer
 _BLOCKED_SECONDS = 2.5
 """Below a client's timeout, so that the client gets the cause and tries the next server."""
 _POLL_SECONDS = 0.25
+_MAX_BATCH_COUNT = 32
+"""Each statement waits for the GIL, so at a saturated server a long transaction would look like a blocked disk."""
 _Result = TypeVar("_Result")
 
 
@@ -29,9 +31,9 @@ class WriteBatch:
 
     def add_record(self, record: RunRecord) -> bool:
         with self._lock:
-            if not self._has_started:
+            if is_open := not self._has_started and len(self.records) < _MAX_BATCH_COUNT:
                 self.records.append(record)
-            return not self._has_started
+            return is_open
 
     def store_records(self) -> list[tuple[RunRecord | None, RunRecord]]:
         with self._lock:
