@@ -98,7 +98,7 @@ def find_shard_address(cluster, name):
 
 
 async def solve_as_lead(directory, addresses, problem):
-    with closing(RemoteScanPool(directory, addresses)) as pool:
+    with closing(RemoteScanPool(directory, addresses, timeout_seconds=60)) as pool:
         result = await asyncio.to_thread(solve_assignment, *problem, pool=pool)
     if pool.worker_count <= len(addresses):
         raise RuntimeError(f"only {pool.worker_count} of {1 + len(addresses)} shards took part")

@@ -33,8 +33,7 @@ def test_permuted_copy_is_recovered():
     (left,) = generate_clusters(generator, [3000], 32, spread=1)
     permutation = generator.permutation(len(left))
     result = solve_assignment(left, left[permutation], UNIT // 2)
-    assert np.array_equal(permutation[result.columns], result.rows)
-    assert len(result.rows) >= 2994  # A missing pair adds 0.5 to a total gap of at most 3.
+    assert np.array_equal(permutation[result.columns], np.arange(len(left)))
 
 
 @pytest.mark.parametrize("copy_counts", [(4000, 0), (0, 4000), (4000, 3000), (5000, 5000)])

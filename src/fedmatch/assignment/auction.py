@@ -44,7 +44,8 @@ class Auction:
     def _scan_candidates(
         self, bidders: Side, targets: Side, entries: Array, hints: Array, settings: PassSettings
     ) -> None:
-        scan_settings, state = ScanSettings(self.threshold, settings.radius_scale, settings.depth), bidders.state
+        scan_settings = ScanSettings(self.threshold, settings.radius_scale, settings.depth, settings.epsilon)
+        state = bidders.state
         self._scanners[bidders.number].find_candidates(
             targets.get_prices(), scan_settings, create_request(entries, hints), entries, state.candidates, state.bounds
         )

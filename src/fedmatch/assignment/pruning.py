@@ -35,6 +35,7 @@ class ScanSettings(NamedTuple):
     threshold: int
     radius_scale: int = EXACT_RADIUS_SCALE  # In sixteenths.
     depth: int = 0  # How far below a query's best known score its candidates may be.
+    noise: int = 0  # Of an estimate's ranking. It gives similar queries different ones of many similar targets.
 
 
 class Pruner(NamedTuple):

@@ -35,10 +35,12 @@ from fedmatch.assignment.tiles import (
     score_block,
 )
 from fedmatch.numerics.kernels import allocate_aligned, compile_borrowing, compile_inlined
+from fedmatch.numerics.sampling import draw_uniform
 
 CANDIDATE_COUNT = 16
 _KEY_SHIFT = 3  # A key is a score followed by the tile row of its target.
 _CARRY_MASK = (TILE_ROWS - 1) << 16  # What shifting a word moves from its first coordinate into its second.
+_UNIT_NOISE = draw_uniform([0], 2 * TILE_ROWS * BLOCK_SIZE)
 
 
 class ScanRequest(NamedTuple):
@@ -56,6 +58,7 @@ class _Batch(NamedTuple):
     selection: Array
     keys: Array  # int32[bucket, (best key or the start of its tile in `selection`, lane)]
     other_keys: Array  # The largest key that is not the best of its bucket.
+    noise: Array  # Added to the keys.
 
 
 @compile_inlined
@@ -81,38 +84,60 @@ def _raise_cutoffs(words: Array, costs: Array, selection: Array, tile: Tile, bat
 
 
 @compile_inlined
-def _fill_buckets(words: Array, costs: Array, selection: Array, tile: Tile, batch: _Batch) -> None:
-    """Assign `selection` to 16 buckets round-robin, and find each query's best target in each bucket."""
-    fill_values(batch.other_keys, np.int64(0))
-    for bucket in range(CANDIDATE_COUNT):
-        keys = batch.keys[bucket]
-        fill_values(keys, np.int64(0))
-        for start in range(bucket, len(selection), TILE_ROWS * CANDIDATE_COUNT):
-            _score_tile(words, costs, selection, start, np.int64(CANDIDATE_COUNT), tile, batch.block)
-            for lane in range(BLOCK_SIZE):
-                best, other = keys[lane], batch.other_keys[lane]
-                for row in range(TILE_ROWS):
-                    key = tile.scores[row * BLOCK_SIZE + lane]
-                    best, other = max(best, key), max(other, min(best, key))
-                if best > keys[lane]:
-                    keys[lane + BLOCK_SIZE] = start
-                keys[lane], batch.other_keys[lane] = best, other
+def _find_noise_start(start: int) -> int:
+    """Return the offset into `_Batch.noise` of the tile that begins at `start` in the selection."""
+    return (start * 0x9E3779B1) >> 16 & (TILE_ROWS * BLOCK_SIZE - 16)
 
 
 @compile_inlined
-def _extract_candidates(lane: int, costs: Array, settings: ScanSettings, batch: _Batch, candidates: Array) -> int:
+def _merge_keys(scores: Array, start: int, is_exact: bool, keys: Array, batch: _Batch) -> None:
+    """Raise one bucket's `keys` to a tile's. An exact scan also raises `other_keys`, and an estimate adds noise."""
+    if is_exact:
+        for lane in range(BLOCK_SIZE):
+            best, other = keys[lane], batch.other_keys[lane]
+            for row in range(TILE_ROWS):
+                key = scores[row * BLOCK_SIZE + lane]
+                best, other = max(best, key), max(other, min(best, key))
+            batch.other_keys[lane] = other
+    noise = batch.noise[_find_noise_start(start) :]
+    for lane in range(BLOCK_SIZE):
+        best = keys[lane]
+        for row in range(TILE_ROWS):
+            best = max(best, np.int32(scores[row * BLOCK_SIZE + lane] + noise[row * BLOCK_SIZE + lane]))
+        if best > keys[lane]:
+            keys[lane + BLOCK_SIZE] = start
+        keys[lane] = best
+
+
+@compile_inlined
+def _fill_buckets(words: Array, costs: Array, selection: Array, is_exact: bool, tile: Tile, batch: _Batch) -> None:
+    """Assign `selection` to 16 buckets round-robin, and find each query's best target in each bucket."""
+    fill_values(batch.other_keys, np.int64(0))
+    for bucket in range(CANDIDATE_COUNT):
+        fill_values(batch.keys[bucket], np.int64(0))
+        for start in range(bucket, len(selection), TILE_ROWS * CANDIDATE_COUNT):
+            _score_tile(words, costs, selection, start, np.int64(CANDIDATE_COUNT), tile, batch.block)
+            _merge_keys(tile.scores, start, is_exact, batch.keys[bucket], batch)
+
+
+@compile_inlined
+def _extract_candidates(
+    lane: int, costs: Array, threshold: int, is_exact: bool, batch: _Batch, candidates: Array
+) -> int:
     """Write the best target of each bucket to `candidates`, and return the bound on all other scores."""
-    lowest = bound = batch.other_keys[lane] >> _KEY_SHIFT
+    lowest, highest = EXCLUDED_PRICE, 0
     for bucket in range(CANDIDATE_COUNT):
         key, start = batch.keys[bucket, lane], batch.keys[bucket, lane + BLOCK_SIZE]
-        target, weight, score = 0, -EXCLUDED_PRICE, key >> _KEY_SHIFT
-        if score:
-            target = batch.selection[np.uint32(start + key % TILE_ROWS * CANDIDATE_COUNT)]
-            weight = score + costs[np.uint32(target)] - settings.threshold
-        candidates[bucket], candidates[CANDIDATE_COUNT + bucket], lowest = target, weight, min(lowest, score)
-    if settings.radius_scale < EXACT_RADIUS_SCALE:  # The valid bound is about the sixth best score.
-        bound = (bound + 3 * lowest) // 4
-    return max(bound, batch.cutoffs[lane])
+        target, weight, score, row = 0, -EXCLUDED_PRICE, 0, key & (TILE_ROWS - 1)
+        if key >> _KEY_SHIFT:
+            target = batch.selection[np.uint32(start + row * CANDIDATE_COUNT)]
+            score = (key - batch.noise[_find_noise_start(start) + row * BLOCK_SIZE + lane]) >> _KEY_SHIFT
+            weight = score + costs[np.uint32(target)] - threshold
+        candidates[bucket], candidates[CANDIDATE_COUNT + bucket] = target, weight
+        lowest, highest = min(lowest, score), max(highest, score)
+    # The valid bound is about the sixth best score, which would make bids small.
+    bound = batch.other_keys[lane] >> _KEY_SHIFT if is_exact else (highest + 7 * lowest) // 8
+    return min(max(bound, batch.cutoffs[lane]), highest)
 
 
 @compile_borrowing
@@ -161,7 +186,7 @@ def _scan_batches(
     pruner: Pruner,
     batch: _Batch,
 ) -> None:
-    offsets, cutoffs = request.batch_offsets, batch.cutoffs
+    offsets, cutoffs, is_exact = request.batch_offsets, batch.cutoffs, settings.radius_scale == EXACT_RADIUS_SCALE
     for index in range(len(offsets) - 1):
         start, stop, row = offsets[index], offsets[index + 1], index % TILE_ROWS
         if row == 0:
@@ -183,9 +208,10 @@ def _scan_batches(
         compute_margins(queries, members, cutoffs, pruner.centroids[row], targets, settings.radius_scale, tile, pruner)
         selection = batch.selection[: select_targets(row, targets, costs, tile, pruner, batch.selection)]
         if len(candidates):
-            _fill_buckets(targets.words, costs, selection, tile, batch)
+            _fill_buckets(targets.words, costs, selection, is_exact, tile, batch)
             for lane in range(len(members)):
-                cutoffs[lane] = _extract_candidates(lane, costs, settings, batch, candidates[outputs[start + lane]])
+                slots = candidates[outputs[start + lane]]
+                cutoffs[lane] = _extract_candidates(lane, costs, settings.threshold, is_exact, batch, slots)
         else:
             _raise_cutoffs(targets.words, costs, selection, tile, batch)
         for lane in range(len(members)):
@@ -206,6 +232,7 @@ class Scanner:
             cutoffs=allocate_aligned((BLOCK_SIZE,), np.int32),
             selection=np.empty(len(targets.words) + 1, np.int32),
             keys=allocate_aligned((CANDIDATE_COUNT, 2 * BLOCK_SIZE), np.int32),
+            noise=allocate_aligned(_UNIT_NOISE.shape, np.int32),
             other_keys=allocate_aligned((BLOCK_SIZE,), np.int32),
         )
         self._vectors = queries.words.view(np.int16), queries.words, targets
@@ -226,6 +253,8 @@ class Scanner:
         empty slot has weight `-EXCLUDED_PRICE`. A bound lies between 0 and the best candidate's score. With the exact
         radius scale it is at least the score of every other target.
         """
+        amplitude = settings.noise * (settings.radius_scale != EXACT_RADIUS_SCALE)
+        self._scratch[-1].noise[:] = (amplitude * _UNIT_NOISE).astype(np.int32) << _KEY_SHIFT
         costs = prices + np.int32(settings.threshold)
         _scan_batches(*self._vectors, costs, settings, request, outputs, candidates, bounds, *self._scratch)
 

@@ -6,9 +6,12 @@ journal/assignment-speed.md has the measurements behind the values. A score of 4
 from fedmatch.assignment.auction import Auction, PassSettings
 from fedmatch.assignment.pruning import EXACT_RADIUS_SCALE, ScanSettings
 from fedmatch.assignment.scan import CANDIDATE_COUNT, Scanner, create_request
-from fedmatch.assignment.tiles import BLOCK_SIZE, compute_dense_maxima
+from fedmatch.assignment.tiles import BLOCK_SIZE, SLAB_AXES, compute_dense_maxima
 
-_SETTINGS = PassSettings(epsilon=2500, radius_scale=6, depth=32_000, staleness=30_000, round_count=200, wave_count=1)
+_SETTINGS = PassSettings(
+    epsilon=2500, radius_scale=EXACT_RADIUS_SCALE, depth=32_000, staleness=30_000, round_count=200, wave_count=1
+)
+_RADIUS_SCALES = (6, 6, 3)  # For 1, 2 and more slabs: the Cauchy-Schwarz bound loosens with the dimension.
 _SMALL_SIDE_VALUES = 480_000  # The radius scale grows by this over a side's coordinate count, as its blocks widen.
 _FIRST_ROUND_COUNTS = (6, 12, 24, 48, 96)  # Short first passes keep one side's bids from shifting all prices.
 _FIRST_RESCAN_INDEX = 2
@@ -25,7 +28,9 @@ _EXCESS, _LOW_WEIGHT_EXCESS, _COARSE_EXCESS, _MAX_EXCESS = 6000, 1500, 800, 8000
 
 def choose_settings(auction: Auction, repair_count: int = 0) -> PassSettings:
     """Return settings that miss fewer candidates for each repair."""
-    radius_scale = _SETTINGS.radius_scale + _SMALL_SIDE_VALUES // auction.columns.vectors.size + 3 * repair_count
+    vectors = auction.columns.vectors
+    radius_scale = _RADIUS_SCALES[: vectors.shape[1] // SLAB_AXES][-1] + _SMALL_SIDE_VALUES // vectors.size
+    radius_scale += 3 * repair_count
     return _SETTINGS._replace(
         radius_scale=min(radius_scale, EXACT_RADIUS_SCALE - 1), staleness=_SETTINGS.staleness // 6**repair_count
     )
@@ -97,6 +102,6 @@ def finish_exactly(auction: Auction) -> None:
 
     Each side is rescanned before it bids to completion. Prices only rise meanwhile, so every bound is valid.
     """
-    settings = _SETTINGS._replace(radius_scale=EXACT_RADIUS_SCALE, staleness=0, wave_count=1 << 62)
+    settings = _SETTINGS._replace(staleness=0, wave_count=1 << 62)
     auction.discard_candidates()
     auction.run_passes(settings)

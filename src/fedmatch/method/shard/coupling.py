@@ -12,8 +12,9 @@ from fedmatch.method.parameters import METHOD
 from fedmatch.method.sampling import get_round_sample_size
 from fedmatch.method.wire import encode_values
 from fedmatch.numerics.elementary import compute_logarithm
+from fedmatch.numerics.kernels import compile_kernel
 from fedmatch.numerics.sampling import draw_sample, draw_uniform
-from fedmatch.numerics.vectors import normalize_rows
+from fedmatch.numerics.vectors import freeze_array
 from fedmatch.protocol.spec import DEFAULT_SAMPLE_SIZE, Parameters
 
 _NORM = 1400
@@ -40,9 +41,35 @@ class Coupling(NamedTuple):
     mean_gap: float
 
 
-def _find_best_similarities(vectors: Array, references: Array) -> Array:
-    best_dots = find_best_dots(*(encode_values(values, _NORM, np.int16) for values in (vectors, references)))
-    return best_dots.astype(np.float32) / _NORM**2
+@compile_kernel
+def _encode_copies(vectors: Array, rows: Array, random_bytes: Array, step: np.float32) -> Array:
+    """Return the directions of `vectors[rows]` after adding `step` times a signed random byte to each coordinate.
+
+    The two last coordinates are 0, and reserved for the biases.
+    """
+    dimension = vectors.shape[1]
+    copies, values = np.zeros((len(rows), dimension + 2), np.int16), np.empty(dimension, np.float32)
+    for index in range(len(rows)):
+        vector, noise, square = vectors[rows[index]], random_bytes[index * dimension :], 0
+        for axis in range(dimension):
+            values[axis] = (vector[axis] + (np.float32(noise[axis]) + np.float32(0.5)) * step) * np.float32(_NORM)
+            square += int(values[axis] * values[axis]) + 1  # LLVM vectorises only an integer sum.
+        factor = np.float32(_NORM / np.sqrt(square))
+        for axis in range(dimension):
+            copies[index, axis] = np.rint(values[axis] * factor)
+    return copies
+
+
+def _draw_copies(sample: Sample, count: int, seed: list[int]) -> tuple[Array, Array, Array]:
+    """Return the row, the encoded vector and the capacity bias of each of `count` copies."""
+    uniform, dimension = draw_uniform(seed, count + 1), sample.vectors.shape[1]
+    rows = draw_sample(sample.masses, count, float(uniform[-1]))
+    ranks = np.arange(count) - np.searchsorted(rows, rows)
+    levels = np.maximum((ranks + uniform[:-1]) / np.bincount(rows)[rows], _MIN_LEVEL)
+    random_bytes = np.random.PCG64([*seed, 1]).random_raw(count * dimension // 8 + 1).view(np.int8)
+    step = np.float32(METHOD.jitter * math.sqrt(12 / dimension) / 256)
+    copies = _encode_copies(freeze_array(sample.vectors, np.float32), rows, random_bytes, step)
+    return rows, copies, -METHOD.capacity_penalty * compute_logarithm(levels / _NOMINAL_LEVEL)
 
 
 def couple_samples(samples: list[Sample], parameters: Parameters, round_index: int, pool: ScanPool | None) -> Coupling:
@@ -55,29 +82,21 @@ def couple_samples(samples: list[Sample], parameters: Parameters, round_index: i
     sample_size = get_round_sample_size(parameters.sample_size or DEFAULT_SAMPLE_SIZE, round_index)
     copy_count = max(row_count, min(_COPIES_PER_ROW * row_count, sample_size))
 
-    rows, vectors, biases = [], [], []
-    for side_index, sample in enumerate(samples):
-        dimension = sample.vectors.shape[1]
-        uniform = draw_uniform([parameters.seed, round_index, side_index], copy_count, dimension + 1)
-        drawn = draw_sample(sample.masses, copy_count, float(uniform[0, 0]))
-        ranks = np.arange(copy_count) - np.searchsorted(drawn, drawn)
-        levels = np.maximum((ranks + uniform[:, -1]) / np.bincount(drawn)[drawn], _MIN_LEVEL)
-        jitter = (uniform[:, :-1] - 0.5) * (METHOD.jitter * math.sqrt(12 / dimension))
-        rows.append(drawn)
-        vectors.append(normalize_rows(sample.vectors[drawn] + jitter))
-        biases.append(-METHOD.capacity_penalty * compute_logarithm(levels / _NOMINAL_LEVEL))
+    copies = [_draw_copies(samples[side], copy_count, [parameters.seed, round_index, side]) for side in range(2)]
+    rows, vectors, biases = map(list, zip(*copies, strict=True))
 
     # The threshold is mostly local, so that populations whose best partners are less similar keep their pairs.
     step = -(-copy_count // _REFERENCE_COUNT)
     for side_index in range(2):
-        best = _find_best_similarities(vectors[side_index], vectors[1 - side_index][::step])
+        best = find_best_dots(vectors[side_index], vectors[1 - side_index][::step]).astype(np.float32) / _NORM**2
         typical = np.median(best)
         biases[side_index] -= (typical + METHOD.local_threshold_weight * (best - typical)) / 2
     center = sum(float(np.median(values)) for values in biases) / 2
-    left_bias, right_bias = (np.clip(values - center, -_MAX_BIAS, _MAX_BIAS) for values in biases)
-    ones = np.ones(copy_count, np.float32)
-    left = encode_values(np.column_stack([vectors[0], left_bias, ones]), _NORM, np.int16)
-    right = encode_values(np.column_stack([vectors[1], ones, right_bias]), _NORM, np.int16)
+    left, right = vectors
+    left[:, -2], right[:, -1] = (
+        encode_values(np.clip(values - center, -_MAX_BIAS, _MAX_BIAS), _NORM, np.int16) for values in biases
+    )
+    left[:, -1] = right[:, -2] = _NORM
     assignment = solve_assignment(left, right, round(-2 * center * _NORM**2), pool=pool)
     order = np.argsort(-assignment.dots, kind="stable")
     return Coupling((rows[0][assignment.rows[order]], rows[1][assignment.columns[order]]), assignment.mean_gap)

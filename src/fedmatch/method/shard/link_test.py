@@ -1,6 +1,6 @@
 """A permutation test of whether the links join the right markers and genes, on the two sites' populations."""
 
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -8,7 +8,7 @@ from fedmatch.arrays import Array
 from fedmatch.method.links import compute_directions, select_links
 from fedmatch.method.parameters import METHOD
 from fedmatch.numerics.elementary import compute_power, compute_scalar_exponential, compute_scalar_logarithm
-from fedmatch.numerics.kernels import compile_kernel
+from fedmatch.numerics.kernels import compile_inlined, compile_kernel
 from fedmatch.numerics.sampling import draw_uniform
 from fedmatch.numerics.vectors import (
     add_product,
@@ -32,6 +32,7 @@ _CENTERING, _NORM_FLOOR = 0.3, 0.1
 _VARIANCE_FLOOR = 1e-3
 _AGREEMENT_OFFSET = 0.1
 _MAX_CORRELATION = 0.99
+_FIXED_POINT_SCALE = 2.0**44
 
 
 class LinkTest(NamedTuple):
@@ -73,22 +74,30 @@ def _multiply(left: Array, right: Array) -> Array:
     return product
 
 
-@compile_kernel
+@compile_inlined
 def _dot(left: Array, right: Array) -> float:
-    total = 0.0
+    """Add the products in fixed point, which LLVM may vectorise without changing the sum."""
+    total = 0
     for index in range(len(left)):
-        total += left[index] * right[index]
-    return total
+        total += int(left[index] * right[index] * np.float32(_FIXED_POINT_SCALE))
+    return total / _FIXED_POINT_SCALE
+
+
+@compile_inlined
+def _order_bits(bits: Any) -> Any:
+    """Map the bits of a float32 to an int32 of the same order, or back. LLVM vectorises only integer maxima."""
+    return np.int32(bits ^ (bits >> 31 & 0x7FFFFFFF))
 
 
 @compile_kernel
 def _find_maxima(matrix: Array) -> tuple[Array, Array]:
-    rows, columns = np.full(len(matrix), -1, np.float32), np.full(matrix.shape[1], -1, np.float32)
+    rows, columns = np.empty(len(matrix), np.float32), np.full(matrix.shape[1], -1, np.float32)
     for row in range(len(rows)):
+        key = np.int32(-(1 << 31))
         for column in range(len(columns)):
-            rows[row] = max(rows[row], matrix[row, column])
-        for column in range(len(columns)):
+            key = max(key, _order_bits(np.float32(matrix[row, column]).view(np.int32)))
             columns[column] = max(columns[column], matrix[row, column])
+        rows[row] = np.int32(_order_bits(key)).view(np.float32)
     return rows, columns
 
 
@@ -97,6 +106,7 @@ def _couple_populations(similarities: Array, left_weights: Array, right_weights:
     """Replace `similarities` by a coupling of the mutually nearest populations, and return its two marginals."""
     row_maxima, column_maxima = _find_maxima(similarities)
     left, right = np.zeros(len(left_weights), np.float32), np.zeros(len(right_weights), np.float32)
+    ones = np.ones_like(right)
     for row in range(len(left)):
         values = similarities[row]
         for column in range(len(right)):
@@ -104,9 +114,12 @@ def _couple_populations(similarities: Array, left_weights: Array, right_weights:
             exponent = np.float32(_SIMILARITY_WEIGHT) * values[column] - np.float32(_SHARPNESS) * deficit
             values[column] = compute_scalar_exponential(exponent) * left_weights[row] * right_weights[column]
             right[column] += values[column]
-        left[row] = _dot(values, np.ones_like(values))
+        left[row] = _dot(values, ones)
     factor = np.float32(1 / _dot(left, np.ones_like(left)))
-    similarities *= factor
+    for row in range(len(left)):
+        values = similarities[row]
+        for column in range(len(right)):
+            values[column] *= factor
     return left * factor, right * factor
 
 
@@ -114,12 +127,13 @@ def _couple_populations(similarities: Array, left_weights: Array, right_weights:
 def _center_links(links: Array, masses: Array) -> tuple[Array, Array]:
     """Return `links` without their means under `masses`, and their standard deviations."""
     centered, deviations = np.empty_like(links), np.empty(len(links), np.float32)
+    weighted = np.empty_like(masses)
     for link in range(len(links)):
-        mean, variance = np.float32(_dot(links[link], masses)), _VARIANCE_FLOOR
+        mean = np.float32(_dot(links[link], masses))
         for column in range(len(masses)):
             centered[link, column] = links[link, column] - mean
-            variance += masses[column] * centered[link, column] * centered[link, column]
-        deviations[link] = np.sqrt(variance)
+            weighted[column] = masses[column] * centered[link, column]
+        deviations[link] = np.sqrt(_VARIANCE_FLOOR + _dot(weighted, centered[link]))
     return centered, deviations
 
 
@@ -134,12 +148,14 @@ def _weigh_links(centered: Array, deviations: Array, correlations: Array) -> Non
             centered[link, column] *= factor
             means[column] += centered[link, column]
     means *= np.float32(_CENTERING / len(centered))
-    for values in centered:
+    for link in range(len(centered)):
+        values = centered[link]
         for column in range(len(means)):
             values[column] -= means[column]
             squares[column] += values[column] * values[column]
     factors = np.float32(1) / np.sqrt(squares)
-    for values in centered:
+    for link in range(len(centered)):
+        values = centered[link]
         for column in range(len(means)):
             values[column] *= factors[column]
 
@@ -184,6 +200,13 @@ def _score_permutation(protein: _Side, rna: _Side, order: Array, statistics: Arr
         statistics[3] -= compute_scalar_logarithm(np.float32(1) - value * value)
 
 
+def _draw_permutations(seed: int, count: int, size: int, column_count: int) -> Array:
+    """Return int64[1 + count, size, column_count]: the identity and `count` random permutations in each column."""
+    keys = (draw_uniform([seed], count + 1, size, column_count) * 2**56).astype(np.int64)
+    keys[0] = 0
+    return np.sort(keys | np.arange(size)[:, None], axis=1) & 0xFFFFFFFF  # A stable argsort is five times slower.
+
+
 def _standardize(values: Array) -> Array:
     return divide_safely(values - average_columns(values), compute_deviations(values))
 
@@ -204,8 +227,7 @@ def _measure_structure(shares: list[Array], links: list[Array]) -> float:
     """
     margins, order = [], np.arange(links[0].shape[1])
     for side, values in enumerate(links):
-        shuffles = np.argsort(draw_uniform([1], _SHUFFLE_COUNT + 1, *values.shape), axis=1, kind="stable")
-        shuffles[0] = np.arange(len(values))[:, None]
+        shuffles = _draw_permutations(1, _SHUFFLE_COUNT, *values.shape)
         sides = list(map(_describe_side, shares, links))
         statistics = np.empty((len(shuffles), len(_STRUCTURE_WEIGHTS)), np.float32)
         for rows, output in zip(shuffles, statistics, strict=True):
@@ -229,8 +251,7 @@ def run_link_test(shares: list[Array], links: list[Array]) -> LinkTest:
     selected = select_links(links[0].max(axis=0), _MAX_LINK_COUNT)
     links = [values[:, selected] for values in links]
     protein, rna = map(_describe_side, shares, links)
-    permutations = np.argsort(draw_uniform([0], _PERMUTATION_COUNT + 1, len(selected)), axis=1, kind="stable")
-    permutations[0] = np.arange(len(selected))
+    permutations = _draw_permutations(0, _PERMUTATION_COUNT, len(selected), 1)[:, :, 0]
     statistics, start = np.empty((len(permutations), len(_STATISTIC_WEIGHTS)), np.float32), 0
     for stop in (_FIRST_PERMUTATION_COUNT + 1, len(permutations)):
         for index in range(start, stop):
