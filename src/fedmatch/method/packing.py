@@ -1,4 +1,4 @@
-"""Rows of 4-bit values. Each row has its own peak, the largest magnitude in it, which is 7.5 steps.
+"""Rows of an even number of 4-bit values. Each row has its own peak, its largest magnitude, which is 7.5 steps.
 
 Byte `i` of a row of `n` bytes holds column `i` in its lower half and column `n + i` in its upper half.
 """
@@ -16,7 +16,7 @@ _STEP_COUNT = np.float32(_MAX_LEVEL + 0.5)
 
 
 def count_row_bytes(column_count: int) -> int:
-    return (column_count + 1) // 2
+    return column_count // 2
 
 
 @compile_inlined
@@ -46,7 +46,6 @@ def _unpack_rows(codes: Array, peaks: Array, values: Array) -> None:
         step, lower, upper = np.float32(peaks[row]) / _STEP_COUNT, values[row], values[row, codes.shape[1] :]
         for column in range(codes.shape[1]):
             lower[column] = np.float32(np.int32((codes[row, column] & 15) - _MAX_LEVEL)) * step
-        for column in range(len(upper)):
             upper[column] = np.float32(np.int32((codes[row, column] >> 4) - _MAX_LEVEL)) * step
 
 

@@ -22,7 +22,7 @@ MAX_POPULATION_COUNT = 127
 class Field(NamedTuple):
     data_type: str
     shape: tuple[int | str, ...]
-    """A name stands for a length: "rows" and "populations" of meta-cells, the run's "links", or their "link_bytes"."""
+    """A name stands for a length: "rows" and "populations" of meta-cells, or the run's "links"."""
 
 
 Schema = dict[str, Field]
@@ -31,20 +31,18 @@ _SCORES: Schema = {"scores": Field("int8", ("rows", DIMENSION_COUNT))}
 _HEADER: Schema = {"lineage_header": Field("uint16", (len(LineageHeader._fields),))}
 _OVERLAP = _HEADER | {"lineage_counts": Field("int32", (2, len(CALL_NAMES)))}
 _LINEAGES: Schema = {"lineages": Field("uint16", ("rows",))}
-_SAMPLE = _LINEAGES | {"masses": Field("uint16", ("rows",))}
+_SAMPLE = _LINEAGES | {"masses": Field("uint16", ("rows",)), "links": Field("int8", ("rows", "links"))}
 _FILTER: Schema = {"selection_digest": Field("uint8", (32,))}
 _POPULATIONS: Schema = {
     "population_shares": Field("int16", ("populations",)),
     "population_links": Field("int8", ("populations", "links")),
 }
-_FIRST_SUMMARY = (_SAMPLE | _POPULATIONS | _OVERLAP) | {"links": Field("int8", ("rows", "links"))}
+_FIRST_SUMMARY = _SAMPLE | _POPULATIONS | _OVERLAP
 _FIT: Schema = {
     "correlations": Field("int16", (DIMENSION_COUNT,)),
     "link_agreement": Field("int16", ("links",)),
 }
 _EARLY_SUMMARY = (_SAMPLE | _FIT) | {
-    "link_codes": Field("uint8", ("rows", "link_bytes")),
-    "link_peaks": Field("uint8", ("rows",)),
     "score_codes": Field("uint8", ("rows", count_row_bytes(DIMENSION_COUNT))),
     "score_peaks": Field("uint8", ("rows",)),
     "weights": Field("int16", (DIMENSION_COUNT,)),
@@ -92,7 +90,7 @@ def check_message(
         schema = schema | _FILTER
     if arrays.keys() != schema.keys():
         raise InputError(f"the message has the arrays {sorted(arrays)}; expected {sorted(schema)}")
-    lengths: dict[int | str, int] = {"links": link_count, "link_bytes": count_row_bytes(link_count)}
+    lengths: dict[int | str, int] = {"links": link_count}
     for name, (data_type, shape) in schema.items():
         array = arrays[name]
         expected = tuple(

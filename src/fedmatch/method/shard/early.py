@@ -60,14 +60,6 @@ def _append_lineages(vectors: list[Array], summaries: list[Arrays]) -> list[Arra
     ]
 
 
-def _decode_rows(summaries: list[Arrays], round_index: int) -> tuple[list[Array], list[Array]]:
-    """Return each side's links and, after round 0, its scores."""
-    if round_index == 0:
-        return decode_both(summaries, "links", LINK_SCALE), []
-    links = [unpack_rows(summary, "link", len(summary["link_agreement"])) / LINK_SCALE for summary in summaries]
-    return links, [unpack_rows(summary, "score", DIMENSION_COUNT) / SCORE_SCALE for summary in summaries]
-
-
 def _forward_scores(summaries: list[Arrays], paired_scores: list[Array], assignments: list[Arrays]) -> None:
     """Add the partner's aligned scores to each side's assignment. The site fits its next loadings to them."""
     rotations, correlations = align_scores(paired_scores, decode_both(summaries, "penalty", FRACTION_SCALE))
@@ -77,7 +69,8 @@ def _forward_scores(summaries: list[Arrays], paired_scores: list[Array], assignm
 
 
 def match_samples(summaries: list[Arrays], parameters: Parameters, round_index: int, pool: ScanPool | None) -> Matching:
-    links, scores = _decode_rows(summaries, round_index)
+    links = decode_both(summaries, "links", LINK_SCALE)
+    scores = [unpack_rows(summary, "score", DIMENSION_COUNT) / SCORE_SCALE for summary in summaries if round_index]
     vectors = _append_lineages(_compute_vectors(summaries, links, scores, round_index), summaries)
     samples = [Sample(values, summary["masses"]) for values, summary in zip(vectors, summaries, strict=True)]
     rows, mean_gap = couple_samples(samples, parameters, round_index, pool)

@@ -138,7 +138,7 @@ class RoundModel:
             self._dataset.smoothed_components, state["mean"], SCORE_SCALE * state["loadings"]
         )
         return {
-            **pack_rows("link", encode_values(links, LINK_SCALE, np.int8)),
+            "links": encode_values(links, LINK_SCALE, np.int8),
             **pack_rows("score", compute_scores(projection, self._get_metacells(slots))),
             **{name: state[name] for name in ("correlations", "link_agreement", "penalty")},
             "weights": encode_block(state["weights"], np.int16),
