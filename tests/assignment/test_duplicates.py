@@ -38,19 +38,21 @@ def test_random_cases_with_copies_agree_with_scipy(monkeypatch, skipped_methods)
         check_against_scipy(*problem, result)
 
 
-@pytest.mark.parametrize("copy_counts", [(40, 1), (1, 40), (1500, 1), (1, 1500)])
-def test_copies_do_not_multiply_the_rescans(monkeypatch, copy_counts):
+def count_scanned_entries(monkeypatch, left, right):
     scan_candidates, scanned_counts = Auction._scan_candidates, []
 
     def count_entries(auction, bidders, targets, entries, *arguments):
         scanned_counts.append(len(entries))
         scan_candidates(auction, bidders, targets, entries, *arguments)
 
-    monkeypatch.setattr(Auction, "_scan_candidates", count_entries)
+    with monkeypatch.context() as patch:
+        patch.setattr(Auction, "_scan_candidates", count_entries)
+        check_certificate(left, right, -UNIT, solve_assignment(left, right, -UNIT))
+    return sum(scanned_counts)
+
+
+@pytest.mark.parametrize("copy_counts", [(40, 1), (1, 40), (1500, 1), (1, 1500)])
+def test_copies_do_not_multiply_the_rescans(monkeypatch, copy_counts):
     sides = generate_clusters(np.random.default_rng(1), (3000, 3000), 16)
-    solve_assignment(*sides, -UNIT)
-    distinct_count = sum(scanned_counts)
-    scanned_counts.clear()
-    problem = *map(repeat_vectors, sides, copy_counts), -UNIT
-    check_certificate(*problem, solve_assignment(*problem))
-    assert sum(scanned_counts) < 1.2 * distinct_count
+    copies = map(repeat_vectors, sides, copy_counts)
+    assert count_scanned_entries(monkeypatch, *copies) < 1.2 * count_scanned_entries(monkeypatch, *sides)

@@ -33,3 +33,20 @@ def test_exactly_pruned_scans_equal_a_dense_scan(dimension, spread, depth):
         assert np.array_equal(candidate_weights, row_weights[ranks])
         assert scores[ranks].max(initial=0) == scores.max(initial=0)
         assert np.delete(scores, ranks).max() <= bound <= scores.max(initial=0)
+
+
+def test_noise_gives_similar_queries_different_candidates_with_exact_weights():
+    left, right = generate_clusters(np.random.default_rng(0), (128, 2048), 16, cluster_count=1, spread=0.003)
+    rows, columns, distinct_counts = Side(left, 0), Side(right, 1), []
+    request, outputs = create_request(rows.entries, rows.get_partners()), np.arange(128, dtype=np.int32)
+    candidates, bounds = np.empty((128, 2 * CANDIDATE_COUNT), np.int32), np.empty(128, np.int32)
+    for noise in (0, 2500):
+        settings = ScanSettings(0, radius_scale=6, depth=30_000, noise=noise)
+        Scanner(rows.index, columns.index).find_candidates(
+            columns.duals, settings, request, outputs, candidates, bounds
+        )
+        targets, weights = np.hsplit(candidates, 2)
+        expected = (rows.vectors[rows.entries, None].astype(int) * columns.vectors[targets]).sum(axis=2)
+        assert np.array_equal(weights, expected)
+        distinct_counts.append(len(np.unique(targets)))
+    assert distinct_counts[1] > 5 * distinct_counts[0]

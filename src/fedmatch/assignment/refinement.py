@@ -61,6 +61,11 @@ def compute_pair_dots(left: Array, right: Array, rows: Array, columns: Array) ->
     return dots
 
 
+def rank_dots(dots: Array) -> Array:
+    """Return the indices of `dots` by descending value and then by index; a stable argsort is slower."""
+    return np.sort(-dots.astype(np.int64) << 32 | np.arange(len(dots))) & 0xFFFFFFFF
+
+
 @compile_borrowing
 def _add_free_pairs(rows: Array, columns: Array, row_partners: Array, column_partners: Array) -> None:
     for index in range(len(rows)):
@@ -77,6 +82,6 @@ def complete_matching(rows: Side, columns: Side, threshold: int) -> Array:
         pair_rows, pair_columns = np.repeat(active_rows, len(active_columns)), np.tile(active_columns, len(active_rows))
         dots = compute_pair_dots(rows.vectors, columns.vectors, pair_rows, pair_columns)
         positive = np.flatnonzero(dots > threshold)
-        order = np.sort(-dots[positive].astype(np.int64) << 32 | positive) & 0xFFFFFFFF
+        order = positive[rank_dots(dots[positive])]
         _add_free_pairs(pair_rows[order], pair_columns[order], partners, columns.state.partners.copy())
     return partners

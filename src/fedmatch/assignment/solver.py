@@ -8,7 +8,7 @@ import numpy as np
 from fedmatch.arrays import Array
 from fedmatch.assignment import schedule
 from fedmatch.assignment.auction import Auction
-from fedmatch.assignment.refinement import center_prices, complete_matching, compute_pair_dots
+from fedmatch.assignment.refinement import center_prices, complete_matching, compute_pair_dots, rank_dots
 from fedmatch.assignment.tasks import ScanPool
 from fedmatch.assignment.tiles import compute_dense_maxima
 from fedmatch.numerics.kernels import compile_kernel
@@ -39,6 +39,10 @@ class Assignment:
     row_duals: Array
     column_duals: Array
     mean_gap: float  # The bound minus the objective, in correlation units per nonzero vector of the smaller side.
+
+    def rank_pairs(self) -> Array:
+        """Return the indices of the pairs by descending dot product, and then by row."""
+        return rank_dots(self.dots)
 
 
 @compile_kernel

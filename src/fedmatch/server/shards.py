@@ -23,7 +23,7 @@ _MAX_SILENCE_SECONDS = 1.2
 _SILENCE_CHECK_SECONDS = 0.2
 _MAX_SCAN_SHARDS = 3
 """Seven make a run no faster, and cost more CPU time and memory; see journal/speed-fan-out.md."""
-_MIN_SHARED_SUMMARY_BYTES = 400_000
+_MIN_SHARED_SUMMARY_BYTES = 300_000
 """Smaller solves do not use scan shards, so none is reserved for them."""
 _REFERENCE_SUMMARY_BYTES = 2_000_000
 """Summaries of this size take a few seconds to solve. The timeouts of larger ones grow with the number of pairs."""

@@ -24,7 +24,7 @@ _COPIES_PER_ROW = 6
 _NOMINAL_LEVEL = 0.4
 """The fraction of a meta-cell's copies that are matched if both sites have the same composition."""
 _MIN_LEVEL = 0.02
-_REFERENCE_COUNT = 1000
+_REFERENCE_COUNT = 500
 
 
 class Sample(NamedTuple):
@@ -98,5 +98,5 @@ def couple_samples(samples: list[Sample], parameters: Parameters, round_index: i
     )
     left[:, -1] = right[:, -2] = _NORM
     assignment = solve_assignment(left, right, round(-2 * center * _NORM**2), pool=pool)
-    order = np.argsort(-assignment.dots, kind="stable")
+    order = assignment.rank_pairs()
     return Coupling((rows[0][assignment.rows[order]], rows[1][assignment.columns[order]]), assignment.mean_gap)

@@ -27,7 +27,7 @@ from fedmatch.protocol.spec import SIDES
 
 _DIMENSION = 16
 """Cells choose among the pairs with all components, so the assignment needs only the leading ones."""
-_THRESHOLD_SAMPLE_SIZE = 1000
+_THRESHOLD_SAMPLE_SIZE = 256
 _THRESHOLD_FACTOR = 15
 """A pair may be this many times as distant as the median best pair. Only paired meta-cells can be chosen by cells."""
 _PIVOT_FRACTION = 0.7
@@ -83,7 +83,7 @@ def match_all_metacells(summaries: list[Arrays], pool: ScanPool | None) -> Match
         metrics |= {f"{side}_population_{name}": values for name, values in description.items()}
 
     assignment = _assign_rows(vectors[0], vectors[1], pool)
-    order = np.lexsort((assignment.rows, -assignment.dots))
+    order = assignment.rank_pairs()
     slots = assignment.rows[order], assignment.columns[order]
     pivot_count = round(_PIVOT_FRACTION * len(order))
     assignments = []
