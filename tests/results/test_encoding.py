@@ -2,6 +2,7 @@ import numpy as np
 import pytest
 
 from fedmatch.arrays import encode_arrays
+from fedmatch.numerics.segments import encode_segments
 from fedmatch.results.encoding import decode_result, encode_result
 
 CELL_COUNT = 200_000
@@ -52,9 +53,8 @@ def test_reasons_take_no_additional_bytes():
 
 @pytest.mark.parametrize("pair_count", [4, 70_000])
 def test_compact_cells_are_expanded(pair_count):
-    compact = {
-        "compact_pair_numbers": np.array([2, 1, 0, pair_count, 1, 3], np.min_scalar_type(pair_count)),
-        "compact_codes": np.array([128, 0, 4, 64, 255, 32], np.uint8),
+    pair_numbers = np.array([2, 1, 0, pair_count, 1, 3], np.min_scalar_type(pair_count))
+    compact = encode_segments(pair_numbers, np.array([128, 0, 4, 64, 255, 32], np.uint8)) | {
         "compact_code_scores": (np.arange(256) / 256).astype(np.float16),
         "compact_metacell_sizes": np.array([3, 2, 1], np.int32),
         "compact_pivot_count": np.array([2], np.int32),

@@ -1,7 +1,7 @@
 """The encodings of a result's arrays by cell.
 
-The method returns the compact one: 3 bytes for each cell with up to 65,535 pairs, and 5 with more. The packed one, of 4
-or 6 bytes, keeps any float16 score; results of earlier releases and redacted ones have it.
+The method returns the compact one of `numerics.segments`. The packed one takes 4 bytes for each cell with up to 65,535
+pairs, and 6 with more. It keeps any float16 score, and the results of earlier releases have it.
 
 A compressor would make the stored bytes depend on its version, and would lengthen every run.
 """
@@ -9,6 +9,7 @@ A compressor would make the stored bytes depend on its version, and would length
 import numpy as np
 
 from fedmatch.arrays import Array, Arrays, decode_arrays, encode_arrays
+from fedmatch.numerics.segments import decode_segments, encode_segments
 
 CELL_PREFIX, METACELL_PREFIX = "cell_", "metacell_"
 _SCORE_BIT_COUNT = 14
@@ -44,7 +45,8 @@ def expand_cells(result: Arrays) -> Arrays:
 
     A pair number is the pair plus 1. The code of a matched cell selects its score, and that of another is its reason.
     """
-    pairs, codes = result["compact_pair_numbers"].astype(np.int32) - 1, result["compact_codes"]
+    pair_numbers, codes = decode_segments(result)
+    pairs = pair_numbers.astype(np.int32) - 1
     sizes, pivots = result["compact_metacell_sizes"], result["pair_metacells"][: result["compact_pivot_count"][0]]
     pivot_pairs, is_matched = np.full(len(sizes), -2, np.int32), pairs >= 0
     pivot_pairs[pivots] = np.arange(len(pivots))
@@ -58,7 +60,7 @@ def expand_cells(result: Arrays) -> Arrays:
 
 def decode_result(data: bytes) -> Arrays:
     arrays = decode_arrays(data)
-    if "compact_codes" in arrays:
+    if "compact_levels" in arrays:
         return expand_cells(arrays)
     if "packed_pair" in arrays:
         packed = arrays.pop("packed_score")
@@ -72,8 +74,16 @@ def decode_result(data: bytes) -> Arrays:
     return arrays
 
 
-def redact_cells(arrays: Arrays, cell_indices: Array) -> None:
-    """Overwrite the cells at `cell_indices` in every array by cell, so that they read as unmatched."""
+def redact_cells(data: bytes, cell_indices: Array) -> bytes:
+    """Return the encoded result `data`, with the cells at `cell_indices` unmatched and zero in every array by cell."""
+    arrays = decode_arrays(data)
+    if "compact_levels" in arrays:
+        pair_numbers, codes = decode_segments(arrays)
+        pair_numbers[cell_indices] = codes[cell_indices] = 0
+        arrays |= encode_segments(pair_numbers, codes)
+    else:
+        arrays = decode_result(data)
     for name, array in arrays.items():
         if name in ("pair", "status", "score") or name.startswith(CELL_PREFIX):
             array[cell_indices] = -1 if name == "pair" else 0
+    return encode_result(arrays)

@@ -18,6 +18,7 @@ from fedmatch.method.site.filters import selects_same_types
 from fedmatch.method.site.lineages import LineageCalls
 from fedmatch.method.site.restriction import Restriction
 from fedmatch.method.site.rounds import FAILED_STATE, Message, RoundModel, Steps, finish_round
+from fedmatch.numerics.segments import encode_segments
 from fedmatch.protocol.spec import Side, Spec
 from fedmatch.protocol.versions import compute_spec_digest
 
@@ -86,12 +87,10 @@ class SiteModel:
         final_state = final_state | {"partner_vectors": decode_directions(final_state, "partner_")}
         choices = CellChoices(self._dataset, part, rounds.get_pair_metacells(final_state), final_state, self._executor)
         pair_metacells = self.get_pair_metacells(final_state)
-        pair_numbers, codes = self._judge_cells(choices, pair_metacells)
-        return {
-            "compact_pair_numbers": pair_numbers,
-            "compact_codes": codes,
+        sizes = np.diff(self._dataset.metacell_offsets)
+        return encode_segments(*self._judge_cells(choices, pair_metacells)) | {
             "compact_code_scores": compute_code_scores(),
-            "compact_metacell_sizes": np.diff(self._dataset.metacell_offsets).astype(np.int32),
+            "compact_metacell_sizes": sizes.astype(np.min_scalar_type(sizes.max())),
             "compact_pivot_count": final_state["pivot_count"],
             "pair_metacells": pair_metacells,
             "metacell_population": _expand_populations(part),

@@ -132,9 +132,8 @@ class RunStorage:
         if status.content is None:
             self.result_store.delete_file(run_id)
             return
-        arrays = decode_result(status.content.arrays)
-        redact_cells(arrays, cell_indices)
-        if (encoded_arrays := encode_result(arrays)) != status.content.arrays or status.damaged_paths:
+        encoded_arrays = redact_cells(status.content.arrays, cell_indices)
+        if encoded_arrays != status.content.arrays or status.damaged_paths:
             self.write_result(run_id, status.content.version, encoded_arrays)
 
     def has_result(self, run_id: str) -> bool:

@@ -1,0 +1,91 @@
+"""A lossless encoding of each cell's pair number and uint8 code in about one byte. It is part of the result format.
+
+Consecutive cells choose few pairs, with similar codes. They are split into segments. A segment has an entry for each
+of its pair numbers, with the lowest code and the distance to the highest. The codes of these ranges, in the order of
+the entries, are the segment's levels, at most 256, and each cell stores the index of its level.
+"""
+
+import numpy as np
+
+from fedmatch.arrays import Array, Arrays
+from fedmatch.numerics.kernels import compile_borrowing, compile_inlined
+
+_LEVEL_COUNT = 256
+_CELLS_PER_CALL = 2**17
+"""Bounds the scratch memory. Each call starts a segment, so this is part of the result's bytes."""
+
+
+@compile_inlined
+def _extend_segment(numbers: Array, codes: Array, ranges: Array, listed: Array) -> tuple[int, int]:
+    """Return how many of the first cells fit into a segment, and how many distinct `numbers` it has, in `listed`.
+
+    `ranges[number]` is 0 on entry, and becomes the number's lowest code plus 256 times the length of its range.
+    """
+    level_count, entry_count = 0, 0
+    for cell in range(len(numbers)):
+        number, code = numbers[cell], int(codes[cell])
+        low, length = ranges[number] & 0xFF, ranges[number] >> 8
+        if np.uint32(code - low) < np.uint32(length):
+            continue
+        low = low if length else code
+        new_length = max(low + length, code + 1) - min(low, code)
+        level_count += new_length - length
+        if level_count > _LEVEL_COUNT:
+            return cell, entry_count
+        ranges[number], listed[np.uint64(entry_count)] = new_length << 8 | min(low, code), number
+        entry_count += length == 0
+    return len(numbers), entry_count
+
+
+@compile_borrowing
+def _encode_segments(
+    numbers: Array, codes: Array, ranges: Array, levels: Array, segments: Array, entries: Array
+) -> tuple[int, int]:
+    """Fill `levels` and the first columns of `segments` and of `entries`; return the counts of those columns."""
+    start, segment_count, first_entry = 0, 0, 0
+    while start < len(numbers):
+        cell_count, entry_count = _extend_segment(numbers[start:], codes[start:], ranges, entries[0, first_entry:])
+        level_count = 0
+        for entry in range(first_entry, first_entry + entry_count):
+            number = entries[0, entry]
+            low, length = ranges[number] & 0xFF, ranges[number] >> 8
+            entries[1, entry], entries[2, entry], ranges[number] = low, length - 1, level_count - low
+            level_count += length
+        for cell in range(np.uint64(start), np.uint64(start + cell_count)):
+            levels[cell] = codes[cell] + ranges[numbers[cell]]
+        for number in entries[0, first_entry : first_entry + entry_count]:
+            ranges[number] = 0
+        segments[0, segment_count], segments[1, segment_count] = cell_count, level_count - 1
+        start, segment_count, first_entry = start + cell_count, segment_count + 1, first_entry + entry_count
+    return segment_count, first_entry
+
+
+def encode_segments(pair_numbers: Array, codes: Array) -> Arrays:
+    levels, ranges = np.empty_like(codes), np.zeros(int(pair_numbers.max()) + 1, np.int32)
+    segments, entries = (np.empty((count, _CELLS_PER_CALL), np.uint32) for count in (2, 3))
+    segment_parts, entry_parts = [], []
+    for start in range(0, len(codes), _CELLS_PER_CALL):
+        cells = slice(start, start + _CELLS_PER_CALL)
+        numbers = pair_numbers[cells].astype(np.uint32)
+        segment_count, entry_count = _encode_segments(numbers, codes[cells], ranges, levels[cells], segments, entries)
+        segment_parts.append(segments[:, :segment_count].copy())
+        entry_parts.append(entries[:, :entry_count].astype(pair_numbers.dtype))
+    (sizes, last_levels), entries = np.hstack(segment_parts), np.hstack(entry_parts)
+    return {
+        "compact_levels": levels,
+        "compact_segment_sizes": sizes,
+        "compact_last_levels": last_levels.astype(np.uint8),
+        "compact_entry_numbers": entries[0],
+        "compact_entry_ranges": entries[1:].astype(np.uint8),
+    }
+
+
+def decode_segments(arrays: Arrays) -> tuple[Array, Array]:
+    """Return the arguments of `encode_segments`."""
+    lows, distances = arrays["compact_entry_ranges"]
+    lengths, level_counts = distances.astype(np.intp) + 1, arrays["compact_last_levels"].astype(np.intp) + 1
+    levels = np.repeat(np.cumsum(level_counts) - level_counts, arrays["compact_segment_sizes"])
+    levels += arrays["compact_levels"]
+    shifts = (lows - (np.cumsum(lengths) - lengths)).astype(np.uint8)  # A code is its level plus this, modulo 256.
+    codes = np.repeat(shifts, lengths)[levels] + levels.astype(np.uint8)
+    return np.repeat(arrays["compact_entry_numbers"], lengths)[levels], codes
