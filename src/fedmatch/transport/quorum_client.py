@@ -3,6 +3,7 @@
 import functools
 import random
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence, Set
+from contextlib import suppress
 from pathlib import Path
 from typing import Concatenate, ParamSpec, TypeVar, cast
 
@@ -10,6 +11,7 @@ from msgspec.structs import replace
 
 from fedmatch.errors import FedmatchError, NotFoundError, UnavailableError
 from fedmatch.protocol import api
+from fedmatch.protocol.messages import describe_upgrade
 from fedmatch.protocol.ownership import rank_servers
 from fedmatch.protocol.placement import COPY_COUNT, Group
 from fedmatch.protocol.quorum import is_read_quorum, is_write_quorum
@@ -133,7 +135,23 @@ class QuorumClient(ServerPool):
                 break
         if not self._has_quorum(replies, is_read_quorum):
             raise self._create_quorum_error(run_id, replies, errors)
-        return replies
+        return replies | self._query_outdated_owner(request, replies, wait_seconds)
+
+    def _query_outdated_owner(
+        self, request: api.GetStatus | api.ResumeRun, replies: Mapping[str, api.StatusReply], wait_seconds: float
+    ) -> dict[str, api.StatusReply]:
+        """A server of protocol version 2 may leave a run to any other, but only one of its own version takes it."""
+        holders = self.members.placement.get_holders(request.run_id)
+        if any(reply.is_terminal or reply.server == server for server, reply in replies.items()):
+            return {}
+        for server, reply in replies.items():
+            if reply.witnesses is None and (owner := reply.server) and owner not in holders:
+                with suppress(UnavailableError, NotFoundError):
+                    if (owned := self.post_request(owner, request, api.StatusReply, wait_seconds)).witnesses is None:
+                        return {owner: owned}
+                reason = describe_upgrade(f"server {server}")
+                return {server: replace(reply, state="paused", reason=reason, server=server)}
+        return {}
 
     @_repeat_for_new_servers
     def read_record(self, run_id: str) -> RunRecord:
