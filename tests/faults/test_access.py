@@ -176,6 +176,8 @@ def test_site_cannot_speak_for_another_or_read_its_runs(cluster, directories, he
             await pulls.get()
             connection.notify(messages.RecordsChanged())
             await pulls.get()  # The server has processed the first page.
+            connection.notify(messages.RecordsChanged(forged))
+            await pulls.get()  # The server pulls when it cannot use a pushed record.
             assert not (await connection.call(messages.Pull(messages.Cursor()))).records
             position = messages.Position(held_run_id, 1, record.commits[0].version, 0)
             connection.notify(messages.Accepted(position, "0" * 64, None))

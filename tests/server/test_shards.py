@@ -46,6 +46,11 @@ async def attach_shard(pool, name, reply=None, version=messages.NODE_VERSION):
     return connection
 
 
+async def report_load(pool, connection, is_home, is_busy):
+    status = messages.ShardStatus("", ALGORITHM_VERSION, messages.NODE_VERSION.protocol, is_home, is_busy)
+    await pool._handle_message(connection, status)
+
+
 def create_pool(deadline_seconds=120.0):
     return ShardPool("server-1", deadline_seconds, lambda: None)
 
@@ -185,15 +190,11 @@ def test_failed_solve_waits_for_a_silent_shard_and_is_not_repeated_on_the_same_o
 
 
 def test_solves_take_idle_home_shards_then_other_idle_ones_and_queue_only_at_a_home_shard():
-    async def report_load(connection, is_home, is_busy):
-        status = messages.ShardStatus("", ALGORITHM_VERSION, messages.NODE_VERSION.protocol, is_home, is_busy)
-        await pool._handle_message(connection, status)
-
     async def scenario():
         loads = {"busy": (False, True), "busy-home": (True, True), "idle": (False, False), "idle-home": (True, False)}
         connections = {name: await attach_shard(pool, name) for name in loads}
         for name, load in loads.items():
-            await report_load(connections[name], *load)
+            await report_load(pool, connections[name], *load)
         solves = []
         for name in ("idle-home", "idle", "busy-home"):
             solves.append(start_solve(pool))
@@ -201,9 +202,28 @@ def test_solves_take_idle_home_shards_then_other_idle_ones_and_queue_only_at_a_h
         solves.append(start_solve(pool))
         await asyncio.sleep(0.05)
         assert not connections["busy"].requests
-        await report_load(connections["busy"], is_home=False, is_busy=False)
+        await report_load(pool, connections["busy"], is_home=False, is_busy=False)
         (await connections["busy"].calls.get()).set_result(SOLVED)
         assert await solves[-1] is SOLVED
 
     pool = create_pool()
+    run_scenario(scenario)
+
+
+def test_solve_behind_a_long_one_of_another_server_also_starts_on_a_shard_that_becomes_idle(monkeypatch):
+    monkeypatch.setattr(shards, "_MAX_SHARING_SECONDS", 0.0)
+    monkeypatch.setattr(shards, "_SILENCE_CHECK_SECONDS", 0.01)
+
+    async def scenario():
+        pool = create_pool()
+        home, other = await attach_shard(pool, "home"), await attach_shard(pool, "other", SOLVED)
+        await report_load(pool, home, is_home=True, is_busy=True)
+        await report_load(pool, other, is_home=True, is_busy=True)
+        solve = start_solve(pool)
+        await home.calls.get()
+        await asyncio.sleep(0.05)
+        assert not other.requests
+        await report_load(pool, other, is_home=True, is_busy=False)
+        assert await solve is SOLVED
+
     run_scenario(scenario)

@@ -20,6 +20,7 @@ _LOGGER = logging.getLogger(__name__)
 _MAX_FAILURES = 3
 _MAX_SILENCE_SECONDS = 1.2
 """The solve of a shard that is silent for longer also starts on another one, well before the connection times out."""
+_MAX_SHARING_SECONDS = 2.0
 _SILENCE_CHECK_SECONDS = 0.2
 _MAX_SCAN_SHARDS = 3
 """Seven make a run no faster, and cost more CPU time and memory; see journal/speed-fan-out.md."""
@@ -85,6 +86,7 @@ class _Attempt:
     failed_shards: set[str]
     assignment: asyncio.Future[Shard]
     lead: Shard | None = None
+    dispatch_time: float = 0.0
 
 
 class ShardPool:
@@ -214,7 +216,7 @@ class ShardPool:
                     self._waiters.remove(attempt)
                     attempt.lead = lead
                     attempt.lead.is_busy, attempt.lead.researcher = True, attempt.context.researcher
-                    self._dispatch_times[attempt.context.researcher] = time.monotonic()
+                    self._dispatch_times[attempt.context.researcher] = attempt.dispatch_time = time.monotonic()
                     attempt.assignment.set_result(attempt.lead)
                     break
             else:
@@ -248,6 +250,15 @@ class ShardPool:
             shard.is_busy = True
         return shards
 
+    def _is_delayed(self, attempt: _Attempt) -> bool:
+        """Return whether the lead is silent or overdue, or also works for another server while a shard is idle."""
+        if (lead := attempt.lead) is None or not lead.is_responsive:
+            return lead is not None
+        if not lead.is_busy_elsewhere or time.monotonic() < attempt.dispatch_time + _MAX_SHARING_SECONDS:
+            return False
+        other = self._select_lead(attempt.failed_shards)
+        return other is not None and not other.is_busy_elsewhere
+
     async def solve_round(self, message: messages.Solve, context: SolveContext, run_count: int) -> messages.Solved:
         """Return the solution from any shard. `run_count` runs, this one included, share the shards.
 
@@ -259,7 +270,7 @@ class ShardPool:
         is_exhausted = False
         try:
             while len(causes) < _MAX_FAILURES and not is_exhausted:
-                if all(attempt.lead and not attempt.lead.is_responsive for attempt in attempts.values()):
+                if all(map(self._is_delayed, attempts.values())):
                     attempt = _Attempt(context, failed_shards, asyncio.get_running_loop().create_future())
                     attempts[asyncio.create_task(self._attempt_solve(message, attempt, run_count))] = attempt
                 done, _ = await asyncio.wait(attempts, timeout=_SILENCE_CHECK_SECONDS, return_when="FIRST_COMPLETED")
