@@ -39,6 +39,7 @@ WebSocket parsing, reassembly, decoding, encoding and framing. The total is a th
   that are already there. `TCP_NOTSENT_LOWAT` keeps the backlog in our queue, and cut the latency from 336 to 124 ms.
 - **The smaller TLS buffer was not adopted.** It saves another 40 ms, but its median CPU time was higher and the
   noise does not show whether that is real. A server's CPU limits the cluster; 40 ms behind a 20 MB message does not.
+  Release 0.3.0 [adopted it](speed-relay.md#order-on-a-link).
 - **Large messages are sent one at a time.** Interleaving them would delay all but the last, and the receiver would
   need a reassembly buffer for each. With one at a time, reassembly is bounded by `max_message_bytes` without
   accounting. The cost is that a 300 KB message waits behind a 64 MB one.
