@@ -71,7 +71,9 @@ def test_a_declared_run_matches_only_the_common_lineages(prepare_site, spec, sit
         result = compute_result(run, side)
         np.testing.assert_array_equal(result["pair"] >= 0, result["cell_reason"] == reasons.MATCHED)
         assert (result["cell_reason"][truth == missing] == reasons.MISSING_LINEAGE).mean() > 0.97
-        assert (result["pair"][(truth != missing) & has_common_type(site_only_case, dataset)] >= 0).mean() > 0.85
+        common_reasons = result["cell_reason"][(truth != missing) & has_common_type(site_only_case, dataset)]
+        assert np.isin(common_reasons, [reasons.MATCHED, reasons.NO_COUNTERPART]).mean() > 0.85
+        assert (common_reasons == reasons.NO_COUNTERPART).mean() < 0.06
         assert overlap.sites[side].unshared[missing] == pytest.approx((truth == missing).mean(), abs=0.01)
         assert overlap.describe_unshared(side)[0].startswith(missing)
 

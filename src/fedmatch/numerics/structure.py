@@ -24,7 +24,7 @@ _LEVERAGE_ITERATION_COUNT = 3
 _MAX_LEVERAGE_ROW_COUNT = 16_000
 
 
-def _compute_masses(points: Array) -> Array:
+def compute_masses(points: Array) -> Array:
     """Return weights of mean 1 that fall with the size of a row's population.
 
     A row's statistical leverage is about inversely proportional to the size of its population. Reweighting by it
@@ -64,7 +64,7 @@ class Structure:
 
 def find_structure(graph: Graph, components: Array, shared_count: int) -> Structure:
     shared, local = np.split(graph.smooth_rows(components, _OWN_WEIGHT), [shared_count])
-    masses = _compute_masses(shared)
+    masses = compute_masses(shared)
     populations = _find_populations(shared, masses)
     if len(local):
         populations = np.append(populations, populations.max() + 1 + _find_populations(local, np.ones(len(local))))

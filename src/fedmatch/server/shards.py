@@ -26,7 +26,7 @@ _MAX_SCAN_SHARDS = 3
 """Seven make a run no faster, and cost more CPU time and memory; see journal/speed-fan-out.md."""
 _MIN_SHARED_SUMMARY_BYTES = 300_000
 """Smaller solves do not use scan shards, so none is reserved for them."""
-_REFERENCE_SUMMARY_BYTES = 2_000_000
+_REFERENCE_SUMMARY_BYTES = 1_000_000
 """Summaries of this size take a few seconds to solve. The timeouts of larger ones grow with the number of pairs."""
 _MIN_TIMEOUT_SECONDS = 60.0
 _RESTART_SECONDS = 5.0

@@ -1,4 +1,4 @@
-"""The meta-cells that take part in a run. They keep the populations, masses and denoised values of the dataset."""
+"""The meta-cells that take part in a run. They keep the populations and the denoised values of the dataset."""
 
 from typing import NamedTuple
 
@@ -7,8 +7,10 @@ import numpy as np
 from fedmatch.arrays import Array
 from fedmatch.lineages.reasons import MATCHED
 from fedmatch.method.site.dataset import CalledDataset, SiteDataset
-from fedmatch.numerics.structure import Structure
-from fedmatch.numerics.vectors import compute_mean
+from fedmatch.numerics.structure import Structure, compute_masses
+from fedmatch.numerics.vectors import sum_groups
+
+_MAX_FITTED_ROW_COUNT = 4000
 
 
 class _Subgraph(NamedTuple):
@@ -41,9 +43,25 @@ class Restriction:
         self.population_indices = np.flatnonzero(is_present)
         """The dataset's index of each population of `structure`."""
         masses = dataset.metacell_masses[is_kept[: dataset.shared_metacell_count]]
-        self.structure = Structure(
-            masses / compute_mean(masses), (np.cumsum(is_present) - 1).astype(np.uint8)[populations]
+        self.structure = Structure(masses, (np.cumsum(is_present) - 1).astype(np.uint8)[populations])
+
+    def compute_masses(self, rows: Array) -> Array:
+        """Return the masses of `rows`, which are shared and in random order.
+
+        A population's leverage depends on which others take part. If the run leaves out shared meta-cells, the first
+        rows therefore get new masses, and those of the other rows change in proportion within each population.
+        """
+        dataset, structure, masses = self._dataset, self.structure, self.structure.masses[rows]
+        if len(structure.masses) == dataset.shared_metacell_count:
+            return masses
+        fitted, populations = slice(_MAX_FITTED_ROW_COUNT), structure.populations[rows]
+        new_masses = compute_masses(dataset.smoothed_components.take(self.metacells[rows[fitted]], axis=0))
+        sums = sum_groups(
+            np.column_stack([new_masses, masses[fitted]]), populations[fitted], structure.population_count
         )
+        masses *= ((sums[:, 0] + 1) / (sums[:, 1] + 1)).astype(np.float32)[populations]
+        masses[fitted] = new_masses
+        return masses
 
     def create_graph(self) -> SiteDataset:
         """Return the arrays that the cells' choice reads. They are copies unless every meta-cell takes part."""
