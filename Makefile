@@ -16,8 +16,9 @@ $(INSTALLED): requirements.txt pyproject.toml
 	$(BIN)/python -m pip install --quiet --disable-pip-version-check --requirement requirements.txt --editable '.[dev]'
 	touch $@
 
-# Compile the numba kernels once, so that concurrent processes do not each compile them.
+# Compile the modules and the numba kernels once, so that concurrent processes do not each compile them.
 $(WARMED): $(INSTALLED) $(shell find src -name '*.py')
+	$(BIN)/python -m compileall -q src
 	$(BIN)/python -m fedmatch.deploy.warm_up
 	touch $@
 
