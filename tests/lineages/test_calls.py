@@ -5,7 +5,7 @@ from fedmatch.errors import InputError
 from fedmatch.lineages.calls import call_cells, call_populations
 from fedmatch.lineages.evidence import MarkerPanel, compute_gene_evidence
 from fedmatch.lineages.names import CALL_NAMES, LINEAGES, decode_lineages, normalize_lineages
-from fedmatch.lineages.tables import GENE_PROGRAMS, find_program_genes
+from fedmatch.lineages.tables import GENE_PROGRAMS, find_program_genes, resolve_marker_names
 
 CHANNELS = ["CD3e", "Nd144Di_CD20", "CD68", "PanCK", "TCR a/b", "Ki67"]
 T, B, MYELOID, EPITHELIAL, TCR, BLANK = 10 * np.eye(6, dtype=np.float32)
@@ -78,3 +78,8 @@ def test_a_cell_rules_out_lineages_only_if_a_declared_one_is_evident():
     panel = MarkerPanel(CHANNELS, np.array([T, B, MYELOID]), np.ones(3), 3)
     masks = call_cells(panel.compute_ratios(np.array([T, T + B, BLANK, MYELOID]), ("T", "B")), ("T", "B"))
     assert [decode_lineages(mask) for mask in masks] == [("T",), LINEAGES, LINEAGES, LINEAGES]
+
+
+def test_panel_genes_identify_an_unknown_marker_unless_isoforms_share_them():
+    marker_genes = {"clone 7": ["Ms4a1"], "clone 8": ["PTPRC"], "CD4": ["CD19"], "clone 9": []}
+    assert resolve_marker_names(list(marker_genes), marker_genes) == ["CD20", "clone 8", "CD4", "clone 9"]

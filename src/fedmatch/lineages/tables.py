@@ -4,7 +4,7 @@ ensembl_ids.csv is from Ensembl release 100. It is separate from the link table,
 """
 
 import csv
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from functools import cache
 from pathlib import Path
 from typing import NamedTuple
@@ -77,6 +77,8 @@ TOLERATED_MARKERS = {
     "stromal": ("CD34", "CD90"),
 }
 """Markers that a lineage can express, but that are no evidence for it. Any other listed marker is evidence against."""
+_ISOFORM_MARKERS = ("B220",)
+"""Their genes do not identify them."""
 
 
 @cache
@@ -106,6 +108,17 @@ def find_program_genes(genes: Sequence[str]) -> list[list[str]]:
 def _get_marker_key(name: str) -> str:
     marker = get_marker(name)
     return normalize_marker_name(marker.name if marker else name)
+
+
+def resolve_marker_names(channel_names: Sequence[str], marker_genes: Mapping[str, Sequence[str]]) -> list[str]:
+    """Replace each unknown name by a marker of the tables that has all the genes that a panel file gives it."""
+    names = [name for table in (DEFINING_MARKERS, TOLERATED_MARKERS) for row in table.values() for name in row]
+    markers = [marker for name in names if name not in _ISOFORM_MARKERS and (marker := get_marker(name))]
+    resolved_names = []
+    for name, channel in zip(channel_names, identify_channels(channel_names), strict=True):
+        genes = set() if channel.marker else {gene.upper() for gene in marker_genes.get(name, ())}
+        resolved_names.append(next((marker.name for marker in markers if genes and genes <= set(marker.genes)), name))
+    return resolved_names
 
 
 def find_markers(channel_names: Sequence[str], table: dict[str, tuple[str, ...]]) -> dict[str, list[int]]:

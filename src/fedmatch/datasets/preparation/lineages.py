@@ -15,7 +15,7 @@ from fedmatch.lineages.calls import call_cells, call_populations
 from fedmatch.lineages.evidence import MarkerPanel, compute_gene_evidence
 from fedmatch.lineages.names import normalize_lineages
 from fedmatch.lineages.stored import DatasetLineages
-from fedmatch.lineages.tables import find_program_genes
+from fedmatch.lineages.tables import find_program_genes, resolve_marker_names
 from fedmatch.numerics.elementary import compute_exponential
 from fedmatch.numerics.structure import Structure
 from fedmatch.numerics.vectors import divide_safely
@@ -70,9 +70,8 @@ def call_lineages(
         evidence = compute_gene_evidence(program_means, shared_count)
     else:
         levels = divide_safely(np.maximum(compute_exponential(means) - 1, 0), normalization.feature_factors)
-        panel = MarkerPanel(
-            source.feature_names, levels + np.maximum(normalization.feature_baselines, 0), sizes, shared_count
-        )
+        names = resolve_marker_names(source.feature_names, options.source.get_marker_genes())
+        panel = MarkerPanel(names, levels + np.maximum(normalization.feature_baselines, 0), sizes, shared_count)
         evidence = panel.compute_evidence(declared)
         if declared:
             masks = _call_source_rows(source, normalization, panel, declared, workers)
