@@ -26,6 +26,7 @@ class PassSettings(NamedTuple):
     staleness: int  # See `place_bids`.
     round_count: int  # Of bids in a wave.
     wave_count: int  # Each wave first rescans the active bidders. With 0, one wave bids without a rescan.
+    has_low_weights: bool = False
 
 
 class Auction:
@@ -44,7 +45,9 @@ class Auction:
     def _scan_candidates(
         self, bidders: Side, targets: Side, entries: Array, hints: Array, settings: PassSettings
     ) -> None:
-        scan_settings = ScanSettings(self.threshold, settings.radius_scale, settings.depth, settings.epsilon)
+        scan_settings = ScanSettings(
+            self.threshold, settings.radius_scale, settings.depth, settings.epsilon, settings.has_low_weights
+        )
         state = bidders.state
         self._scanners[bidders.number].find_candidates(
             targets.get_prices(), scan_settings, create_request(entries, hints), entries, state.candidates, state.bounds

@@ -17,9 +17,13 @@ class BlockIndex(NamedTuple):
 
     words: Array  # int32[entry, axis pair]: two int16 coordinates each.
     packed: Array  # The vectors in the layout of `pack_blocks`.
-    packed_centroids: Array  # Block centroids, padded to a multiple of 128 blocks.
-    radii: Array  # int32[block, lane]: upper bound on each entry's distance to its block's centroid.
-    radius_ranges: Array  # int32[block // 128, (minimum or maximum, block % 128)]
+    radii: Array  # int32[block, lane], the distances of `measure_offset` from the block's centroid.
+    projections: Array  # Likewise.
+    centroid_words: Array  # Padded to a multiple of 128 blocks.
+    packed_centroids: Array
+    centroid_squares: Array
+    inner_radii: Array  # The smallest radius of each block.
+    outer_radii: Array
 
 
 @compile_inlined
@@ -125,33 +129,40 @@ def find_entries(block_sizes: Array) -> Array:
     return np.flatnonzero(np.arange(BLOCK_SIZE) < block_sizes[:, None]).astype(np.int32)
 
 
+@compile_inlined
+def measure_offset(vector: Array, centroid: Array, centroid_square: int) -> tuple[int, int]:
+    """Return an upper bound on `|vector - centroid|`, and the projection `(vector - centroid).centroid`."""
+    dot = compute_dot(vector, centroid)
+    return int(np.sqrt(np.float64(compute_dot(vector, vector) - 2 * dot + centroid_square))) + 1, dot - centroid_square
+
+
 @compile_borrowing
-def _measure_distances(vectors: Array, block_sizes: Array, centroids: Array, distances: Array) -> None:
+def _measure_blocks(vectors: Array, block_sizes: Array, centroids: Array, radii: Array, projections: Array) -> None:
     for block in range(len(block_sizes)):
         centroid = centroids[block]
-        centroid_square = compute_dot(centroid, centroid)
-        for entry in range(block * BLOCK_SIZE, block * BLOCK_SIZE + block_sizes[block]):
-            vector = vectors[entry]
-            square = compute_dot(vector, vector) - 2 * compute_dot(vector, centroid) + centroid_square
-            distances[entry] = int(np.sqrt(np.float64(square))) + 1
+        square = compute_dot(centroid, centroid)
+        for lane in range(block_sizes[block]):
+            vector = vectors[block * BLOCK_SIZE + lane]
+            radii[block, lane], projections[block, lane] = measure_offset(vector, centroid, square)
 
 
 def build_index(vectors: Array, block_sizes: Array) -> BlockIndex:
     """Index a layout that `partition_vectors` returned."""
     block_count = len(block_sizes)
     padded = pad_vectors(vectors, block_count * BLOCK_SIZE, find_entries(block_sizes))
-    packed = pack_blocks(padded)
     block_sums = np.einsum("blx->bx", padded.reshape(block_count, BLOCK_SIZE, -1), dtype=np.int32)
     centroids = np.zeros((block_count + -block_count % BLOCK_SIZE, padded.shape[1]), np.int16)
     centroids[:block_count] = block_sums / block_sizes[:, None]
-    distances = np.zeros(len(centroids) * BLOCK_SIZE, np.int32)
-    _measure_distances(padded, block_sizes, centroids, distances)
-    radii = distances.reshape(-1, BLOCK_SIZE, BLOCK_SIZE)
-    radius_ranges = np.hstack([np.where(radii > 0, radii, radii[:, :, :1]).min(axis=2), radii.max(axis=2)])
+    radii, projections = np.zeros((2, block_count, BLOCK_SIZE), np.int32)
+    _measure_blocks(padded, block_sizes, centroids, radii, projections)
     return BlockIndex(
         words=padded.view(np.int32),
-        packed=packed,
+        packed=pack_blocks(padded),
+        radii=radii,
+        projections=projections,
+        centroid_words=centroids.view(np.int32),
         packed_centroids=pack_blocks(centroids),
-        radii=distances.reshape(-1, BLOCK_SIZE),
-        radius_ranges=radius_ranges,
+        centroid_squares=np.einsum("bx,bx->b", centroids, centroids, dtype=np.int32),
+        inner_radii=np.where(radii > 0, radii, radii[:, :1]).min(axis=1),
+        outer_radii=radii.max(axis=1),
     )

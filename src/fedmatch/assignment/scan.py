@@ -13,12 +13,12 @@ from fedmatch.arrays import Array
 from fedmatch.assignment.index import BlockIndex
 from fedmatch.assignment.pruning import (
     EXACT_RADIUS_SCALE,
+    KEY_SHIFT,
     Pruner,
     ScanSettings,
-    compute_margins,
     create_pruner,
     force_targets,
-    load_centroid,
+    measure_batch,
     score_centroids,
     select_targets,
 )
@@ -38,7 +38,6 @@ from fedmatch.numerics.kernels import allocate_aligned, compile_borrowing, compi
 from fedmatch.numerics.sampling import draw_uniform
 
 CANDIDATE_COUNT = 16
-_KEY_SHIFT = 3  # A key is a score followed by the tile row of its target.
 _CARRY_MASK = (TILE_ROWS - 1) << 16  # What shifting a word moves from its first coordinate into its second.
 _UNIT_NOISE = draw_uniform([0], 2 * TILE_ROWS * BLOCK_SIZE)
 
@@ -50,7 +49,7 @@ class ScanRequest(NamedTuple):
 
 
 class _Batch(NamedTuple):
-    """Scratch memory for the queries of one batch."""
+    """Scratch memory for the queries of one batch. A key is a score followed by the tile row of its target."""
 
     block: Array  # The queries, shifted so that their dot products are keys.
     block_words: Array  # The same memory as int32[word, lane].
@@ -69,9 +68,9 @@ def _score_tile(
     for row in range(TILE_ROWS):
         if start + row * step < len(selection):
             target = np.uint32(selection[np.uint64(start + row * step)])
-            load_row(tile, row, words[target], row - (costs[target] << _KEY_SHIFT))
+            load_row(tile, row, words[target], row - (costs[target] << KEY_SHIFT))
         else:
-            tile.offsets[row] = -EXCLUDED_PRICE << _KEY_SHIFT
+            tile.offsets[row] = -EXCLUDED_PRICE << KEY_SHIFT
     score_block(tile, np.int64(TILE_ROWS), block)
 
 
@@ -80,7 +79,7 @@ def _raise_cutoffs(words: Array, costs: Array, selection: Array, tile: Tile, bat
     """Raise each query's cutoff to its maximum score over `selection`."""
     for start in range(0, len(selection), TILE_ROWS):
         _score_tile(words, costs, selection, start, np.int64(1), tile, batch.block)
-        raise_maxima(tile.scores, _KEY_SHIFT, batch.cutoffs)
+        raise_maxima(tile.scores, KEY_SHIFT, batch.cutoffs)
 
 
 @compile_inlined
@@ -121,23 +120,22 @@ def _fill_buckets(words: Array, costs: Array, selection: Array, is_exact: bool, 
 
 
 @compile_inlined
-def _extract_candidates(
-    lane: int, costs: Array, threshold: int, is_exact: bool, batch: _Batch, candidates: Array
-) -> int:
+def _extract_candidates(lane: int, costs: Array, settings: ScanSettings, batch: _Batch, candidates: Array) -> int:
     """Write the best target of each bucket to `candidates`, and return the bound on all other scores."""
     lowest, highest = EXCLUDED_PRICE, 0
     for bucket in range(CANDIDATE_COUNT):
         key, start = batch.keys[bucket, lane], batch.keys[bucket, lane + BLOCK_SIZE]
         target, weight, score, row = 0, -EXCLUDED_PRICE, 0, key & (TILE_ROWS - 1)
-        if key >> _KEY_SHIFT:
+        if key >> KEY_SHIFT:
             target = batch.selection[np.uint32(start + row * CANDIDATE_COUNT)]
-            score = (key - batch.noise[_find_noise_start(start) + row * BLOCK_SIZE + lane]) >> _KEY_SHIFT
-            weight = score + costs[np.uint32(target)] - threshold
+            score = (key - batch.noise[_find_noise_start(start) + row * BLOCK_SIZE + lane]) >> KEY_SHIFT
+            weight = score + costs[np.uint32(target)] - settings.threshold
         candidates[bucket], candidates[CANDIDATE_COUNT + bucket] = target, weight
         lowest, highest = min(lowest, score), max(highest, score)
+    if settings.radius_scale == EXACT_RADIUS_SCALE:
+        return max(batch.other_keys[lane] >> KEY_SHIFT, batch.cutoffs[lane])
     # The valid bound is about the sixth best score, which would make bids small.
-    bound = batch.other_keys[lane] >> _KEY_SHIFT if is_exact else (highest + 7 * lowest) // 8
-    return min(max(bound, batch.cutoffs[lane]), highest)
+    return max((highest + 7 * lowest) // 8, highest - settings.depth, 0)
 
 
 @compile_borrowing
@@ -162,10 +160,11 @@ def create_request(entries: Array, hints: Array) -> ScanRequest:
 def _load_batch(queries: Array, entries: Array, hints: Array, batch: _Batch) -> int:
     """Load the queries `entries`, copy their `hints` to `batch.selection` and return the number of hints."""
     hint_count = 0
+    fill_values(batch.cutoffs, np.int64(EXCLUDED_PRICE))
     for lane in range(len(entries)):
         words = queries[np.uint32(entries[lane])]
         for word in range(len(words)):
-            batch.block_words[word, lane] = words[word] << _KEY_SHIFT & ~_CARRY_MASK
+            batch.block_words[word, lane] = words[word] << KEY_SHIFT & ~_CARRY_MASK
         batch.selection[np.uint64(hint_count)], batch.cutoffs[lane] = hints[lane], 0
         hint_count += hints[lane] >= 0
     return hint_count
@@ -188,30 +187,31 @@ def _scan_batches(
 ) -> None:
     offsets, cutoffs, is_exact = request.batch_offsets, batch.cutoffs, settings.radius_scale == EXACT_RADIUS_SCALE
     for index in range(len(offsets) - 1):
-        start, stop, row = offsets[index], offsets[index + 1], index % TILE_ROWS
-        if row == 0:
-            row_count = min(TILE_ROWS, len(offsets) - 1 - index)
-            for later in range(index, index + row_count):
-                members = request.entries[offsets[later] : offsets[later + 1]]
-                load_centroid(queries, members, later - index, tile, pruner)
-            score_centroids(targets, costs, row_count, tile, pruner)
+        start, stop = offsets[index], offsets[index + 1]
         members = request.entries[start:stop]
-        hint_count = _load_batch(query_words, members, request.hints[start:stop], batch)
-        seeds, depth = batch.selection[:hint_count], settings.depth
-        if 4 * hint_count <= len(members):  # The centroid's best targets are further below a query's best.
-            seeds, depth = pruner.seeds[row], depth // 2
-        _raise_cutoffs(targets.words, costs, seeds, tile, batch)
+        measure_batch(queries, members, pruner)
+        best_block = score_centroids(targets, tile, pruner)
+        seed_count, depth = _load_batch(query_words, members, request.hints[start:stop], batch), settings.depth
+        if settings.has_low_weights:
+            seed_count = 0
+        elif 4 * seed_count <= len(members):  # One block's best target is further below a query's best than a hint.
+            for lane in range(BLOCK_SIZE):
+                batch.selection[seed_count + lane] = best_block * BLOCK_SIZE + lane
+            seed_count, depth = seed_count + BLOCK_SIZE, 0
+        _raise_cutoffs(targets.words, costs, batch.selection[:seed_count], tile, batch)
         if len(candidates):
-            force_targets(row, seeds, pruner)  # No bound may exceed the best candidate.
+            force_targets(batch.selection[:seed_count], pruner)  # An estimate could miss them.
             for lane in range(len(members)):
                 cutoffs[lane] = max(cutoffs[lane] - depth, 0)
-        compute_margins(queries, members, cutoffs, pruner.centroids[row], targets, settings.radius_scale, tile, pruner)
-        selection = batch.selection[: select_targets(row, targets, costs, tile, pruner, batch.selection)]
+        count = select_targets(
+            batch.block, len(members), cutoffs, targets, costs, settings.radius_scale, tile, pruner, batch.selection
+        )
+        selection = batch.selection[:count]
         if len(candidates):
             _fill_buckets(targets.words, costs, selection, is_exact, tile, batch)
             for lane in range(len(members)):
                 slots = candidates[outputs[start + lane]]
-                cutoffs[lane] = _extract_candidates(lane, costs, settings.threshold, is_exact, batch, slots)
+                cutoffs[lane] = _extract_candidates(lane, costs, settings, batch, slots)
         else:
             _raise_cutoffs(targets.words, costs, selection, tile, batch)
         for lane in range(len(members)):
@@ -226,17 +226,18 @@ class Scanner:
 
     def __init__(self, queries: BlockIndex, targets: BlockIndex) -> None:
         block = allocate_aligned(targets.packed.shape[1:], np.int16)
-        batch = _Batch(
+        block[:] = 0
+        self._batch = _Batch(
             block=block,
             block_words=block.view(np.int32).reshape(-1, BLOCK_SIZE),
             cutoffs=allocate_aligned((BLOCK_SIZE,), np.int32),
-            selection=np.empty(len(targets.words) + 1, np.int32),
+            selection=np.empty(len(targets.words) + BLOCK_SIZE, np.int32),
             keys=allocate_aligned((CANDIDATE_COUNT, 2 * BLOCK_SIZE), np.int32),
             noise=allocate_aligned(_UNIT_NOISE.shape, np.int32),
             other_keys=allocate_aligned((BLOCK_SIZE,), np.int32),
         )
-        self._vectors = queries.words.view(np.int16), queries.words, targets
-        self._scratch = create_tile(len(block)), create_pruner(targets), batch
+        self._words, self._targets = queries.words, targets
+        self._tile, self._pruner = create_tile(len(block)), create_pruner(targets)
 
     def find_candidates(
         self,
@@ -254,9 +255,11 @@ class Scanner:
         radius scale it is at least the score of every other target.
         """
         amplitude = settings.noise * (settings.radius_scale != EXACT_RADIUS_SCALE)
-        self._scratch[-1].noise[:] = (amplitude * _UNIT_NOISE).astype(np.int32) << _KEY_SHIFT
+        self._batch.noise[:] = (amplitude * _UNIT_NOISE).astype(np.int32) << KEY_SHIFT
         costs = prices + np.int32(settings.threshold)
-        _scan_batches(*self._vectors, costs, settings, request, outputs, candidates, bounds, *self._scratch)
+        self._pruner.block_scores[:] = (self._targets.projections - costs.reshape(-1, BLOCK_SIZE)).max(axis=1)
+        arguments = costs, settings, request, outputs, candidates, bounds, self._tile, self._pruner, self._batch
+        _scan_batches(self._words.view(np.int16), self._words, self._targets, *arguments)
 
     def find_maxima(self, prices: Array, settings: ScanSettings, request: ScanRequest) -> Array:
         """Return the maximum score of each requested entry, or 0 if that is larger."""

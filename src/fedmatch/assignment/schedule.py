@@ -9,7 +9,7 @@ from fedmatch.assignment.scan import CANDIDATE_COUNT, Scanner, create_request
 from fedmatch.assignment.tiles import BLOCK_SIZE, SLAB_AXES, compute_dense_maxima
 
 _SETTINGS = PassSettings(
-    epsilon=2500, radius_scale=EXACT_RADIUS_SCALE, depth=32_000, staleness=30_000, round_count=200, wave_count=1
+    epsilon=2500, radius_scale=EXACT_RADIUS_SCALE, depth=48_000, staleness=30_000, round_count=200, wave_count=1
 )
 _RADIUS_SCALES = (6, 6, 3)  # For 1, 2 and more slabs: the Cauchy-Schwarz bound loosens with the dimension.
 _SMALL_SIDE_VALUES = 480_000  # The radius scale grows by this over a side's coordinate count, as its blocks widen.
@@ -19,8 +19,8 @@ _PHASE_LENGTH, _MAX_PHASE_COUNT = 12, 20
 _EPSILON_FACTOR, _MAX_SCALE = 4, 64
 _COARSEST_SIZE = 1000
 _SMALL_SIZE = 20_000  # Up to this size the coarse level takes every 4th vector, beyond it every 8th.
-_PRICE_DISCOUNT = 8000  # First prices that are too high take longer to correct than those that are too low.
-_LOW_WEIGHT = 200_000
+_PRICE_DISCOUNT = 12_000  # First prices that are too high take longer to correct than those that are too low.
+_LOW_WEIGHT, _LOW_WEIGHT_DEPTH = 200_000, 130_000
 
 # A phase ends at one of these values of `Auction.compute_excess`. If it ends above `_MAX_EXCESS`, it has stalled.
 _EXCESS, _LOW_WEIGHT_EXCESS, _COARSE_EXCESS, _MAX_EXCESS = 6000, 1500, 800, 8000
@@ -83,8 +83,8 @@ def solve_approximately(auction: Auction, excess: int = _EXCESS) -> None:
     """Find a matching and prices that are probably near the optimum."""
     settings, size = choose_settings(auction), len(auction.columns.entries)
     if size <= _SMALL_SIZE and _has_low_weights(auction):
-        settings, excess = settings._replace(depth=_LOW_WEIGHT), min(excess, _LOW_WEIGHT_EXCESS)
-        _run_phases(auction, settings, excess, first_index=_PHASE_LENGTH)
+        settings = settings._replace(depth=_LOW_WEIGHT_DEPTH, has_low_weights=True)
+        _run_phases(auction, settings, min(excess, _LOW_WEIGHT_EXCESS), first_index=_PHASE_LENGTH)
     elif size > _COARSEST_SIZE and len(auction.rows.entries) > CANDIDATE_COUNT:
         _estimate_prices(auction, 4 if size <= _SMALL_SIZE else 8, settings.radius_scale)
         _run_phases(auction, settings, excess)

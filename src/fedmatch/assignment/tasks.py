@@ -33,11 +33,12 @@ class ScanPool(Protocol):
 
 
 def _run_task(indexes: Sequence[BlockIndex], task: Arrays) -> Arrays:
-    *values, side, width = task["settings"].tolist()
+    *values, has_low_weights, side, width = task["settings"].tolist()
     request, size = ScanRequest(*(task[name].copy() for name in ScanRequest._fields)), len(task["entries"])
     candidates, bounds = np.empty((size if width else 0, width), np.int32), np.empty(size, np.int32)
     scanner, outputs = Scanner(indexes[side], indexes[1 - side]), np.arange(size, dtype=np.int32)
-    scanner.find_candidates(task["prices"], ScanSettings(*values), request, outputs, candidates, bounds)
+    settings = ScanSettings(*values)._replace(has_low_weights=bool(has_low_weights))
+    scanner.find_candidates(task["prices"], settings, request, outputs, candidates, bounds)
     return {"candidates": candidates, "bounds": bounds}
 
 
