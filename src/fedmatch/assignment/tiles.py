@@ -29,13 +29,15 @@ class Tile(NamedTuple):
     words: Array  # The same memory as int32[slab, row, (word, lane)].
     offsets: Array  # Added to the dot products of each row.
     scores: Array  # The output, int32[(row, lane of the block)].
+    couple_scores: Array  # The same memory by row // 2. Unlike slices, rows let LLVM hoist its alias checks.
 
 
 def create_tile(slab_count: int) -> Tile:
     values = allocate_aligned((slab_count, TILE_ROWS // 2, 2 * _ROW_SIZE), np.int16)
     values[:] = 0
     words = values.view(np.int32).reshape(slab_count, TILE_ROWS, -1)
-    return Tile(values, words, np.zeros(TILE_ROWS, np.int32), allocate_aligned((TILE_ROWS * BLOCK_SIZE,), np.int32))
+    scores = allocate_aligned((TILE_ROWS // 2, 2 * BLOCK_SIZE), np.int32)
+    return Tile(values, words, np.zeros(TILE_ROWS, np.int32), scores.ravel(), scores)
 
 
 def pad_vectors(vectors: Array, row_count: int, rows: Array | slice) -> Array:
@@ -117,10 +119,10 @@ def _store_totals(scores: Array, index: int, totals: Any) -> None:
 def _multiply_rows(values: Array, offsets: Array, row_count: Integer, block: Array, scores: Array) -> None:
     for slab in range(len(block)):
         for couple in range((row_count + 1) // 2):
-            block_slab, rows, output = block[slab], values[slab, couple], scores[2 * BLOCK_SIZE * couple :]
+            block_slab, rows, output = block[slab], values[slab, couple], scores[couple]
             first, second = offsets[2 * couple], offsets[2 * couple + 1]
             for lane in range(_WIDTH):
-                is_included = lane < len(scores)  # Always true, which LLVM cannot know.
+                is_included = lane < len(output)  # Always true, which LLVM cannot know.
                 totals = _load_totals(output, lane, slab, first) + _load_totals(output, lane + BLOCK_SIZE, slab, second)
                 totals = _add_four_words(totals, block_slab, rows, np.int64(0), lane, is_included)
                 totals = _add_four_words(totals, block_slab, rows, np.int64(4), lane, is_included)
@@ -131,7 +133,7 @@ def _multiply_rows(values: Array, offsets: Array, row_count: Integer, block: Arr
 @compile_inlined
 def score_block(tile: Tile, row_count: Integer, block: Array) -> None:
     """Set `tile.scores` to the dot products of the first `row_count` rows with `block`, plus the rows' offsets."""
-    _multiply_rows(tile.values, tile.offsets, np.int64(row_count), block, tile.scores)
+    _multiply_rows(tile.values, tile.offsets, np.int64(row_count), block, tile.couple_scores)
 
 
 @compile_inlined
