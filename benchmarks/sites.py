@@ -12,7 +12,8 @@ import json
 import random
 import statistics
 import sys
-from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from functools import cache
 from pathlib import Path
 from urllib.request import urlopen
 
@@ -33,6 +34,7 @@ from fedmatch.synthetic.truth import generate_labels
 from fedmatch.system import count_cores
 
 _TYPE_COUNTS_NAME = "type-counts"
+_DOWNLOAD_THREAD_COUNT = 16
 
 
 def add_size_arguments(parser: argparse.ArgumentParser) -> None:
@@ -54,42 +56,50 @@ def prepare_site(arguments: argparse.Namespace) -> None:
     register_site(load_layout(arguments.directory), site, arguments.metacells, count_cores())
 
 
-def iterate_results(directory: Path) -> Iterator[tuple[StoredResult, np.ndarray]]:
-    """Yield each result of the site, with the planted type of each cell in stored order."""
-    layout, labels = load_layout(directory), None
-    (registration,) = list_registrations(layout)
-    for run_id in RunStorage(layout).list_results():
-        result = load_stored_result(directory, run_id)
-        if labels is None:
-            labels = generate_labels(registration.source)[result.dataset.cell_order]
-        yield result, labels
+def generate_stored_labels(directory: Path, result: StoredResult) -> np.ndarray:
+    """Return the planted type of each cell, in stored order."""
+    (registration,) = list_registrations(load_layout(directory))
+    return generate_labels(registration.source)[result.dataset.cell_order]
 
 
 def tabulate_results(arguments: argparse.Namespace) -> None:
-    """Write the number of cells by meta-cell and planted type, and the meta-cell of each pair of each run."""
-    arguments.output.mkdir(exist_ok=True)
-    for index, (result, labels) in enumerate(iterate_results(arguments.directory)):
-        np.savez(arguments.output / result.record.run_id, result.get_pair_metacells())
+    """Write the number of cells by meta-cell and planted type, and for each result's version its pairs' meta-cells."""
+    arguments.output.mkdir(parents=True, exist_ok=True)
+    for index, run_id in enumerate(RunStorage(load_layout(arguments.directory)).list_results()):
+        result = load_stored_result(arguments.directory, run_id)
+        metacells = result.get_pair_metacells().astype(np.min_scalar_type(result.dataset.metacell_count))
+        np.savez(arguments.output / result.record.commits[-1].version, metacells)
         if index == 0:
+            labels = generate_stored_labels(arguments.directory, result)
             counts = np.zeros((result.dataset.metacell_count, labels.max() + 1), np.int32)
             np.add.at(counts, (result.get_cell_metacells(), labels), 1)
-            np.savez_compressed(arguments.output / _TYPE_COUNTS_NAME, counts)
+            np.savez_compressed(arguments.output / _TYPE_COUNTS_NAME, counts.astype(np.min_scalar_type(counts.max())))
 
 
 def score_results(arguments: argparse.Namespace) -> bool:
-    """Score every result of the site as `fedmatch.synthetic.scoring` does, and return whether any is wrong."""
+    """Score every result of the site as `fedmatch.synthetic.scoring` does, and return whether any is wrong.
+
+    Raises `HTTPError` if the partner has no result of the same version.
+    """
     hosts = {node.name: node.host for node in load_inventory(arguments.inventory).nodes}
-    site, accuracies = read_identity(arguments.directory).name, []
+    directory = arguments.directory
+    site, run_ids = read_identity(directory).name, list(RunStorage(load_layout(directory)).list_results())
+    labels = generate_stored_labels(directory, load_stored_result(directory, run_ids[0])) if run_ids else None
 
     def read_table(partner: str, name: str) -> np.ndarray:
         with urlopen(f"{arguments.tables.format(host=hosts[partner])}/{name}.npz") as response:
             return np.load(io.BytesIO(response.read()))["arr_0"]
 
-    for result, labels in iterate_results(arguments.directory):
+    read_cached_table = cache(read_table)
+
+    def score_result(run_id: str) -> float:
+        result = load_stored_result(directory, run_id)
         (partner,), pairs = set(result.record.request.sites) - {site}, result.arrays["pair"]
-        counts = read_table(partner, _TYPE_COUNTS_NAME)[read_table(partner, result.record.run_id)]
-        shares = counts / counts.sum(axis=1, keepdims=True)
-        accuracies.append(float(np.mean(shares[pairs, labels] * (pairs >= 0))))
+        counts = read_cached_table(partner, _TYPE_COUNTS_NAME)[read_table(partner, result.record.commits[-1].version)]
+        return float(np.mean(counts[pairs, labels] / counts.sum(axis=1)[pairs] * (pairs >= 0)))
+
+    with ThreadPoolExecutor(_DOWNLOAD_THREAD_COUNT) as executor:
+        accuracies = list(executor.map(score_result, run_ids))
     violation_count = sum(accuracy < MIN_ACCURACY for accuracy in accuracies)
     figures = {"site": site, "runs": len(accuracies), "violations": violation_count}
     if accuracies:

@@ -11,6 +11,7 @@ import json
 import random
 import sys
 import time
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
@@ -19,11 +20,13 @@ from benchmarks.load import (
     RunResult,
     draw_site_pairs,
     execute_run,
+    execute_runs,
     find_record_violations,
     get_percentile,
     list_connected_sites,
 )
 from fedmatch.client import Client
+from fedmatch.protocol.spec import SIDES
 
 
 def run_client(sites: list[list[str]], arguments: argparse.Namespace, index: int) -> list[tuple[float, RunResult]]:
@@ -39,6 +42,23 @@ def run_client(sites: list[list[str]], arguments: argparse.Namespace, index: int
     return results
 
 
+def repeat_slowest_runs(client: Client, results: Sequence[RunResult], arguments: argparse.Namespace) -> list[str]:
+    """Submit the specs of the slowest runs again, and return a violation for each version that differs."""
+    slowest = sorted(results, key=lambda result: -result.seconds)[: arguments.repeat_slowest]
+    statuses = [result.status for result in slowest]
+    plans = [client.plan_run(status.protein_site, status.rna_site, seed=status.seed) for status in statuses]
+    repeats = execute_runs(client, plans, arguments.timeout) if plans else []
+    return [
+        f"run {repeat.status.run_id} differs from {status.run_id}"
+        for status, repeat in zip(statuses, repeats, strict=True)
+        if repeat.status.version != status.version
+    ]
+
+
+def list_synthetic_sites(site_count: int) -> list[list[str]]:
+    return [[f"{side}-{number}" for number in range(1, site_count // 2 + 1)] for side in SIDES]
+
+
 def summarize_interval(results: list[tuple[float, RunResult]], start: float, seconds: float) -> dict[str, float]:
     ended = [result for end_time, result in results if start <= end_time < start + seconds]
     percentiles = {f"p{percent}_seconds": get_percentile(ended, percent) for percent in (50, 95) if ended}
@@ -49,6 +69,7 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("--cluster", type=Path, required=True, help="the server addresses and researcher certificate")
     parser.add_argument("--clients", type=int, default=40)
+    parser.add_argument("--sites", type=int, help="use this many synthetic sites, instead of those that are connected")
     parser.add_argument("--exponent", type=float, default=0.0, help="of the sites' Zipf popularity; 0 is uniform")
     parser.add_argument("--seed", type=int, default=0, help="selects the site pairs and the runs' seeds")
     parser.add_argument("--start-at", type=float, default=0, help="Unix time of the first run")
@@ -56,24 +77,27 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--duration", type=int, default=60, help="seconds of measurement")
     parser.add_argument("--interval", type=int, default=20, help="seconds that each row of `intervals` covers")
     parser.add_argument("--timeout", type=float, default=900, help="in seconds, for each run")
-    parser.add_argument("--output", type=Path, help="a JSON file for each run's end and duration")
+    parser.add_argument("--repeat-slowest", type=int, default=0, help="repeat this many runs and compare the versions")
+    parser.add_argument("--output", type=Path, help="a JSON file for each run's id, end and duration")
     return parser.parse_args()
 
 
 def main() -> int:
     arguments = parse_arguments()
     client = Client(arguments.cluster)
-    sites = list_connected_sites(client)
+    sites = list_synthetic_sites(arguments.sites) if arguments.sites else list_connected_sites(client)
     arguments.start_at = arguments.start_at or time.time()
     with ThreadPoolExecutor(arguments.clients) as executor:
         parts = executor.map(partial(run_client, sites, arguments), range(arguments.clients))
         results = [item for part in parts for item in part]
+        if arguments.output:
+            rows = [(result.status.run_id, round(end, 2), round(result.seconds, 2)) for end, result in results]
+            arguments.output.write_text(json.dumps(rows))
         records = executor.map(client.get_record, [result.status.run_id for _, result in results])
         violations = [violation for record in records for violation in find_record_violations(record)]
+    violations += repeat_slowest_runs(client, [result for _, result in results], arguments)
     for violation in violations:
         print(violation, file=sys.stderr)
-    if arguments.output:
-        arguments.output.write_text(json.dumps([(end_time, result.seconds) for end_time, result in results]))
     starts = range(0, arguments.duration, arguments.interval)
     figures = summarize_interval(results, 0, arguments.duration) | {
         "max_seconds": get_percentile([result for _, result in results], 100),
