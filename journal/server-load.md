@@ -30,6 +30,25 @@ The busiest site keeps working on the other servers' runs during the 3 s timeout
 silent server. I planned to shorten that, but a client that leaves before the sites do is sent back to the same owner, and
 waits twice. Both timeouts are fixed, so a shorter burst suffers relatively more.
 
+## Idle links
+
+On separate one-core machines, an idle server with 100 sites used 0.13 core, most of it for packets. Every site sent every
+server a heartbeat each second, and its whole status after any server's change.
+
+Each end of a link now says in its heartbeats whether it needs frequent ones. It does while it holds an unfinished run that
+involves the peer, or has a call pending. A node of 0.2.0 always does. With 10 servers, 12 sites and 10 shards on one machine:
+
+| | Before | After |
+|---|---|---|
+| Writes of an idle server a second, 3 of them to shards | 15.0 | 3.8 |
+| CPU ms a second of an idle server's and site's event loop | 4.1, 3.4 | 3.1, 2.3 |
+| Slowest of 12 runs when two servers stop silently, s | 5.7 | 5.7 |
+| Status of an ended run whose links are idle, ms | 3 | 25 |
+
+A longer timeout alone would have been unsafe: a connected site counts towards a read quorum, so answers could have been
+24 s stale instead of 3 s. A site now counts only if it was heard in the last 3 s, and a read probes it first. A list probes
+every site, so an open dashboard brings back part of the idle traffic. Each link also keeps its timer, once a second.
+
 ## Waiting and overload
 
 A client whose run no server drives asked each of its three servers five times a second. It now doubles its interval up to

@@ -61,3 +61,32 @@ async def test_own_suspension_does_not_count_as_the_peers_silence(consortium, mo
         await wait_until(lambda: connection.silence_seconds > 4 * OPTIONS.heartbeat_seconds)
         tunnel.forwarding.set()
         assert await connection.call(Echo(0)) == Echo(0)
+
+
+@pytest.mark.parametrize("cause", ["need", "probe", "call", "idle timeout"])
+@run_async
+async def test_unneeded_link_is_silent_answers_a_probe_and_still_notices_a_partition(consortium, monkeypatch, cause):
+    async with (
+        consortium.listen(options=SHORT_TIMEOUT),
+        start_tunnel(consortium.port) as tunnel,
+        consortium.connect(proxy=tunnel.url) as connection,
+    ):
+        (accepted,) = consortium.connections
+        accepted.is_needed = lambda: False
+        await wait_until(lambda: accepted.silence_seconds > 1.2)
+        assert not accepted.is_closed
+        assert (accepted.is_peer_watching, connection.is_peer_watching) == (True, False)
+        accepted.probe_peer()
+        await wait_until(lambda: accepted.silence_seconds < 1)
+        tunnel.forwarding.clear()
+        await wait_until(lambda: accepted._watch_time is None)
+        if cause == "need":
+            accepted.is_needed = lambda: True
+        elif cause == "probe":
+            accepted.probe_peer()
+        elif cause == "call":
+            accepted.call(Echo(0)).cancel()
+        else:
+            monkeypatch.setattr("fedmatch.transport.connection._IDLE_TIMEOUT_SECONDS", 1.0)
+        await wait_until(lambda: accepted.is_closed)
+        assert accepted.close_reason == "the peer was silent for timeout_seconds=1.0"

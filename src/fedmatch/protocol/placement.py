@@ -32,8 +32,9 @@ class _Ring:
             digits = hashlib.shake_128(server.encode()).hexdigest(_POINTS_PER_SERVER * KEY_LENGTH // 2)
             points += [(digits[start : start + KEY_LENGTH], server) for start in range(0, len(digits), KEY_LENGTH)]
         self._points = sorted(points)
+        self.get_group = lru_cache(maxsize=1 << 12)(self._find_group)
 
-    def get_group(self, key: str) -> Group:
+    def _find_group(self, key: str) -> Group:
         if not self._points:
             return self._servers
         index, group = bisect.bisect_left(self._points, (key[:KEY_LENGTH], "")), set[str]()

@@ -34,6 +34,7 @@ _SITE_WRITE_SECONDS = 3.0
 """Below a client's timeout, so that the client learns which sites have not stored its request."""
 _SECOND_SITE_SECONDS = 1.0
 """How long a write waits for its second site. Without it, the client has a second server store the request."""
+_PROBE_SECONDS = 1.0
 _POLL_SECONDS = 0.02
 _LIST_PAGE_COUNT = 100
 _REQUESTS_PER_ITERATION = 16
@@ -133,6 +134,7 @@ class ResearcherApi:
 
     async def _list_runs(self, researcher: str, request: api.ListRuns) -> api.RunList | list[api.RunStatus]:
         await _wait_until(self._is_caught_up)
+        await _wait_until(lambda: self._sites.probe_sites(self._sites.links), _PROBE_SECONDS)
         # Taken first: a site that reports while the ledger is read may have runs that the list lacks.
         reported_sites, caught_up_sites = frozenset(self._catch_up.reported_sites), self._catch_up.caught_up_sites
         current_sites = frozenset(filter(self._sites.is_current, reported_sites))
@@ -234,6 +236,9 @@ class ResearcherApi:
     async def _find_record(self, researcher: str, run_id: str) -> RunRecord:
         """Return the run's record if `researcher` may see it, after a short wait for sites that have not reported."""
         record = await self._runs.read_record(run_id)
+        if record and not self._sites.probe_sites(sites := record.request.sites):
+            await _wait_until(lambda: self._sites.probe_sites(sites), _PROBE_SECONDS)
+            record = await self._runs.read_record(run_id)
         if record is None or not all(map(self._sites.is_current, record.request.sites)):
             await _wait_until(lambda: self._is_caught_up(record.request.sites if record else None))
             record = await self._runs.read_record(run_id)
@@ -361,8 +366,7 @@ class ResearcherApi:
         return False
 
 
-async def _wait_until(condition: Callable[[], bool]) -> None:
-    """Wait until `condition` holds, or for the catch-up time."""
-    deadline = time.monotonic() + _CATCH_UP_SECONDS
+async def _wait_until(condition: Callable[[], bool], timeout_seconds: float = _CATCH_UP_SECONDS) -> None:
+    deadline = time.monotonic() + timeout_seconds
     while not condition() and time.monotonic() < deadline:
         await asyncio.sleep(_POLL_SECONDS)

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
@@ -26,6 +26,10 @@ from fedmatch.storage.replication import RecordPuller, RecordVerifier
 from fedmatch.transport.connection import Connection
 
 _LOGGER = logging.getLogger(__name__)
+_MAX_WITNESS_SILENCE_SECONDS = 3.0
+"""The timeout of a link with unfinished runs. An idle link has a longer one."""
+_PROBE_SILENCE_SECONDS = 2.0
+_ACTIVE_SITES_SECONDS = 0.5
 
 
 @dataclass
@@ -62,6 +66,7 @@ class SiteRegistry:
         )
         self._declined_runs: dict[str, tuple[str, ...]] = {}
         self._required_version = 0
+        self._active_sites, self._active_sites_time = set[str](), 0.0
         members.on_lost_source = self.require_reports
         runs.on_addition = self._announce_record
         runs.ledger.on_quarantine = partial(asyncio.get_running_loop().call_soon_threadsafe, self._restart_catch_up)
@@ -112,7 +117,25 @@ class SiteRegistry:
         return self._is_replicating(site) and self.links[site].has_reported
 
     def _is_replicating(self, site: str) -> bool:
-        return self.get_status(site) is not None and not self.links[site].puller.has_failed
+        if self.get_status(site) is None or self.links[site].puller.has_failed:
+            return False
+        return self.links[site].connection.silence_seconds <= _MAX_WITNESS_SILENCE_SECONDS
+
+    def probe_sites(self, sites: Iterable[str]) -> bool:
+        """Ask each of `sites` whose link is idle for a heartbeat, and return whether none is outstanding."""
+        links = filter(None, map(self.links.get, sites if self._members.placement.is_partitioned else ()))
+        connections = [link.connection for link in links if link.connection.silence_seconds > _PROBE_SILENCE_SECONDS]
+        for connection in connections:
+            connection.probe_peer()
+        return not connections
+
+    def _is_needed(self, site: str) -> bool:
+        if not self._members.placement.is_partitioned:
+            return True
+        if (now := time.monotonic()) > self._active_sites_time + _ACTIVE_SITES_SECONDS:
+            self._active_sites = {name for run in self._runs.active.values() for name in run.record.request.sites}
+            self._active_sites_time = now
+        return site in self._active_sites
 
     def list_witnesses(self, record: RunRecord) -> frozenset[str]:
         """Return the holders whose knowledge of the run this server has.
@@ -200,6 +223,7 @@ class SiteRegistry:
             previous.connection.close("replaced by a new connection")
         puller = RecordPuller(connection, site, self._runs.ledger, self._verifier, self._runs.store_records)
         link = self.links[site] = SiteLink(connection, puller, time.monotonic())
+        connection.is_needed = partial(self._is_needed, site)
         link.pull_task = asyncio.create_task(
             puller.pull_continuously(partial(self._finish_pull, link), lambda: len(self._members.placement.servers))
         )

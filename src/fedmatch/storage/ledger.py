@@ -206,6 +206,11 @@ class Ledger:
         with self._open_transaction() as database:
             return _select_records(database, "NOT is_settled ORDER BY submitted_at")
 
+    def list_unfinished_run_ids(self) -> set[str]:
+        query = "SELECT run_id FROM runs WHERE NOT is_settled AND NOT has_result ORDER BY submitted_at"
+        with self._open_transaction() as database:
+            return {run_id for (run_id,) in database.execute(query)}
+
     def list_result_run_ids(self) -> set[str]:
         with self._open_transaction() as database:
             return {run_id for (run_id,) in database.execute("SELECT run_id FROM runs WHERE has_result")}

@@ -32,7 +32,10 @@ Handler = Callable[["Connection", Any], Awaitable[Any]]
 _CREDENTIALS_REFRESH_SECONDS = 1.0
 _TIMER_RESOLUTION_SECONDS = 0.01
 _MAX_UNYIELDED_BYTES = 4 * CHUNK_BYTES
-_HEARTBEAT = Envelope(FrameKind.HEARTBEAT, 0, b"")
+_IDLE_HEARTBEAT_SECONDS = 15.0
+_IDLE_TIMEOUT_SECONDS = 24.0
+_IDLE_FLAG, _PROBE_FLAG = 1, 2
+"""In the call id of a heartbeat: its sender needs only rare heartbeats, or one at once."""
 _ENCODER = msgspec.msgpack.Encoder()
 _ERROR_DECODER = msgspec.msgpack.Decoder(Annotated[str, msgspec.Meta(pattern=r"^\w{1,200}\Z")])
 _get_decoder = functools.cache(msgspec.msgpack.Decoder)
@@ -84,6 +87,10 @@ class Connection:
         self._peer_certificate = get_peer_certificate(transport.get_extra_info("ssl_object"))
         self.peer = self._peer_certificate.identity
         self.close_reason: str | None = None
+        self.is_needed: Callable[[], bool] = lambda: True
+        """While it returns False and no call is pending, this end asks for rare heartbeats and has a long timeout."""
+        self.is_peer_watching = True
+        """Whether the peer asks for frequent heartbeats."""
         self._websocket = websocket
         self._transport = transport
         self._credentials = credentials
@@ -100,6 +107,9 @@ class Connection:
         self._frame_queued = asyncio.Event()
         self._closed = asyncio.Event()
         self._send_time = self._receive_time = time.monotonic()
+        self._watch_time: float | None = self._send_time
+        """Since when this end has asked for frequent heartbeats."""
+        self._is_probing = False
         self._tasks = [self._loop.create_task(self._write_frames())]
         self._schedule_check(self._send_time)
 
@@ -131,6 +141,12 @@ class Connection:
     def notify(self, message: Any) -> None:
         """Send `message` without a reply. It is discarded if the connection is closed."""
         self._send_envelope(Envelope(FrameKind.NOTIFICATION, 0, _ENCODER.encode(message)))
+
+    def probe_peer(self) -> None:
+        """Ask for a heartbeat now. Without a frame within `timeout_seconds`, the connection closes."""
+        if not self._is_probing:
+            self._is_probing, self._watch_time = True, self._watch_time or time.monotonic()
+            self._send_heartbeat(_PROBE_FLAG)
 
     async def serve(self, handle: Handler) -> None:
         """Run `handle` in one task per incoming message, started in arrival order, until the connection closes.
@@ -170,6 +186,9 @@ class Connection:
             self._frame_queue.push_envelope(envelope)
             self._frame_queued.set()
 
+    def _send_heartbeat(self, flags: int = 0) -> None:
+        self._send_envelope(Envelope(FrameKind.HEARTBEAT, _IDLE_FLAG if self._watch_time is None else flags, b""))
+
     async def _write_frames(self) -> None:
         unyielded_bytes = 0
         try:
@@ -192,7 +211,7 @@ class Connection:
         assembler = FrameAssembler(self._options.max_message_bytes)
         try:
             while (frame := await self._websocket.receive()).type is WSMsgType.BINARY:
-                self._receive_time = time.monotonic()
+                self._receive_time, self._is_probing = time.monotonic(), False
                 if envelope := assembler.add_frame(frame.data):
                     self._dispatch_envelope(envelope, handle)
                 # Backpressure. If no handler finishes, the timeout closes the connection, so it cannot deadlock.
@@ -221,7 +240,11 @@ class Connection:
             task = self._loop.create_task(self._run_handler(handle, message, reply_id, len(payload)))
             _running_handlers.add(task)
             task.add_done_callback(_running_handlers.discard)
-        elif kind != FrameKind.HEARTBEAT:
+        elif kind == FrameKind.HEARTBEAT:
+            self.is_peer_watching = not call_id & _IDLE_FLAG
+            if call_id & _PROBE_FLAG:
+                self._send_heartbeat()
+        else:
             if not 0 < call_id % (1 << RANK_SHIFT) <= self._last_call_id:
                 raise ProtocolError("a reply refers to a call that was never made")
             result = _decode_payload(self._reply_decoder if kind == FrameKind.REPLY else _ERROR_DECODER, payload)
@@ -250,29 +273,45 @@ class Connection:
             self._handler_bytes -= byte_count
             self._handler_finished.set()
 
+    def _get_timeout_time(self) -> float:
+        if self._watch_time is None:
+            return self._receive_time + _IDLE_TIMEOUT_SECONDS
+        return max(self._receive_time, self._watch_time) + self._options.timeout_seconds
+
+    def _update_heartbeats(self, now: float) -> None:
+        interval_seconds = self._options.heartbeat_seconds / 2 if self.is_peer_watching else _IDLE_HEARTBEAT_SECONDS
+        is_watching = self._is_probing or bool(self._pending_calls) or self.is_needed()
+        if is_watching == (self._watch_time is None):
+            self._watch_time = now if is_watching else None
+            self._send_heartbeat()
+        elif now - self._send_time > interval_seconds and not self._frame_queue.byte_count:
+            self._send_heartbeat()
+
     def _schedule_check(self, now: float) -> None:
         # All connections check at the same multiples of the interval, so that they share one wake-up of the process.
         interval_seconds = self._options.heartbeat_seconds
         self._check_time = (round(now / interval_seconds) + 1) * interval_seconds
-        timeout_time = self._receive_time + self._options.timeout_seconds
-        self._check_time = min(self._check_time, timeout_time + _TIMER_RESOLUTION_SECONDS)
+        self._check_time = min(self._check_time, self._get_timeout_time() + _TIMER_RESOLUTION_SECONDS)
         self._check_timer = self._loop.call_later(self._check_time - now, self._check_link)
 
     def _check_link(self) -> None:
         """Enforce the timeout and the validity of the peer's certificate, and send a heartbeat if the link is idle."""
         now = time.monotonic()
-        options = self._options
         # The timer is late by the time for which this process was stopped or starved, which is not the peer's silence.
         self._receive_time = now - self.silence_seconds
+        if self._watch_time is not None:
+            self._watch_time = min(self._watch_time + max(now - self._check_time, 0.0), now)
+        self._update_heartbeats(now)
+        if self.is_closed:
+            return
         self._schedule_check(now)
-        if now - self._send_time > options.heartbeat_seconds / 2 and not self._frame_queue.byte_count:
-            self._send_envelope(_HEARTBEAT)
         self._credentials.refresh_files(_CREDENTIALS_REFRESH_SECONDS)
         if rejection := self._credentials.find_rejection(self._peer_certificate):
             self.close(rejection, logging.WARNING)
-        elif now - self._receive_time > options.timeout_seconds:
+        elif now > self._get_timeout_time():
             cause = "the handlers were at their limit" if self._is_saturated() else "the peer was silent"
-            self.close(f"{cause} for timeout_seconds={options.timeout_seconds}", logging.WARNING)
+            seconds = _IDLE_TIMEOUT_SECONDS if self._watch_time is None else self._options.timeout_seconds
+            self.close(f"{cause} for timeout_seconds={seconds}", logging.WARNING)
 
 
 def _decode_payload(decoder: msgspec.msgpack.Decoder[Any], payload: bytes | memoryview) -> Any:

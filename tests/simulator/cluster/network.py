@@ -14,13 +14,14 @@ from fedmatch.errors import FedmatchError, UnavailableError
 from fedmatch.transport.connection import ConnectionClosedError, RemoteError
 from tests.simulator.cluster.loop import CURRENT_PROCESS, wait_for_result
 
+_IDLE_SECONDS = 21
 _get_decoder = cache(msgspec.msgpack.Decoder)
 
 
 class MemoryConnection:
     """The interface of `Connection`. A partition silences it, and each end then closes after its timeout."""
 
-    response = None
+    response, is_needed = None, staticmethod(lambda: True)
 
     def __init__(self, network, process, peer, options):
         self.peer, self.remote, self.close_reason = peer, None, None
@@ -38,10 +39,24 @@ class MemoryConnection:
     def silence_seconds(self):
         return 0.0 if self._silence_time is None else self._loop.time() - self._silence_time
 
+    @property
+    def is_peer_watching(self):
+        return self.remote.is_needed()
+
+    def probe_peer(self):
+        if self._silence_time is not None:
+            self._loop.call_later(self._options.timeout_seconds, self.close, "the peer was silent")
+
+    def _check_silence(self):
+        if self._pending_replies or self.is_needed() or self.silence_seconds > _IDLE_SECONDS:
+            self.probe_peer()
+        elif not self.is_closed:
+            self._loop.call_later(self._options.heartbeat_seconds, self._check_silence)
+
     def check_route(self):
         if self._silence_time is None and not self._network.has_route(self._process.name, self.peer.name):
             self._silence_time = self._loop.time()
-            self._loop.call_later(self._options.timeout_seconds, self.close, "the peer was silent")
+            self._check_silence()
 
     def _transmit(self, deliver, *arguments):
         delay_seconds = self._network.draw_delay(self._process.name, self.peer.name)

@@ -6,6 +6,8 @@ import pytest
 
 from fedmatch.errors import UnavailableError
 from fedmatch.protocol import messages
+from fedmatch.protocol.ownership import rank_servers
+from fedmatch.protocol.placement import Placement
 from fedmatch.server import api
 from tests.simulator.cluster.consortium import SITES, simulate_consortium
 from tests.simulator.cluster.test_costs import RUN_COUNT, execute_burst
@@ -51,3 +53,24 @@ def test_full_server_refuses_new_runs_beyond_the_reserve_until_one_ends(monkeypa
         await consortium.start_researcher("client", submit_runs, consortium)
 
     simulate_consortium(execute_scenario, 0, 1)
+
+
+def test_failure_of_a_server_is_not_broadcast_and_its_new_run_moves_within_the_short_timeout():
+    def execute_run(consortium, plan):
+        client = consortium.create_client("client")
+        client.submit_plan(plan)
+        return client.wait_for_run(plan.run_id)
+
+    async def execute_scenario(consortium):
+        await asyncio.sleep(70)
+        consortium.network.message_counts.clear()
+        consortium.kill_node("server-1")
+        await asyncio.sleep(5)
+        assert not consortium.network.message_counts["SiteStatus"]
+        plan = consortium.create_plan("run", SITES[1], 2)
+        holders = Placement(consortium.list_names("server")).get_holders(plan.run_id) - {"server-1"}
+        consortium.block_routes([(site, rank_servers(plan.run_id, holders)[0]) for site in SITES])
+        return await consortium.start_researcher("client", execute_run, consortium, plan)
+
+    status = simulate_consortium(execute_scenario, 0, 12)
+    assert (status.state, status.run_seconds < 10) == ("succeeded", True)

@@ -1,6 +1,7 @@
 """A site's connections to the servers: what it reports on them, and the records and withdrawals that it exchanges."""
 
 import asyncio
+import time
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -23,6 +24,8 @@ from fedmatch.transport.membership import MembershipStore
 _SERVER_LINK = LinkOptions(messages.ServerToSite, messages.MAX_MESSAGE_BYTES, heartbeat_seconds=1.0)
 _UNKNOWN_STATUS = messages.ServerStatus(False, messages.NodeVersion(0, 0))
 _RETRY_SECONDS = 1.0
+_RUN_POLL_SECONDS = 2.0
+_STATUS_DELAY_SECONDS = 60.0
 
 
 class _Progress(NamedTuple):
@@ -46,6 +49,7 @@ class ServerLink:
     is_catalog_pending: bool = True
     sent_catalog: messages.Catalog | None = None
     sent_status: messages.SiteStatus | None = None
+    status_due_time: float | None = None
 
     @property
     def name(self) -> str:
@@ -81,12 +85,16 @@ class ServerLinks:
         self._on_connect, self._on_disconnect, self._on_change = on_connect, on_disconnect, on_change
         self._members = MembershipStore(layout.directory, layout.config)
         self._is_membership_changed = asyncio.Event()
+        self._needed_servers: set[str] = set()
+        """Those of the site's unfinished runs and replays. Only their failure has to be noticed quickly."""
+        self._announced_run_ids: set[str] = set()
         self.catch_up = CatchUp(layout, host.site, host.ledger, self._members)
 
     async def dial_continuously(self) -> None:
         dials: dict[str, asyncio.Task[None]] = {}
         directory, proxy = self._layout.directory, self._layout.config.proxy
         async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._follow_runs())
             while True:
                 self._is_membership_changed.clear()
                 addresses = self._members.addresses
@@ -103,6 +111,18 @@ class ServerLinks:
                     link.announced_progress = _NO_PROGRESS
                 self._on_change()
 
+    async def _follow_runs(self) -> None:
+        while True:
+            self._announced_run_ids.clear()
+            with suppress(UnavailableError):
+                run_ids = await asyncio.to_thread(self._host.ledger.list_unfinished_run_ids)
+                run_ids.update(self._announced_run_ids, self._host.replays.list_due_runs())
+                self._needed_servers = set[str]().union(*map(self._members.placement.get_holders, run_ids))
+            await asyncio.sleep(_RUN_POLL_SECONDS)
+
+    def _is_needed(self, server: str) -> bool:
+        return server in self._needed_servers or not self._members.placement.is_partitioned
+
     def restart_catch_up(self) -> None:
         self.catch_up.reset_records()
         for link in self.links.values():
@@ -117,6 +137,24 @@ class ServerLinks:
         for name, link in self.links.items():
             if name in holders or link.is_outdated:
                 self._notify_server(link, message)
+                if not self._is_needed(name):
+                    link.connection.probe_peer()
+                if link.status_due_time is not None:
+                    self._on_change()
+        self._needed_servers |= holders
+        self._announced_run_ids.add(run_id)
+
+    def _send_status(self, link: ServerLink, status: messages.SiteStatus) -> None:
+        """A server that has no run of this site learns late of changes that concern only other servers."""
+        sent, now = link.sent_status, time.monotonic()
+        is_idle = not (self._is_needed(link.name) or link.connection.is_peer_watching)
+        if is_idle and sent and sent.servers.get(link.name) == status.servers.get(link.name):
+            link.status_due_time = link.status_due_time or now + _STATUS_DELAY_SECONDS
+            if now < link.status_due_time and replace(sent, servers=status.servers) == status:
+                return
+        if sent != status:
+            self._notify_server(link, status)
+        link.sent_status, link.status_due_time = status, None
 
     def report_status(self, status: messages.SiteStatus) -> None:
         """Send each server whatever has changed since it was last told."""
@@ -127,9 +165,7 @@ class ServerLinks:
             if holders and not link.is_outdated:
                 link_status = replace(status, missing_results=tuple(r for r in holders if name in holders[r]))
             if link.sent_status is not link_status and (status.is_disk_blocked or not link.is_catalog_pending):
-                if link.sent_status != link_status:
-                    self._notify_server(link, link_status)
-                link.sent_status = link_status
+                self._send_status(link, link_status)
             if link.stored_withdrawals not in (None, withdrawals):
                 link.are_withdrawals_due.set()
             if not all(link.announced_progress) and (progress := self._get_progress(link)) != link.announced_progress:
@@ -177,6 +213,7 @@ class ServerLinks:
         host = self._host
         puller = RecordPuller(connection, host.site, host.ledger, host.verifier, self._store_records)
         link = self.links[connection.peer.name] = ServerLink(connection, puller)
+        connection.is_needed = lambda: self._is_needed(link.name)
         pull_task = asyncio.create_task(self._replicate_continuously(link))
         self.catch_up.note_connection(link.name)
         self._on_connect()
