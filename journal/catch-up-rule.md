@@ -48,6 +48,7 @@ would be simpler, but would turn each disk replacement into a manual step.
 |---|---|---|
 | A site counts if it has reported since the server's start | The fault check: 11 lists in a row lacked a run that the third server had confirmed | It counts while connected, or once all servers answer |
 | A connected site's records are all stored | The fault check: a list 0.3 s after a full disk | Not after a failed pull |
+| The servers' newest 150 runs contain the newest 150 | The fault check: 4 of 486 lists were one run short after a removal | The client asks for more if a server has cut off a needed run |
 | Once all servers answer, a restored site may send | The fault check: two ledgers were corrupted 20 s after the restore | A second copy in the server's node directory; a restored site counts only servers that have lost none |
 | Either site knows the outcome | The simulator, 3 seeds: the RNA site never learns that its copy was settled | It does not count for that stage without the protein site |
 | Catching up takes under 10 s | A first `match` paused while its kernels compiled | A run pauses only if a needed server is absent |

@@ -50,6 +50,18 @@ def merge_run_lists(
     return statuses[:count] + [status for status in statuses[count:] if include_unfinished and not status.is_terminal]
 
 
+def has_newest_runs(
+    merged: list[RunStatus], count: int, run_lists: Mapping[str, RunList], requested_count: int
+) -> bool:
+    """Return whether no server has cut off a run that belongs among the first `count` of `merged`.
+
+    That happens if the merge drops a run which a server has listed, because it was removed meanwhile.
+    """
+    truncated = (run_list.statuses for run_list in run_lists.values() if len(run_list.statuses) >= requested_count)
+    cutoff_times = [statuses[requested_count - 1].submitted_at for statuses in truncated]
+    return not cutoff_times or (len(merged) >= count and merged[count - 1].submitted_at >= max(cutoff_times))
+
+
 def describe_list_gap(run_lists: Mapping[str, RunList], groups: Iterable[Group]) -> str | None:
     """Return why `run_lists` may omit a confirmed run, or None if they are a read quorum in each of `groups`."""
     # Most servers vouch for the same sites, so few groups differ.

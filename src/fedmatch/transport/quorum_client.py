@@ -16,7 +16,7 @@ from fedmatch.protocol.ownership import rank_servers
 from fedmatch.protocol.placement import COPY_COUNT, Group
 from fedmatch.protocol.quorum import is_read_quorum, is_write_quorum
 from fedmatch.protocol.records import RunRecord, Signed, merge_records
-from fedmatch.protocol.replies import describe_list_gap, merge_run_lists, merge_statuses
+from fedmatch.protocol.replies import describe_list_gap, has_newest_runs, merge_run_lists, merge_statuses
 from fedmatch.transport.servers import ServerPool, combine_errors
 
 _Reply = TypeVar("_Reply")
@@ -197,6 +197,15 @@ class QuorumClient(ServerPool):
     @_repeat_for_new_servers
     def list_runs(self, count: int, include_unfinished: bool, key: str | None = None) -> list[api.RunStatus]:
         """Return the newest runs of all servers, or only of the servers of `key`."""
+        requested_count = count
+        while True:
+            run_lists = self._read_run_lists(requested_count, include_unfinished, key)
+            statuses = merge_run_lists(run_lists, self.members.placement, count, include_unfinished)
+            if requested_count >= api.MAX_LIST_COUNT or has_newest_runs(statuses, count, run_lists, requested_count):
+                return statuses
+            requested_count = min(2 * requested_count, api.MAX_LIST_COUNT)
+
+    def _read_run_lists(self, count: int, include_unfinished: bool, key: str | None) -> dict[str, api.RunList]:
         placement, request = self.members.placement, api.ListRuns(count, include_unfinished, allow_partial=True)
         groups = {
             group for groups in ([placement.get_groups(key)] if key else placement.distinct_groups) for group in groups
@@ -209,7 +218,7 @@ class QuorumClient(ServerPool):
             run_lists |= {name: api.RunList(r) if isinstance(r, list) else r for name, r in replies.items()}
             errors += new_errors
             if not (gap := describe_list_gap(run_lists, groups)):
-                return merge_run_lists(run_lists, placement, count, include_unfinished)
+                return run_lists
         error = combine_errors([UnavailableError(f"the list of runs may be incomplete: {gap}"), *errors])
         if not isinstance(error, UnavailableError):
             raise error

@@ -2,25 +2,29 @@
 
 import asyncio
 import itertools
-from contextlib import suppress
+from contextlib import closing, suppress
 from unittest.mock import patch
 
+import msgspec
 import pytest
+from msgspec.structs import replace
 
 from fedmatch.deploy import servers
 from fedmatch.errors import UnavailableError
+from fedmatch.pki.signatures import sign_message
 from fedmatch.protocol import placement, quorum, replies
+from fedmatch.protocol.records import RunCommand, Signed
 from fedmatch.server import catch_up as server_catch_up
 from fedmatch.server.members import Members
 from fedmatch.server.sites import SiteRegistry
 from fedmatch.site.daemon import catch_up as site_catch_up
-from fedmatch.storage.ledger import LedgerError
+from fedmatch.storage.ledger import Ledger, LedgerError
 from fedmatch.storage.replication import RecordVerifier
 from fedmatch.transport.quorum_client import QuorumClient
 from tests.simulator.cluster.checker import HistoryChecker
 from tests.simulator.cluster.consortium import SITES, simulate_consortium
 from tests.simulator.cluster.loop import CURRENT_PROCESS
-from tests.simulator.method import ViolationError
+from tests.simulator.method import ViolationError, require
 from tests.simulator.test_mutations import mutate_function
 
 STEP_SECONDS = 6
@@ -93,6 +97,22 @@ async def remove_while_a_server_is_down(scenario):
     await scenario.keep_running("server-1", "server-2", "server-3")
 
 
+async def remove_another_listed_run_at_each_server(scenario):
+    """Each server's two newest runs include one that the other server knows as removed."""
+    first_id, second_id, *removed_ids = [await scenario.submit_runs() for _ in range(4)]
+    for server, run_id in zip(("server-1", "server-2"), removed_ids, strict=True):
+        body = msgspec.msgpack.encode(RunCommand("remove", run_id))
+        tombstone = Signed(body, *sign_message(scenario.consortium.directory, body))
+        with closing(Ledger(scenario.consortium.get_data_directory(server), is_owner=False)) as ledger:
+            ledger.store_records([replace(ledger.read_record(run_id), tombstone=tombstone)])
+    await scenario.keep_running("server-1", "server-2")
+
+    def check_list(client):
+        require([status.run_id for status in client.list_runs(2)] == [second_id, first_id], "the list is too short")
+
+    await scenario.send_request(check_list)
+
+
 async def fail_to_store_a_record(scenario):
     """The other servers stay connected to the sites, and have no other sign of a fault."""
     verify_record = RecordVerifier.verify_record
@@ -141,6 +161,7 @@ CASES = [
     (submit_with_two_holders, 3, quorum.is_write_quorum, "// 2 + 1", "// 2"),
     (cancel_at_two_servers, 3, QuorumClient.cancel_without_sites, "return None", "return replies['server-1'].status"),
     (remove_while_a_server_is_down, 3, replies.merge_run_lists, "not in removed_run_ids", ""),
+    (remove_another_listed_run_at_each_server, 2, replies.has_newest_runs, "not cutoff_times", "True"),
     (fail_to_store_a_record, 3, SiteRegistry._is_replicating, "self.links[site].puller.has_failed", "False"),
     (empty_the_confirming_server, 3, server_catch_up.detect_replaced_ledger, "not has_anchor(directory))", "True)"),
     (remove_the_confirming_server, 3, placement._select_copy_targets, "len(groups[0]) < len(groups[-1])", "False"),
