@@ -141,6 +141,14 @@ def test_run_reaches_only_its_three_servers_and_one_shard_serves_them_all(cluste
     assert [status.run_id for status in client.list_runs(4)] == run_ids[::-1]
 
 
+def test_no_new_run_gets_three_servers_that_are_down(cluster):
+    client, placement = Client(cluster.directory), Placement(list_members(cluster))
+    cluster.stop_processes(stopped := ["server-3", "server-4", "server-5", "server-6"])
+    assert all(placement.get_holders(client.plan_run(*SITES).run_id).difference(stopped) for _ in range(40))
+    assert complete_run(client).state == "succeeded"
+    start_cluster(cluster)
+
+
 def test_server_refuses_a_list_that_the_authority_has_not_signed(cluster):
     pool = ServerPool(cluster.directory)
     altered = replace(pool.members.membership, version=pool.members.membership.version + 1)

@@ -30,10 +30,10 @@ _SERVICES = {"server": serve_server, "site": serve_site, "shard": serve_shard}
 
 
 class Consortium:
-    def __init__(self, directory, seed, server_count, trace):
+    def __init__(self, directory, seed, server_count, shard_count, trace):
         self.directory, self.processes, self.databases, self._trace = directory, {}, [], trace
         nodes = [Node(f"server-{number}", "server", "host.invalid", number) for number in range(1, server_count + 1)]
-        nodes += [Node(name, "shard", "host.invalid") for name in ("shard-1", "shard-2", "shard-3")]
+        nodes += [Node(f"shard-{number}", "shard", "host.invalid") for number in range(1, shard_count + 1)]
         nodes += [Node(name, "site", "host.invalid") for name in SITES]
         create_nodes(directory, nodes, NodeConfig(thread_count=1))
         self.identities = {node.name: Identity(node.name, node.role) for node in nodes}
@@ -109,7 +109,7 @@ class Consortium:
             return ledger.read_record(run_id)
 
 
-def simulate_consortium(scenario, seed, server_count, trace=None):
+def simulate_consortium(scenario, seed, server_count, trace=None, shard_count=3):
     """Return the result of `await scenario(consortium)`. An exception in any service or handler is raised too."""
     errors = []
 
@@ -124,7 +124,7 @@ def simulate_consortium(scenario, seed, server_count, trace=None):
             await asyncio.sleep(1)
 
     with tempfile.TemporaryDirectory(prefix="fedmatch-") as directory, closing(VirtualLoop()) as loop:
-        consortium = Consortium(Path(directory), seed, server_count, [] if trace is None else trace)
+        consortium = Consortium(Path(directory), seed, server_count, shard_count, [] if trace is None else trace)
         loop.set_exception_handler(lambda _, context: "handle" in context and errors.append(context["exception"]))
         with patch_environment(seed, loop, consortium.network) as consortium.databases:
             try:

@@ -25,7 +25,9 @@ async def execute_burst(consortium):
 
 
 def test_messages_of_a_run_do_not_grow_with_the_number_of_servers():
-    (few, few_owners), (many, many_owners) = (simulate_consortium(execute_burst, 0, count) for count in (3, 24))
+    (few, few_owners), (many, many_owners) = (
+        simulate_consortium(execute_burst, 0, count, shard_count=24) for count in (3, 24)
+    )
     assert many.total() <= 1.1 * few.total()
     assert many["Pull"] <= 12 * RUN_COUNT
     assert max(few["Open"], many["Open"]) <= 6 * RUN_COUNT

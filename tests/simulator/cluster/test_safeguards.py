@@ -101,6 +101,7 @@ async def remove_another_listed_run_at_each_server(scenario):
     """Each server's two newest runs include one that the other server knows as removed."""
     first_id, second_id, *removed_ids = [await scenario.submit_runs() for _ in range(4)]
     for server, run_id in zip(("server-1", "server-2"), removed_ids, strict=True):
+        scenario.checker.runs[run_id].is_removal_requested = True
         body = msgspec.msgpack.encode(RunCommand("remove", run_id))
         tombstone = Signed(body, *sign_message(scenario.consortium.directory, body))
         with closing(Ledger(scenario.consortium.get_data_directory(server), is_owner=False)) as ledger:
