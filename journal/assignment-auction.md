@@ -1,5 +1,7 @@
 # The auction, its certificate and its scan pool
 
+Version 0.3.0 replaced parts of this design; see [a faster lead shard](assignment-speed.md).
+
 **Problem.** A run solves about twelve 8,000 x 8,000 assignments and one of 60,000 x 60,000, within 8 core-seconds for
 everything. The first solver here (dense rescans, one forward and one reverse pass per phase) took 0.3-0.9 s at 8,000.
 Conditions are in `assignment-kernel.md`; the load average was 20-40 on 32 vCPUs for the figures below.

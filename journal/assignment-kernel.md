@@ -1,5 +1,7 @@
 # The scan kernel in plain numba
 
+Version 0.3.0 replaced parts of this design; see [a faster lead shard](assignment-speed.md).
+
 **Problem.** A 60,000 x 60,000 solve has to score a large share of 3.6e9 pairs several times. A prototype with
 hand-written LLVM IR did that quickly, but the product is plain Python, and numba offers only LLVM's loop vectoriser:
 innermost loops, no SLP, no outer-loop vectorisation.

@@ -1,5 +1,7 @@
 # Pruning scans by block or by single target
 
+Version 0.3.0 replaced parts of this design; see [a faster lead shard](assignment-speed.md).
+
 **Problem.** With only whole blocks pruned, the certificate of `skew_round2` scored 27% of all pairs, and that of the
 30-dimensional `skew_round0` 68%. Scans were three quarters of a solve. Conditions are in `assignment-kernel.md`.
 

@@ -1,6 +1,6 @@
 """Rejected scan that prunes whole blocks for each tile and gathers nothing. See journal/assignment-pruning.md.
 
-`BlockScanner` can replace `Scanner` in fedmatch.assignment.auction.
+`BlockScanner` can replace `Scanner` in fedmatch.assignment.auction of version 0.2.0.
 """
 
 from typing import NamedTuple
