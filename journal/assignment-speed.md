@@ -1,7 +1,7 @@
 # A faster lead shard
 
 **Problem.** The lead took 1.74 of a run's 5.5 core-seconds. The target was 0.35: 15 ms for the link test, 10 ms for an
-early round and 0.25 s for the final one. **The lead is now two to three times faster, and the target is missed.**
+early round and 0.25 s for the final one. **The lead is now two to four times faster, and the target is missed.**
 
 **Conditions.** One thread of a shared 32-vCPU Zen 5 machine at a load average of 40 to 120. That raised CPU times by up
 to 100% and made differences under 20% invisible, so counts of scored targets decided most choices. The inputs are the
@@ -11,7 +11,7 @@ cohorts, `balanced`, `weak`, `imaging`), together with `skew_round2`. Gaps are i
 ## Result
 
 CPU milliseconds on the same summaries, with samples of 4,000 in every early round. Ranges of three alternating runs at a
-load of 45 to 66; the first three inputs were not used for tuning. Each input's total is 2.1 to 3.9 times lower.
+load of 45 to 66; the first three inputs were not used for tuning. The median totals are 2.1 to 3.8 times lower.
 
 | Input | Link test | Eight early rounds | Final round |
 |---|---|---|---|
