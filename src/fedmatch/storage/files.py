@@ -6,20 +6,34 @@ import shutil
 import uuid
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
+from functools import partial
 from pathlib import Path
 
 from fedmatch.errors import InputError
 
 LOCK_FILE_NAME = "service.lock"
+_READ_BYTES = 64 << 10
+
+
+@contextmanager
+def open_descriptor(path: Path, flags: int = os.O_RDONLY, mode: int = 0o600) -> Iterator[int]:
+    """A file object makes three more system calls, and after each one its thread may have to wait for the GIL."""
+    descriptor = os.open(path, flags, mode)
+    try:
+        yield descriptor
+    finally:
+        os.close(descriptor)
+
+
+def read_small_file(path: Path) -> bytes:
+    with open_descriptor(path) as descriptor:
+        return b"".join(iter(partial(os.read, descriptor, _READ_BYTES), b""))
 
 
 def sync_path(path: Path) -> None:
     """Flush a file's content, or a directory's entries, to disk."""
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
+    with open_descriptor(path) as descriptor:
         os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
 
 
 def create_directory(directory: Path) -> None:
@@ -37,8 +51,9 @@ def _rename_on_success(path: Path) -> Iterator[Path]:
         yield temporary_path
         sync_path(temporary_path)
         temporary_path.replace(path)
-    finally:
+    except BaseException:
         temporary_path.unlink(missing_ok=True)
+        raise
     sync_path(path.parent)
 
 
@@ -76,8 +91,8 @@ def delete_path(path: Path) -> None:
 @contextmanager
 def lock_file(path: Path, *, is_blocking: bool = True, is_shared: bool = False) -> Iterator[None]:
     """Hold a lock on `path`. Unless `is_blocking`, raise `BlockingIOError` instead of waiting for another holder."""
-    with os.fdopen(os.open(path, os.O_RDWR | os.O_CREAT, 0o600), "wb", buffering=0) as file:
-        fcntl.flock(file, (fcntl.LOCK_SH if is_shared else fcntl.LOCK_EX) | (0 if is_blocking else fcntl.LOCK_NB))
+    with open_descriptor(path, os.O_RDWR | os.O_CREAT) as descriptor:
+        fcntl.flock(descriptor, (fcntl.LOCK_SH if is_shared else fcntl.LOCK_EX) | (0 if is_blocking else fcntl.LOCK_NB))
         yield
 
 

@@ -11,7 +11,7 @@ from fedmatch.errors import InputError, PolicyError
 from fedmatch.links.resolve import resolve_links, select_linkable_genes
 from fedmatch.protocol.records import Name, RunRequest
 from fedmatch.protocol.spec import Link, Side
-from fedmatch.storage.files import write_file
+from fedmatch.storage.files import read_small_file, write_file
 
 WILDCARD = "*"
 BUILT_IN_LINKS = "built-in"
@@ -208,7 +208,7 @@ def load_policy(path: Path) -> Policy:
     The error's message may leave the site; its cause, which may quote the file, does not.
     """
     try:
-        return _decode_policy(path.read_bytes())
+        return _decode_policy(read_small_file(path))
     except (OSError, ValueError, msgspec.DecodeError) as error:
         raise PolicyError("the policy file is missing or invalid") from error
 
