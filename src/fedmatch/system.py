@@ -1,8 +1,11 @@
 """Properties of this machine."""
 
 import ctypes
+import itertools
 import os
 import signal
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 PARENT_PID_VARIABLE = "FEDMATCH_PARENT_PID"
 """A node that has this environment variable stops once the process with that id is no longer its parent."""
@@ -18,8 +21,25 @@ def count_cores() -> int:
 
 
 def get_default_thread_count() -> int:
-    """Return the size of a site's thread pools; beyond it, the GIL limits the gain."""
+    """Return the size of a node's thread pools; beyond it, the GIL limits the gain."""
     return min(count_cores(), _MAX_DEFAULT_THREADS)
+
+
+def create_thread_pool(thread_count: int, added_niceness: int = 0) -> ThreadPoolExecutor:
+    """Return threads for kernels. They use disjoint sets of cores, if that leaves each of them a choice.
+
+    In a virtual machine, Linux tends to wake a thread on the core of the one that has just released the GIL.
+    """
+    niceness, indices = os.nice(0) + added_niceness, itertools.count()
+
+    def configure_thread() -> None:
+        cores = sorted(os.sched_getaffinity(0))[next(indices) :: thread_count]
+        with suppress(OSError):  # A system call filter may forbid both.
+            os.setpriority(os.PRIO_PROCESS, 0, niceness)
+            if len(cores) > 1:
+                os.sched_setaffinity(0, cores)
+
+    return ThreadPoolExecutor(thread_count, initializer=configure_thread)
 
 
 def configure_allocator() -> None:

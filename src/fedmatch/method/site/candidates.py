@@ -13,6 +13,7 @@ from fedmatch.method.site.exemplars import decode_partners, select_exemplars
 from fedmatch.method.site.lanes import (
     LANE_COUNT,
     MIN_NORM,
+    allocate_parts,
     allocate_zeros,
     multiply_tile,
     pad_factors,
@@ -174,8 +175,8 @@ class CandidateSearch:
             len(search.exemplar_factors),
             1,
         )
-        tiles = [allocate_zeros(count * LANE_COUNT, np.float32) for count in row_counts]
+        tiles = allocate_parts([count * LANE_COUNT for count in row_counts], np.float32)
         keys = allocate_zeros(_RANK_COUNT * LANE_COUNT, np.int32)
         queue = np.empty(_MAX_VISITED_COUNT + search.neighbors.shape[1], np.uint32)
-        scratch = _Scratch._make([*tiles, keys, queue, np.zeros(len(search.neighbors), np.int8)])
-        _find_candidates(metacells.astype(np.uint32), search, terms, scratch, self.vectors, self.candidates)
+        scratch = _Scratch._make([*tiles, keys, queue, allocate_zeros(len(search.neighbors), np.int8)])
+        _find_candidates(metacells.astype(np.uint32, copy=False), search, terms, scratch, self.vectors, self.candidates)

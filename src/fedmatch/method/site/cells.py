@@ -114,8 +114,8 @@ class CellChoices:
             dataset.metacell_components, mean, self._loadings, dataset.neighbors, self._table, self._pair_metacells
         )
         keys = populations.astype(np.uint16) * (FULL_MASK + 1) + masks
-        order = np.argsort(keys, kind="stable")
-        groups = np.split(order, np.flatnonzero(np.diff(keys[order])) + 1)
+        order = np.argsort(keys, kind="stable").astype(np.uint32)
+        groups = sorted(np.split(order, np.flatnonzero(np.diff(keys[order])) + 1), key=len, reverse=True)
         terms = [voter.get_terms(populations[group[0]], masks[group[0]]) for group in groups]
         self._map_items(search.find_candidates, groups, terms)
         return search

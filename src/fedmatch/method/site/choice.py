@@ -17,6 +17,7 @@ from fedmatch.method.site.lanes import (
     DIRECTION_WORD_COUNT,
     LANE_COUNT,
     MIN_NORM,
+    allocate_parts,
     allocate_zeros,
     multiply_tile,
     pack_word,
@@ -212,7 +213,7 @@ def choose_pairs(
     # A group that starts in the last lanes of a tile reads on into the next row, so two tiles have a spare row.
     tile_sizes = [count * LANE_COUNT for count in (WORD_COUNT + 1, COMPONENT_COUNT // 2, CHOICE_DIMENSION_COUNT + 1)]
     sizes = *tile_sizes, _KEYS_START + _GROUP_SIZE, CANDIDATE_COUNT, CANDIDATE_COUNT, CANDIDATE_COUNT * COLUMN_COUNT
-    arrays = [allocate_zeros(size, np.int32) for size in sizes]
+    arrays = allocate_parts(sizes, np.int32)
     steps = arrays[0][(WORD_COUNT - 1) * LANE_COUNT :].view(np.float32)
     scratch = _Scratch._make(
         [
@@ -222,7 +223,7 @@ def choose_pairs(
             allocate_zeros((CHOICE_DIMENSION_COUNT + 1) * _GROUP_SIZE, np.float32),
         ]
     )
-    choices = np.zeros(len(residuals), np.uint16)
+    choices = allocate_zeros(len(residuals), np.uint16)
     _choose_pairs(
         freeze_array(residuals, np.int32).ravel(),
         bounds,

@@ -12,7 +12,7 @@ from fedmatch.lineages.reasons import LINEAGE_CONFLICT
 from fedmatch.method.parameters import METHOD
 from fedmatch.method.site.candidates import CANDIDATE_COUNT, ROW_MASK
 from fedmatch.method.site.choice import SIMILARITY_SCALE
-from fedmatch.method.site.lanes import DIRECTION_NORM, DIRECTION_WORD_COUNT, pack_word, unpack_word
+from fedmatch.method.site.lanes import DIRECTION_NORM, DIRECTION_WORD_COUNT, allocate_zeros, pack_word, unpack_word
 from fedmatch.method.site.partners import LINEAGE_MASK, PAIR_NUMBER, POPULATION
 from fedmatch.numerics.elementary import compute_sigmoid
 from fedmatch.numerics.kernels import compile_borrowing, compile_inlined
@@ -122,7 +122,7 @@ def judge_choices(choices: Array, cell_masks: Array, metacells: Metacells, evide
 
     Empty `cell_masks` permit any lineage.
     """
-    pair_numbers, scratch = np.zeros(len(choices), np.uint32), np.empty((5, CANDIDATE_COUNT), np.int32)
+    pair_numbers, scratch = allocate_zeros(len(choices), np.uint32), np.empty((5, CANDIDATE_COUNT), np.int32)
     neighbors = freeze_array(metacells.neighbors, np.int32).view(np.uint32)
     metacells = metacells._replace(neighbors=neighbors, populations=freeze_array(metacells.populations, np.uint8))
     _judge_choices(choices, freeze_array(cell_masks, np.uint16), metacells, evidence, scratch, pair_numbers, codes)

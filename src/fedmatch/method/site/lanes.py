@@ -10,6 +10,8 @@ within 1, as long as that and the sum of `a * d` fit into an int16.
 A change to a loop's shape can make it ten times slower without changing a result; see journal/speed-cells.md.
 """
 
+from collections.abc import Sequence
+from itertools import accumulate, pairwise
 from typing import Any
 
 import numpy as np
@@ -28,9 +30,16 @@ MIN_NORM = np.float32(1e-12)
 
 
 def allocate_zeros(count: int, data_type: type) -> Array:
+    """Return an aligned array. numpy would release the GIL to fill it, and regaining that takes far longer."""
     array = allocate_aligned((count,), data_type)
-    array[:] = 0
+    array.data.cast("B")[:] = bytes(array.nbytes)
     return array
+
+
+def allocate_parts(counts: Sequence[int], data_type: type) -> list[Array]:
+    """Return a zeroed array for each of `counts`, which are multiples of a cache line, from one allocation."""
+    array = allocate_zeros(sum(counts), data_type)
+    return [array[start:stop] for start, stop in pairwise(accumulate(counts, initial=0))]
 
 
 def pad_factors(matrix: Array, data_type: type) -> Array:

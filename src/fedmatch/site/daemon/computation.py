@@ -1,8 +1,7 @@
 """The matching method on a prepared dataset, behind the protocol's interface of encoded arrays."""
 
-import os
 import threading
-from concurrent.futures import Executor, ThreadPoolExecutor
+from concurrent.futures import Executor
 from contextlib import AbstractContextManager, nullcontext
 from typing import NamedTuple, Protocol
 
@@ -16,6 +15,7 @@ from fedmatch.method.site.rounds import Steps, finish_round
 from fedmatch.protocol.instructions import RejectionError, RoundComputation
 from fedmatch.protocol.spec import Spec
 from fedmatch.results.encoding import encode_result
+from fedmatch.system import create_thread_pool
 
 _RESULT_NICENESS = 10
 """Results yield to steps, whose output keeps the link and the shards busy. On Linux, niceness belongs to a thread."""
@@ -43,13 +43,9 @@ class Executors(NamedTuple):
 
 
 def create_executors(thread_count: int) -> Executors:
-    def create_executor(size: int) -> Executor:
-        return ThreadPoolExecutor(size, initializer=os.setpriority, initargs=(os.PRIO_PROCESS, 0, niceness))
-
-    niceness = os.nice(0) + _RESULT_NICENESS
     return Executors(
-        create_executor(thread_count) if thread_count > 1 else None,
-        create_executor(1),
+        create_thread_pool(thread_count, _RESULT_NICENESS) if thread_count > 1 else None,
+        create_thread_pool(1, _RESULT_NICENESS),
         threading.Semaphore(max(thread_count // 4, 2)),
     )
 
