@@ -1,12 +1,14 @@
 import os
 import subprocess
 import sys
+import threading
 from pathlib import Path
 
 import numpy as np
 import pytest
 
-from fedmatch.assignment.solver import UNIT, solve_assignment
+from fedmatch.assignment.solver import UNIT, find_best_dots, solve_assignment
+from fedmatch.assignment.threads import SCAN_THREADS, ScanThreads
 from fedmatch.synthetic.assignment import ThreadPool, compute_digest, generate_clusters
 from tests.assignment.instances import generate_random_case
 
@@ -20,6 +22,31 @@ def test_result_does_not_depend_on_the_pool(sizes, dimension, correlation):
         pool = ThreadPool(worker_count)
         assert compute_digest(solve_assignment(left, right, int(correlation * UNIT), pool=pool)) == expected
         assert pool.round_trip_count >= 3
+
+
+@pytest.mark.parametrize("thread_count", [2, 7])
+def test_result_does_not_depend_on_the_thread_count(thread_count):
+    left, right = generate_clusters(np.random.default_rng(11), (9000, 8000), 20)
+    expected_digests, expected_dots = compute_case_digests(), find_best_dots(left, right)
+    SCAN_THREADS.set_thread_count(thread_count)
+    try:
+        assert compute_case_digests() == expected_digests
+        assert np.array_equal(find_best_dots(left, right), expected_dots)
+    finally:
+        SCAN_THREADS.set_thread_count(1)
+
+
+def test_error_of_another_scan_thread_is_raised():
+    threads, barrier = ScanThreads(), threading.Barrier(2, timeout=30)
+    threads.set_thread_count(2)
+
+    def fail_on_second_thread(thread_index, _):
+        barrier.wait()
+        if thread_index:
+            raise MemoryError
+
+    with pytest.raises(MemoryError):
+        threads.process_items(fail_on_second_thread, [0, 1])
 
 
 def test_small_problem_does_not_use_the_pool():

@@ -22,6 +22,7 @@ from fedmatch.assignment.pruning import (
     score_centroids,
     select_targets,
 )
+from fedmatch.assignment.threads import SCAN_THREADS
 from fedmatch.assignment.tiles import (
     BLOCK_SIZE,
     EXCLUDED_PRICE,
@@ -38,6 +39,7 @@ from fedmatch.numerics.kernels import allocate_aligned, compile_borrowing, compi
 from fedmatch.numerics.sampling import draw_uniform
 
 CANDIDATE_COUNT = 16
+_MIN_THREAD_BATCH_COUNT = 4
 _CARRY_MASK = (TILE_ROWS - 1) << 16  # What shifting a word moves from its first coordinate into its second.
 _UNIT_NOISE = draw_uniform([0], 2 * TILE_ROWS * BLOCK_SIZE)
 
@@ -218,26 +220,33 @@ def _scan_batches(
             bounds[outputs[start + lane]] = cutoffs[lane]
 
 
+def _create_scratch(targets: BlockIndex, noise: Array, block_scores: Array) -> tuple[Tile, Pruner, _Batch]:
+    """Return the memory of one thread. All threads read the same `noise` and `block_scores`."""
+    block = allocate_aligned(targets.packed.shape[1:], np.int16)
+    block[:] = 0
+    batch = _Batch(
+        block=block,
+        block_words=block.view(np.int32).reshape(-1, BLOCK_SIZE),
+        cutoffs=allocate_aligned((BLOCK_SIZE,), np.int32),
+        selection=np.empty(len(targets.words) + BLOCK_SIZE, np.int32),
+        keys=allocate_aligned((CANDIDATE_COUNT, 2 * BLOCK_SIZE), np.int32),
+        noise=noise,
+        other_keys=allocate_aligned((BLOCK_SIZE,), np.int32),
+    )
+    return create_tile(len(block)), create_pruner(targets)._replace(block_scores=block_scores), batch
+
+
 class Scanner:
-    """Scans entries of `queries` against `targets`, on one thread at a time.
+    """Scans entries of `queries` against `targets`, for one caller at a time.
 
     `prices` has one element for each target entry, and `EXCLUDED_PRICE` for padding.
     """
 
     def __init__(self, queries: BlockIndex, targets: BlockIndex) -> None:
-        block = allocate_aligned(targets.packed.shape[1:], np.int16)
-        block[:] = 0
-        self._batch = _Batch(
-            block=block,
-            block_words=block.view(np.int32).reshape(-1, BLOCK_SIZE),
-            cutoffs=allocate_aligned((BLOCK_SIZE,), np.int32),
-            selection=np.empty(len(targets.words) + BLOCK_SIZE, np.int32),
-            keys=allocate_aligned((CANDIDATE_COUNT, 2 * BLOCK_SIZE), np.int32),
-            noise=allocate_aligned(_UNIT_NOISE.shape, np.int32),
-            other_keys=allocate_aligned((BLOCK_SIZE,), np.int32),
-        )
         self._words, self._targets = queries.words, targets
-        self._tile, self._pruner = create_tile(len(block)), create_pruner(targets)
+        self._noise = allocate_aligned(_UNIT_NOISE.shape, np.int32)
+        self._block_scores = np.empty(len(targets.packed), np.int32)
+        self._scratches: list[tuple[Tile, Pruner, _Batch]] = []
 
     def find_candidates(
         self,
@@ -255,11 +264,19 @@ class Scanner:
         radius scale it is at least the score of every other target.
         """
         amplitude = settings.noise * (settings.radius_scale != EXACT_RADIUS_SCALE)
-        self._batch.noise[:] = (amplitude * _UNIT_NOISE).astype(np.int32) << KEY_SHIFT
+        self._noise[:] = (amplitude * _UNIT_NOISE).astype(np.int32) << KEY_SHIFT
         costs = prices + np.int32(settings.threshold)
-        self._pruner.block_scores[:] = (self._targets.projections - costs.reshape(-1, BLOCK_SIZE)).max(axis=1)
-        arguments = costs, settings, request, outputs, candidates, bounds, self._tile, self._pruner, self._batch
-        _scan_batches(self._words.view(np.int16), self._words, self._targets, *arguments)
+        self._block_scores[:] = (self._targets.projections - costs.reshape(-1, BLOCK_SIZE)).max(axis=1)
+        parts = SCAN_THREADS.split_range(len(request.batch_offsets) - 1, _MIN_THREAD_BATCH_COUNT)
+        while len(self._scratches) < min(len(parts), SCAN_THREADS.thread_count):
+            self._scratches.append(_create_scratch(self._targets, self._noise, self._block_scores))
+
+        def scan_part(thread_index: int, batches: slice) -> None:
+            part = request._replace(batch_offsets=request.batch_offsets[batches.start : batches.stop + 1])
+            arguments = costs, settings, part, outputs, candidates, bounds, *self._scratches[thread_index]
+            _scan_batches(self._words.view(np.int16), self._words, self._targets, *arguments)
+
+        SCAN_THREADS.process_items(scan_part, parts)
 
     def find_maxima(self, prices: Array, settings: ScanSettings, request: ScanRequest) -> Array:
         """Return the maximum score of each requested entry, or 0 if that is larger."""

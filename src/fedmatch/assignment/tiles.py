@@ -10,6 +10,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from fedmatch.arrays import Array
+from fedmatch.assignment.threads import SCAN_THREADS
 from fedmatch.numerics.kernels import allocate_aligned, compile_borrowing, compile_inlined
 
 BLOCK_SIZE = 128
@@ -19,6 +20,7 @@ SLAB_WORDS = SLAB_AXES // 2  # A word is an int32 that holds two coordinates.
 EXCLUDED_PRICE = 1 << 26  # Price of a padding lane; above every weight.
 _WIDTH = BLOCK_SIZE // 4  # A tile repeats each word in this many lanes.
 _ROW_SIZE = SLAB_AXES * _WIDTH
+_MIN_THREAD_BLOCK_COUNT = 8  # The blocks of a dense scan that share the loading of each tile.
 
 # Kernels pass np.int64(0) for 0, because numba compiles a callee again for each literal argument.
 Integer = int | np.integer[Any]
@@ -178,5 +180,9 @@ def compute_dense_maxima(queries: Array, targets: Array) -> Array:
     words = pad_vectors(targets, len(targets), slice(None)).view(np.int32)
     maxima = allocate_aligned((len(packed), BLOCK_SIZE), np.int32)
     maxima[:] = -EXCLUDED_PRICE
-    _scan_dense(packed, words, create_tile(packed.shape[1]), maxima)
+
+    def scan_blocks(_: int, blocks: slice) -> None:
+        _scan_dense(packed[blocks], words, create_tile(packed.shape[1]), maxima[blocks])
+
+    SCAN_THREADS.process_items(scan_blocks, SCAN_THREADS.split_range(len(packed), _MIN_THREAD_BLOCK_COUNT))
     return maxima.ravel()[: len(queries)]

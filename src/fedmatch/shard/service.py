@@ -7,6 +7,7 @@ from aiohttp import web
 from prometheus_client import Summary
 
 from fedmatch.arrays import decode_arrays, encode_arrays
+from fedmatch.assignment.threads import SCAN_THREADS
 from fedmatch.errors import InputError
 from fedmatch.method.self_test import check_kernels
 from fedmatch.method.shard.lead import solve_round
@@ -15,6 +16,7 @@ from fedmatch.protocol.spec import ALGORITHM_VERSION, SIDES
 from fedmatch.shard.links import ServerLinks
 from fedmatch.shard.scans import RemoteScanPool, ScanSession
 from fedmatch.shard.worker import Worker
+from fedmatch.system import get_default_thread_count
 from fedmatch.transport.config import NodeConfig, load_node_config
 from fedmatch.transport.connection import LinkOptions
 from fedmatch.transport.endpoints import accept, start_listener
@@ -71,5 +73,6 @@ async def serve_shard(directory: Path) -> None:
     config = load_node_config(directory)
     if not config.servers:
         raise InputError(f"the configuration in {directory} lists no servers")
+    SCAN_THREADS.set_thread_count(config.thread_count or get_default_thread_count())
     check_kernels()
     await _Shard(directory, config).serve()
