@@ -36,6 +36,7 @@ PARTS = {
     "scales": invariance.SCALES,
     "tissue": cohorts.TISSUE,
     "donors": cohorts.DONORS,
+    "large-tumour": cohorts.LARGE_TUMOUR,
     "held-out": simulations.HELD_OUT,
     "independent": simulations.INDEPENDENT,
     "tuning": simulations.TUNING,

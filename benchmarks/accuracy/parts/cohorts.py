@@ -21,6 +21,7 @@ from benchmarks.accuracy.parts.base import (
     read_reference,
     select_columns,
 )
+from benchmarks.accuracy.parts.real import DECLARATIONS
 from benchmarks.accuracy.runs import Run
 from fedmatch.protocol.spec import SIDES
 from fedmatch.synthetic.sites import TISSUE_SCENARIOS
@@ -29,6 +30,8 @@ _FILTERED = "with donors, T filters"
 _BIOLOGY_SEEDS = (1, 2, 3, 4, 5)
 _COMPLETE_SCENARIOS = ("imaging", "tumour")
 """Both sites have every lineage."""
+_LARGE_TUMOUR = Simulation("tumour", 1_000_000, 3)
+"""The donor floor keeps the RNA site's tumour cells local, so those of the protein site have no partner."""
 
 
 def _list_simulated_trials(settings: Settings, scenarios: tuple[str, ...] = TISSUE_SCENARIOS) -> Iterator[Trial]:
@@ -80,5 +83,24 @@ def _summarize_donors(results: pd.DataFrame) -> Iterator[Table | Check]:
     yield from check_minimum("matched share of the cells that two filters select", coverage.min(axis=1), 0.95)
 
 
+def _list_tumour_trials(settings: Settings) -> Iterator[Trial]:
+    if _LARGE_TUMOUR.scenario in settings.scenarios:
+        for declaration, seed in product(DECLARATIONS, range(settings.seed_count)):
+            inputs = [Input(_LARGE_TUMOUR, side, has_donors=True, declaration=declaration) for side in SIDES]
+            yield Trial(_LARGE_TUMOUR.scenario, declaration, Run(*inputs, seed))
+
+
+def _summarize_tumour(results: pd.DataFrame) -> Iterator[Table | Check]:
+    runs = results.set_index(["case", "seed"])
+    table = select_columns(runs, ("accuracy", "wrong_lineage", "coverage", "local_cells"))
+    yield Table("P: from protein to RNA; R: from RNA to protein", table.join(runs["failed"]))
+    yield check_no_failure(results[results["case"] == "declared"])
+    wrong_shares = select_columns(runs, ["wrong_lineage"]).max(axis=1)
+    yield from check_maximum("cells of a site with a wrong lineage", wrong_shares, 0.1)
+
+
+LARGE_TUMOUR = Part(
+    "1,000,000 cells of a simulated tumour, with donors", _list_tumour_trials, _summarize_tumour, needs_real_data=False
+)
 TISSUE = Part("simulated tissue", _list_simulated_trials, _summarize_tissue, needs_real_data=False, has_reference=True)
 DONORS = Part("tissue with and without its donor column", _list_donor_trials, _summarize_donors, needs_real_data=False)

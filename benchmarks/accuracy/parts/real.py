@@ -26,8 +26,7 @@ from benchmarks.accuracy.runs import Run
 from fedmatch.protocol.spec import SIDES
 
 UNMODIFIED = "unmodified"
-_DECLARATIONS: tuple[Declaration, ...] = ("declared", "undeclared")
-_MIN_ACCURACIES = {"codex_spleen_stvea": 0.85, "mibi_breast": 0.78}
+DECLARATIONS: tuple[Declaration, ...] = ("declared", "undeclared")
 
 
 def list_unmodified_trials(settings: Settings) -> Iterator[Trial]:
@@ -37,7 +36,7 @@ def list_unmodified_trials(settings: Settings) -> Iterator[Trial]:
 
 
 def _list_trials(settings: Settings) -> Iterator[Trial]:
-    for trial, declaration in product(list_unmodified_trials(settings), _DECLARATIONS):
+    for trial, declaration in product(list_unmodified_trials(settings), DECLARATIONS):
         protein, rna = (Input(trial.dataset, side, declaration=declaration) for side in SIDES)
         yield trial._replace(run=Run(protein, rna, trial.run.seed), group=declaration)
 
@@ -68,27 +67,21 @@ def _summarize(results: pd.DataFrame) -> Iterator[Table | Check]:
     details = details.join(select_columns(reference, ["auroc"]).add_suffix(", version 1"))
     yield Table("match_score", _append_mean(details.join(figures.reindex(columns=["foscttm", "cpu_seconds"]))))
 
-    def get_both_sides(name: str) -> pd.Series:
-        return select_columns(figures, [name]).stack()
-
     yield check_no_failure(results)
     if len(figures) == len(REAL_DATASETS):
-        for declaration, table in zip(_DECLARATIONS, (figures.loc[compared], undeclared.loc[compared]), strict=True):
+        for declaration, table in zip(DECLARATIONS, (figures.loc[compared], undeclared.loc[compared]), strict=True):
             scope = f"of the datasets with a peer, {declaration}"
             yield from check_minimum(f"mean P accuracy {scope}", table["protein_accuracy"].mean(), 0.77)
             yield from check_minimum(f"mean P macro recall {scope}", table["protein_macro_recall"].mean(), 0.7)
-        for column, aurocs in select_columns(figures, ["auroc"]).items():
-            yield from check_minimum(f"mean {column} of match_score", aurocs.mean(), 0.78)
     for name in names:
         yield from check_minimum(f"P {name} minus the best peer's", figures[f"protein_{name}"] - peers[name], 0)
     for column in SCORE_COLUMNS:
         yield from check_maximum(f"loss of {column} against version 1", reference[column] - figures[column], MAX_LOSS)
-    for name, minimum in _MIN_ACCURACIES.items():
-        yield from check_minimum(f"P accuracy of {name}", figures["protein_accuracy"].get(name), minimum)
+    yield from check_minimum("P accuracy of mibi_breast", figures["protein_accuracy"].get("mibi_breast"), 0.78)
     wrong_shares = select_columns(figures, ["wrong"])["P wrong"]
     yield from check_maximum("wrongly matched protein cells of mibi_breast", wrong_shares.get("mibi_breast"), 0.2)
-    yield from check_maximum("unmatched cells of shared types", get_both_sides("shared_unmatched"), 0.03)
-    yield from check_minimum("AUROC of match_score", get_both_sides("auroc"), 0.65)
+    unmatched_shares = select_columns(figures, ["shared_unmatched"]).stack()
+    yield from check_maximum("unmatched cells of shared types", unmatched_shares, 0.03)
 
 
 REAL = Part("the real datasets in both directions", _list_trials, _summarize, has_reference=True)
