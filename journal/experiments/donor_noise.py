@@ -19,7 +19,7 @@ from fedmatch.datasets.sources.formats import open_source
 from fedmatch.numerics.vectors import average_groups
 from fedmatch.synthetic.sites import SyntheticSite
 from fedmatch.synthetic.writer import write_site
-from tests.privacy.cohorts import COMMON_GENES, create_rna_cells, get_expression
+from tests.privacy.cohorts import COMMON_GENES, TYPE_COUNT, create_rna_cells, get_expression
 
 
 def prepare_file(path, genes=(), secret=b"site", metacell_count=60_000):
@@ -31,9 +31,9 @@ def disable_noise():
     return patch("fedmatch.datasets.preparation.pooling.compute_noise", lambda *arguments: np.zeros(len(arguments[2])))
 
 
-def pool_genes(directory, cells, genes, secret):
+def pool_genes(directory, cells, genes, secret, metacell_count=60_000):
     cells.copy().write_h5ad(directory / "cells.h5ad")
-    dataset = prepare_file(directory / "cells.h5ad", tuple(genes), secret)
+    dataset = prepare_file(directory / "cells.h5ad", tuple(genes), secret, metacell_count)
     rows = [dataset.linkable_features.index(gene) for gene in genes]
     return dataset, dataset.linkable_values[rows, : dataset.shared_metacell_count]
 
@@ -53,6 +53,35 @@ def measure_differences(directory, donor_count, size_factor):
         correlations.append(np.corrcoef(after.mean(axis=1) - before.mean(axis=1), deviation)[0, 1])
     share = dataset.shared_cell_count / dataset.cell_count
     print(f"{donor_count} donors, x{size_factor}: r {np.mean(correlations):.2f}, shared {share:.3f}")
+
+
+def measure_types(directory, donor_count, cells_per_donor, metacell_size):
+    """Recover three added donors' means in each type, given every meta-cell's composition. Donors differ little."""
+    cells, random = create_rna_cells(donor_count, donor_count + 3, cells_per_donor), np.random.default_rng(1)
+    donors, types = np.arange(len(cells)) % (donor_count + 3), cells.obs["label"].cat.codes.to_numpy()
+    gains = random.lognormal(0, 0.15, (donor_count + 3, len(COMMON_GENES)))
+    cells.X[:, -len(COMMON_GENES) :] = random.poisson(np.resize([0.3, 1, 3, 10], len(COMMON_GENES)) * gains[donors])
+    expression, metacell_count = get_expression(cells, COMMON_GENES), donor_count * cells_per_donor // metacell_size
+
+    def average_types(values, cell_types):
+        return np.array([values[cell_types == index].mean(axis=0) for index in range(TYPE_COUNT)])
+
+    def release_types(rows):
+        dataset, means = pool_genes(directory, cells[rows], COMMON_GENES, b"x", metacell_count)
+        metacells = dataset.find_contributing_metacells()
+        is_shared = (metacells >= 0) & (metacells < means.shape[1])
+        return average_types(means.T[metacells[is_shared]], types[rows][is_shared])
+
+    others, correlations = donors < donor_count, []
+    before, reference = release_types(others), average_types(expression[others], types[others])
+    for rows in (donors == donor for donor in range(donor_count, donor_count + 3)):
+        pair = np.array(
+            [release_types(others | rows) - before, average_types(expression[rows], types[rows]) - reference]
+        )
+        residuals = pair - pair.mean(axis=1, keepdims=True)
+        correlations.append([np.corrcoef(values.reshape(2, -1))[0, 1] for values in (pair, residuals)])
+    type_mean, residual_mean = np.mean(correlations, axis=0)
+    print(f"{donor_count} donors, size {metacell_size}: r {type_mean:.2f} by type, {residual_mean:.2f} between types")
 
 
 def measure_bright_cells(directory):
@@ -97,6 +126,8 @@ with tempfile.TemporaryDirectory() as name:
     with disable_noise():
         for donor_count, size_factor in cohorts:
             measure_differences(Path(name), donor_count, size_factor)
+    for cohort in ((5, 400, 50), (8, 400, 10), (8, 400, 50), (20, 150, 50)):
+        measure_types(Path(name), *cohort)
     measure_bright_cells(Path(name))
     write_site(SyntheticSite("rna", 20_000, 1, 1, "balanced"), Path(name, "rna.h5ad"), thread_count=1)
     for metacell_count in (2000, 400):

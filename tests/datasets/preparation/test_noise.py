@@ -1,4 +1,5 @@
 import numpy as np
+import pandas as pd
 import pytest
 
 from fedmatch.datasets.options import PrepareOptions
@@ -6,6 +7,22 @@ from fedmatch.datasets.preparation.noise import DonorNoise
 from fedmatch.datasets.preparation.prepare import prepare_dataset
 from tests.datasets.preparation.fixtures import cap_values, generate_counts, get_feature_names, write_matrix
 from tests.datasets.preparation.test_pooling import DONORS, generate_values, prepare_values
+
+
+def compute_additions(values, clusters, donors, background, normals):
+    """Return each cell's `offset - d` of docs/preparation.md. Every intermediate has one element for each cell."""
+    values = pd.Series(values)
+    by_cluster, by_stratum = values.groupby(clusters), values.groupby([clusters, donors])
+    deviations, counts = by_stratum.transform("mean") - by_cluster.transform("mean"), by_stratum.transform("size")
+    variances = np.square(values - by_stratum.transform("mean")).groupby(clusters).transform("mean")
+    levels = np.maximum(by_cluster.transform("mean") - background, 0)
+    gains = deviations.groupby(donors).transform("sum") / levels.groupby(donors).transform("sum")
+    residuals = deviations - gains.fillna(0) * levels
+    errors = (residuals / (1 + counts * residuals**2 / (9 * variances))).fillna(0)
+    terms = (
+        normals[donors] * (2 * deviations - 1.25 * errors) / np.maximum(1 - counts / by_cluster.transform("size"), 0.5)
+    )
+    return (terms.groupby(clusters).transform("mean") - deviations).to_numpy()
 
 
 @pytest.mark.parametrize("value_scale", ["log", "scaled"])
@@ -24,15 +41,10 @@ def test_pool_means_follow_the_documented_formula(tmp_path, monkeypatch, value_s
     for feature in range(4):
         means, background = plain.linkable_values[feature, metacells], dataset.feature_backgrounds[feature]
         pools = [means == mean for mean in np.unique(means) if mean != background]
-        capped, additions, expected = np.full(len(rows), background, float), np.zeros(len(rows)), means.copy()
+        capped, expected = np.full(len(rows), background, float), means.copy()
         for pool in pools:
             capped[pool] = cap_values(values[rows[pool], feature])
-        for cluster in (clusters == index for index in np.unique(clusters)):
-            for donor in np.unique(donors[cluster]):
-                stratum = cluster & (donors == donor)
-                share, deviation = stratum.sum() / cluster.sum(), capped[stratum].mean() - capped[cluster].mean()
-                additions[cluster] += 2 * noise.draw_normals(feature)[donor] * share * deviation / max(1 - share, 0.5)
-                additions[stratum] -= deviation
+        additions = compute_additions(capped, clusters, donors, background, noise.draw_normals(feature))
         for pool in pools:
             expected[pool] = max((capped + additions)[pool].mean(), min(capped[pool].mean(), background))
         np.testing.assert_allclose(dataset.linkable_values[feature, metacells], expected, rtol=1e-5, atol=1e-7)

@@ -19,6 +19,10 @@ from fedmatch.numerics.kernels import compile_kernel
 
 CLUSTER_COUNT = 16
 _NOISE_MULTIPLE = 2.0
+_SAMPLING_ERROR_MULTIPLE = 0.75
+"""Two datasets cap different cells, which hides sampling errors too. With 0.5, their recovery exceeds r = 0.6."""
+_SAMPLING_VARIANCE_FACTOR = 9.0
+"""Half of a residual of three standard errors counts as sampling error."""
 
 
 class DonorNoise(NamedTuple):
@@ -69,41 +73,81 @@ def _add_capped_block(block: Block, metacells: Array, strata: Array, caps: Array
             for entry in range(block.offsets[row], block.offsets[row + 1]):
                 feature = np.uint32(block.features[entry])
                 if not np.isnan(row_caps[feature]):
-                    row_sums[feature] += min(block.values[entry], row_caps[feature])
+                    value = np.float64(min(block.values[entry], row_caps[feature]))
+                    row_sums[feature, 0] += value
+                    row_sums[feature, 1] += value * value
 
 
 def sum_strata(strata: Strata, blocks: Iterator[tuple[slice, Block]], caps: Array) -> Array:
-    """Return float64[feature, stratum]: the sums under `caps[meta-cell, feature]`, which is NaN where suppressed."""
-    sums = np.zeros((strata.cell_counts.size, caps.shape[1]))
+    """Return float64[feature, 2, stratum]: the sums of the values and of their squares.
+
+    Values are capped at `caps[meta-cell, feature]`, which is NaN where they are suppressed.
+    """
+    sums = np.zeros((strata.cell_counts.size, caps.shape[1], 2))
     for rows, block in blocks:
         _add_capped_block(block, strata.metacells[rows], strata.indices[rows], caps, sums)
-    return sums.T.copy()
+    return sums.transpose(1, 2, 0).copy()
+
+
+@compile_kernel
+def _measure_strata(cell_counts: Array, sums: Array) -> tuple[Array, Array, Array]:
+    """Return each cluster's mean, its variance within donors, and the deviation of each of its donors."""
+    means, variances, deviations = np.zeros(CLUSTER_COUNT), np.zeros(CLUSTER_COUNT), np.zeros(cell_counts.shape)
+    for cluster, counts in enumerate(cell_counts):
+        first_stratum, cell_count = cluster * len(counts), max(counts.sum(), 1)
+        for donor in range(len(counts)):
+            total = sums[0, first_stratum + donor]
+            deviations[cluster, donor] = total / max(counts[donor], 1)
+            means[cluster] += total / cell_count
+            variances[cluster] += (
+                max(sums[1, first_stratum + donor] - total * deviations[cluster, donor], 0) / cell_count
+            )
+        for donor in range(len(counts)):
+            deviations[cluster, donor] -= means[cluster]
+    return means, variances, deviations
+
+
+@compile_kernel
+def _compute_offsets(cell_counts: Array, levels: Array, variances: Array, deviations: Array, normals: Array) -> Array:
+    """Return each cluster's offset. `levels` are the clusters' means above the background.
+
+    A deviation is the donor's gain times the level, plus a residual. The calibration of links removes a gain, so only
+    noise on the residuals costs accuracy. Those within their sampling error therefore get a lower multiple.
+    """
+    offsets, cluster_sizes = np.zeros(CLUSTER_COUNT), cell_counts.sum(axis=1)
+    for donor in range(len(normals)):
+        total_deviation, total_level = 0.0, 0.0
+        for cluster in range(CLUSTER_COUNT):
+            total_deviation += cell_counts[cluster, donor] * deviations[cluster, donor]
+            total_level += cell_counts[cluster, donor] * levels[cluster]
+        gain = total_deviation / total_level if total_level else 0.0
+        for cluster in range(CLUSTER_COUNT):
+            count, deviation = cell_counts[cluster, donor], deviations[cluster, donor]
+            residual, tolerance = deviation - gain * levels[cluster], _SAMPLING_VARIANCE_FACTOR * variances[cluster]
+            sampling_error = residual * tolerance / (tolerance + count * residual * residual) if tolerance else 0.0
+            term = _NOISE_MULTIPLE * (deviation - sampling_error) + _SAMPLING_ERROR_MULTIPLE * sampling_error
+            share = count / max(cluster_sizes[cluster], 1)
+            offsets[cluster] += normals[donor] * share * term / max(1 - share, 0.5)
+    return offsets
 
 
 @compile_kernel
 def compute_noise(strata: Strata, sums: Array, pools: Array, background: float, normals: Array) -> Array:
-    """Return what the noise adds to one feature's sum in each shared meta-cell. `sums[stratum]` is overwritten.
+    """Return what the noise adds to one feature's sum in each shared meta-cell. `sums[2, stratum]` is overwritten.
 
     Each cell gets its cluster's offset minus its donor's deviation. Without the second term, the deviations could be
     regressed out of the meta-cells' varying mixtures of donors.
     """
-    offsets, indices, sizes = strata.composition
+    row_offsets, indices, sizes = strata.composition
     for metacell in range(len(pools) if background else 0):
         if pools[metacell] < 0:
-            for entry in range(offsets[metacell], offsets[metacell + 1]):
-                sums[indices[entry]] += sizes[entry] * background
-    for cluster in range(CLUSTER_COUNT):
-        counts, terms = strata.cell_counts[cluster], sums[cluster * len(normals) : (cluster + 1) * len(normals)]
-        cell_count, mean, offset = max(counts.sum(), 1), 0.0, 0.0
-        for donor in range(len(normals)):
-            mean += terms[donor] / cell_count
-        for donor in range(len(normals)):
-            share, terms[donor] = counts[donor] / cell_count, terms[donor] / max(counts[donor], 1) - mean
-            offset += _NOISE_MULTIPLE * normals[donor] * share * terms[donor] / max(1 - share, 0.5)
-        for donor in range(len(normals)):
-            terms[donor] = offset - terms[donor]
-    additions = np.zeros(len(pools))
+            for entry in range(row_offsets[metacell], row_offsets[metacell + 1]):
+                sums[0, indices[entry]] += sizes[entry] * background
+                sums[1, indices[entry]] += sizes[entry] * background * background
+    means, variances, deviations = _measure_strata(strata.cell_counts, sums)
+    offsets = _compute_offsets(strata.cell_counts, np.maximum(means - background, 0), variances, deviations, normals)
+    terms, additions = (offsets.reshape(-1, 1) - deviations).ravel(), np.zeros(len(pools))
     for metacell in range(len(pools)):
-        for entry in range(offsets[metacell], offsets[metacell + 1]):
-            additions[metacell] += sizes[entry] * sums[np.uint32(indices[entry])]
+        for entry in range(row_offsets[metacell], row_offsets[metacell + 1]):
+            additions[metacell] += sizes[entry] * terms[np.uint32(indices[entry])]
     return additions
