@@ -47,7 +47,7 @@ Mean accuracy from protein to RNA / from RNA to protein, from `benchmarks.accura
 | `held-out` | 0.897 / 0.903 | 0.893 / 0.893 |
 | `tuning` | 0.895 / 0.908 | 0.882 / 0.883 |
 
-`tuning` misses the limit of 0.01. The loss is in `weak` (0.02 to 0.05 in both parts) and `unequal` (0.04 to 0.05 in
+`tuning` missed the limit of 0.01, until [sampling errors got less noise](#less-noise-for-sampling-errors). The loss is in `weak` (0.02 to 0.05 in both parts) and `unequal` (0.04 to 0.05 in
 `tuning`). The noise causes it. On `held-out`, the first version gave 0.889 / 0.893, and without one element at a time:
 
 | Without | Accuracy |
@@ -72,6 +72,48 @@ components explained 83% of a rare gene's variance, against 6% in 0.2.0. `tests/
 
 The last two start the final fit from axes that hold the donors' deviations, which four iterations may not remove; that was
 not measured. With the chosen one, the components explain 12%.
+
+## Less noise for sampling errors
+
+Three biologies cannot resolve 0.01. On 20 new ones in each of the five paired scenarios, with two seeds each, the noise and
+the caps cost 0.008 / 0.018, with standard errors of 0.003. `unequal` and `weak` lost 0.02 to 0.04.
+
+Each variant below replaced only the noise of the same prepared datasets, on biologies 721 to 730. Entries are the gain in
+mean accuracy over runs that succeed in both; standard errors are 0.002 to 0.005.
+
+| Variant | Gain | Outcome |
+|---|---|---|
+| No noise | 0.008 / 0.017 | The noise explains the whole loss |
+| None at the protein site | 0.000 / 0.001 | Only the genes' noise matters |
+| No offset, but donors' deviations removed | 0.009 / 0.015 | The offset is the cause |
+| No clamp at the background | -0.001 / 0.001 | A wrong guess: its bias costs nothing |
+| Links weighted down by their noise variance | -0.002 / 0.000 | It would have cost no privacy, but gains nothing |
+| A multiple of 1.7 | 0.001 / 0.005 | Too little, and it weakens the protection of the whole profile |
+| Multiple 2 for the donor's gain, 0 for its residuals | 0.011 / 0.019 | It would expose whatever is specific to a type |
+| The same with 1 for the residuals | 0.005 / 0.009 | Large residuals would approach r = 0.7 |
+| 2 for the gain and large residuals; 1, 0.5 or 0 for sampling errors | 0.005 / 0.010, 0.006 / 0.011, 0.009 / 0.015 | Chosen, with 0.75 |
+
+A donor has one draw for all clusters, so noise on its gain only rescales a gene, and the calibration of links removes that.
+Noise on its sampling errors multiplies the standard error of each cluster's mean by 2.5, and no smoothing removes that.
+
+The choice costs some privacy. These are the ranges over four cohorts of 5 to 20 donors that differ little, where sampling
+errors matter most, with 10 or 50 cells in a meta-cell:
+
+| Multiple for sampling errors | r of the whole profile | By type | Between types |
+|---|---|---|---|
+| 2, as before | 0.39 to 0.48 | 0.38 to 0.45 | 0.31 to 0.38 |
+| 1 | 0.39 to 0.47 | 0.40 to 0.48 | 0.43 to 0.53 |
+| 0.75 | Not measured | 0.39 to 0.46 | 0.49 to 0.56 |
+| 0.5 | 0.39 to 0.47 | 0.41 to 0.49 | 0.49 to 0.61 |
+
+For twelve genes with planted effects of a donor in each type, r by type was 0.36 to 0.58 before, and 0.42 to 0.61 with 1 or
+0.5. Over twelve draws, the denoised values locate 12.0% of the bright protein cells (before: 10.9%) and 6.2% of the RNA
+cells (5.9%). The one draw of `tests/privacy` went from 7% to 14% for protein.
+
+On biologies 701 to 710, which took no part in the choice, the loss against the commit before the noise fell from
+0.010 / 0.018 to 0.002 / 0.008, with standard errors of 0.003; on 721 to 730 it is 0.001 / 0.008. Over all 20, `unequal`
+still loses 0.005 / 0.024, and mean macro recall 0.005 / 0.011. The caps alone change the nine real datasets by
+-0.004 / +0.004 over 16 seeds.
 
 ## Implementation
 
