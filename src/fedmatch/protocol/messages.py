@@ -305,6 +305,8 @@ class ServerStatus(Message, frozen=True):
     """Runs of the site that this server's shards have failed to solve, so that another server should try."""
     membership_version: int | None = None
     """None from a server of protocol version 2."""
+    has_other_shard: bool = False
+    """In the first status to a shard: whether the server has a working one already, and so needs no loan."""
 
 
 # Assignment: a server calls a lead shard, which calls other shards.

@@ -27,7 +27,8 @@ class Balancer:
         self._pending: dict[str, RunRecord] = {}
         """The assigned runs that are still on their way to the ledger."""
         self._counts, self._count_time = Counter[str | None](), 0.0
-        self._unready_servers: set[str] = set()
+        self._unready_counts: dict[str, int] = {}
+        """For how many lending intervals each server has seemed to have no shard."""
         self._next_lending_time = 0.0
 
     def count_owned_runs(self) -> Counter[str | None]:
@@ -49,13 +50,16 @@ class Balancer:
         statuses = list(filter(None, map(self._sites.get_status, record.request.sites)))
         drivers = rank_servers(record.run_id, self._members.placement.get_drivers(record.run_id))
         counts = self.count_owned_runs() if len(drivers) > 1 else Counter()
+        # The other servers see the same counts, and make the same choices before they hear of this one's.
+        pending = () if self._members.placement.is_partitioned else self._pending.values()
+        unseen = Counter(other.preferred_server for other in pending)
         # A server of the previous release knows no preference, and is ready only for the sites of that release.
         is_current = statuses and all(status.version == messages.NODE_VERSION for status in statuses)
         preferred_server = min(
             (server for server in drivers if is_current and all(status.servers.get(server) for status in statuses)),
             key=lambda server: (
                 bool(reported_loads) and server not in reported_loads,
-                max(counts[server], reported_loads.get(server, 0)),
+                max(counts[server] + (len(drivers) - 1) * unseen[server], reported_loads.get(server, 0)),
                 server != self._server,
             ),
             default=None,
@@ -76,7 +80,8 @@ class Balancer:
         statuses = (link.status for link in self._sites.links.values())
         views = (status.servers for status in statuses if status and status.version == messages.NODE_VERSION)
         servers = max(views, key=len, default=dict[str, bool]())
-        previous, self._unready_servers = self._unready_servers, {name for name in servers if not servers[name]}
-        for server in previous & self._unready_servers:
-            if rank_servers(server, servers.keys() - self._unready_servers)[:1] == [self._server]:
+        self._unready_counts = {name: self._unready_counts.get(name, 0) + 1 for name in servers if not servers[name]}
+        for server, count in self._unready_counts.items():
+            is_due = count in (2, 4, 8) or count % 16 == 0  # The status on an idle link can be a minute old.
+            if is_due and rank_servers(server, servers.keys() - self._unready_counts.keys())[:1] == [self._server]:
                 self._shards.lend_shard(server)

@@ -181,8 +181,9 @@ class ShardPool:
 
     def _attach_shard(self, connection: Connection, url: str) -> Shard:
         address = messages.ShardAddress(connection.peer.name, url)
+        first_status = replace(self._server_status, has_other_shard=self.is_ready)
         self.shards[connection] = Shard(connection, address, self._health.setdefault(address.name, _Health()))
-        connection.notify(self._server_status)
+        connection.notify(first_status)
         self._on_change()
         return self.shards[connection]
 
