@@ -98,3 +98,11 @@ def test_mask_is_mirrored_again_after_the_loss_of_the_mirror(run):
     wait_until(lambda: list(run.directory.glob("mirror/columns/*/[!.]*")), 60)
     run.restart_without("data", "mirror/results", "mirror/checkpoints")
     pd.testing.assert_frame_equal(run.wait_for_result(), run.expected)
+
+
+def test_new_run_is_refused_after_an_edit_of_the_selected_cells(run):
+    run.edit_column()
+    client = fedmatch.Client(run.cluster.directory)
+    status = client.wait_for_run(client.submit_run(*SIDES, rna_where="quality=good").run_id, timeout_seconds=60)
+    assert status.state == "refused"
+    assert "'quality' has been edited" in status.reason

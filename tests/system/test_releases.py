@@ -303,7 +303,7 @@ def test_releases_survive_the_loss_of_the_data_directory(cluster, client, run_id
     pd.testing.assert_frame_equal(actual.obsm["match_imputed"], expected.obsm["match_imputed"])
 
 
-def test_filters_restrict_both_results_and_ignore_later_edits(cluster, client, data_directory, tmp_path):
+def test_filters_restrict_both_results_and_never_select_other_cells(cluster, client, data_directory, tmp_path):
     cells = {side: anndata.read_h5ad(data_directory / f"{side}.h5ad") for side in SIDES}
     values = [label for label in cells["rna"].obs["label"].value_counts().index[:8] if label.startswith("CD4")]
     filters = {f"{side}_where": f"label={','.join(values)}" for side in SIDES}
@@ -322,8 +322,9 @@ def test_filters_restrict_both_results_and_ignore_later_edits(cluster, client, d
     cells["rna"].write_h5ad(path)
     second = client.wait_for_run(client.submit_run(*SIDES, **filters).run_id)
     shutil.copy(tmp_path / "original.h5ad", path)
-    assert second.version == first.version
-    for status in (first, second):
+    third = client.wait_for_run(client.submit_run(*SIDES, **filters).run_id)
+    assert (second.state, second.rounds, third.version) == ("refused", 0, first.version)
+    for status in (first, second, third):
         client.remove_run(status.run_id)
 
 

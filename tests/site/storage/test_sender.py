@@ -123,10 +123,23 @@ def test_filter_keeps_its_cells_while_a_transfer_follows_a_correction(site):
     site.sender.freeze_filter(FILTER)
     expected = site.cells.obs["type"].to_numpy()[site.dataset.cell_order] == "T"
     site.write_columns(type=site.cells.obs["type"].astype(str).replace({"NK": "T"}))
-    site.sender.freeze_filter(FILTER)
+    with pytest.raises(ReleaseError, match="has been edited"):
+        site.sender.freeze_filter(FILTER)
     shutil.rmtree(site.layout.column_directories[0])
     np.testing.assert_array_equal(site.store.read_masks(FILTER)[0], expected)
     assert site.compute_release("labels", "type").label_names == ("B", "T")
+
+
+def test_filter_stays_usable_after_an_edit_of_other_values_and_without_the_source(site):
+    site.sender.freeze_filter(FILTER)
+    site.write_columns(type=site.cells.obs["type"].astype(str).replace({"NK": "B"}))
+    fingerprint = sources.compute_source_fingerprint(site.layout, site.dataset)
+    assert not site.store.are_masks_current(FILTER, fingerprint)
+    site.sender.freeze_filter(FILTER)
+    assert site.store.are_masks_current(FILTER, fingerprint)
+    site.path.unlink()
+    site.sender.freeze_filter(FILTER)
+    assert site.store.are_masks_current(FILTER, None)
 
 
 def test_dry_run_stores_no_labels(site):

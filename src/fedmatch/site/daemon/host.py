@@ -129,7 +129,7 @@ class SiteHost:
             case instructions.StoreRecord(record):
                 return self.store_records([record], is_pushed=True)[0]
             case instructions.CheckRequest(record):
-                return self._check_request(record)
+                return self._check_request(record, is_new=not record.commits)
             case instructions.StartRound(record, round_index, state):
                 (model := self._get_model(context, record)).start_round(round_index, state)
                 return model
@@ -150,7 +150,7 @@ class SiteHost:
             self.storage.delete_run_files(run_id)  # The steward's command has missed a write that overlapped it.
             raise RejectionError("failed", "the site's steward has removed the run")
 
-    def _check_request(self, record: RunRecord) -> None:
+    def _check_request(self, record: RunRecord, *, is_new: bool = False) -> None:
         algorithm_version = record.request.spec.algorithm_version
         if algorithm_version < ALGORITHM_VERSION:
             raise RejectionError("failed", messages.describe_outdated_run(algorithm_version))
@@ -164,12 +164,14 @@ class SiteHost:
                 self.verifier.verify_signed(record.signed_request, require_current=True)
             except SignatureError as error:
                 raise RejectionError("refused", str(error)) from error
-        self._get_selection(record, self.registry.authorize_run(record.request))
+        self._get_selection(record, self.registry.authorize_run(record.request), is_new=is_new)
 
-    def _get_selection(self, record: RunRecord, dataset: PreparedDataset) -> Selection | None:
+    def _get_selection(self, record: RunRecord, dataset: PreparedDataset, *, is_new: bool = False) -> Selection | None:
         if (cell_filter := record.request.spec.get_filter(record.request.get_side(self.site))) is None:
             return None
         assert self.selections is not None
+        if is_new:
+            self.selections.check_filter(dataset, cell_filter)
         return self.selections.resolve_filter(dataset, cell_filter)
 
     def _get_model(self, context: RunContext, record: RunRecord) -> RunModel:

@@ -29,6 +29,10 @@ class _CachedColumn(msgspec.Struct, frozen=True):
     arrays: bytes
 
 
+class _Comparison(msgspec.Struct, frozen=True):
+    source_fingerprint: str | None
+
+
 class ColumnStore:
     """Hold `lock_datasets` for every write. A withdrawal or a removal deletes the files under the same lock."""
 
@@ -38,8 +42,11 @@ class ColumnStore:
     def _get_name(self, prefix: str, key: object) -> str:
         return f"{self._digest}/{prefix}-{compute_digest(msgspec.msgpack.encode(key))}"
 
-    def _get_masks_name(self, cell_filter: CellFilter) -> str:
-        return self._get_name("masks", (cell_filter.column, sorted(set(cell_filter.values))))
+    def _get_masks_name(self, cell_filter: CellFilter, prefix: str = "masks") -> str:
+        return self._get_name(prefix, (cell_filter.column, sorted(set(cell_filter.values))))
+
+    def _get_comparison_path(self, cell_filter: CellFilter) -> Path:
+        return self._files.roots[0] / self._get_masks_name(cell_filter, "_compared")
 
     def _get_cache_path(self, name: str) -> Path:
         """The leading underscore excludes the file from mirroring."""
@@ -67,6 +74,13 @@ class ColumnStore:
     def write_masks(self, cell_filter: CellFilter, cells: Array, metacells: Array) -> None:
         masks = _FrozenArrays(encode_arrays({"cells": cells, "metacells": metacells}))
         self._files.write_file(self._get_masks_name(cell_filter), masks)
+
+    def are_masks_current(self, cell_filter: CellFilter, source_fingerprint: str | None) -> bool:
+        """Return whether `mark_masks_current` was last called with `source_fingerprint`."""
+        return read_content(self._get_comparison_path(cell_filter), _Comparison) == _Comparison(source_fingerprint)
+
+    def mark_masks_current(self, cell_filter: CellFilter, source_fingerprint: str | None) -> None:
+        write_content(self._get_comparison_path(cell_filter), _Comparison(source_fingerprint))
 
     def read_donors(self) -> tuple[Array, int] | None:
         """Return the donor codes of a dataset of format version 1, in stored order, and its releases' donor floor."""

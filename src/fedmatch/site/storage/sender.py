@@ -13,7 +13,7 @@ from fedmatch.arrays import Array
 from fedmatch.datasets.floors import Floors
 from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.datasets.sources.base import CellSource
-from fedmatch.errors import PolicyError, UnavailableError
+from fedmatch.errors import InputError, PolicyError, UnavailableError
 from fedmatch.protocol.spec import CellFilter
 from fedmatch.releases.columns import label_metacells
 from fedmatch.releases.filters import select_cells
@@ -132,8 +132,23 @@ class DatasetSender:
         return labelled
 
     def freeze_filter(self, cell_filter: CellFilter) -> None:
-        """Store the masks of `cell_filter` unless they are stored already, or raise an error if it is refused."""
+        """Store the masks of `cell_filter` at its first use. Raise if it is refused or now selects other cells."""
+        fingerprint = compute_source_fingerprint(self._layout, self._dataset)
+        try:
+            self._store_masks(cell_filter)
+        except InputError as error:  # A source that is missing or has other content does not contradict the masks.
+            if isinstance(error, ReleaseError) or self._store.read_masks(cell_filter) is None:
+                raise
+        with self._lock_store():
+            self._store.mark_masks_current(cell_filter, fingerprint)
+
+    def _store_masks(self, cell_filter: CellFilter) -> None:
         masks = select_cells(cell_filter, self.label_column(cell_filter.column), self._dataset.metacell_count)
         with self._lock_store():
-            if self._store.read_masks(cell_filter) is None:
+            if (stored_masks := self._store.read_masks(cell_filter)) is None:
                 self._store.write_masks(cell_filter, *masks)
+            elif not np.array_equal(stored_masks[0], masks[0]):
+                raise ReleaseError(
+                    f"column {cell_filter.column!r} has been edited since the first run with this filter; the steward "
+                    "can add the edited values under another column name"
+                )
