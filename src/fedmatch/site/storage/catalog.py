@@ -38,7 +38,7 @@ class Registration(msgspec.Struct, frozen=True):
     format_version: Literal[1, 2, 3] = 3
     """Also the format version of the dataset. New runs need version 3."""
     predecessors: tuple["Registration", ...] = ()
-    """The datasets that had this name before an upgrade, a withdrawal or a raised floor, oldest first."""
+    """The datasets that an upgrade, a withdrawal, a raised floor or a new declaration superseded, oldest first."""
 
     @property
     def key(self) -> RegistrationKey:
@@ -138,8 +138,14 @@ def materialize_source(source: Source, scratch_directory: Path, thread_count: in
     return scratch_directory / "source.h5ad"
 
 
+def _corrects_lineages(current: Registration, new: Registration) -> bool:
+    """Return whether `new` has the source path and the options of `current`, except for other lineages."""
+    corrected_options = replace(current.options, lineages=new.options.lineages)
+    return current.source == new.source and current.options != new.options == corrected_options
+
+
 def _link_registration(layout: SiteLayout, new: Registration) -> Registration:
-    """Return `new` as it replaces the registration of its name. Only an unusable dataset gives up its name."""
+    """Return `new` as it replaces the registration of its name. Raise `InputError` if it is another dataset."""
     current = next((item for item in list_registrations(layout) if item.info.name == new.info.name), None)
     if current is None:
         return new
@@ -150,8 +156,9 @@ def _link_registration(layout: SiteLayout, new: Registration) -> Registration:
         or current.options.min_metacell_donors < new.options.min_metacell_donors
     )
     is_unusable = current.format_version < FORMAT_VERSION or list_withdrawals(layout, current.info.digest)
-    if current.info.side == new.info.side and (is_unusable or has_lower_floors):
-        return replace(new, predecessors=tuple(current.list_versions()))
+    if current.info.side == new.info.side and (is_unusable or has_lower_floors or _corrects_lineages(current, new)):
+        predecessors = (item for item in current.list_versions() if item.info.digest != new.info.digest)
+        return replace(new, predecessors=tuple(predecessors))
     raise InputError(
         f"dataset {new.info.name} was prepared from other content or options, and runs may refer to it; "
         "use another name"
