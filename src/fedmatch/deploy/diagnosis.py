@@ -21,8 +21,12 @@ from fedmatch.protocol import api
 from fedmatch.site.governance.erasure import count_pending_erasures
 from fedmatch.site.governance.inventory import list_dataset_statuses
 from fedmatch.site.governance.policy import Policy, load_policy
+from fedmatch.site.governance.removal import list_runs
 from fedmatch.site.storage.catalog import list_registrations
+from fedmatch.site.storage.deliveries import describe_lost_releases
 from fedmatch.site.storage.layout import load_layout
+from fedmatch.site.storage.releases import find_releases
+from fedmatch.site.storage.runs import RunStorage
 from fedmatch.site.storage.stores import repair_stored_files
 from fedmatch.storage.files import create_directory
 from fedmatch.transport.config import NodeConfig, ServerAddress, load_node_config
@@ -122,6 +126,22 @@ def _check_copies(directory: Path) -> str:
     return "every copy of the run records, results, releases, columns, secret, tombstones and audit log is intact"
 
 
+def _check_results(directory: Path) -> str:
+    """Compare the files with the run records, because a store does not list a file whose copies are all deleted."""
+    layout, site, run_ids = load_layout(directory), read_identity(directory).name, []
+    storage, records = RunStorage(layout), [record for record in list_runs(layout) if record.has_result]
+    for record in records:
+        releases, side = find_releases(layout, record.run_id, record.commits[-1].version), record.request.get_side(site)
+        if not storage.has_result(record.run_id) or describe_lost_releases(record, side, releases):
+            run_ids.append(record.run_id)
+    if run_ids:
+        raise InputError(
+            f"{len(run_ids)} run(s), such as {run_ids[0]}, have lost their result or a received release; "
+            "`fedmatch site export` names the remedy, and `fedmatch site remove-run` discards a run"
+        )
+    return f"{len(records)} succeeded run(s), each with its result and all received releases"
+
+
 def _check_server(directory: Path, config: NodeConfig, server: ServerAddress) -> str:
     """Post to the researcher API, because dialling as a site or shard would displace the running process."""
     proxy = select_proxy(server.url, config.proxy)
@@ -165,6 +185,7 @@ def diagnose_node(directory: Path, awaited_sites: Sequence[str], timeout_seconds
         yield _run_check("storage", partial(_check_storage, directory))
         yield from _check_datasets(directory)
         yield _run_check("copies", partial(_check_copies, directory))
+        yield _run_check("results", partial(_check_results, directory))
     if role != "server" and not config.servers:
         yield Finding("servers", False, "node.toml lists none")
     for server in MembershipStore(directory, config).addresses.values():

@@ -17,6 +17,17 @@ from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.releases import find_releases
 from fedmatch.site.storage.results import load_stored_result
 from fedmatch.site.storage.scratch import replace_output_file
+from fedmatch.storage.continuity import has_anchor, has_valid_stamp
+
+
+def find_restore_warning(directory: Path) -> str | None:
+    """Return a warning if the site in `directory` was restored from a backup and has not caught up since."""
+    if not has_anchor(directory) or has_valid_stamp(load_layout(directory).data_directory):
+        return None
+    return (
+        "this site was restored from a backup and has not caught up with its servers, so the result may have outdated "
+        "labels or a withdrawn donor's cells; run `fedmatch site serve`, then repeat this"
+    )
 
 
 @contextmanager
