@@ -5,10 +5,12 @@ import csv
 import gzip
 import io
 import re
+import shutil
 import statistics
+import tempfile
 import zlib
 from collections.abc import Collection, Generator, Iterator
-from contextlib import closing
+from contextlib import closing, contextmanager
 from itertools import islice, zip_longest
 from pathlib import Path
 from typing import IO, NamedTuple, cast
@@ -48,6 +50,24 @@ def detect_encoding(path: Path) -> str:
     # Western text has single bytes above 127, as in "µm²"; UTF-8 and other scripts have runs of them.
     runs = [] if content.isascii() else re.findall(rb"[\x80-\xff]++(?!\Z)", content)
     return "cp1252" if runs and max(map(len, runs)) == 1 else "utf-8-sig"
+
+
+@contextmanager
+def open_utf8_path(path: Path) -> Iterator[Path]:
+    """Yield `path` if it has UTF-8 text, and otherwise the path of a transcoded copy that no directory lists.
+
+    Arrow's own transcoder calls Python from a background thread, which aborts a process that is exiting.
+    """
+    if (encoding := detect_encoding(path)) == "utf-8-sig":
+        yield path
+        return
+    with (
+        io.TextIOWrapper(open_binary(path), encoding=encoding, newline="") as source,
+        tempfile.TemporaryFile("w", encoding="utf-8", newline="") as target,
+    ):
+        shutil.copyfileobj(source, target)
+        target.flush()
+        yield Path(f"/dev/fd/{target.fileno()}")
 
 
 def read_rows(path: Path, delimiter: str) -> Generator[Row]:

@@ -4,6 +4,7 @@ import re
 from abc import abstractmethod
 from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
+from functools import cache
 from pathlib import Path
 
 import numpy as np
@@ -16,7 +17,7 @@ import pyarrow.parquet
 from fedmatch.arrays import Array
 from fedmatch.datasets.sources.cell_file import CellFile, Column, ReadContext
 from fedmatch.datasets.sources.matrices import Matrix, TemporaryDenseMatrix
-from fedmatch.delimited import Layout, Row, detect_encoding, detect_layout, is_number
+from fedmatch.delimited import Layout, Row, detect_layout, is_number, open_utf8_path
 from fedmatch.errors import InputError
 
 _MISSING_VALUES = ("", "NA", "N/A", "n/a", "#N/A", "NaN", "nan", "NULL", "null")
@@ -247,6 +248,16 @@ def _detect_decimal_mark(values: list[str], delimiter: str) -> str:
     return mark
 
 
+@cache
+def _get_parse_options(delimiter: str) -> pyarrow.csv.ParseOptions:
+    """The cache keeps the handler alive. If an Arrow thread freed it during Python's exit, the process would abort."""
+    return pyarrow.csv.ParseOptions(
+        delimiter=delimiter,
+        newlines_in_values=True,
+        invalid_row_handler=lambda row: "error" if row.text.strip(f' \t"{delimiter}') else "skip",
+    )
+
+
 class TextTable(CellTable):
     def __init__(self, path: Path, context: ReadContext) -> None:
         super().__init__(path, context)
@@ -286,13 +297,8 @@ class TextTable(CellTable):
             column_names=[str(index) for index in range(len(self.columns))],
             block_size=_TEXT_BLOCK_BYTES,
             use_threads=False,
-            encoding=detect_encoding(self.path).removesuffix("-sig"),
         )
-        parse_options = pyarrow.csv.ParseOptions(
-            delimiter=self._delimiter,
-            newlines_in_values=True,
-            invalid_row_handler=lambda row: "error" if row.text.strip(f' \t"{self._delimiter}') else "skip",
-        )
+        parse_options = _get_parse_options(self._delimiter)
         convert_options = pyarrow.csv.ConvertOptions(
             column_types=types,
             include_columns=list(types),
@@ -300,7 +306,10 @@ class TextTable(CellTable):
             decimal_point=self._get_decimal_mark([int(key) for key in types if types[key] != pa.string()]),
         )
         try:
-            with pyarrow.csv.open_csv(self.path, read_options, parse_options, convert_options) as reader:
+            with (
+                open_utf8_path(self.path) as path,
+                pyarrow.csv.open_csv(path, read_options, parse_options, convert_options) as reader,
+            ):
                 for batch in reader:
                     yield {index: _clean_text(batch[str(index)]) for index in column_types}
         except pa.ArrowInvalid as error:
