@@ -4,8 +4,10 @@ On one machine:
 
     python -m tests.faults [--faults 300] [--seed 0] [--defect NAME] [--directory KEPT_DIRECTORY]
 
-Two clusters run in turn. `burst` has many small runs and gets every kind of fault. `scans` has two large runs at a
-time, whose solves use scan shards, and gets a sixth of the faults: those of shards, and crashes and pauses.
+`burst` has many small runs and gets every kind of fault. Two other clusters run beside it, in turn. `scans` has two
+large runs at a time, whose solves use scan shards, and gets a sixth of the faults: those of shards, and crashes and
+pauses. `membership` has more servers than a record has copies. It gets a third as many faults in addition, among which
+servers are added, replaced and removed.
 
 On separate machines, from the repository's root, with node directories from `fedmatch.deploy.nodes.create_nodes`:
 
@@ -28,19 +30,28 @@ it is a site, and copy its records. After changing files in a data directory, de
 """
 
 import argparse
+import multiprocessing
 import os
 import signal
 import sys
 import tempfile
+from collections import Counter
 from pathlib import Path
 
 from fedmatch.protocol.spec import DEFAULT_SAMPLE_SIZE
 from tests.faults.checker import OPERATION_TOTALS, print_report
 from tests.faults.defects import DEFECTS
 from tests.faults.experiment import Experiment, run_experiment
-from tests.faults.injector import ALL_FAULTS, STALL_FAULTS, create_faults
+from tests.faults.injector import ALL_FAULTS, MEMBERSHIP_CHANGES, STALL_FAULTS, create_faults
+from tests.faults.scenarios import SCENARIOS
 
 _SCAN_FAULTS = tuple((kind, role) for kind, role in ALL_FAULTS if role == "shard" or kind in ("kill", "stop"))
+_MEMBERSHIP_FAULTS = (
+    *MEMBERSHIP_CHANGES * 2,
+    *((kind, role) for kind, role in ALL_FAULTS if role == "server" or kind in ("kill", "stop", "partition")),
+    *((kind, "site") for kind, scenario in SCENARIOS.items() if scenario.server_count != 0),
+    *((kind, "site") for kind in ("withdrawal-during-run", "restored-disk-and-mirror", "empty-disk-and-mirror")),
+)
 
 
 def create_experiments(options):
@@ -48,8 +59,11 @@ def create_experiments(options):
         choices = [(kind, role) for kind, role in choices if not options.kind or kind in options.kind]
         return create_faults(choices, count, options.seed) if choices else []
 
-    scan_fault_count = {"burst": 0, "scans": options.faults}.get(options.only, options.faults // 6)
-    burst_fault_count = options.faults - scan_fault_count
+    counts = Counter(
+        burst=options.faults - options.faults // 6, scans=options.faults // 6, membership=options.faults // 3
+    )
+    counts = Counter({options.only: options.faults}) if options.only else counts
+    burst_fault_count = counts["burst"]
     isolated_faults = STALL_FAULTS if burst_fault_count >= len(STALL_FAULTS + ALL_FAULTS) and not options.kind else ()
     burst = Experiment(
         [*isolated_faults, *draw_faults(ALL_FAULTS, burst_fault_count - len(isolated_faults))],
@@ -65,25 +79,42 @@ def create_experiments(options):
         isolated_count=len(isolated_faults),
     )
     scans = burst._replace(
-        faults=draw_faults(_SCAN_FAULTS, scan_fault_count),
+        faults=draw_faults(_SCAN_FAULTS, counts["scans"]),
         site_count=2,
         server_count=2,
         shard_count=8,
-        cell_count=220_000,
+        cell_count=300_000,
         concurrency=2,
         has_releases=False,
         isolated_count=0,
         sample_size=DEFAULT_SAMPLE_SIZE,
     )
-    return {name: experiment for name, experiment in (("burst", burst), ("scans", scans)) if experiment.faults}
+    membership = burst._replace(
+        faults=draw_faults(_MEMBERSHIP_FAULTS, counts["membership"]),
+        site_count=6,
+        server_count=5,
+        shard_count=5,
+        concurrency=12,
+        isolated_count=0,
+    )
+    experiments = {"burst": burst, "scans": scans, "membership": membership}
+    return {name: experiment for name, experiment in experiments.items() if experiment.faults}
+
+
+def run_experiments(experiments, directory):
+    """Run two at a time, each in its own process because its relays need an interpreter lock. Return the records."""
+    arguments = [(experiment, directory / name) for name, experiment in experiments.items()]
+    with multiprocessing.get_context("fork").Pool(2) as pool:
+        return pool.starmap(run_experiment, arguments, chunksize=1)
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--faults", type=int, default=300)
     parser.add_argument("--seed", type=int, default=0)
-    parser.add_argument("--only", choices=("burst", "scans"), help="give all faults to one cluster")
-    parser.add_argument("--kind", choices=sorted(dict(ALL_FAULTS)), action="append", help="inject only these kinds")
+    parser.add_argument("--only", choices=("burst", "scans", "membership"), help="give all faults to one cluster")
+    kinds = sorted(dict(ALL_FAULTS + MEMBERSHIP_CHANGES))
+    parser.add_argument("--kind", choices=kinds, action="append", help="inject only these kinds")
     parser.add_argument("--defect", choices=DEFECTS, action="append", default=[], help="plant it in the servers")
     parser.add_argument("--interval-seconds", type=float, default=0.8, help="mean time between faults")
     parser.add_argument("--directory", type=Path, help="keep the clusters and the records in this new directory")
@@ -100,10 +131,11 @@ def main():
     experiments = create_experiments(options)
     with tempfile.TemporaryDirectory(prefix="fedmatch-faults-") as temporary_directory:
         directory = (options.directory or Path(temporary_directory)).absolute()
-        records = [run_experiment(experiment, directory / name) for name, experiment in experiments.items()]
+        records = run_experiments(experiments, directory)
         required_totals = ["sampled_summaries"] + ["scans"] * ("scans" in experiments)
+        required_totals += ["moved_requests"] * ("membership" in experiments and not options.kind)
         if "burst" in experiments and len(experiments["burst"].faults) >= 2 * len(ALL_FAULTS) and not options.kind:
-            required_totals += OPERATION_TOTALS
+            required_totals += [*OPERATION_TOTALS, "worker_faults"]
         sys.exit(print_report(records, required_totals=required_totals))
 
 

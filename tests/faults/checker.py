@@ -11,6 +11,7 @@ from collections import Counter, defaultdict
 from pathlib import Path
 
 from tests.faults.checks import CHECKS
+from tests.faults.checks.copies import list_moved_requests
 from tests.faults.checks.stalls import list_overdue_replies
 from tests.faults.history import History
 from tests.faults.record import load_record
@@ -83,6 +84,9 @@ def count_coverage(history):
         restores=sum(e["name"] == "restore" and not e["code"] for e in history.list_events("injector", "command")),
         repaired_files=sum(event["file_count"] for event in history.list_events("injector", "repair")),
         confirmed_withdrawals=sum(event["is_confirmed"] for event in history.list_events("injector", "withdrawal")),
+        membership_changes=len(history.final_memberships) - 1,
+        moved_requests=sum(1 for _ in list_moved_requests(history)),
+        worker_faults=sum(fault["kind"].endswith("-worker") for fault in history.faults),
         runs_lost_with_all_copies=sum(
             history.was_lost_with_all_copies("submit", r) for r in run_ids - {*history.outcomes}
         ),

@@ -2,9 +2,12 @@
 
 import os
 import resource
+import shutil
 import signal
 import subprocess
 import sys
+import threading
+from collections import defaultdict
 from contextlib import contextmanager
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -23,8 +26,9 @@ from fedmatch.site.storage.catalog import register_dataset
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.storage.files import write_file
 from fedmatch.transport.config import NodeConfig, load_node_config, write_node_config
+from tests.faults.defects import DEFECTS_FILE_NAME
 from tests.faults.gate import HELD_FILE_NAME
-from tests.faults.network import Network
+from tests.faults.network import Network, get_relays_path
 
 REPOSITORY_DIRECTORY = Path(__file__).absolute().parents[2]
 CLIENT_NAME = "client"
@@ -112,10 +116,12 @@ class RecordedCluster:
         self.local = LocalCluster.create(directory / "cluster", sites, server_count, shard_count, defaults)
         self.directory = self.local.directory
         self.network = Network()
+        self._node_options = self.record_directory, launcher, records_payloads
         self.nodes = {
-            name: RecordedNode(process, self.record_directory, launcher, records_payloads)
-            for name, process in self.local.processes.items()
+            name: RecordedNode(process, *self._node_options) for name, process in self.local.processes.items()
         }
+        """A change of servers replaces the dictionary, because other threads iterate over it."""
+        self.membership_lock, self._added_urls = threading.Lock(), defaultdict(dict)
         for node in self.nodes.values():
             self._insert_relays(node.name, node.directory)
         self._insert_relays(CLIENT_NAME, self.directory)
@@ -134,6 +140,25 @@ class RecordedCluster:
         ports = [self.network.open_relay(name, server.name, urlsplit(server.url).port) for server in config.servers]
         servers = (replace(s, url=f"https://127.0.0.1:{port}") for s, port in zip(config.servers, ports, strict=True))
         write_node_config(directory, replace(config, servers=tuple(servers)))
+
+    def start_new_server(self):
+        """Return the address of a running server that is not a member yet."""
+        address = self.local.create_server(f"server-{len(self.local.list_names('server')) + 1}")
+        directories = {CLIENT_NAME: self.directory} | {name: node.directory for name, node in self.nodes.items()}
+        for name, directory in directories.items():
+            port = self.network.open_relay(name, address.name, urlsplit(address.url).port)
+            self._added_urls[name][address.name] = f"https://127.0.0.1:{port}"
+            write_file(get_relays_path(directory), msgspec.json.encode(self._added_urls[name]))
+        node = RecordedNode(self.local.processes[address.name], *self._node_options)
+        for path in self.list_nodes("server")[0].directory.glob(DEFECTS_FILE_NAME):
+            shutil.copy(path, node.directory)
+        node.start_process()
+        self.nodes = self.nodes | {node.name: node}
+        return address
+
+    def delete_server(self, server):
+        self.nodes = {name: node for name, node in self.nodes.items() if node is not server}
+        server.close()
 
     def list_nodes(self, role):
         return [node for node in self.nodes.values() if node.role == role]

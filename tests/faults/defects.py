@@ -5,6 +5,7 @@ import asyncio
 import msgspec
 
 from fedmatch.errors import UnavailableError
+from fedmatch.protocol.placement import Placement
 from fedmatch.protocol.records import RunCommand
 
 DEFECTS_FILE_NAME = "planted-defects"
@@ -39,7 +40,16 @@ def confirm_without_site(api_class):
     api_class._store_at_site = store_in_background
 
 
-DEFECTS = {"ignore-cancellations": ignore_cancellations, "confirm-without-site": confirm_without_site}
+def skip_record_copies(_api_class):
+    """Copy nothing to the new holders in a change of servers."""
+    Placement.get_copy_targets = lambda *_: frozenset()
+
+
+DEFECTS = {
+    "ignore-cancellations": ignore_cancellations,
+    "confirm-without-site": confirm_without_site,
+    "skip-record-copies": skip_record_copies,
+}
 
 
 def plant_defects(directory):

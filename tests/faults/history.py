@@ -4,6 +4,8 @@ import math
 import re
 from collections import Counter, defaultdict
 
+from fedmatch.protocol.placement import Placement
+
 CLOCK_TOLERANCE_SECONDS = 0.2
 TERMINAL_STATES = ("succeeded", "failed", "refused", "cancelled")
 SIDES = ("protein", "rna")
@@ -12,7 +14,7 @@ RECOVERY_SECONDS = 10.0
 """How long after a fault its target may still be starting or catching up."""
 _LOSS_WINDOW_SECONDS = 30.0
 """Disk losses that are further apart leave time to copy a record, because nodes pull at this interval."""
-_LEDGER_LOSS = re.compile("^(old-disk|restored-disk|empty-disk|corrupt-files$|truncated-files)")
+LEDGER_LOSS = re.compile("^(old-disk|restored-disk|empty-disk|corrupt-files$|truncated-files)")
 LOSS_OF_BOTH_COPIES = re.compile("disk-and-mirror|corrupt-files|corrupt-dataset|truncated-files")
 """The faults that can destroy both copies of a site's file."""
 _STEWARD_KIND = re.compile("removal|export|^withdrawal")
@@ -80,6 +82,22 @@ class History:
             self.acknowledgements[event["run"], event["round"], event["version"]].setdefault(
                 event["node"], event["time"]
             )
+        self.store_times = defaultdict(dict)
+        """For each (action, run), when each node first stored that request."""
+        for event in self.list_events("server", "store-request") + self.list_events("site", "store-request"):
+            self.store_times[event["action"], event["run"]].setdefault(event["node"], event["time"])
+        self.memberships = self._list_memberships()
+        self.final_memberships = [membership for membership in self.memberships if not membership["previous_servers"]]
+
+    def _list_memberships(self):
+        """Return the configured membership, and then the first use of each signed one by any server."""
+        events = sorted(self.list_events("server", "membership"), key=lambda event: -event["time"])
+        signed = sorted({event["version"]: event for event in events}.values(), key=lambda event: event["version"])
+        servers = signed[0]["previous_servers"] if signed else {p.node for p in self.list_processes("server")}
+        return [{"version": 0, "time": -math.inf, "servers": frozenset(servers), "previous_servers": ()}, *signed]
+
+    def get_servers(self, run_id, membership):
+        return Placement(membership["servers"]).get_holders(run_id)
 
     def list_events(self, role, event, message_type=None):
         return self._events[role, event, message_type]
@@ -181,7 +199,7 @@ class History:
                 return False
             store_times |= {event["node"]: event["time"] for event in events}
         for node, store_time in store_times.items():
-            kind_pattern = "disk-and-mirror" if node in self.get_sites(run_id) else _LEDGER_LOSS
+            kind_pattern = "disk-and-mirror" if node in self.get_sites(run_id) else LEDGER_LOSS
             if not (faults := self.list_faults(node, store_time, math.inf, kind_pattern)):
                 return False
             losses.append(min(faults, key=lambda fault: fault["start_time"]))

@@ -6,10 +6,12 @@ import re
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 from fedmatch.protocol.api import MAX_LIST_COUNT
 from tests.faults.disks import back_up_disks
 from tests.faults.file_datasets import prepare_file_dataset
+from tests.faults.membership_faults import MEMBERSHIP_FAULTS, MEMBERSHIP_SCENARIOS
 from tests.faults.node_faults import NODE_FAULTS, Fault
 from tests.faults.researcher import Researcher
 from tests.faults.scenarios import SCENARIOS, Scenario
@@ -22,6 +24,9 @@ ALL_FAULTS = (
     *((kind, role) for kind, (_, roles) in _SINGLE_NODE_FAULTS.items() for role in roles),
     *((kind, "site") for kind in SCENARIOS),
 )
+"""Those that keep the membership."""
+MEMBERSHIP_CHANGES = tuple((kind, "server") for kind in MEMBERSHIP_FAULTS | MEMBERSHIP_SCENARIOS)
+_SCENARIOS = SCENARIOS | MEMBERSHIP_SCENARIOS
 STALL_FAULTS = (
     ("hung-solver", "shard"),
     ("frozen-volume", "server"),
@@ -59,7 +64,7 @@ class Injector:
         """Prepare a dataset, with a reference run, for each scenario in `faults` that changes one."""
 
         def prepare_scenario(index):
-            kind, generator = SCENARIOS[faults[index][0]], random.Random(f"{seed}/{index}")
+            kind, generator = _SCENARIOS[faults[index][0]], random.Random(f"{seed}/{index}")
             side, researcher = generator.choice(kind.dataset_sides), self._create_researcher(_REFERENCE_TIMEOUT_SECONDS)
             job = generator.choice(self._jobs)._replace(filtered_side=side if kind.has_filter else None)
             dataset = prepare_file_dataset(self._cluster, index, job, side)
@@ -71,7 +76,7 @@ class Injector:
                 researcher.request_release("labels", status.run_id)
             return index, dataset
 
-        indices = [i for i, (kind, _) in enumerate(faults) if kind in SCENARIOS and SCENARIOS[kind].dataset_sides]
+        indices = [i for i, (kind, _) in enumerate(faults) if kind in _SCENARIOS and _SCENARIOS[kind].dataset_sides]
         with ThreadPoolExecutor(4) as executor:
             self._datasets = dict(executor.map(prepare_scenario, indices))
 
@@ -124,33 +129,38 @@ class Injector:
                 kind, node, generator, self._cluster, self._steward, self._writer, self._deadline_seconds, is_isolated
             )
 
-        if kind in SCENARIOS:
-            nodes, job = self._select_scenario_nodes(SCENARIOS[kind].server_count, dataset, generator.random())
+        if kind in _SCENARIOS:
+            nodes, job = self._select_scenario_nodes(_SCENARIOS[kind].server_count, dataset, generator.random())
             protein, rna, *servers = map(create_fault, nodes)
-            researcher = self._create_researcher(SCENARIOS[kind].timeout_seconds)
-            future = executor.submit(SCENARIOS[kind].inject, Scenario(protein, rna, servers, job, researcher, dataset))
+            researcher = self._create_researcher(_SCENARIOS[kind].timeout_seconds)
+            future = executor.submit(_SCENARIOS[kind].inject, Scenario(protein, rna, servers, job, researcher, dataset))
         else:
-            names = (
-                SITES_WITH_WORKERS if kind in WORKER_FAULTS else [node.name for node in self._cluster.list_nodes(role)]
-            )
-            nodes = self._select_nodes([[self._cluster.nodes[name]] for name in names], generator.random())
-            future = executor.submit(_SINGLE_NODE_FAULTS[kind][0], create_fault(nodes[0]))
+            nodes = self._select_nodes(partial(self._list_targets, kind, role), generator.random())
+            future = executor.submit((_SINGLE_NODE_FAULTS | MEMBERSHIP_FAULTS)[kind][0], create_fault(nodes[0]))
         self._active_faults.update(dict.fromkeys((node.name for node in nodes), future))
+
+    def _list_targets(self, kind, role):
+        nodes = self._cluster.list_nodes(role)
+        return [[node] for node in nodes if kind not in WORKER_FAULTS or node.name in SITES_WITH_WORKERS]
 
     def _select_scenario_nodes(self, server_count, dataset, draw):
         """Return the two sites of a job followed by `server_count` servers, and that job."""
-        jobs, servers = [dataset.job] if dataset else self._jobs, self._cluster.list_nodes("server")
-        server_groups = [servers] if server_count is None else list(itertools.combinations(servers, server_count))
-        groups = [[*map(self._cluster.nodes.get, job[:2]), *group] for job in jobs for group in server_groups]
-        nodes = self._select_nodes(groups, draw)
+        jobs = [dataset.job] if dataset else self._jobs
+
+        def list_groups():
+            servers = self._cluster.list_nodes("server")
+            server_groups = [servers] if server_count is None else list(itertools.combinations(servers, server_count))
+            return [[*map(self._cluster.nodes.get, job[:2]), *group] for job in jobs for group in server_groups]
+
+        nodes = self._select_nodes(list_groups, draw)
         return nodes, next(job for job in jobs if job[:2] == (nodes[0].name, nodes[1].name))
 
-    def _select_nodes(self, groups, draw):
+    def _select_nodes(self, list_groups, draw):
         """Wait for a group of nodes that has no active fault and whose first node is in a round."""
         deadline = time.monotonic() + _TARGET_TIMEOUT_SECONDS
         while True:
             self.restart_exited_nodes()
-            free_groups = [nodes for nodes in groups if all(node.name not in self._active_faults for node in nodes)]
+            free_groups = [nodes for nodes in list_groups() if all(n.name not in self._active_faults for n in nodes)]
             targets = {node for node in {g[0] for g in free_groups} if time.monotonic() > deadline or is_in_round(node)}
             free_groups = [nodes for nodes in free_groups if nodes[0] in targets]
             if free_groups and len(set(self._active_faults.values())) < _MAX_CONCURRENT_FAULTS:

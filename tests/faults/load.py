@@ -12,17 +12,15 @@ import itertools
 import random
 import signal
 import time
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-import msgspec
-
-from fedmatch.errors import UnavailableError
-from fedmatch.pki.tls import create_client_context
 from fedmatch.protocol import api
+from fedmatch.protocol.placement import COPY_COUNT
 from fedmatch.protocol.spec import DEFAULT_SAMPLE_SIZE, SIDES
-from fedmatch.transport.config import load_node_config
-from fedmatch.transport.https import ServerEndpoint
+from fedmatch.transport.servers import ServerPool
+from tests.faults.network import use_relays
 from tests.faults.record import RecordWriter
 from tests.faults.researcher import Job, Researcher, describe_status, record_replies
 
@@ -53,6 +51,7 @@ def create_jobs(client, job_count, seed, sample_size):
 class Load:
     def __init__(self, options):
         self._options = options
+        use_relays(options.cluster)
         self._writer = RecordWriter("client", "client")
         self._researcher = Researcher(options.cluster, self._writer, self._is_expired)
         self._jobs = create_jobs(self._researcher.client, options.jobs, options.seed, options.sample_size)
@@ -101,21 +100,21 @@ class Load:
             time.sleep(_LIST_INTERVAL_SECONDS)
 
     def _list_runs_of_each_server(self):
-        config, context = load_node_config(self._options.cluster), create_client_context(self._options.cluster)
-        request, lists = msgspec.msgpack.encode(api.ListRuns(api.MAX_LIST_COUNT)), {}
-        for server in config.servers:
-            endpoint = ServerEndpoint(context, server, config.proxy)
-            status_code, body = endpoint.post_request(api.API_PATH, request, timeout_seconds=10)
-            if status_code != 200:
-                raise UnavailableError(body)
-            lists[server.name] = msgspec.msgpack.decode(body, type=list[api.RunStatus])
-        return lists
+        pool = ServerPool(self._options.cluster)
+        request = api.ListRuns(api.MAX_LIST_COUNT, allow_partial=pool.members.placement.is_partitioned)
+        if request.allow_partial:
+            return {server: pool.post_request(server, request, api.RunList, 6.0).statuses for server in pool.names}
+        return {server: pool.post_request(server, request, list[api.RunStatus], 6.0) for server in pool.names}
+
+    def _have_servers_agreed(self, lists):
+        """Whether each run has one terminal state at all of its servers."""
+        counts = Counter((s.run_id, s.is_terminal and s.state) for statuses in lists.values() for s in statuses)
+        return all(state and count == min(len(lists), COPY_COUNT) for (_, state), count in counts.items())
 
     def _record_final_lists(self):
         deadline = time.monotonic() + _AGREEMENT_SECONDS
         while lists := self._researcher.retry_call(self._list_runs_of_each_server):
-            states = {frozenset((s.run_id, s.is_terminal and s.state) for s in statuses) for statuses in lists.values()}
-            if (len(states) == 1 and all(state for _, state in states.pop())) or time.monotonic() > deadline:
+            if self._have_servers_agreed(lists) or time.monotonic() > deadline:
                 for server, statuses in lists.items():
                     self._writer.write_event("final-list", server=server, statuses=list(map(describe_status, statuses)))
                 return

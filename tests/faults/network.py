@@ -1,11 +1,32 @@
 """Loopback TCP relays whose traffic can be held back in either direction."""
 
 import asyncio
+import json
 import threading
 from collections import Counter
 from contextlib import contextmanager, suppress
 
+from fedmatch.transport.config import ServerAddress
+from fedmatch.transport.membership import MembershipStore
+
 _POLL_SECONDS = 0.02
+
+
+def get_relays_path(directory):
+    """The file is beside the node's directory, because a restore replaces that."""
+    return directory.with_name(f"{directory.name}.relays.json")
+
+
+def use_relays(directory):
+    """Make this process reach added servers through its own relays too. A membership has one URL for all nodes."""
+    set_membership, path = MembershipStore._set_membership, get_relays_path(directory.absolute())
+
+    def set_relayed_membership(store, membership):
+        urls = json.loads(path.read_text()) if path.exists() else {}
+        store._configured = store._configured | {name: ServerAddress(name, url) for name, url in urls.items()}
+        set_membership(store, membership)
+
+    MembershipStore._set_membership = set_relayed_membership
 
 
 class Network:

@@ -33,6 +33,8 @@ from fedmatch.storage.files import create_directory, write_file
 from fedmatch.storage.ledger import LEDGER_FILE_NAME, Ledger, LedgerError
 from fedmatch.transport.config import load_node_config
 from fedmatch.transport.connection import Connection
+from fedmatch.transport.membership import MembershipStore
+from tests.faults.network import use_relays
 from tests.faults.record import RecordWriter, compute_short_digest, shorten_digest
 
 MARKER_FILE_NAME = "last-recorded-process"
@@ -242,11 +244,17 @@ class Recorder:
                     self.writer.write_event("store-request", action=action, run=record.run_id)
             return changes
 
+        def record_membership(store, membership):
+            names = {name: list(getattr(membership, name)) for name in ("servers", "previous_servers", "lost_servers")}
+            self.writer.write_event("membership", version=membership.version, **names)
+            set_membership(store, membership)
+
         def create_application(application, *arguments, **options):
             initialize_application(application, *arguments, **options)
             application.on_response_prepare.append(self.record_confirmation)
 
         initialize_application, web.Application.__init__ = web.Application.__init__, create_application
+        set_membership, MembershipStore._set_membership = MembershipStore._set_membership, record_membership
         store_records, Ledger.store_records = Ledger.store_records, record_store
         open_transaction, Ledger._open_transaction = Ledger._open_transaction, record_transaction
         Connection.call, Connection.notify, Connection.serve = record_call, record_notify, record_serve
@@ -285,6 +293,7 @@ def main(install_hooks=lambda directory, role, writer: None):
     directory = Path(sys.argv[sys.argv.index("--directory") + 1])
     recorder = Recorder(directory, payload_file)
     recorder.install_wrappers()
+    use_relays(directory)
     install_hooks(directory, recorder.role, recorder.writer)
     run_fedmatch()
 

@@ -6,6 +6,7 @@ import subprocess
 import threading
 import time
 import uuid
+from collections import defaultdict
 from contextlib import suppress
 
 import anndata
@@ -17,11 +18,12 @@ from fedmatch.site.storage.layout import load_layout
 from fedmatch.synthetic.sites import DONOR_COLUMN, SyntheticSite
 from fedmatch.synthetic.writer import write_site
 from fedmatch.transport.config import CONFIG_FILE
-from tests.faults.cluster import start_module
+from tests.faults.cluster import CLIENT_NAME, start_module
 from tests.faults.collector import describe_export, list_data_files
 from tests.faults.disks import get_mirror_directory
 from tests.faults.recorder import MARKER_FILE_NAME
 
+_GROUPS = ("site", "cluster")
 _COMMAND_TIMEOUT_SECONDS = 120.0
 _DELETION_SECONDS = 5.0
 """How long after `remove-run` a write that the serving site had begun may still be on its disk."""
@@ -35,7 +37,7 @@ class Steward:
         self._source_path = self._directory / "spare.h5ad"
         write_site(SyntheticSite("protein", 2000, 0, 0), self._source_path, thread_count=1)
         self.reference_run_ids = set()
-        self.disk_locks = {name: threading.RLock() for name in cluster.nodes}
+        self.disk_locks = defaultdict(threading.RLock, {name: threading.RLock() for name in cluster.nodes})
         """Held during a command, because nobody replaces a disk that is in use."""
 
     def list_runs(self, site):
@@ -51,7 +53,10 @@ class Steward:
 
     def _run_fedmatch(self, node, *arguments, kill_operation=0):
         """Return the exit code and output of `fedmatch ARGUMENTS`, killed before operation `kill_operation`."""
-        command = ["command", kill_operation, *arguments, "--directory", node.directory]
+        return self._record_command(node.name, [*arguments, "--directory", node.directory], kill_operation)
+
+    def _record_command(self, node_name, arguments, kill_operation):
+        command = ["command", kill_operation, *arguments]
         with start_module(*command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as process:
             try:
                 output = process.communicate(timeout=_COMMAND_TIMEOUT_SECONDS)[0]
@@ -61,8 +66,12 @@ class Steward:
         is_killed = kill_operation > 0 and process.returncode == -9
         is_crashed = not is_killed and (process.returncode < 0 or "Traceback" in output)
         fields = {"code": process.returncode, "is_killed": is_killed, "is_crashed": is_crashed, "text": output[-600:]}
-        self._writer.write_event("command", site=node.name, name=arguments[arguments[0] == "site"], **fields)
+        self._writer.write_event("command", site=node_name, name=arguments[arguments[0] in _GROUPS], **fields)
         return process.returncode, output
+
+    def change_servers(self, options, kill_operation):
+        arguments = ["cluster", "change-servers", "--cluster", self._cluster.directory, *options]
+        return self._record_command(CLIENT_NAME, arguments, kill_operation)
 
     def back_up_node(self, node):
         """Return the path of a new backup, or None. A backup that the command reports as incomplete counts."""

@@ -6,6 +6,7 @@ docs/guarantees.md states the promises. The checks use only the messages and fil
 from tests.faults.checks import (
     answers,
     commits,
+    copies,
     exports,
     outcomes,
     privacy,
@@ -16,9 +17,5 @@ from tests.faults.checks import (
     withdrawals,
 )
 
-CHECKS = [
-    function
-    for module in (commits, rounds, outcomes, answers, requests, exports, storage, stalls, privacy, withdrawals)
-    for name, function in vars(module).items()
-    if name.startswith("check_")
-]
+_MODULES = commits, rounds, outcomes, answers, requests, copies, exports, storage, stalls, privacy, withdrawals
+CHECKS = [function for module in _MODULES for name, function in vars(module).items() if name.startswith("check_")]

@@ -58,12 +58,14 @@ def check_every_run_ends(history):
 
 
 def check_servers_agree_in_the_end(history):
-    """Every server lists each run with its outcome, and none that its researcher has removed."""
-    for server in {process.node for process in history.list_processes("server")}:
+    """Every server lists each of its runs with its outcome, and none that its researcher has removed."""
+    for server in history.final_memberships[-1]["servers"]:
         statuses = history.final_lists.get(server, {})
         for run_id in history.outcomes:
             state = statuses.get(run_id, {}).get("state")
-            expected = None if history.is_removed_by_researcher(run_id) else history.outcomes[run_id]["state"]
+            is_held = server in history.get_servers(run_id, history.final_memberships[-1])
+            is_listed = is_held and not history.is_removed_by_researcher(run_id)
+            expected = history.outcomes[run_id]["state"] if is_listed else None
             if state != expected:
                 yield f"in the end {server} lists run {run_id} as {state}, expected {expected}"
 

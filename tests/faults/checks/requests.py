@@ -26,11 +26,9 @@ def check_confirmed_requests_have_two_copies(history):
 
 def check_confirmed_cancellations_have_two_copies(history):
     """The client also confirms a cancellation that no site can store, if two servers hold it."""
-    store_times = defaultdict(dict)
-    for event in history.list_events("server", "store-request") + history.list_events("site", "store-request"):
-        store_times[event["action"], event["run"]].setdefault(event["node"], event["time"])
     for run_id, status in history.confirmations["cancel"].items():
-        copy_count = sum(t < status["time"] + CLOCK_TOLERANCE_SECONDS for t in store_times["cancel", run_id].values())
+        store_times = history.store_times["cancel", run_id].values()
+        copy_count = sum(time < status["time"] + CLOCK_TOLERANCE_SECONDS for time in store_times)
         if copy_count < 2 and status["state"] not in TERMINAL_STATES:
             yield f"the cancellation of run {run_id} was confirmed with {copy_count} copies"
 

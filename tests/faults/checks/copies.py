@@ -1,0 +1,54 @@
+"""A request is confirmed with a quorum of copies, and no change of servers leaves it with fewer."""
+
+import itertools
+
+from tests.faults.history import CLOCK_TOLERANCE_SECONDS, LEDGER_LOSS, TERMINAL_STATES
+
+QUORUM_COPY_COUNT = 3
+
+
+def _list_confirmed_requests(history):
+    """Yield (action, run, time of the confirmation)."""
+    for action in ("submit", "cancel", "remove"):
+        for run_id, status in history.confirmations[action].items():
+            if action != "cancel" or status["state"] not in TERMINAL_STATES:
+                yield action, run_id, status["time"]
+
+
+def _list_copies(history, action, run_id, membership, time):
+    """Return the run's holders under `membership` that had stored the request by `time`."""
+    holders = {*history.get_sites(run_id), *history.get_servers(run_id, membership)}
+    return {node for node, store_time in history.store_times[action, run_id].items() if store_time < time} & holders
+
+
+def check_requests_are_confirmed_by_a_quorum(history):
+    for action, run_id, time in _list_confirmed_requests(history):
+        membership = next(m for m in reversed(history.final_memberships) if m["time"] < time)
+        copies = _list_copies(history, action, run_id, membership, time + CLOCK_TOLERANCE_SECONDS)
+        if len(copies) < QUORUM_COPY_COUNT and not copies >= history.get_servers(run_id, membership):
+            yield f"the {action} of run {run_id} was confirmed when only {sorted(copies)} held it"
+
+
+def list_moved_requests(history):
+    """Yield (action, run, old membership, new membership) for each confirmed request whose servers changed."""
+    for old, new in itertools.pairwise(history.final_memberships):
+        for action, run_id, time in _list_confirmed_requests(history):
+            if time < new["time"] and history.get_servers(run_id, old) != history.get_servers(run_id, new):
+                yield action, run_id, old, new
+
+
+def check_changes_of_servers_keep_every_copy(history):
+    """When the final membership first applies, a request has its earlier copies, less those that a fault destroyed."""
+    for action, run_id, old, new in list_moved_requests(history):
+        joints = [m for m in history.memberships if old["version"] < m["version"] <= new["version"]]
+        earlier = _list_copies(history, action, run_id, old, joints[0]["time"] - CLOCK_TOLERANCE_SECONDS)
+        later = _list_copies(history, action, run_id, new, new["time"] + CLOCK_TOLERANCE_SECONDS)
+        servers, store_times = history.get_servers(run_id, new), history.store_times[action, run_id]
+        destroyed_count = sum(
+            any(server in joint["lost_servers"] for joint in joints)
+            or bool(history.list_faults(server, store_times[server], new["time"], LEDGER_LOSS))
+            for server in (history.get_servers(run_id, old) - servers) & store_times.keys()
+        )
+        expected_count = min(max(len(earlier), QUORUM_COPY_COUNT), len(servers) + 2) - destroyed_count
+        if len(later) < expected_count:
+            yield f"membership {new['version']} left the {action} of run {run_id} at {later}, earlier at {earlier}"
