@@ -8,7 +8,7 @@ import typer
 
 from fedmatch.cli.options import NodeDirectory
 from fedmatch.cli.progress import show_progress
-from fedmatch.errors import InputError
+from fedmatch.errors import InputError, UnavailableError
 from fedmatch.system import count_cores
 
 if TYPE_CHECKING:
@@ -42,7 +42,11 @@ def withdraw_site_donor(
             "serving site reaches them, restoring an older backup without the mirror would undo it; take a new backup.",
             file=sys.stderr,
         )
-    complete_erasures(layout)
+    try:
+        complete_erasures(layout)
+    except UnavailableError:
+        _prepare_successors(layout, scope)
+        raise
     _print_scope(layout, scope)
     _prepare_successors(layout, scope)
     print("Source files, earlier exports and backups still hold the donor; this command does not change them.")

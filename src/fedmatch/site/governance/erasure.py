@@ -4,13 +4,15 @@ Every function here is idempotent, and works whether or not the site is serving.
 writing a tombstone, and a serving site repeats them, which covers killed commands and restored backups.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
 
 import numpy as np
 
 from fedmatch.datasets.redaction import write_redacted_dataset
+from fedmatch.datasets.verified import DamagedDatasetError
 from fedmatch.errors import FedmatchError, UnavailableError
 from fedmatch.protocol.records import RunRecord
 from fedmatch.protocol.spec import SIDES
@@ -32,6 +34,7 @@ from fedmatch.site.storage.datasets import (
     read_withdrawn_rows,
     stage_dataset,
 )
+from fedmatch.site.storage.deferred_searches import list_due_searches
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.records import read_site_record
 from fedmatch.site.storage.runs import RunStorage
@@ -99,9 +102,21 @@ def is_redacted(layout: SiteLayout, digest: str) -> bool:
     return not _list_outdated_directories(layout, digest)
 
 
+@contextmanager
+def _explain_failed_redaction(layout: SiteLayout, digest: str) -> Iterator[None]:
+    try:
+        yield
+    except DamagedDatasetError as error:
+        raise DamagedDatasetError(
+            f"both copies of dataset {list_withdrawals(layout, digest)[0].dataset_name} are corrupt, so the donor's "
+            "cells cannot be separated from the others; restore the site from a backup, or remove the dataset's runs "
+            f"and then run `fedmatch site remove-dataset {digest}`"
+        ) from error
+
+
 def _redact_dataset(layout: SiteLayout, digest: str) -> None:
     """The outdated directories are deleted last, so that their existence marks the work as incomplete."""
-    with lock_datasets(layout):
+    with lock_datasets(layout), _explain_failed_redaction(layout, digest):
         delete_columns(layout, digest)
         if not (outdated_directories := _list_outdated_directories(layout, digest)):
             return
@@ -174,4 +189,5 @@ def count_pending_erasures(layout: SiteLayout) -> int:
     run_ids = RunStorage(layout).list_run_ids() & read_removed_runs(layout).keys()
     digests = _list_removed_digests(layout) & list_stored_directories(layout).keys()
     digests.update(digest for digest in _list_withdrawn_digests(layout) if not is_redacted(layout, digest))
+    digests.update(search.digest for search in list_due_searches(layout))
     return len(run_ids) + len(digests) + len(list(layout.pending_withdrawal_directory.glob("[0-9a-f]*")))

@@ -24,9 +24,11 @@ from fedmatch.errors import FedmatchError, InputError, NotFoundError, Unavailabl
 from fedmatch.protocol.versions import compute_digest
 from fedmatch.site.governance.erasure import complete_erasures
 from fedmatch.site.storage.catalog import Registration, find_registration, list_all_registrations, list_registrations
+from fedmatch.site.storage.dataset_loss import explain_dataset_loss
 from fedmatch.site.storage.datasets import list_stored_directories, lock_datasets, open_dataset
+from fedmatch.site.storage.deferred_searches import list_due_searches, mark_search_complete
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.site.storage.tombstones import Withdrawal, list_withdrawals, write_tombstone
+from fedmatch.site.storage.tombstones import DeferredSearch, Withdrawal, list_withdrawals, write_tombstone
 from fedmatch.storage.files import create_directory, lock_file, write_file
 
 _LOGGER = logging.getLogger(__name__)
@@ -100,6 +102,13 @@ class WithdrawalScope:
             self.notes.append(
                 f"Dataset {name} has other cells under the same id. If they are of the same person, withdraw there too."
             )
+        mark_search_complete(self.layout, digest, self.donor, is_related=is_related)
+
+    def defer_search(self, digest: str, name: str, *, is_related: bool) -> None:
+        write_tombstone(self.layout, DeferredSearch(self.donor, self.donor_column, name, digest, is_related))
+        self.notes.append(
+            f"Dataset {name} ({digest[:12]}) is lost. If a backup restores it, the site deletes the donor there too."
+        )
 
 
 def withdraw_donor(
@@ -121,15 +130,25 @@ def withdraw_donor(
         write_file(path, request)
         try:
             scope = _search_datasets(layout, registration, donor, donor_column)
-        except (InputError, NotFoundError):
-            path.unlink()
+        except (InputError, NotFoundError) as error:
+            if not isinstance(error.__cause__, DamagedDatasetError):  # A backup may restore the dataset.
+                path.unlink()
             raise
         path.unlink()
     return scope
 
 
+def _search_restored_dataset(layout: SiteLayout, search: DeferredSearch) -> None:
+    with lock_file(layout.directory / _LOCK_NAME):
+        with suppress(UnavailableError):  # The restored copy may precede earlier withdrawals too.
+            complete_erasures(layout)
+        withdrawals = {item.digest: item for item in list_withdrawals(layout) if item.donor == search.donor}
+        scope = WithdrawalScope(layout, search.donor, search.donor_column, withdrawals)
+        scope.search_dataset(search.digest, search.dataset_name, is_related=search.is_related)
+
+
 def resume_withdrawals(layout: SiteLayout) -> None:
-    """Continue the searches of killed commands."""
+    """Continue the searches of killed commands, and those of datasets that were lost and are stored again."""
     for path in sorted(layout.pending_withdrawal_directory.glob("[0-9a-f]*")):
         with lock_file(layout.directory / _LOCK_NAME):  # A running command deletes its request first.
             if not path.exists():
@@ -140,6 +159,8 @@ def resume_withdrawals(layout: SiteLayout) -> None:
                 continue
         for note in withdraw_donor(layout, find_registration(layout, name), donor, donor_column).notes:
             _LOGGER.warning("%s", note)
+    for search in list_due_searches(layout):
+        _search_restored_dataset(layout, search)
 
 
 def _search_datasets(layout: SiteLayout, registration: Registration, donor: str, donor_column: str) -> WithdrawalScope:
@@ -148,8 +169,15 @@ def _search_datasets(layout: SiteLayout, registration: Registration, donor: str,
 
     def search_dataset(digest: str, other: Registration | None) -> None:
         is_related = other is not None and (other.info.name == name or other.has_common_file(registration))
+        other_name = other.info.name if other else digest
+        # A dataset with a withdrawal sends nothing, and only a backup can bring it back.
+        is_lost = list_withdrawals(layout, digest) and digest not in list_stored_directories(layout)
+        if is_lost and digest != registration.info.digest:
+            scope.defer_search(digest, other_name, is_related=is_related)
+            return
         try:
-            scope.search_dataset(digest, other.info.name if other else digest, is_related=is_related)
+            with explain_dataset_loss(layout, digest, "remove the dataset"):
+                scope.search_dataset(digest, other_name, is_related=is_related)
         except FedmatchError as error:
             if digest == registration.info.digest:
                 raise

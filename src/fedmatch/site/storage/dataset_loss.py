@@ -52,7 +52,7 @@ def _find_preparation_obstacle(layout: SiteLayout, registration: Registration) -
 
 
 @contextmanager
-def explain_dataset_loss(layout: SiteLayout, digest: str) -> Iterator[None]:
+def explain_dataset_loss(layout: SiteLayout, digest: str, alternative: str = "submit a new run") -> Iterator[None]:
     """Name the dataset and the remedy in a `DamagedDatasetError`, or raise `InputError` if waiting cannot help."""
     try:
         yield
@@ -63,5 +63,5 @@ def explain_dataset_loss(layout: SiteLayout, digest: str) -> Iterator[None]:
         loss = f"both copies of dataset {registration.info.name if registration else digest} are lost or corrupt"
         obstacle = _find_preparation_obstacle(layout, registration) if registration else "the catalog does not list it"
         if obstacle:
-            raise InputError(f"{loss}, and {obstacle}; restore the site from a backup, or submit a new run") from error
+            raise InputError(f"{loss}, and {obstacle}; restore the site from a backup, or {alternative}") from error
         raise DamagedDatasetError(f"{loss}; the serving site prepares it again from its source") from error

@@ -73,6 +73,10 @@ def open_copies(directories: Sequence[Path], on_damage: Callable[[], object] = l
     raise DamagedDatasetError(f"a prepared dataset is lost: {'; '.join(causes)}")
 
 
+def describe_incomplete_withdrawal(digest: str) -> str:
+    return f"a withdrawal from dataset {digest} is incomplete; repeat `fedmatch site withdraw`, or start the site"
+
+
 def open_dataset(layout: SiteLayout, digest: str) -> PreparedDataset:
     """Return the dataset `digest`, with the cells of withdrawn donors zeroed; see `read_withdrawn_rows`.
 
@@ -80,9 +84,7 @@ def open_dataset(layout: SiteLayout, digest: str) -> PreparedDataset:
     """
     directories = get_dataset_directories(layout, digest)
     if directories[0].name != digest and not any(directory.exists() for directory in directories):
-        raise DamagedDatasetError(
-            f"a withdrawal from dataset {digest} is incomplete; repeat `fedmatch site withdraw`, or start the site"
-        )
+        raise DamagedDatasetError(describe_incomplete_withdrawal(digest))
     return open_copies(directories).create_view()
 
 

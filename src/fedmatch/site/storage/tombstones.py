@@ -84,8 +84,23 @@ class Withdrawal(Tombstone, frozen=True):
         return self._decode_array("row_donors")
 
 
+class DeferredSearch(Tombstone, frozen=True):
+    """A withdrawal found no file of the dataset `digest`. If a backup brings it back, it is searched before any use."""
+
+    donor: str
+    donor_column: str
+    dataset_name: str
+    digest: str
+    is_related: bool
+    """Whether the dataset has the name or the source of the one that the steward named."""
+
+
 _Tombstone = TypeVar("_Tombstone", bound=Tombstone)
-_DIRECTORY_NAMES: dict[type[Tombstone], str] = {DatasetRemoval: "removed-datasets", Withdrawal: "withdrawals"}
+_DIRECTORY_NAMES: dict[type[Tombstone], str] = {
+    DatasetRemoval: "removed-datasets",
+    Withdrawal: "withdrawals",
+    DeferredSearch: "deferred-searches",
+}
 DIRECTORY_NAMES = (REMOVED_RUNS, *_DIRECTORY_NAMES.values())
 
 
