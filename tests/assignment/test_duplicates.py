@@ -55,4 +55,4 @@ def count_scanned_entries(monkeypatch, left, right):
 def test_copies_do_not_multiply_the_rescans(monkeypatch, copy_counts):
     sides = generate_clusters(np.random.default_rng(1), (3000, 3000), 16)
     copies = map(repeat_vectors, sides, copy_counts)
-    assert count_scanned_entries(monkeypatch, *copies) < 1.2 * count_scanned_entries(monkeypatch, *sides)
+    assert count_scanned_entries(monkeypatch, *copies) < min(6 * 6000, count_scanned_entries(monkeypatch, *sides))

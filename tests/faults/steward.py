@@ -99,7 +99,10 @@ class Steward:
         self._writer.write_event("damage-report", site=site.name, is_reported=is_reported, text=output)
 
     def withdraw_donor(self, site, dataset, kill_operation=0):
-        """Withdraw the donor of the `FileDataset`, after a killed attempt if `kill_operation` is set."""
+        """Withdraw the donor of the `FileDataset`, after a killed attempt if `kill_operation` is set.
+
+        Return whether the servers have confirmed it.
+        """
         arguments = "site", "withdraw", "--dataset", dataset.name, "--donor", dataset.donor
         fields = {"site": site.name, "dataset": dataset.name, "start_time": time.time()}
         if kill_operation:
@@ -109,6 +112,7 @@ class Steward:
         fields["is_complete"] = code == 0 or "that could not be searched" in output
         fields["is_confirmed"] = fields["is_complete"] and "too few servers" not in output
         self._writer.write_event("withdrawal", **fields, code=code, text=output[-2000:])
+        return fields["is_confirmed"]
 
     def export_run(self, site, run_id, kill_operation=0):
         """Export to a new directory, after a killed attempt if `kill_operation` is set."""

@@ -9,6 +9,7 @@ from tests.faults.checks import (
     CHECKS,
     answers,
     commits,
+    copies,
     exports,
     outcomes,
     privacy,
@@ -302,7 +303,18 @@ def change_exports(event, **fields):
     return change_record
 
 
+def replace_server_without_copying(editor):
+    servers = [min(editor.history.final_memberships[0]["servers"]), "server-9"]
+    fields = {"version": 1, "servers": servers, "previous_servers": [], "lost_servers": []}
+    fields["time"] = min(fault["start_time"] for fault in editor.history.faults) - 0.1
+    template, previous_servers = editor.find_event("server", "confirm"), editor.history.final_memberships[0]["servers"]
+    editor.append_event(template, event="membership", **fields | {"previous_servers": previous_servers})
+    editor.append_event(template, event="membership", **fields | {"version": 2})
+
+
 DOCTORED_RECORDS = [
+    (copies.check_requests_are_confirmed_by_a_quorum, lambda d: d.remove_events("server", "store-request")),
+    (copies.check_changes_of_servers_keep_every_copy, replace_server_without_copying),
     (
         answers.check_lists_are_complete,
         lambda d: d.append_event(d.find_outcome(), event="list", oldest_time=0, statuses=[]),

@@ -46,20 +46,20 @@ def test_floor_predicate(counts, expected):
 @pytest.mark.parametrize("owner_count", [1, 2])
 def test_population_of_too_few_donors_stays_local_and_unmixed(tmp_path, owner_count):
     """In a few draws, a third donor's cell completes a meta-cell of two owners, within the floors."""
-    figures = []
+    local_shares = []
     for seed in range(10):
         counts, labels = generate_counts(3000, seed=seed)
         donors = np.random.default_rng(7 + seed).integers(6, size=3000)
         donors[labels == 0] %= owner_count
         dataset = prepare_cohort(tmp_path, counts, donors)
         is_local = find_local_rows(dataset)
-        figures.append([is_local[labels == 0].mean(), is_local[labels != 0].mean(), compute_purity(dataset, labels)])
+        local_shares.append(is_local[labels == 0].mean())
+        assert is_local[labels != 0].mean() < 0.05
+        assert compute_purity(dataset, labels) > 0.97
         assert dataset.shared_cell_count == np.count_nonzero(~is_local)
         assert dataset.min_metacell_donors >= 3
-    population_local_share, other_local_share, purity = np.mean(figures, axis=0)
-    assert population_local_share > 0.99
-    assert other_local_share < 0.05
-    assert purity > 0.97
+    assert np.mean(local_shares) > 0.99
+    assert min(local_shares) > (0.99 if owner_count == 1 else 0.95)
 
 
 def test_shared_metacell_count_does_not_reveal_the_local_cells(tmp_path):

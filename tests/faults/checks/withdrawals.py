@@ -5,17 +5,20 @@ from tests.faults.history import CLOCK_TOLERANCE_SECONDS, LOSS_OF_BOTH_COPIES
 
 def _find_effective_withdrawal(history, run_id, site, time):
     """Only a restore without the mirror may undo a withdrawal, and only if the command warned of that."""
-    withdrawal = history.find_dataset_event("withdrawal", run_id, site)
-    if not withdrawal or not withdrawal["is_complete"] or time < withdrawal["time"] + CLOCK_TOLERANCE_SECONDS:
-        return None
-    is_restored = history.list_faults(site, withdrawal["time"], time, "restored-disk-and-mirror")
-    return withdrawal if withdrawal["is_confirmed"] or not is_restored else None
+    for withdrawal in history.list_events("injector", "withdrawal"):
+        is_relevant = withdrawal["site"] == site and withdrawal["dataset"] in history.plans[run_id]["job"]
+        if is_relevant and withdrawal["is_complete"] and time >= withdrawal["time"] + CLOCK_TOLERANCE_SECONDS:
+            is_restored = history.list_faults(site, withdrawal["time"], time, "restored-disk-and-mirror")
+            if withdrawal["is_confirmed"] or not is_restored:
+                return withdrawal
+    return None
 
 
 def check_withdrawals_succeed(history):
+    """The command may fail only on a dataset that a fault has damaged, and must then name it."""
     for withdrawal in history.list_events("injector", "withdrawal"):
         is_damaged = history.list_faults(withdrawal["site"], 0, withdrawal["time"], LOSS_OF_BOTH_COPIES)
-        if withdrawal["code"] and not is_damaged:
+        if withdrawal["code"] and not (is_damaged and "both copies of dataset" in withdrawal["text"]):
             yield f"`site withdraw` at {withdrawal['site']} exited with code {withdrawal['code']}: {withdrawal['text']}"
 
 
