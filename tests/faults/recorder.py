@@ -79,6 +79,8 @@ def describe_message(message, include_shapes):
         request = decode_release_request(message.signed_release)
         yield fields | {"run": request.run_id, "audit_id": request.kind}
         return
+    if isinstance(message, messages.Membership):
+        return  # Its signature is no array, and `record_membership` records its use.
     if isinstance(message, messages.Catalog):
         fields["audit_id"] = compute_short_digest(msgspec.msgpack.encode(message))
     for name, value in msgspec.structs.asdict(message).items():
