@@ -208,6 +208,23 @@ def test_restored_site_needs_its_steward_if_two_servers_were_replaced_too(cluste
     assert cluster.wait_for_end(run_id).state == "succeeded"
 
 
+def test_restored_servers_that_have_caught_up_vouch_for_withdrawals_without_their_ledgers(cluster, tmp_path):
+    complete_run(cluster)
+    for name in ("protein", *SERVERS):
+        write_backup(cluster.nodes[name].directory, tmp_path / name)
+    kill_nodes(cluster, *SERVERS)
+    for name in SERVERS:
+        restore_node(cluster, name, tmp_path / name)
+    cluster.start_processes()
+    complete_run(cluster)
+    kill_nodes(cluster, "protein", *SERVERS)
+    restore_node(cluster, "protein", tmp_path / "protein")
+    for name in SERVERS:
+        shutil.rmtree(cluster.nodes[name].data_directory)
+    cluster.start_processes()
+    complete_run(cluster)
+
+
 def test_restored_site_sends_nothing_of_a_donor_whose_withdrawal_its_only_server_missed(cluster, sources, tmp_path):
     directory = cluster.nodes["protein"].directory
     donor = anndata.read_h5ad(sources / "protein.h5ad").obs["donor"].iloc[0]

@@ -89,7 +89,7 @@ class SiteRegistry:
 
     def _discard_reports(self) -> None:
         self.catch_up.reset_sites()
-        self.catch_up.has_all_withdrawals = False
+        self.catch_up.reset_withdrawals()
         for link in self.links.values():
             link.has_reported = False
             link.puller.request_pull()
@@ -103,9 +103,7 @@ class SiteRegistry:
             await worker.call(self.catch_up.store_sites)
         link.is_cursor_checked, is_caught_up = True, self.catch_up.has_caught_up_with([site])
         page = await worker.call(ledger.read_page, cursor, site)
-        return replace(
-            page, is_caught_up=is_caught_up, has_withdrawals=is_caught_up or self.catch_up.has_all_withdrawals
-        )
+        return replace(page, is_caught_up=is_caught_up, has_withdrawals=self.catch_up.has_withdrawals(site))
 
     def get_status(self, site: str) -> messages.SiteStatus | None:
         """Return the status of `site`, or None if it is not connected."""

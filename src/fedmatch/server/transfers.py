@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from fedmatch.errors import InputError
 from fedmatch.protocol import api
-from fedmatch.protocol.messages import Page
+from fedmatch.protocol.messages import Page, Withdrawals
 from fedmatch.server.api import create_response
 from fedmatch.server.scheduler import Scheduler
 from fedmatch.server.withdrawals import read_withdrawals
@@ -69,7 +69,7 @@ class MembershipApi:
         moved = await asyncio.to_thread(self._fetch_records, request, frozenset(self._sites.catalogs))
         await self._runs.store_records(moved.page.records)
         for site, keys in moved.withdrawals.items():
-            await self._runs.worker.call(self._runs.ledger.merge_withdrawals, site, keys)
+            await self._sites.merge_withdrawals(site, Withdrawals(keys))
         for site, catalog in moved.catalogs.items():
             if site not in self._sites.catalogs:
                 await self._sites.store_catalog(site, catalog)

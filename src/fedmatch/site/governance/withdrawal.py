@@ -20,6 +20,7 @@ from fedmatch.datasets.donor_cells import (
     list_covered_donors,
 )
 from fedmatch.datasets.prepared import PreparedDataset
+from fedmatch.datasets.verified import DamagedDatasetError
 from fedmatch.errors import FedmatchError, InputError, NotFoundError, UnavailableError
 from fedmatch.protocol.versions import compute_digest
 from fedmatch.site.governance.erasure import complete_erasures
