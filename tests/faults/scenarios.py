@@ -168,16 +168,18 @@ def _request_withdrawn_data(scenario, plan):
 
 
 def withdraw_donor_during_run(scenario):
-    """In half of the cases, the first `site withdraw` is killed."""
+    """In half of the cases, the first `site withdraw` is killed. In the end, an unconfirmed one is repeated."""
     site, researcher = getattr(scenario, scenario.dataset.side), scenario.researcher
     later_plan, run_id = researcher.plan_job(scenario.job), researcher.submit_job(scenario.job)
     if run_id:
         researcher.retry_call(lambda: researcher.client.get_status(run_id).rounds or None)
     with site.record_period():
         kill_operation = site.generator.choice([0, site.generator.randint(1, 60)])
-        site.steward.withdraw_donor(site.node, scenario.dataset, kill_operation)
+        is_confirmed = site.steward.withdraw_donor(site.node, scenario.dataset, kill_operation)
     _request_withdrawn_data(scenario, later_plan)
     site.steward.export_run(site.node, scenario.dataset.reference_run_id)
+    if not is_confirmed:
+        researcher.retry_call(lambda: site.steward.withdraw_donor(site.node, scenario.dataset) or None)
 
 
 def restore_backup_after_withdrawal(scenario):
