@@ -209,6 +209,8 @@ class MovedRecords(msgspec.Struct, frozen=True):
     page: Page
     catalogs: dict[Name, Catalog] = {}
     withdrawals: dict[Name, frozenset[WithdrawalKey]] = {}
+    withdrawal_sites: frozenset[str] = frozenset()
+    """The sites of which the source has lost no withdrawal."""
 
 
 class MembershipView(msgspec.Struct, frozen=True):

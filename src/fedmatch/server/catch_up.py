@@ -55,8 +55,17 @@ class CatchUp:
     def reset_sites(self) -> None:
         self.reported_sites, self.caught_up_sites = set(), frozenset()
 
-    def reset_withdrawals(self) -> None:
-        self._has_all_withdrawals, self._withdrawal_sites = False, frozenset()
+    def reset_withdrawals(self, retained_sites: Iterable[str]) -> None:
+        self._has_all_withdrawals, self._withdrawal_sites = False, frozenset(retained_sites)
+
+    def add_withdrawal_sites(self, sites: Iterable[str]) -> bool:
+        """Record that the withdrawals of `sites` have been copied, and return whether `store_sites` is due."""
+        new_sites = {site for site in sites if not self.has_withdrawals(site)}
+        self._withdrawal_sites |= new_sites
+        return bool(new_sites)
+
+    def list_withdrawal_sites(self, known_sites: Iterable[str]) -> frozenset[str]:
+        return self._withdrawal_sites.union(filter(self.has_withdrawals, known_sites))
 
     def has_withdrawals(self, site: str) -> bool:
         return self._has_all_withdrawals or site in self._withdrawal_sites or self.has_caught_up_with([site])
@@ -72,10 +81,9 @@ class CatchUp:
 
     def store_sites(self) -> None:
         try:
-            if not self._has_all_withdrawals:
-                if has_valid_stamp(self.directory):
-                    invalidate_stamp(self.directory)
-                _write_withdrawal_sites(self.directory, self._withdrawal_sites)
+            if not self._has_all_withdrawals and has_valid_stamp(self.directory):
+                invalidate_stamp(self.directory)
+            _write_withdrawal_sites(self.directory, self._withdrawal_sites)
         except OSError as error:
             raise LedgerError(f"the catch-up state cannot be stored: {error.strerror}") from error
         self._ledger.store_setting(_FIRST_LEDGER_SETTING, False)

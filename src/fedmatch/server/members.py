@@ -19,7 +19,7 @@ class Members:
         self._list_counts = Counter[tuple[str, ...]]()
         self._configured_placement = Placement([server])
         self._lock = asyncio.Lock()
-        self.on_lost_source: Callable[[int], Awaitable[None]] = lambda version: asyncio.sleep(0)
+        self.on_lost_source: Callable[[Membership], Awaitable[None]] = lambda membership: asyncio.sleep(0)
         """Called before a membership applies in which this server gains the records of an unreachable one."""
         self.on_change: Callable[[], None] = lambda: None
 
@@ -51,7 +51,7 @@ class Members:
             if self._store.is_newer(membership) and membership.lost_servers:
                 sources = Placement(membership.servers, membership.previous_servers).sources
                 if not sources.get(self._server, set()).isdisjoint(membership.lost_servers):
-                    await self.on_lost_source(membership.version)
+                    await self.on_lost_source(membership)
             try:
                 await asyncio.to_thread(self._store.adopt_membership, membership)
             except OSError as error:

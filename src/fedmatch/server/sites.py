@@ -14,6 +14,7 @@ from fedmatch.errors import UnavailableError
 from fedmatch.pki.signatures import SignatureError
 from fedmatch.protocol import messages
 from fedmatch.protocol.ownership import select_owner
+from fedmatch.protocol.placement import Placement, get_site_key
 from fedmatch.protocol.quorum import list_informed_sites
 from fedmatch.protocol.records import RunRecord, merge_records
 from fedmatch.protocol.spec import ALGORITHM_VERSION
@@ -80,16 +81,23 @@ class SiteRegistry:
             link.pull_task.cancel()
             link.connection.close("the ledger was replaced")
 
-    async def require_reports(self, membership_version: int) -> None:
-        """Vouch for no site until it has reported under `membership_version`, as a server has lost gained records."""
-        if membership_version != self._required_version:
-            self._min_membership_version = self._required_version = membership_version
-            self._discard_reports()
+    async def require_reports(self, membership: messages.Membership) -> None:
+        """Vouch for no site until it has reported under `membership`, as a server has lost gained records.
+
+        The withdrawals that this server holds both before and after the change are unaffected.
+        """
+        if membership.version != self._required_version:
+            self._min_membership_version = self._required_version = membership.version
+            change = Placement(membership.servers, membership.previous_servers)
+            sites = self.catch_up.list_withdrawal_sites(self.catalogs)
+            self._discard_reports(
+                site for site in sites if self._server not in change.get_copy_targets(get_site_key(site))
+            )
         await self._runs.worker.call(self.catch_up.store_sites)
 
-    def _discard_reports(self) -> None:
+    def _discard_reports(self, retained_withdrawal_sites: Iterable[str] = ()) -> None:
         self.catch_up.reset_sites()
-        self.catch_up.reset_withdrawals()
+        self.catch_up.reset_withdrawals(retained_withdrawal_sites)
         for link in self.links.values():
             link.has_reported = False
             link.puller.request_pull()

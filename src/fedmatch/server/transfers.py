@@ -10,6 +10,8 @@ from msgspec.structs import replace
 from fedmatch.errors import InputError
 from fedmatch.protocol import api
 from fedmatch.protocol.messages import Page, Withdrawals
+from fedmatch.protocol.placement import get_site_key
+from fedmatch.protocol.quorum import is_read_quorum
 from fedmatch.server.api import create_response
 from fedmatch.server.scheduler import Scheduler
 from fedmatch.server.withdrawals import read_withdrawals
@@ -26,6 +28,8 @@ class MembershipApi:
     def __init__(self, directory: Path, store: MembershipStore, scheduler: Scheduler, verifier: RecordVerifier) -> None:
         self._directory, self._store, self._verifier = directory, store, verifier
         self._runs, self._sites, self._members = scheduler.runs, scheduler.sites, scheduler.members
+        self._withdrawal_sites: dict[tuple[int, str], frozenset[str]] = {}
+        """For each membership version and source, the sites whose withdrawals it had in full when they were copied."""
 
     async def handle_request(self, request: web.Request) -> web.Response:
         sender, body = get_request_identity(request, "researcher", "server"), await request.read()
@@ -60,12 +64,14 @@ class MembershipApi:
         if not page.is_last:
             return moved
         catalogs = {site: catalog for site, catalog in self._sites.catalogs.items() if site not in request.known_sites}
+        withdrawal_sites = self._sites.catch_up.list_withdrawal_sites(self._sites.catalogs)
         withdrawals = await self._runs.worker.call(read_withdrawals, self._directory, ledger)
-        return replace(moved, catalogs=catalogs, withdrawals=withdrawals)
+        return replace(moved, catalogs=catalogs, withdrawals=withdrawals, withdrawal_sites=withdrawal_sites)
 
     async def _copy_records(self, request: api.CopyRecords) -> Page:
         """Store one page of the records that this server gains from `request.source`; return it without them."""
         self._check_change(request.version)
+        membership = self._members.membership
         moved = await asyncio.to_thread(self._fetch_records, request, frozenset(self._sites.catalogs))
         await self._runs.store_records(moved.page.records)
         for site, keys in moved.withdrawals.items():
@@ -74,8 +80,22 @@ class MembershipApi:
             if site not in self._sites.catalogs:
                 await self._sites.store_catalog(site, catalog)
         if not moved.page.is_caught_up:
-            await self._sites.require_reports(request.version)
+            await self._sites.require_reports(membership)
+        self._check_change(request.version)
+        if self._sites.catch_up.add_withdrawal_sites(self._count_source(request, moved.withdrawal_sites)):
+            await self._runs.worker.call(self._sites.catch_up.store_sites)
         return replace(moved.page, records=())
+
+    def _count_source(self, request: api.CopyRecords, sites: frozenset[str]) -> list[str]:
+        """Return those of `sites` whose withdrawals have been copied from a read quorum of their earlier holders."""
+        copied = {key: value for key, value in self._withdrawal_sites.items() if key[0] == request.version}
+        self._withdrawal_sites = copied = copied | {(request.version, request.source): sites}
+
+        def has_quorum(site: str) -> bool:
+            sources = {source for (_, source), names in copied.items() if site in names}
+            return is_read_quorum(sources, (), self._members.placement.get_groups(get_site_key(site))[-1:])
+
+        return list(filter(has_quorum, sites))
 
     def _fetch_records(self, request: api.CopyRecords, known_sites: frozenset[str]) -> api.MovedRecords:
         read = api.ReadMovedRecords(request.version, request.cursor, known_sites)
