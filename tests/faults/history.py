@@ -12,7 +12,7 @@ SIDES = ("protein", "rna")
 REQUEST_FLAGS = {"cancel": "is_cancel_requested", "remove": "is_remove_requested"}
 RECOVERY_SECONDS = 10.0
 """How long after a fault its target may still be starting or catching up."""
-_LOSS_WINDOW_SECONDS = 30.0
+LOSS_WINDOW_SECONDS = 30.0
 """Disk losses that are further apart leave time to copy a record, because nodes pull at this interval."""
 LEDGER_LOSS = re.compile("^(old-disk|restored-disk|empty-disk|corrupt-files$|truncated-files)")
 LOSS_OF_BOTH_COPIES = re.compile("disk-and-mirror|corrupt-files|corrupt-dataset|truncated-files")
@@ -203,7 +203,7 @@ class History:
             if not (faults := self.list_faults(node, store_time, math.inf, kind_pattern)):
                 return False
             losses.append(min(faults, key=lambda fault: fault["start_time"]))
-        return max(f["start_time"] for f in losses) - min(f["end_time"] for f in losses) < _LOSS_WINDOW_SECONDS
+        return max(f["start_time"] for f in losses) - min(f["end_time"] for f in losses) < LOSS_WINDOW_SECONDS
 
     def is_removed_by_researcher(self, run_id):
         is_listed = any(run_id in statuses for statuses in self.final_lists.values())

@@ -119,6 +119,7 @@ class Injector:
 
     def _export_continuously(self, generator, has_ended):
         while not has_ended.wait(_EXPORT_INTERVAL_SECONDS):
+            self._steward.confirm_withdrawals()
             site = generator.choice(self._cluster.list_nodes("site"))
             if statuses := [status for status in self._steward.list_runs(site) if status.state == "succeeded"]:
                 self._steward.export_run(site, generator.choice(statuses[:20]).run_id)

@@ -139,7 +139,7 @@ def lose_both_disks_after_filter_edit(scenario):
 
 
 def lose_disks_in_turn_after_filter_edit(scenario):
-    """One copy of the filter's cells always exists, so another run must equal the reference."""
+    """One copy of the filter's cells always exists, so another run must be refused."""
     site, researcher = getattr(scenario, scenario.dataset.side), scenario.researcher
     # An earlier fault may have destroyed both copies. This run stores them again.
     status = researcher.complete_job(scenario.job)

@@ -36,7 +36,7 @@ class Steward:
         self._directory.mkdir()
         self._source_path = self._directory / "spare.h5ad"
         write_site(SyntheticSite("protein", 2000, 0, 0), self._source_path, thread_count=1)
-        self.reference_run_ids = set()
+        self.reference_run_ids, self._withdrawn_datasets = set(), {}
         self.disk_locks = defaultdict(threading.RLock, {name: threading.RLock() for name in cluster.nodes})
         """Held during a command, because nobody replaces a disk that is in use."""
 
@@ -105,6 +105,7 @@ class Steward:
         """
         arguments = "site", "withdraw", "--dataset", dataset.name, "--donor", dataset.donor
         fields = {"site": site.name, "dataset": dataset.name, "start_time": time.time()}
+        self._withdrawn_datasets[dataset.name] = dataset
         if kill_operation:
             self._run_fedmatch(site, *arguments, kill_operation=kill_operation)
         code, output = self._run_fedmatch(site, *arguments)
@@ -113,6 +114,19 @@ class Steward:
         fields["is_confirmed"] = fields["is_complete"] and "too few servers" not in output
         self._writer.write_event("withdrawal", **fields, code=code, text=output[-2000:])
         return fields["is_confirmed"]
+
+    def confirm_withdrawals(self):
+        """Complete and confirm the list of withdrawals at each site whose runs have paused for that."""
+        start_time, reasons = time.time(), ""
+        with suppress(FedmatchError):
+            reasons = " ".join(s.reason or "" for s in self._cluster.client.list_runs(1, include_unfinished=True))
+        for name in set(re.findall(r"site (\S+): it was restored, and its servers may have lost", reasons)):
+            site = self._cluster.nodes[name]
+            self._writer.write_event("steward-confirmation", site=name, start_time=start_time)
+            with self.disk_locks[name]:
+                for dataset in [dataset for dataset in [*self._withdrawn_datasets.values()] if dataset.site == name]:
+                    self.withdraw_donor(site, dataset)
+                self._run_command(site, "confirm-withdrawals", "--yes")
 
     def export_run(self, site, run_id, kill_operation=0):
         """Export to a new directory, after a killed attempt if `kill_operation` is set."""

@@ -322,6 +322,7 @@ DOCTORED_RECORDS = [
     (answers.check_lists_are_complete, list_removed_run),
     (answers.check_statuses_keep_cancellations_and_notices, drop_notice),
     (answers.check_statuses_keep_cancellations_and_notices, drop_cancellation),
+    (withdrawals.check_stewards_confirm_only_after_the_loss_of_a_quorum, append_injector_event("steward-confirmation")),
     (withdrawals.check_withdrawals_succeed, append_injector_event("withdrawal", code=2)),
     (withdrawals.check_withdrawn_datasets_send_nothing, send_after_withdrawal("StepOutput")),
     (withdrawals.check_withdrawn_datasets_send_nothing, send_after_withdrawal("Release")),

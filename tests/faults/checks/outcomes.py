@@ -17,7 +17,9 @@ def check_runs_equal_their_references(history):
         is_withdrawn = status["state"] in ("failed", "refused") and history.was_dataset_changed(
             "withdrawal", run_id, status["time"]
         )
-        if not (is_equal or is_cancelled or is_removed or is_withdrawn):
+        is_refused = (status["state"], status["rounds"]) == ("refused", 0) and "has been edited" in status["reason"]
+        is_edited = is_refused and history.was_dataset_changed("filter-edit", run_id, status["time"])
+        if not (is_equal or is_cancelled or is_removed or is_withdrawn or is_edited):
             yield f"run {run_id} ended as {status}, but its reference as {reference_status}"
 
 

@@ -1,6 +1,8 @@
 """Once `site withdraw` has succeeded, nothing of the dataset leaves the site, and no export has the donor's cells."""
 
-from tests.faults.history import CLOCK_TOLERANCE_SECONDS, LOSS_OF_BOTH_COPIES
+import math
+
+from tests.faults.history import CLOCK_TOLERANCE_SECONDS, LOSS_OF_BOTH_COPIES, LOSS_WINDOW_SECONDS
 
 
 def _find_effective_withdrawal(history, run_id, site, time):
@@ -20,6 +22,17 @@ def check_withdrawals_succeed(history):
         is_damaged = history.list_faults(withdrawal["site"], 0, withdrawal["time"], LOSS_OF_BOTH_COPIES)
         if withdrawal["code"] and not (is_damaged and "both copies of dataset" in withdrawal["text"]):
             yield f"`site withdraw` at {withdrawal['site']} exited with code {withdrawal['code']}: {withdrawal['text']}"
+
+
+def check_stewards_confirm_only_after_the_loss_of_a_quorum(history):
+    """The site and two servers must have lost their node directories before any of them could catch up."""
+    for event in history.list_events("injector", "steward-confirmation"):
+        restores = history.list_faults(event["site"], 0, event["start_time"], "^restored-disk")
+        start_time = max((fault["start_time"] for fault in restores), default=math.inf) - LOSS_WINDOW_SECONDS
+        servers = {process.node for process in history.list_processes("server")}
+        lost = [s for s in servers if history.list_faults(s, start_time, event["time"], "^restored-disk|lost-server")]
+        if len(lost) < 2:
+            yield f"{event['site']} waited for its steward, although only {lost} had lost their withdrawals"
 
 
 def check_withdrawn_datasets_send_nothing(history):
