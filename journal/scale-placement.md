@@ -30,7 +30,13 @@ groups can be enumerated, which a list needs to prove that it is complete.
 Probing the three servers fails for a simultaneous burst, in which every probe sees no load. On paper, a submit that a
 busy server refuses needs several round trips and ends the same way. The receiving server therefore chooses, and counts
 its own pending choices. With three servers it sees every run, and needs no probe. In the simulator, 40 independent
-clients gave none of three servers more than 15 runs, and none of 24 more than 4.
+clients gave none of three servers more than 15 runs, and none of 24 more than 4. On real processes, one of 12 bursts was
+split 9, 14, 17, because all three servers corrected the same deficit. With a server's pending choices counted three
+times, the worst of 12 was 12, 13, 15.
+
+Only three servers can drive a run, so a server without shards borrows one. Outdated statuses on idle links made servers
+lend a shard every second, and 24 servers then exchanged 1.6 times the messages of three. A server that has a shard now
+declines the loan: 1.07 times.
 
 ## Changes of servers
 
@@ -57,6 +63,7 @@ other work. The target was a ratio of 1.25.
 | 12 sites, 120 runs; this change alone | 0.113, 0.154 | 1.36 | 0.403, 0.416 | 1.03 |
 | The same, after the relay and the rounds became cheaper | 0.057, 0.086 and 0.060, 0.096 | 1.50, 1.60 | 0.215, 0.227 and 0.222, 0.255 | 1.06, 1.15 |
 | `make bench-scale`: 120 sites, 300 runs, once | 0.064, 0.104 | 1.64 | 0.306, 0.355 | 1.16 |
+| The same, with rare heartbeats on idle links | 0.060, 0.088 and 0.065, 0.088 | 1.47, 1.35 | 0.296, 0.310 and 0.295, 0.299 | 1.05, 1.01 |
 
 **The servers miss the target**, although the simulator counts at most 10% more messages with 24 servers. I expected the
 probes' handshakes to be the cause; without them, a run saved only 2 ms. A sampling profile put 22 of the 30 additional
@@ -64,9 +71,8 @@ milliseconds into the event loop and reading. Three saturated servers handle sev
 24 do not: 80 against 240 context switches a run. At an equal load of five runs a server, the figures were 0.071 and
 0.087, a ratio of 1.22.
 
-Heartbeats explain about a third of the difference with 120 sites: an idle server used 0.033 core. Slower heartbeats on idle
-links would save that, but lengthen the time for which a server counts a silent site towards a quorum. Delaying reads to
-batch them would add latency. Neither was built.
+Heartbeats explained about a third of the difference with 120 sites: an idle server used 0.033 core, and 0.015 once idle
+links sent them rarely. Delaying reads to batch them would add latency, and was not built.
 
 Two small costs still grow with the number of servers: a site's pull skips the ids of other servers' runs, and a client
 draws ids until a server that it has just reached holds the run.
