@@ -72,37 +72,37 @@ def load_row(tile: Tile, row: Integer, words: Array, offset: Integer) -> None:
 
 
 @compile_inlined
-def _add_product(total: Any, block: Array, block_index: int, rows: Array, row_index: int, is_included: bool) -> Any:
-    # The factor `is_included` stops LLVM from reassociating the two additions: only an intact sum of two adjacent
-    # int16 products becomes pmaddwd. With AVX-512 the factor costs nothing, because it becomes a write mask.
+def _add_product(total: Any, block: Array, block_index: int, rows: Array, row_index: int, zero: Integer) -> Any:
+    # The exclusive or with `zero` stops LLVM from reassociating the two additions: only an intact sum of two adjacent
+    # int16 products becomes pmaddwd.
     product = np.int32(block[block_index] * rows[row_index] + block[block_index + 1] * rows[row_index + 1])
-    return np.int32(total + np.int32(product * is_included))
+    return np.int32(total + np.int32(product ^ zero))
 
 
 @compile_inlined
-def _add_word(totals: Any, block: Array, rows: Array, word: Integer, lane: int, is_included: bool) -> Any:
+def _add_word(totals: Any, block: Array, rows: Array, word: Integer, lane: int, zero: Integer) -> Any:
     """Add one word's products to the `totals` of two rows and four lanes."""
     index, first = 2 * (word * BLOCK_SIZE + lane), 2 * (word * _WIDTH + lane)
     second = first + _ROW_SIZE
     return (
-        _add_product(totals[0], block, index, rows, first, is_included),
-        _add_product(totals[1], block, index + 2 * _WIDTH, rows, first, is_included),
-        _add_product(totals[2], block, index + 4 * _WIDTH, rows, first, is_included),
-        _add_product(totals[3], block, index + 6 * _WIDTH, rows, first, is_included),
-        _add_product(totals[4], block, index, rows, second, is_included),
-        _add_product(totals[5], block, index + 2 * _WIDTH, rows, second, is_included),
-        _add_product(totals[6], block, index + 4 * _WIDTH, rows, second, is_included),
-        _add_product(totals[7], block, index + 6 * _WIDTH, rows, second, is_included),
+        _add_product(totals[0], block, index, rows, first, zero),
+        _add_product(totals[1], block, index + 2 * _WIDTH, rows, first, zero),
+        _add_product(totals[2], block, index + 4 * _WIDTH, rows, first, zero),
+        _add_product(totals[3], block, index + 6 * _WIDTH, rows, first, zero),
+        _add_product(totals[4], block, index, rows, second, zero),
+        _add_product(totals[5], block, index + 2 * _WIDTH, rows, second, zero),
+        _add_product(totals[6], block, index + 4 * _WIDTH, rows, second, zero),
+        _add_product(totals[7], block, index + 6 * _WIDTH, rows, second, zero),
     )
 
 
 @compile_inlined
-def _add_four_words(totals: Any, block: Array, rows: Array, word: Integer, lane: int, is_included: bool) -> Any:
+def _add_four_words(totals: Any, block: Array, rows: Array, word: Integer, lane: int, zero: Integer) -> Any:
     # LLVM would vectorise a loop over the words instead of the one over the lanes.
-    totals = _add_word(totals, block, rows, word, lane, is_included)
-    totals = _add_word(totals, block, rows, word + 1, lane, is_included)
-    totals = _add_word(totals, block, rows, word + 2, lane, is_included)
-    return _add_word(totals, block, rows, word + 3, lane, is_included)
+    totals = _add_word(totals, block, rows, word, lane, zero)
+    totals = _add_word(totals, block, rows, word + 1, lane, zero)
+    totals = _add_word(totals, block, rows, word + 2, lane, zero)
+    return _add_word(totals, block, rows, word + 3, lane, zero)
 
 
 @compile_inlined
@@ -124,10 +124,10 @@ def _multiply_rows(values: Array, offsets: Array, row_count: Integer, block: Arr
             block_slab, rows, output = block[slab], values[slab, couple], scores[couple]
             first, second = offsets[2 * couple], offsets[2 * couple + 1]
             for lane in range(_WIDTH):
-                is_included = lane < len(output)  # Always true, which LLVM cannot know.
+                zero = np.int32(len(output) - 2 * BLOCK_SIZE)  # LLVM cannot know that it is 0.
                 totals = _load_totals(output, lane, slab, first) + _load_totals(output, lane + BLOCK_SIZE, slab, second)
-                totals = _add_four_words(totals, block_slab, rows, np.int64(0), lane, is_included)
-                totals = _add_four_words(totals, block_slab, rows, np.int64(4), lane, is_included)
+                totals = _add_four_words(totals, block_slab, rows, np.int64(0), lane, zero)
+                totals = _add_four_words(totals, block_slab, rows, np.int64(4), lane, zero)
                 _store_totals(output, lane, totals[:4])
                 _store_totals(output, lane + BLOCK_SIZE, totals[4:])
 
