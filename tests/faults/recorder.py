@@ -202,7 +202,28 @@ class Recorder:
             self._synchronous_level = level
             self.writer.write_event("ledger-setting", synchronous=level)
 
+    def _install_transfer_wrappers(self):
+        """Record the records that one server copies from another, which pass over HTTPS and not a `Connection`."""
+        from fedmatch.server.transfers import MembershipApi
+
+        read_records, fetch_records = MembershipApi._read_records, MembershipApi._fetch_records
+
+        def record_transfer(event, peer, moved):
+            if records := list(map(describe_record, moved.page.records)):
+                self.writer.write_event(event, peer=peer, call=None, type="MovedRecords", records=records)
+            return moved
+
+        async def record_read(membership_api, target, request):
+            return record_transfer("send", target, await read_records(membership_api, target, request))
+
+        def record_fetch(membership_api, request, known_sites):
+            return record_transfer("receive", request.source, fetch_records(membership_api, request, known_sites))
+
+        MembershipApi._read_records, MembershipApi._fetch_records = record_read, record_fetch
+
     def install_wrappers(self):
+        if self.role == "server":
+            self._install_transfer_wrappers()
         call, notify, serve = Connection.call, Connection.notify, Connection.serve
 
         async def record_call(connection, message, rank=0):

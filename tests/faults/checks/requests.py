@@ -12,7 +12,7 @@ def check_confirmed_requests_have_two_copies(history):
         for event in process.events:
             if event["event"] == "store-request":
                 stored[process.node].add((event["action"], event["run"]))
-            elif event["event"] == "receive":
+            elif event["event"] == "receive" and event["type"] != "MovedRecords":
                 for record in event.get("records", ()):
                     actions = ["submit", *(action for action, flag in REQUEST_FLAGS.items() if flag in record)]
                     reported[process.node].update((action, record["run"]) for action in actions)
