@@ -144,6 +144,17 @@ def test_invalid_argument_is_named_and_leaves_nothing(objects, options, expected
     assert list(tmp_path.iterdir()) == []
 
 
+def test_selected_cells_that_stay_unmatched_cause_a_warning(objects):
+    protein, rna = objects
+    for data in objects:
+        data.obs["group"] = np.where(data.obs["label"].str.match("CD[48]"), "T", "other")
+    with pytest.warns(UserWarning, match="protein cells that the filter selects") as caught:
+        fedmatch.match(protein, rna, protein_where="group=T,other", rna_where="group=T")
+    assert str(caught[0].message).startswith(f"{(protein.obs['match_pair'] < 0).sum():,} of the 3,000")
+    fedmatch.match(protein, rna, protein_where="group=T", rna_where="group=T")
+    assert not any("filter_warning" in data.uns["match"] for data in objects)
+
+
 @pytest.mark.parametrize("side", SIDES)
 def test_a_donor_column_changes_the_matching_and_must_exist(objects, default_version, side):
     assert fedmatch.match(*objects, **{f"{side}_donor_column": "donor"}).version != default_version

@@ -189,6 +189,8 @@ def match(
             raise (RunError if isinstance(error, RunError) else InputError)(message) from None
     if summary.warning:
         warnings.warn(summary.warning, stacklevel=2)
+    for warning in filter(None, (results[side].uns["match"].get("filter_warning") for side in SIDES)):
+        warnings.warn(warning, stacklevel=2)
     for side in SIDES:
         copy_fields(results[side], objects[side], missing_label)
     return summary
@@ -225,7 +227,7 @@ def annotate(
     if run_id is not None and (warning := find_restore_warning(Path(result_path))):
         warnings.warn(warning, stacklevel=2)
     result = read_export(Path(result_path)) if run_id is None else load_result(Path(result_path), run_id)
-    if warning := result.uns["match"].get("warning"):
+    for warning in filter(None, map(result.uns["match"].get, ("warning", "filter_warning"))):
         warnings.warn(warning, stacklevel=2)
     copy_fields(result, data, missing_label)
 

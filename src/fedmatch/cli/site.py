@@ -167,12 +167,12 @@ def export_site_result(
     ] = False,
 ) -> None:
     """Write this site's result of a succeeded run, one row for each cell, with the labels and genes received."""
-    from fedmatch.site.export import export_result, find_restore_warning
+    from fedmatch.site.export import export_result
     from fedmatch.site.storage.layout import load_layout
     from fedmatch.site.storage.results import expand_site_run_id
 
     run_id = expand_site_run_id(load_layout(directory), run_id)
-    print_warning(find_restore_warning(directory))
-    warning = export_result(directory, run_id, output_path, label_column, accept_lost_releases=accept_lost_releases)
-    print_warning(warning)
+    warnings = export_result(directory, run_id, output_path, label_column, accept_lost_releases=accept_lost_releases)
+    for warning in warnings:
+        print_warning(warning)
     print(f"Wrote {output_path}.")

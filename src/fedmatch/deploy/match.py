@@ -93,7 +93,7 @@ def match_files(
                 client.impute_genes(plan.run_id, imputed_genes, on_progress=partial(report_progress, "Imputing genes"))
         finally:
             cluster.stop_processes()
-        _export_results(cluster, status, output_directory)
+        _export_results(cluster, status, output_directory, report_warning)
     return plan, status, {side: (registrations[side].value_scale, lineage_counts[side]) for side in SIDES}
 
 
@@ -112,12 +112,16 @@ def _check_output_directory(output_directory: Path, paths: Mapping[Side, Path]) 
             raise InputError(f"the output would overwrite {path}; choose another output directory")
 
 
-def _export_results(cluster: LocalCluster, status: RunStatus, output_directory: Path) -> None:
+def _export_results(
+    cluster: LocalCluster, status: RunStatus, output_directory: Path, report_warning: Callable[[str], None]
+) -> None:
     from fedmatch.site.export import load_result
 
     with ThreadPoolExecutor() as executor:
         directories = [get_node_directory(cluster.directory, side) for side in SIDES]
         protein, rna = executor.map(load_result, directories, [status.run_id] * len(SIDES))
+    for warning in filter(None, (result.uns["match"].get("filter_warning") for result in (protein, rna))):
+        report_warning(warning)
     create_directory(output_directory.absolute())
     with (
         replace_file(_get_output_path(output_directory, "protein")) as protein_path,

@@ -14,7 +14,7 @@ from fedmatch.datasets.composition import count_lineages, describe_local_cells, 
 from fedmatch.errors import InputError
 from fedmatch.lineages.names import CALL_NAMES
 from fedmatch.lineages.overlap import read_overlap
-from fedmatch.lineages.reasons import REASON_NAMES
+from fedmatch.lineages.reasons import FILTERED, MATCHED, REASON_NAMES
 from fedmatch.releases.interfaces import ReceivedRelease, ReceiverCells, Tile
 from fedmatch.releases.kinds import apply_releases
 from fedmatch.results.encoding import CELL_PREFIX, METACELL_PREFIX
@@ -23,6 +23,20 @@ from fedmatch.system import count_cores
 
 _MAX_THREAD_COUNT = 4
 """Each thread of the embedding takes 25 MB."""
+_MAX_UNMATCHED_SHARE = 0.25
+"""Of the cells that a filter selects. A larger share causes a warning."""
+
+
+def _describe_unmatched_selection(side: str, reasons: Array) -> str | None:
+    selected_count = np.count_nonzero(reasons != FILTERED)
+    unmatched_count = selected_count - np.count_nonzero(reasons == MATCHED)
+    if unmatched_count <= _MAX_UNMATCHED_SHARE * selected_count:
+        return None
+    return (
+        f"{unmatched_count:,} of the {selected_count:,} {side} cells that the filter selects "
+        f"({unmatched_count / selected_count:.0%}) are unmatched; match_reason has the causes. If two filters select "
+        "the same cell type, give it the same value in both sources and declare both datasets' lineages"
+    )
 
 
 def _choose_field_name(column: str, taken_names: Container[str]) -> str:
@@ -59,7 +73,7 @@ class ResultFields:
         for prefix, rows in ((CELL_PREFIX, indices), (METACELL_PREFIX, self.columns["match_metacell"])):
             names = sorted(name for name in cells if name.startswith(prefix))
             self.columns |= {f"match_{name.removeprefix(prefix)}": cells[name][rows] for name in names}
-        self.description = {
+        self.description: dict[str, Any] = {
             "run_id": record.run_id,
             "round": len(record.commits) - 1,
             "version": record.commits[-1].version,
@@ -86,7 +100,13 @@ class ResultFields:
         dataset = self._result.dataset
         lineages, is_local = get_cell_lineages(dataset)[indices], indices >= dataset.shared_cell_count
         if "match_reason" in self.columns:
-            self.columns["match_reason"] = pd.Categorical.from_codes(self.columns["match_reason"], REASON_NAMES)
+            reasons, cell_filter = (
+                self.columns["match_reason"],
+                self._result.record.request.spec.get_filter(dataset.side),
+            )
+            if cell_filter and (warning := _describe_unmatched_selection(dataset.side, reasons)):
+                self.description["filter_warning"] = warning
+            self.columns["match_reason"] = pd.Categorical.from_codes(reasons, REASON_NAMES)
         self.columns["match_lineage"] = pd.Categorical.from_codes(lineages, CALL_NAMES).remove_unused_categories()
         self.columns["match_local"] = is_local
         if local_cells := describe_local_cells(count_lineages(lineages, is_local)):

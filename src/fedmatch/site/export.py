@@ -67,10 +67,10 @@ def export_result(
     label_column: str | None = None,
     *,
     accept_lost_releases: bool = False,
-) -> str | None:
-    """Write the result of `load_result` in the format of the suffix of `output_path`. Return the run's warning."""
+) -> list[str]:
+    """Write the result of `load_result` in the format of the suffix of `output_path`. Return its warnings."""
     check_output_path(output_path)
-    layout = load_layout(directory)
+    layout, restore_warning = load_layout(directory), find_restore_warning(directory)
     for registration in list_all_registrations(layout):
         if isinstance(registration.source, str) and Path(registration.source).resolve() == output_path.resolve():
             raise InputError(f"the output would overwrite the source of dataset {registration.info.name}")
@@ -79,4 +79,4 @@ def export_result(
         replace_output_file(layout, output_path) as temporary_path,
     ):
         write_result(fields, temporary_path, output_path.suffix)
-    return fields.warning
+    return list(filter(None, (restore_warning, fields.warning, fields.description.get("filter_warning"))))
