@@ -36,7 +36,12 @@ def withdraw_site_donor(
 
     layout = load_layout(directory)
     scope = withdraw_donor(layout, find_registration(layout, dataset_name), donor, donor_column)
-    if not publish_withdrawals(layout):
+    try:
+        is_confirmed = publish_withdrawals(layout)
+    except InputError as error:  # A missing key or certificate must not prevent the deletion.
+        print(f"warning: {error}", file=sys.stderr)
+        is_confirmed = False
+    if not is_confirmed:
         print(
             "warning: the withdrawal is in effect at this site, but too few servers answered to confirm it. Until the "
             "serving site reaches them, restoring an older backup without the mirror would undo it; take a new backup.",
@@ -84,7 +89,8 @@ def _print_scope(layout: "SiteLayout", scope: "WithdrawalScope") -> None:
 
     for digest, withdrawal in scope.withdrawals.items():
         print(f"Deleted {len(withdrawal.rows):,} cells from dataset {withdrawal.dataset_name} ({digest[:12]}).")
-    site, records = read_identity(layout.directory).name, select_dataset_runs(list_runs(layout), scope.withdrawals)
+    records = select_dataset_runs(list_runs(layout), scope.withdrawals)
+    site = read_identity(layout.directory).name if records else ""
     print(
         f"{len(records)} run(s) are affected."
         + " The serving site tells their partners and researchers." * bool(records)

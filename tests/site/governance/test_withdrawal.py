@@ -76,6 +76,14 @@ def select_rows(data, rows):
     return {"obs": data.obs[rows], "obsm": {name: data.obsm[name][rows] for name in data.obsm}, "uns": data.uns}
 
 
+def test_donor_is_deleted_at_a_site_without_its_key(archive, layout, donors):
+    (layout.directory / "key.pem").unlink()
+    donor = donors.cat.categories[0]
+    output = run_command("site", "withdraw", "--directory", layout.directory, "--dataset", "cells", "--donor", donor)
+    assert "too few servers" in output.stderr
+    assert f"Deleted {(donors == donor).sum():,} cells" in output.stdout
+
+
 def test_donors_leave_an_old_dataset_and_its_results(archive, layout, donors):
     first, second = donors.cat.categories[:2]
     output = run_command("site", "withdraw", "--directory", layout.directory, "--dataset", "cells", "--donor", first)
