@@ -76,7 +76,7 @@ not measured. With the chosen one, the components explain 12%.
 ## Less noise for sampling errors
 
 Three biologies cannot resolve 0.01. On 20 new ones in each of the five paired scenarios, with two seeds each, the noise and
-the caps cost 0.008 / 0.018, with standard errors of 0.003. `unequal` and `weak` lost 0.02 to 0.04.
+the caps cost 0.010 / 0.019, with standard errors of 0.003. `unequal` and `weak` lost 0.02 to 0.04.
 
 Each variant below replaced only the noise of the same prepared datasets, on biologies 721 to 730. Entries are the gain in
 mean accuracy over runs that succeed in both; standard errors are 0.002 to 0.005.
@@ -112,7 +112,8 @@ cells (5.9%). The one draw of `tests/privacy` went from 7% to 14% for protein.
 
 On biologies 701 to 710, which took no part in the choice, the loss against the commit before the noise fell from
 0.010 / 0.018 to 0.002 / 0.008, with standard errors of 0.003; on 721 to 730 it is 0.001 / 0.008. Over all 20, `unequal`
-still loses 0.005 / 0.024, and mean macro recall 0.005 / 0.011. The caps alone change the nine real datasets by
+still loses 0.005 / 0.024, and mean macro recall 0.006 / 0.011. These figures include the speed work, and leave out the 2 of
+200 runs that fail in each tree. On declared `imaging` and `tumour`, the noise changes accuracy by +0.002 / -0.002. The caps alone change the nine real datasets by
 -0.004 / +0.004 over 16 seeds.
 
 ## Implementation
