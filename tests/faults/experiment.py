@@ -101,6 +101,7 @@ def run_experiment(experiment, directory):
         )
         print_stage("waiting for the runs in flight")
         load.terminate()
+        injector.confirm_withdrawals_until_exit(load)
         wait_for_tool(load)
         print_stage("exporting every result")
         collect_exports()

@@ -103,6 +103,13 @@ class Injector:
                 has_ended.set()
         exports.result()
 
+    def confirm_withdrawals_until_exit(self, process):
+        """The last faults can leave a site waiting for its steward."""
+        while process.poll() is None:
+            self.restart_exited_nodes()
+            self._steward.confirm_withdrawals()
+            time.sleep(1.0)
+
     def _wait_for_faults(self):
         while self._active_faults:
             self.restart_exited_nodes()

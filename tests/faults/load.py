@@ -123,7 +123,10 @@ class Load:
     def execute_load(self):
         with ThreadPoolExecutor(self._options.concurrency + 1) as executor:
             lists = executor.submit(self._record_lists)
-            list(executor.map(self._execute_jobs, range(self._options.concurrency)))
+            results = executor.map(self._execute_jobs, range(self._options.concurrency))
+            while not lists.done():
+                time.sleep(0.1)  # A wait without a timeout can miss a SIGTERM that another thread has received.
+            list(results)
         lists.result()
         if not self._options.references:
             self._stop_time = time.monotonic()  # The lists are evidence also after the drain time has expired.

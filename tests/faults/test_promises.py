@@ -315,6 +315,7 @@ def replace_server_without_copying(editor):
 DOCTORED_RECORDS = [
     (copies.check_requests_are_confirmed_by_a_quorum, lambda d: d.remove_events("server", "store-request")),
     (copies.check_changes_of_servers_keep_every_copy, replace_server_without_copying),
+    (copies.check_only_holders_store_a_run, lambda d: d.find_event("server", "store-request").update(node="server-9")),
     (
         answers.check_lists_are_complete,
         lambda d: d.append_event(d.find_outcome(), event="list", oldest_time=0, statuses=[]),

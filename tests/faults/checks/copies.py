@@ -52,3 +52,9 @@ def check_changes_of_servers_keep_every_copy(history):
         expected_count = min(max(len(earlier), QUORUM_COPY_COUNT), len(servers) + 2) - destroyed_count
         if len(later) < expected_count:
             yield f"membership {new['version']} left the {action} of run {run_id} at {later}, earlier at {earlier}"
+
+
+def check_only_holders_store_a_run(history):
+    for event in history.list_events("server", "store-request"):
+        if not any(event["node"] in history.get_servers(event["run"], item) for item in history.memberships):
+            yield f"{event['node']} stored run {event['run']}, which no membership assigns to it"
