@@ -87,10 +87,13 @@ def _describe_group_gap(run_lists: Mapping[str, RunList], servers: Group) -> str
         *(r.reported_sites if has_all_servers else r.current_sites for r in replies.values())
     )
     witnesses = _list_site_witnesses(replies, sites, reported_sites)
-    for pair in itertools.combinations(witnesses, 2):
-        if not is_read_quorum(witnesses[pair[0]] | witnesses[pair[1]], pair, [servers]):
-            return f"these sites have not reported their runs: {', '.join(sorted(sites - reported_sites))}"
-    return None
+    # Servers that have all lost a site's runs may regain only some of them from its partners.
+    if all(witnesses.values()) and all(
+        is_read_quorum(witnesses[first] | witnesses[second], (first, second), [servers])
+        for first, second in itertools.combinations(witnesses, 2)
+    ):
+        return None
+    return f"these sites have not reported their runs: {', '.join(sorted(sites - reported_sites))}"
 
 
 def _list_site_witnesses(
