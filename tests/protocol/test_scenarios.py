@@ -304,6 +304,30 @@ def test_replays_that_cannot_proceed_do_not_block_the_others():
         assert rna.host.replays.get_rejections() == dict.fromkeys(removed_run_ids, expected)
 
 
+@pytest.mark.parametrize("site_index", range(2))
+def test_cleanup_during_a_replay_keeps_its_checkpoints(site_index):
+    """The delivery of a release starts such a cleanup."""
+    with submit_run() as (simulation, checker):
+        (server,), (protein, _), run_id = simulation.servers, checker.sites, checker.record.run_id
+        simulation.recover_runs()
+        protein.restore_backup(None)
+        protein.replace_directory("mirror", Inode({}))
+        site = checker.sites[site_index]
+        handle_message, acknowledged_versions = site.handle_message, []
+
+        def clean_up_after_acknowledgement(*arguments):
+            if isinstance(reply := handle_message(*arguments), messages.Accepted):
+                site.host.storage.discard_obsolete_files(get_record(server))
+                assert reply.version in site.host.storage.list_checkpoints(run_id)
+                acknowledged_versions.append(reply.version)
+            return reply
+
+        site.handle_message = clean_up_after_acknowledgement
+        assert_reference_result(simulation, checker)
+        assert acknowledged_versions == [commit.version for commit in checker.reference]
+        assert site.host.storage.list_checkpoints(run_id) == (acknowledged_versions[-1],)
+
+
 def test_withdrawal_fails_an_unfinished_run_and_reaches_the_partner():
     with submit_run() as (simulation, checker):
         (server,), (protein, rna) = simulation.servers, checker.sites

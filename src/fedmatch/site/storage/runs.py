@@ -41,6 +41,8 @@ class RunStorage:
         )
         self._release_store = create_release_store(layout)
         self._roots = (*self.result_store.roots, *self._release_store.roots, *self._checkpoint_roots)
+        self._computing_run_ids: set[str] = set()
+        """The runs whose newest checkpoint from this process is not the final one."""
         """The directories that have a file or a subdirectory for each run."""
         self._layout = layout
         self._replay_directory = layout.data_directory / "replay-requests"
@@ -66,6 +68,7 @@ class RunStorage:
         return _list_names(self._roots)
 
     def write_checkpoint(self, run_id: str, checkpoint: Checkpoint) -> None:
+        (self._computing_run_ids.discard if checkpoint.is_final else self._computing_run_ids.add)(run_id)
         roots = self._checkpoint_roots[: 2 if checkpoint.is_final else 1]
         write_copies([root / run_id / checkpoint.version for root in roots], encode_content(checkpoint))
 
@@ -172,17 +175,23 @@ class RunStorage:
     def delete_run_files(self, run_id: str) -> None:
         """Durably delete the run's result, releases and checkpoints from the data directory and the mirror."""
         (self._replay_directory / run_id).unlink(missing_ok=True)
+        self._computing_run_ids.discard(run_id)
         self.result_store.delete_file(run_id)
         self._release_store.delete_file(run_id)
         for root in self._checkpoint_roots:
             delete_path(root / run_id)
 
     def discard_obsolete_files(self, record: RunRecord) -> None:
-        """Once both sites hold the outcome, keep only the final checkpoint and the result of a succeeded run."""
+        """Once both sites hold the outcome, keep only the final checkpoint and the result of a succeeded run.
+
+        A replay keeps its checkpoints until it has written the final one, or a notice has ended it.
+        """
         if self.is_removed(record.run_id) or (record.outcome_stage >= OutcomeStage.COPIED and not record.has_result):
             self.delete_run_files(record.run_id)
         elif record.has_result:
-            for path in (self._checkpoint_roots[0] / record.run_id).glob("[0-9a-f]*"):
+            paths = list((self._checkpoint_roots[0] / record.run_id).glob("[0-9a-f]*"))
+            is_replaying = record.run_id in self._computing_run_ids and not record.signed_notices
+            for path in () if is_replaying else paths:
                 if path.name != record.commits[-1].version:
                     path.unlink(missing_ok=True)
 
