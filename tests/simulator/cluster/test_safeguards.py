@@ -137,6 +137,12 @@ async def empty_the_confirming_server(scenario):
     await scenario.keep_running("server-1", "server-2", "server-3")
 
 
+async def empty_a_confirming_site(scenario):
+    await list_without_the_confirming_nodes(scenario)
+    scenario.consortium.replace_disk("rna-1")
+    await scenario.keep_running("rna-1", "rna-2", "server-2", "server-3")
+
+
 async def remove_the_confirming_server(scenario):
     await list_without_the_confirming_nodes(scenario)
     await scenario.keep_running("server-1", "server-2", "server-3")
@@ -165,6 +171,7 @@ CASES = [
     (remove_another_listed_run_at_each_server, 2, replies.has_newest_runs, "not cutoff_times", "True"),
     (fail_to_store_a_record, 3, SiteRegistry._is_replicating, "self.links[site].puller.has_failed", "False"),
     (empty_the_confirming_server, 3, server_catch_up.detect_replaced_ledger, "not has_anchor(directory))", "True)"),
+    (empty_a_confirming_site, 3, site_catch_up.CatchUp._has_record_quorum, "has_partner or self._is_new", "True"),
     (remove_the_confirming_server, 3, placement._select_copy_targets, "len(groups[0]) < len(groups[-1])", "False"),
     (replace_the_dead_confirming_server, 3, Members.adopt_membership, "and membership.lost_servers", "and False"),
     (remove_three_dead_servers_of_five, 5, site_catch_up.CatchUp._offer_moved_records, "if not ", "if False and "),

@@ -1,5 +1,6 @@
 """Decides when a site may send data, by the rule of `fedmatch.protocol.quorum`."""
 
+import itertools
 import time
 from collections.abc import Iterable
 
@@ -8,11 +9,13 @@ from fedmatch.protocol.placement import Group, Placement, get_site_key
 from fedmatch.protocol.quorum import is_read_quorum
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.storage.continuity import delete_anchor, has_anchor, has_valid_stamp, write_stamp
+from fedmatch.storage.files import write_file
 from fedmatch.storage.ledger import Ledger
 from fedmatch.transport.membership import MembershipStore
 
 _PARTNER = "(partner)"
 """Stands for a run's other site, whose record the driver passes on before the first step."""
+_MARKER_NAME = "has-held-records"
 _WAIT_SECONDS = 10.0
 """For this long after a server has connected, a run that waits for the catch-up is queued rather than paused."""
 _REMEDY = "`fedmatch site confirm-withdrawals`"
@@ -36,6 +39,9 @@ class CatchUp:
         self._first_withdrawals: frozenset[WithdrawalKey] | None = None
         self._is_restored = has_anchor(layout.directory)
         """`fedmatch restore` leaves an anchor, which stays until the withdrawals are complete."""
+        self._has_marker = (layout.directory / _MARKER_NAME).exists()
+        self._is_new = not (self._has_records or self._is_restored or self._has_marker)
+        """A site that has never caught up has lost no record, so it needs one holder less."""
         self._withdrawal_servers: set[str] = set()
         """The heard servers that have lost no withdrawal."""
         self._connected_servers: set[str] = set()
@@ -72,14 +78,15 @@ class CatchUp:
 
     def reset_records(self) -> None:
         """Start again after the ledger has been replaced."""
-        self._has_records, self._heard_servers = False, {}
+        self._has_records, self._is_new, self._heard_servers = False, False, {}
 
     def _has_heard_all(self, group: Group) -> bool:
         """No other node is then left to wait for, even if some of `group` have lost a disk."""
         return all(server in self._heard_servers for server in group)
 
-    def _has_record_quorum(self, groups: Iterable[Group]) -> bool:
-        sites, witnesses = (self._site, _PARTNER), {_PARTNER, self._site} if self._has_records else {_PARTNER}
+    def _has_record_quorum(self, groups: Iterable[Group], *, has_partner: bool = False) -> bool:
+        sites = self._site, _PARTNER
+        witnesses = set(itertools.compress(sites, (self._has_records, has_partner or self._is_new)))
         return all(
             self._has_heard_all(group)
             or is_read_quorum(witnesses.union(filter(self._heard_servers.get, group)), sites, [group])
@@ -113,7 +120,7 @@ class CatchUp:
     def find_rejection(self, run_id: str) -> Rejected | None:
         """Return why the site cannot send data for the run yet, or None."""
         groups = self._members.placement.get_groups(run_id) if self.has_withdrawals else self._list_withdrawal_groups()
-        if self.has_withdrawals and self._has_record_quorum(groups):
+        if self.has_withdrawals and self._has_record_quorum(groups, has_partner=True):
             return None
         if not self.has_withdrawals and self.has_withdrawal_quorum():
             is_blocked = bool(self._list_missing_withdrawals())
@@ -148,6 +155,9 @@ class CatchUp:
         `has_applied_quorum` says that the caller's pass started with a withdrawal quorum and left no search pending.
         """
         layout, previous = self._layout, (self.has_withdrawals, self._has_records, self._stored_servers)
+        if not (self._is_new or self._has_marker):  # Before the anchor of a restore is deleted.
+            write_file(layout.directory / _MARKER_NAME)
+            self._has_marker = True
         self._adopt_confirmation()
         if has_applied_quorum and not self._list_missing_withdrawals():
             self.has_withdrawals = True
@@ -158,6 +168,7 @@ class CatchUp:
             if self._has_record_quorum(self._list_groups()):
                 write_stamp(layout.data_directory)
             self._has_records = has_valid_stamp(layout.data_directory)
+            self._is_new &= not self._has_records
         if self.has_withdrawals and self._stored_servers != self._members.placement.servers:
             self._offer_moved_records(Placement(self._members.placement.servers, self._stored_servers))
         return previous != (self.has_withdrawals, self._has_records, self._stored_servers)
