@@ -102,6 +102,40 @@ Four shards take `skew_round2` from 0.73 to 0.56 s. At 22,000 rows they save abo
 In an early round the scans take half of the time, on 80 padded
 dimensions. Fewer dimensions would help most there, but they change the method and were not tried.
 
+## The kernel for AVX2
+
+This came after everything above, when [the burst](speed-32-cores.md) had become bound by CPU time on Zen 3. In a sampled
+profile of the AVX2 build, the products took 41% of the lead's time and filling the tiles 9%. The assembly had an exclusive
+or for each product, spilled totals, masked loads, and ten alias checks for each slab.
+
+**Conditions.** The same Zen 5 machine at a load of 12 to 65. "AVX2" is code compiled for `znver3` and run there; **no
+Zen 3 machine was timed.** The inputs are the summaries of two runs with 60,000 meta-cells. Two processes solved each round
+in random order on one vCPU, 30 times. Every assignment and report was identical, byte for byte.
+
+| CPU time, after over before: median (quartiles) | Eight early rounds | Final round | The lead |
+|---|---|---|---|
+| AVX2 | 0.89 (0.86-0.91) | 0.85 (0.82-0.93) | **0.86** (0.83-0.92) |
+| AVX-512 | 0.96 (0.93-0.97) | 0.91 (0.85-0.99) | **0.92** (0.90-0.97) |
+
+The steps were chosen by the time of a dense scan of one block at 16 dimensions, relative to the old kernel. A shape is
+rows by vectors of totals.
+
+| Kernel | AVX2 | AVX-512 |
+|---|---|---|
+| A `freeze` instead of the exclusive or. LLVM derives it from `0 if factor == 0 else product * factor`; it stops reassociation, also in callers, and is no instruction | 0.93 | 0.97 |
+| Also 2 x 2 instead of 2 x 4, without spills, and a separate first slab, without masked loads | 0.86-0.90 | 0.98-1.00 |
+| **Also flat arrays with unsigned indices** | **0.76-0.80** | **0.81-0.84** |
+| The last with a constant count of halves. We did not find out why it is slower | 0.96 | 1.01 |
+| The last with `_multiply_rows` force-inlined | 0.83-0.85 | 0.96-0.98 |
+| The last with a tile of 16 lanes. With AVX-512, LLVM then emits `vpmulld` | 0.80 | 2.00 |
+| The second with 1 x 4, 4 x 1 or 2 x 4 | 0.93, 1.01, 0.97 | 1.02, 1.10, 0.98 |
+| Tiles of 8 lanes, in several shapes | 0.85 or more | 1.5 or more |
+
+Three changes against cache misses (`experiments/assignment_cache_misses.diff`) together saved only 1-2% of the lead's time,
+and were rejected: filling the buckets in the order of the targets and without a masked store, filling a tile one slab at a
+time, and reading the candidates of 32 bidders ahead. They may gain more with Zen 3's smaller caches. A tile of 16 lanes
+for AVX2 alone saved about 2%, which does not pay for detecting the CPU.
+
 ## Wrong guesses
 
 - *A looser gap lets a large epsilon end the auction.* What remains is a shift of whole clusters' prices, and large bids

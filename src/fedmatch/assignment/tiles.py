@@ -27,19 +27,18 @@ Integer = int | np.integer[Any]
 
 
 class Tile(NamedTuple):
-    values: Array  # int16[slab, row // 2, (row % 2, word, lane, axis in word)]
+    values: Array  # int16[slab, (row, word, lane, axis in word)]
     words: Array  # The same memory as int32[slab, row, (word, lane)].
     offsets: Array  # Added to the dot products of each row.
     scores: Array  # The output, int32[(row, lane of the block)].
-    couple_scores: Array  # The same memory by row // 2. Unlike slices, rows let LLVM hoist its alias checks.
 
 
 def create_tile(slab_count: int) -> Tile:
-    values = allocate_aligned((slab_count, TILE_ROWS // 2, 2 * _ROW_SIZE), np.int16)
+    values = allocate_aligned((slab_count, TILE_ROWS * _ROW_SIZE), np.int16)
     values[:] = 0
     words = values.view(np.int32).reshape(slab_count, TILE_ROWS, -1)
-    scores = allocate_aligned((TILE_ROWS // 2, 2 * BLOCK_SIZE), np.int32)
-    return Tile(values, words, np.zeros(TILE_ROWS, np.int32), scores.ravel(), scores)
+    scores = allocate_aligned((TILE_ROWS * BLOCK_SIZE,), np.int32)
+    return Tile(values, words, np.zeros(TILE_ROWS, np.int32), scores)
 
 
 def pad_vectors(vectors: Array, row_count: int, rows: Array | slice) -> Array:
@@ -72,70 +71,84 @@ def load_row(tile: Tile, row: Integer, words: Array, offset: Integer) -> None:
 
 
 @compile_inlined
-def _add_product(total: Any, block: Array, block_index: int, rows: Array, row_index: int, zero: Integer) -> Any:
-    # The exclusive or with `zero` stops LLVM from reassociating the two additions: only an intact sum of two adjacent
-    # int16 products becomes pmaddwd.
-    product = np.int32(block[block_index] * rows[row_index] + block[block_index + 1] * rows[row_index + 1])
-    return np.int32(total + np.int32(product ^ zero))
+def _scale_product(product: Any, factor: Any) -> Any:
+    """Return `product * factor`. With a `factor` of 1, this stops reassociation without costing an instruction.
+
+    LLVM replaces the condition by a `freeze` of `product`, which is all that remains after inlining.
+    """
+    scaled = np.int32(product * factor)
+    return np.int32(0) if factor == 0 else scaled
 
 
 @compile_inlined
-def _add_word(totals: Any, block: Array, rows: Array, word: Integer, lane: int, zero: Integer) -> Any:
-    """Add one word's products to the `totals` of two rows and four lanes."""
-    index, first = 2 * (word * BLOCK_SIZE + lane), 2 * (word * _WIDTH + lane)
-    second = first + _ROW_SIZE
+def _add_product(total: Any, block: Array, block_index: Integer, rows: Array, row_index: Integer) -> Any:
+    first = block[np.uint64(block_index)] * rows[np.uint64(row_index)]
+    second = block[np.uint64(block_index + 1)] * rows[np.uint64(row_index + 1)]
+    # Only an intact sum of two adjacent int16 products becomes pmaddwd.
+    return np.int32(total + _scale_product(np.int32(first + second), np.int32(1)))
+
+
+@compile_inlined
+def _add_word(totals: Any, block: Array, rows: Array, word: Integer, starts: tuple[int, int]) -> Any:
+    """Add one word's products to the `totals` of two rows and two lanes. More totals would spill with AVX2."""
+    index, first = 2 * (word * BLOCK_SIZE + starts[0]), 2 * (word * _WIDTH + starts[1])
     return (
-        _add_product(totals[0], block, index, rows, first, zero),
-        _add_product(totals[1], block, index + 2 * _WIDTH, rows, first, zero),
-        _add_product(totals[2], block, index + 4 * _WIDTH, rows, first, zero),
-        _add_product(totals[3], block, index + 6 * _WIDTH, rows, first, zero),
-        _add_product(totals[4], block, index, rows, second, zero),
-        _add_product(totals[5], block, index + 2 * _WIDTH, rows, second, zero),
-        _add_product(totals[6], block, index + 4 * _WIDTH, rows, second, zero),
-        _add_product(totals[7], block, index + 6 * _WIDTH, rows, second, zero),
+        _add_product(totals[0], block, index, rows, first),
+        _add_product(totals[1], block, index + 2 * _WIDTH, rows, first),
+        _add_product(totals[2], block, index, rows, first + _ROW_SIZE),
+        _add_product(totals[3], block, index + 2 * _WIDTH, rows, first + _ROW_SIZE),
     )
 
 
 @compile_inlined
-def _add_four_words(totals: Any, block: Array, rows: Array, word: Integer, lane: int, zero: Integer) -> Any:
+def _add_four_words(totals: Any, block: Array, rows: Array, word: Integer, starts: tuple[int, int]) -> Any:
     # LLVM would vectorise a loop over the words instead of the one over the lanes.
-    totals = _add_word(totals, block, rows, word, lane, zero)
-    totals = _add_word(totals, block, rows, word + 1, lane, zero)
-    totals = _add_word(totals, block, rows, word + 2, lane, zero)
-    return _add_word(totals, block, rows, word + 3, lane, zero)
+    totals = _add_word(totals, block, rows, word, starts)
+    totals = _add_word(totals, block, rows, word + 1, starts)
+    totals = _add_word(totals, block, rows, word + 2, starts)
+    return _add_word(totals, block, rows, word + 3, starts)
 
 
 @compile_inlined
-def _load_totals(scores: Array, index: int, slab: int, offset: Any) -> Any:
-    if slab == 0:
-        return offset, offset, offset, offset
-    return scores[index], scores[index + _WIDTH], scores[index + 2 * _WIDTH], scores[index + 3 * _WIDTH]
+def _load_totals(scores: Array, index: int, is_first_slab: Any, offset: Any) -> Any:
+    if is_first_slab:
+        return offset, offset
+    return scores[np.uint64(index)], scores[np.uint64(index + _WIDTH)]
 
 
 @compile_inlined
 def _store_totals(scores: Array, index: int, totals: Any) -> None:
-    scores[index], scores[index + _WIDTH], scores[index + 2 * _WIDTH], scores[index + 3 * _WIDTH] = totals
+    scores[np.uint64(index)], scores[np.uint64(index + _WIDTH)] = totals
+
+
+@compile_inlined
+def _multiply_slab(rows: Array, offsets: Array, row_count: Integer, block: Array, scores: Array, is_first: Any) -> None:
+    # Flat arrays with unsigned indices and constant strides need only two alias checks, outside the inner two loops.
+    for half in range(min(2, len(block))):  # With a constant count, the kernel takes 15-30% longer.
+        for couple in range((row_count + 1) // 2):
+            first, second = offsets[2 * couple], offsets[2 * couple + 1]
+            for lane in range(_WIDTH):
+                starts = half * 2 * _WIDTH + lane, couple * _ROW_SIZE + lane  # In words of `block` and `rows`.
+                index = couple * 2 * BLOCK_SIZE + starts[0]
+                upper = _load_totals(scores, index, is_first, first)
+                lower = _load_totals(scores, index + BLOCK_SIZE, is_first, second)
+                totals = _add_four_words(upper + lower, block, rows, np.int64(0), starts)
+                totals = _add_four_words(totals, block, rows, np.int64(4), starts)
+                _store_totals(scores, index, totals[:2])
+                _store_totals(scores, index + BLOCK_SIZE, totals[2:])
 
 
 @compile_borrowing
 def _multiply_rows(values: Array, offsets: Array, row_count: Integer, block: Array, scores: Array) -> None:
-    for slab in range(len(block)):
-        for couple in range((row_count + 1) // 2):
-            block_slab, rows, output = block[slab], values[slab, couple], scores[couple]
-            first, second = offsets[2 * couple], offsets[2 * couple + 1]
-            for lane in range(_WIDTH):
-                zero = np.int32(len(output) - 2 * BLOCK_SIZE)  # LLVM cannot know that it is 0.
-                totals = _load_totals(output, lane, slab, first) + _load_totals(output, lane + BLOCK_SIZE, slab, second)
-                totals = _add_four_words(totals, block_slab, rows, np.int64(0), lane, zero)
-                totals = _add_four_words(totals, block_slab, rows, np.int64(4), lane, zero)
-                _store_totals(output, lane, totals[:4])
-                _store_totals(output, lane + BLOCK_SIZE, totals[4:])
+    _multiply_slab(values[0], offsets, row_count, block[0], scores, np.bool_(True))
+    for slab in range(1, len(block)):
+        _multiply_slab(values[slab], offsets, row_count, block[slab], scores, np.bool_(False))
 
 
 @compile_inlined
 def score_block(tile: Tile, row_count: Integer, block: Array) -> None:
     """Set `tile.scores` to the dot products of the first `row_count` rows with `block`, plus the rows' offsets."""
-    _multiply_rows(tile.values, tile.offsets, np.int64(row_count), block, tile.couple_scores)
+    _multiply_rows(tile.values, tile.offsets, np.int64(row_count), block, tile.scores)
 
 
 @compile_inlined
