@@ -3,6 +3,7 @@
 import fcntl
 import os
 import shutil
+import time
 import uuid
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -12,6 +13,8 @@ from pathlib import Path
 from fedmatch.errors import InputError
 
 LOCK_FILE_NAME = "service.lock"
+_LOCK_TIMEOUT_SECONDS = 10.0
+"""A killed process keeps its lock until its last thread has exited, which takes seconds on a busy machine."""
 _READ_BYTES = 64 << 10
 
 
@@ -99,9 +102,13 @@ def lock_file(path: Path, *, is_blocking: bool = True, is_shared: bool = False) 
 def lock_directory(directory: Path) -> None:
     """Hold the node's lock file until this process exits, and write the process id into it."""
     descriptor = os.open(directory / LOCK_FILE_NAME, os.O_WRONLY | os.O_CREAT, 0o600)
-    try:
-        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-    except BlockingIOError:
-        os.close(descriptor)
-        raise InputError(f"another process is already serving {directory}") from None
+    deadline = time.monotonic() + _LOCK_TIMEOUT_SECONDS
+    while True:
+        with suppress(BlockingIOError):
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            break
+        if time.monotonic() > deadline:
+            os.close(descriptor)
+            raise InputError(f"another process is already serving {directory}")
+        time.sleep(0.05)
     os.pwrite(descriptor, f"{os.getpid():<10}\n".encode(), 0)  # A fixed width needs no new block on a full disk.
