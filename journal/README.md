@@ -18,6 +18,6 @@ here date from the decision; the current ones are in [benchmarks](../docs/benchm
 | Custody | [One mirrored store](mirrored-store.md), [damaged and lost datasets](dataset-integrity.md), [removal, withdrawal and backup](erasure.md), [verified backups](backup-verification.md), [a check through the documented commands](user-check.md) |
 | Privacy | [Measuring disclosure](privacy-measurements.md), [columns that describe donors, edits and masks](release-attributes.md) |
 | Transport | [Framing](transport-framing.md), [certificates](transport-certificates.md), [DNS, the pool and other Python builds](transport-environments.md) |
-| Fault tests | [The simulator](simulator.md), [the checker](faults-checker.md), [requests, removals and stalls](faults-requests-and-stalls.md), [bugs found](faults-bugs.md) |
+| Fault tests | [The simulator](simulator.md), [the checker](faults-checker.md), [requests, removals and stalls](faults-requests-and-stalls.md), [bugs found](faults-bugs.md), [changes of servers](faults-membership.md) |
 | Upgrades | [Stored results and upgrades](upgrades.md) |
 | Results | [Pooling](release-pooling.md), [labels](release-labels.md), [delivery](release-delivery.md), [imputation](release-imputation.md), [export](release-export.md), [report and dashboard](pages.md) |
