@@ -17,6 +17,9 @@ The site compares the masks once for each state of the source, so an unchanged s
 accepted the result of any finished job for the filter. A test then passed once and failed twice: a result from before the
 edit had been retained for 60 s. The site now polls until the stored comparison names the current source.
 
+The refusal first had a message of its own and no audit entry. That told a researcher which values an edit had touched, so
+it now has the common message of all refusals.
+
 ## Two filters with different values
 
 Hospitals rarely share a vocabulary. `T/NK` against `CD4 T,CD8 T,NK cells` left 47% of the selected protein cells

@@ -9,7 +9,10 @@ from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.errors import InputError
 from fedmatch.protocol.releases import ReleaseContent, ReleaseRequest
 
-REFUSAL_CAUSES = "it is absent, it describes donors, or too few neighbouring cells and donors share the values"
+REFUSAL_CAUSES = (
+    "it is absent, it describes donors, too few neighbouring cells and donors share the values, "
+    "or it has been edited since a run used the same filter and needs a new name"
+)
 
 
 def describe_refusal(column: str) -> str:

@@ -41,9 +41,9 @@ class RunStorage:
         )
         self._release_store = create_release_store(layout)
         self._roots = (*self.result_store.roots, *self._release_store.roots, *self._checkpoint_roots)
+        """The directories that have a file or a subdirectory for each run."""
         self._computing_run_ids: set[str] = set()
         """The runs whose newest checkpoint from this process is not the final one."""
-        """The directories that have a file or a subdirectory for each run."""
         self._layout = layout
         self._replay_directory = layout.data_directory / "replay-requests"
 

@@ -148,7 +148,4 @@ class DatasetSender:
             if (stored_masks := self._store.read_masks(cell_filter)) is None:
                 self._store.write_masks(cell_filter, *masks)
             elif not np.array_equal(stored_masks[0], masks[0]):
-                raise ReleaseError(
-                    f"column {cell_filter.column!r} has been edited since the first run with this filter; the steward "
-                    "can add the edited values under another column name"
-                )
+                raise ReleaseError(describe_refusal(cell_filter.column))
