@@ -15,6 +15,7 @@ from fedmatch.deploy.local import LocalCluster
 from fedmatch.deploy.nodes import get_node_directory
 from fedmatch.errors import InputError, NotFoundError, UnavailableError
 from fedmatch.protocol.spec import SIDES
+from fedmatch.releases.interfaces import describe_refusal
 from fedmatch.site.export import load_result
 from fedmatch.site.storage.catalog import register_dataset
 from fedmatch.site.storage.layout import load_layout
@@ -105,4 +106,4 @@ def test_new_run_is_refused_after_an_edit_of_the_selected_cells(run):
     client = fedmatch.Client(run.cluster.directory)
     status = client.wait_for_run(client.submit_run(*SIDES, rna_where="quality=good").run_id, timeout_seconds=60)
     assert status.state == "refused"
-    assert "'quality' has been edited" in status.reason
+    assert status.reason.endswith(describe_refusal("quality"))
