@@ -83,8 +83,14 @@ The second trial cut the power of all 29 at once, so their peers got connection 
 | Runs a minute | 9,719 | 9,078 | 1,980 | 7,962 | 8,712 | 8,868 |
 | p95, s | 12.0 | 12.5 | 28.5 | 21.1 | 19.9 | 11.9 |
 
-In the collapse, about 100 links between sites and servers timed out, most of them to live servers, and a sampled server's
-memory grew from 665 to 928 MiB. The cause is unknown; the tunnels may have contributed.
+In the collapse, 92 links between sites and live servers timed out. The shards fell to 16% utilization, while the server
+processes rose from 0.36 to 0.63 core.
+
+I first blamed the power loss, but the likely cause is the periodic pull. With 66 servers its period is 660 s, without
+jitter, and the nodes had started together about 660 s earlier. Servers grew by 270 MiB and sites by 80 MiB, which is 1.35 MiB
+for each link at both ends. All 13,200 links seem to have read 11 minutes of records again at once. This was inferred
+afterwards, and the trial was not repeated.
 
 Five runs that were submitted in that period were still `queued` or `running` seven minutes later, on an idle cluster. None
-of their servers or sites had failed, no log names them, and new runs between the same sites ended in about 4 s.
+of their servers or sites had failed, no log names them, and new runs between the same sites ended in about 4 s. Their
+cause is unknown. The cluster was shut down before the next periodic pull, which might have resumed them.
