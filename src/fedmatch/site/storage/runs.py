@@ -47,14 +47,21 @@ class RunStorage:
         self._layout = layout
         self._replay_directory = layout.data_directory / "replay-requests"
 
+    def _list_temporary_files(self) -> list[Path]:
+        disks = self._layout.data_directory, self._layout.mirror_directory
+        names = "records", "columns", "failed-preparations", "completed-searches"
+        roots = *self._roots, *(disk / name for disk in disks for name in names)
+        paths = [path for disk in disks for path in disk.glob(".*.tmp") if not path.is_dir()]
+        return paths + [path for root in roots for path in root.rglob(".*.tmp")]
+
     def recover_files(self) -> set[str]:
         """Complete what a killed process or a lost disk left incomplete, and return the ids of the runs with files.
 
         This also migrates the results of format version 1, because they have no copy in the mirror.
         """
+        for path in self._list_temporary_files():
+            path.unlink(missing_ok=True)
         for root in self._roots:
-            for path in root.rglob(".*.tmp"):
-                path.unlink(missing_ok=True)
             if root.is_dir():
                 sync_path(root.parent)
                 sync_path(root)
