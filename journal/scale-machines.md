@@ -92,5 +92,10 @@ for each link at both ends. All 13,200 links seem to have read 11 minutes of rec
 afterwards, and the trial was not repeated.
 
 Five runs that were submitted in that period were still `queued` or `running` seven minutes later, on an idle cluster. None
-of their servers or sites had failed, no log names them, and new runs between the same sites ended in about 4 s. Their
-cause is unknown. The cluster was shut down before the next periodic pull, which might have resumed them.
+of their servers or sites had failed, no log names them, and new runs between the same sites ended in about 4 s. The
+cluster was shut down before the next periodic pull, which might have resumed them.
+
+The simulator then reproduced a stall with these symptoms. A client that times out repeats its submit at a second server,
+and the two can prefer different drivers. The merge keeps the lower name, but no site announced that change, so one server
+gave the run up and the other never learned that it was preferred. Sites now announce it, and the period of the pull is
+random. Neither change has run on separate machines, so it is not proven that they remove what was seen there.

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import random
 from collections.abc import Awaitable, Callable, Sequence
 from functools import lru_cache
 from pathlib import Path
@@ -71,7 +72,8 @@ class RecordPuller:
     async def pull_continuously(self, on_pulled: Callable[[Page], None], count_servers: Callable[[], int]) -> None:
         """Pull now, on request and periodically, until cancelled. `on_pulled` gets the last page of each pull.
 
-        The period grows with the number of servers, so that a site's periodic pulls from all of them do not.
+        The period grows with the number of servers, so that a site's periodic pulls from all of them do not. It is
+        random, because the links of nodes that start together would otherwise all pull at once.
         """
         while True:
             self._is_requested.clear()
@@ -84,7 +86,9 @@ class RecordPuller:
                 continue
             self.has_failed &= self._is_requested.is_set()
             on_pulled(page)
-            await wait_for_event(self._is_requested, _PULL_INTERVAL_SECONDS * max(count_servers() / COPY_COUNT, 1))
+            del page  # An idle link must not retain its records.
+            max_seconds = _PULL_INTERVAL_SECONDS * max(count_servers() / COPY_COUNT, 1)
+            await wait_for_event(self._is_requested, max_seconds * random.uniform(0.2, 1))
 
     async def _pull_pages(self) -> Page:
         peer = self._connection.peer.name

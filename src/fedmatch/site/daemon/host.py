@@ -221,11 +221,13 @@ class SiteHost:
 
 
 def _get_lifecycle_fields(record: RunRecord) -> tuple[object, ...]:
-    return record.outcome_stage, record.outcome, record.additions
+    return record.outcome_stage, record.outcome, record.additions, record.preferred_server
 
 
 def _needs_announcement(previous: RunRecord | None, record: RunRecord, site: str) -> bool:
     """Every announcement goes to three servers, so of the outcome's stages only the last is announced, once."""
     if previous is None or previous.additions != record.additions:
+        return True
+    if previous.preferred_server != record.preferred_server:  # Otherwise each server could leave the run to another.
         return True
     return record.is_settled and (site == record.request.protein_site or previous.is_settled)
