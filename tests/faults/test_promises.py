@@ -293,12 +293,12 @@ def export_withdrawn_donor(editor):
 
 
 def change_exports(event, **fields):
-    """Change the final exports of the runs whose dataset has the injector's `event`."""
+    """Append changed final exports of the runs whose dataset has the injector's `event`, which may have none."""
 
     def change_record(editor):
-        for export in editor.history.exports:
-            if export["is_final"] and editor.history.was_dataset_changed(event, export["run"]):
-                export.update(fields)
+        for export in list(editor.history.exports):
+            if editor.history.was_dataset_changed(event, export["run"]):
+                editor.append_event(export, **fields, is_final=True, start_time=LATE_TIME, time=LATE_TIME)
 
     return change_record
 
