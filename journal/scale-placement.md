@@ -74,5 +74,7 @@ milliseconds into the event loop and reading. Three saturated servers handle sev
 Heartbeats explained about a third of the difference with 120 sites: an idle server used 0.033 core, and 0.015 once idle
 links sent them rarely. Delaying reads to batch them would add latency, and was not built.
 
+On an otherwise idle machine, two runs gave ratios of 1.28 and 1.14 at the servers, and 1.06 and 0.92 at the sites.
+
 Two small costs still grow with the number of servers: a site's pull skips the ids of other servers' runs, and a client
 draws ids until a server that it has just reached holds the run.
