@@ -55,7 +55,8 @@ Both seeds ran at the same time, beside the other checks, on a shared machine.
 | Simulator, 5,000 seeds | No violation | No violation |
 | Cluster simulator | 1 violation in 1,900 seeds | None in 2,000 |
 
-The fixes of the temporary file and of the lock came after the second pass, which was not repeated.
+The fixes of the temporary file and of the lock came after the second pass. A third, at 2e77407, had no violation with
+seed 0 (2,234 runs) or seed 11 (1,972 runs), and the rolling upgrade passed in the recommended order.
 
 ## Tests that had become looser
 

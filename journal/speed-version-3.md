@@ -26,13 +26,23 @@ Mean accuracy from protein to RNA fell from 0.918 to 0.908. The speed work
 [accounts for none of that](version-3-accuracy.md); the noise, the caps and the declared lineages were not separated on these
 sites.
 
+## Zen 5
+
+The same at 64ce5c1, on an otherwise idle machine. No check failed.
+
+| Repeat | p95, s: b604dfd | 64ce5c1 | One run, s: b604dfd | 64ce5c1 | Core-s: b604dfd | 64ce5c1 |
+|---|---|---|---|---|---|---|
+| 1 | 15.70, 18.90 | 3.84, 4.36 | 2.62, 2.93 | 0.96, 1.05 | 6.62, 6.81 | 2.11, 2.24 |
+| 2 | 18.47, 18.61 | 3.74, 5.07 | 3.20, 2.73 | 0.94, 0.94 | 6.98, 6.92 | 2.01, 2.26 |
+| 3 | 14.78, 16.61 | 3.80, 3.91 | 2.87, 3.00 | 0.93, 0.92 | 6.56, 6.66 | 2.07, 2.03 |
+
 ## Roofline
 
 | Resource | Bound | Measured | Distance |
 |---|---|---|---|
-| 32 cores, at the measured 2.8 core-s a run | 3.5 s | 4.6 s | 1.3 times |
+| 32 Zen 3 cores, at the measured 2.8 core-s a run | 3.5 s | 4.6 s | 1.3 times |
 | Arithmetic of the final solve, Zen 5 | 0.06 core-s | 0.32 | 5 times |
-| Arithmetic of a result of 2.8 million cells, Zen 5 | About 0.1 core-s | 0.17 on an idle one-core machine | 1.7 times |
+| Arithmetic of a result of 2.8 million cells, Zen 5 | 0.06 core-s | 0.17 on an idle one-core machine | 3 times |
 | The link of a site with 22 runs: 48 MB at 100 Mbit/s | 3.9 s | 8.2 s | 2.1 times |
 
 On 32 cores the burst is now bound by its total CPU time, half of which is the lead shard's. On one-core machines it is
