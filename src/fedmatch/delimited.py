@@ -15,7 +15,7 @@ from itertools import islice, zip_longest
 from pathlib import Path
 from typing import IO, NamedTuple, cast
 
-from fedmatch.errors import InputError
+from fedmatch.errors import InputError, convert_read_error
 
 _DELIMITERS = ",\t;|"
 _SAMPLE_ROW_COUNT = 200
@@ -82,7 +82,7 @@ def read_rows(path: Path, delimiter: str) -> Generator[Row]:
     except UnicodeDecodeError as error:
         raise InputError(f"{path} is not UTF-8 text; save it as 'CSV UTF-8'") from error
     except (OSError, EOFError, zlib.error, csv.Error) as error:
-        raise InputError(f"cannot read {path}: {error}") from error
+        raise convert_read_error(error, f"cannot read {path}: {error}") from error
 
 
 def is_number(field: str) -> bool:

@@ -49,7 +49,7 @@ from fedmatch.datasets.sources.samples import SAMPLE_COLUMN
 from fedmatch.datasets.sources.unmeasured import find_unmeasured_markers
 from fedmatch.datasets.sources.version_1 import classify_stored_columns
 from fedmatch.datasets.sources.vocabulary import is_field_name
-from fedmatch.errors import InputError
+from fedmatch.errors import InputError, convert_read_error
 from fedmatch.protocol.spec import Side
 
 _MAX_SAMPLED_FILE_COUNT = 8
@@ -65,7 +65,7 @@ def _report_errors(path: Path) -> Iterator[None]:
     except (InputError, OSError, EOFError, KeyError, ValueError, zlib.error, pa.ArrowException) as error:
         if isinstance(error, InputError) and str(path) in str(error):
             raise
-        raise InputError(f"cannot read {path}: {error}") from error
+        raise convert_read_error(error, f"cannot read {path}: {error}") from error
 
 
 def _has_duplicates(names: pa.Array) -> bool:

@@ -8,7 +8,7 @@ from fedmatch.datasets.sources.cell_file import CellFile, ReadContext
 from fedmatch.datasets.sources.cell_tables import ParquetTable, TextTable
 from fedmatch.datasets.sources.fcs import FcsFile
 from fedmatch.datasets.sources.file_source import FileSource
-from fedmatch.datasets.sources.tenx import MatrixMarketFile, TenxHdf5File
+from fedmatch.datasets.sources.tenx import MatrixMarketFile, TenxHdf5File, list_matrix_market_files
 from fedmatch.errors import InputError
 from fedmatch.protocol.spec import Side
 
@@ -52,6 +52,25 @@ def _open_file(path: Path, context: ReadContext) -> CellFile:
     if context.options.id_column is not None and not reader.is_table:
         raise InputError(f"id_column applies to cell tables, but {path} is not one")
     return reader(path, context)
+
+
+def list_source_files(path: Path, options: SourceOptions = _DEFAULT_OPTIONS) -> list[Path]:
+    """Return the paths of the source and of every file that they stand for, without opening any.
+
+    These include the lists beside a Matrix Market file, and a Zarr store's contents. A missing path is listed too.
+    """
+    paths = []
+    for sample_path in [path / sample.path for sample in options.samples] or [path]:
+        paths.append(sample_path)
+        try:
+            reader = _select_reader(sample_path)
+        except InputError:
+            continue
+        if reader is MatrixMarketFile:
+            paths += list_matrix_market_files(sample_path)
+        elif sample_path.is_dir():
+            paths += sorted(sample_path.rglob("*"))
+    return list(dict.fromkeys(paths))
 
 
 def open_source(

@@ -32,11 +32,24 @@ def _parse_file_name(pattern: str, path: Path) -> dict[str, str]:
         raise InputError(
             f"--name-pattern must name distinct columns in braces, as in '{{donor}}_*.csv'; got {pattern!r}"
         )
-    regex = "([^/]+?)".join(re.escape(piece).replace(r"\*", "[^/]*") for piece in pieces[::2])
-    match = re.fullmatch(f"(?:.*/)?{regex}", path.as_posix())
-    if match is None:
+    shortest, longest = (
+        re.fullmatch(
+            "(?:.*/)?"
+            + f"([^/]+{mode})".join(re.escape(piece).replace(r"\*", f"[^/]*{mode}") for piece in pieces[::2]),
+            path.as_posix(),
+        )
+        for mode in ("?", "")
+    )
+    if shortest is None or longest is None:
         raise InputError(f"{path} does not match --name-pattern {pattern!r}")
-    return dict(zip(fields, match.groups(), strict=True))
+    # The boundaries of every other match lie between those of the lazy and the greedy one.
+    for group, field in enumerate(fields, 1):
+        if shortest.span(group) != longest.span(group):
+            raise InputError(
+                f"--name-pattern {pattern!r} is ambiguous for {path}: {field} can be {shortest[group]!r} or "
+                f"{longest[group]!r}; spell out more of the name in the pattern, or list the values with --samples"
+            )
+    return dict(zip(fields, shortest.groups(), strict=True))
 
 
 def _read_sample_sheet(sheet_path: Path, paths: Sequence[Path]) -> dict[Path, dict[str, str]]:

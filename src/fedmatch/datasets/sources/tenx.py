@@ -4,7 +4,7 @@ import glob
 import io
 import re
 from collections.abc import Iterator
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 
 import h5py
@@ -88,6 +88,17 @@ def _find_list(matrix_path: Path, names: tuple[str, ...]) -> Path:
                 if re.fullmatch(r"(tsv|txt|csv)(\.gz)?", path.name.removeprefix(f"{prefix}{name}.")):
                     return path
     raise InputError(f"there is no {prefixes[0]}{names[0]}.tsv (or .gz) in {matrix_path.parent}")
+
+
+def list_matrix_market_files(path: Path) -> list[Path]:
+    """Return the matrix that `path` denotes and its lists of features and cells, as far as they exist."""
+    paths = []
+    with suppress(InputError):
+        paths.append(_find_matrix(path) if path.is_dir() else path)
+        for names in (_FEATURE_FILES, _CELL_FILES):
+            with suppress(InputError):
+                paths.append(_find_list(paths[0], names))
+    return paths
 
 
 def _read_list(path: Path) -> list[list[str]]:
