@@ -8,7 +8,7 @@ import time
 from pathlib import Path
 
 from fedmatch.errors import InputError
-from fedmatch.pki.certificates import read_certificate, read_crl
+from fedmatch.pki.certificates import get_identity, read_certificate, read_crl, read_private_key
 from fedmatch.pki.identity import CA_FILE, CERTIFICATE_FILE, CRL_FILE, KEY_FILE
 from fedmatch.pki.tls import PeerCertificate, create_client_context, create_server_context
 
@@ -63,6 +63,11 @@ class Credentials:
         ca_certificate = read_certificate(self._directory / CA_FILE)
         crl = read_crl(self._directory / CRL_FILE, ca_certificate)
         contexts = create_client_context(self._directory), create_server_context(self._directory)
+        certificate = read_certificate(self._directory / CERTIFICATE_FILE)
+        key = read_private_key(self._directory / KEY_FILE)
+        if certificate.public_key() != key.public_key():  # A file was replaced after the contexts had read it.
+            raise InputError(f"{self._directory / CERTIFICATE_FILE} does not certify the key in {KEY_FILE}")
+        self.identity, self.key_pair = get_identity(certificate), (certificate, key)
         self.client_context, self.server_context = contexts
         self.ca_certificate = ca_certificate
         self._revoked_serial_numbers = frozenset(entry.serial_number for entry in crl)

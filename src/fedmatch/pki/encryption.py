@@ -13,8 +13,9 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives import hpke
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 
+from fedmatch.pki.credentials import load_credentials
 from fedmatch.pki.identity import Identity
-from fedmatch.pki.signatures import SignatureError, SignatureVerifier, read_identity, sign_message
+from fedmatch.pki.signatures import SignatureError, SignatureVerifier, sign_message
 from fedmatch.protocol.records import Signed
 
 _SUITE = hpke.Suite(hpke.KEM.X25519, hpke.KDF.HKDF_SHA256, hpke.AEAD.AES_256_GCM)
@@ -77,7 +78,7 @@ def encrypt_message(
 ) -> tuple[bytes, Signed]:
     """Return the ciphertext for `recipient`, and its signature by the node in `directory`."""
     public_key = verify_recipient_key(directory, signed_key, recipient, context)
-    info = _encode_info(context, read_identity(directory), recipient)
+    info = _encode_info(context, load_credentials(directory).identity, recipient)
     ciphertext = _SUITE.encrypt(plaintext, X25519PublicKey.from_public_bytes(public_key), info=info)
     return ciphertext, _sign_statement(directory, _Ciphertext(context, public_key, hashlib.sha256(ciphertext).digest()))
 
@@ -97,6 +98,8 @@ def decrypt_message(
     if private_key is None or statement.public_key != private_key.public_key().public_bytes_raw():
         raise StaleKeyError("the message was encrypted to a key that this node no longer has")
     try:
-        return _SUITE.decrypt(ciphertext, private_key, info=_encode_info(context, sender, read_identity(directory)))
+        return _SUITE.decrypt(
+            ciphertext, private_key, info=_encode_info(context, sender, load_credentials(directory).identity)
+        )
     except InvalidTag as error:
         raise SignatureError(f"the ciphertext was not encrypted by {sender} for this request") from error

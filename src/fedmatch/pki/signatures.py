@@ -16,11 +16,9 @@ from fedmatch.pki.certificates import (
     read_private_key,
 )
 from fedmatch.pki.credentials import load_credentials
-from fedmatch.pki.identity import CA_FILE, CERTIFICATE_FILE, KEY_FILE, Identity
+from fedmatch.pki.identity import CA_FILE, CERTIFICATE_FILE, Identity
 from fedmatch.pki.tls import PeerCertificate
-
-# The same key signs TLS handshakes and signing requests; the prefix separates the domains.
-_PREFIX = b"fedmatch message signature v1\0"
+from fedmatch.protocol.signatures import SIGNATURE_PREFIX
 
 
 class SignatureError(FedmatchError):
@@ -33,19 +31,22 @@ def read_identity(directory: Path) -> Identity:
 
 
 def sign_message(directory: Path, data: bytes) -> tuple[bytes, bytes]:
-    """Return the DER certificate of the node in `directory` and its deterministic signature of `data`."""
-    certificate = read_certificate(directory / CERTIFICATE_FILE)
-    return certificate.public_bytes(Encoding.DER), read_private_key(directory / KEY_FILE).sign(_PREFIX + data)
+    """Return the DER certificate of the node in `directory` and its deterministic signature of `data`.
+
+    While the files do not belong together, as during a key replacement, this uses the last pair that did.
+    """
+    certificate, key = load_credentials(directory).key_pair
+    return certificate.public_bytes(Encoding.DER), key.sign(SIGNATURE_PREFIX + data)
 
 
 def sign_as_authority(authority_directory: Path, data: bytes) -> bytes:
-    return read_private_key(authority_directory / CA_KEY_FILE).sign(_PREFIX + data)
+    return read_private_key(authority_directory / CA_KEY_FILE).sign(SIGNATURE_PREFIX + data)
 
 
 def verify_authority_signature(directory: Path, data: bytes, signature: bytes) -> None:
     """Raise SignatureError unless the CA of the node in `directory` has signed `data`."""
     try:
-        get_public_key(read_certificate(directory / CA_FILE)).verify(signature, _PREFIX + data)
+        get_public_key(read_certificate(directory / CA_FILE)).verify(signature, SIGNATURE_PREFIX + data)
     except InvalidSignature as error:
         raise SignatureError("the message was not signed by this consortium's CA") from error
 
@@ -69,7 +70,7 @@ class SignatureVerifier:
             if not is_issued_by(certificate, self._credentials.ca_certificate):
                 raise SignatureError("the signer's certificate was not issued by this consortium's CA")
             identity = get_identity(certificate)
-            get_public_key(certificate).verify(signature, _PREFIX + data)
+            get_public_key(certificate).verify(signature, SIGNATURE_PREFIX + data)
         except (ValueError, x509.InvalidVersion, InputError) as error:
             raise SignatureError("the signer's certificate is malformed") from error
         except InvalidSignature as error:

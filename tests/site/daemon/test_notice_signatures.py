@@ -1,0 +1,35 @@
+"""A site's notices verify at its peers, also if it replaces its key meanwhile."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from fedmatch.protocol.records import merge_records
+from fedmatch.site.daemon.erasures import ErasureWorker
+from fedmatch.site.storage.layout import load_layout
+from fedmatch.site.storage.records import read_site_record
+from fedmatch.storage.replication import RecordVerifier
+
+
+@pytest.fixture
+def layout(archive):
+    return load_layout(archive.get_node_directory("rna"))
+
+
+def add_removal_notice(layout, record):
+    """Return the record that the site's ledger holds after its steward has removed the run."""
+    records = [record]
+    worker = ErasureWorker(layout, SimpleNamespace(site="rna", store_records=records.extend), None, lambda: None)
+    worker._removed_run_ids = {record.run_id}
+    worker._add_notices(record, "")
+    return merge_records(record, records[-1])
+
+
+@pytest.mark.parametrize("file_name", ["key.pem", "certificate.pem"])
+def test_notice_is_signed_with_the_last_valid_key_pair(archive, layout, file_name):
+    verifier = RecordVerifier(layout.directory)
+    other_key = (archive.get_node_directory("protein") / "key.pem").read_bytes()
+    (layout.directory / file_name).write_bytes(other_key if file_name == "key.pem" else b"")
+    record = add_removal_notice(layout, read_site_record(layout, archive.run_ids["succeeded"]))
+    assert record.notices
+    verifier.verify_record(record)
