@@ -2,10 +2,12 @@
 
 Every function here is idempotent, and works whether or not the site is serving. The steward's commands call them after
 writing a tombstone, and a serving site repeats them, which covers killed commands and restored backups.
+A step takes `lock_datasets` only if it has work to do, because a backup holds that lock throughout.
 """
 
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+import re
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager, suppress
 from functools import partial
 from pathlib import Path
 
@@ -27,6 +29,7 @@ from fedmatch.site.storage.catalog import (
 from fedmatch.site.storage.datasets import (
     delete_columns,
     get_dataset_directories,
+    has_columns,
     list_stored_directories,
     lock_datasets,
     open_copies,
@@ -49,6 +52,8 @@ from fedmatch.site.storage.tombstones import (
 )
 from fedmatch.storage.files import delete_path, sync_path
 
+_SHARING_RECORD_NAME = re.compile(r"\.?(protein|rna)-[0-9a-f]{64}")
+
 
 def _delete_removed_runs(layout: SiteLayout) -> None:
     storage, removed_runs = RunStorage(layout), read_removed_runs(layout)
@@ -58,19 +63,32 @@ def _delete_removed_runs(layout: SiteLayout) -> None:
 
 
 def _list_removed_digests(layout: SiteLayout) -> set[str]:
-    return {key.digest for key in list_removed_keys(layout)} - {
-        registration.info.digest for registration in list_all_registrations(layout)
-    }
+    """Return the removed datasets that still have files.
+
+    A restored catalog can lack a later registration of a removed digest. A run with a commit shows that there was one,
+    because `remove_dataset` requires the removal of all earlier runs.
+    """
+    stored_digests = list_stored_directories(layout)
+    digests = {key.digest for key in list_removed_keys(layout)}
+    if digests := {digest for digest in digests if digest in stored_digests or has_columns(layout, digest)}:
+        digests -= {registration.info.digest for registration in list_all_registrations(layout)}
+    records = [record for record in list_runs(layout) if record.commits] if digests else []
+    return {digest for digest in digests if not select_dataset_runs(records, {digest})}
+
+
+def _list_removed_registration_paths(layout: SiteLayout) -> list[Path]:
+    keys = list_removed_keys(layout)
+    paths = {get_registration_path(layout, key.name) for key in keys}
+    return [path for path in paths if path.exists() and read_registration(path).key in keys]
 
 
 def _delete_removed_datasets(layout: SiteLayout) -> None:
-    if not (keys := list_removed_keys(layout)):
+    if not (_list_removed_registration_paths(layout) or _list_removed_digests(layout)):
         return
     with lock_datasets(layout):
-        for path in {get_registration_path(layout, key.name) for key in keys}:
-            if path.exists() and read_registration(path).key in keys:
-                path.unlink()
-                sync_path(path.parent)
+        for path in _list_removed_registration_paths(layout):
+            path.unlink()
+            sync_path(path.parent)
         directories = list_stored_directories(layout)
         for digest in _list_removed_digests(layout):
             delete_columns(layout, digest)
@@ -81,7 +99,11 @@ def _delete_removed_datasets(layout: SiteLayout) -> None:
 def _delete_sharing_records(layout: SiteLayout) -> None:
     """Release 0.2.0 kept hashes of every prepared cell, also of withdrawn donors."""
     for root in (layout.directory, layout.mirror_directory):
-        delete_path(root / "sharing")
+        for path in (root / "sharing").glob("*"):
+            if _SHARING_RECORD_NAME.match(path.name):
+                delete_path(path)
+        with suppress(OSError):  # It is absent, or holds files of another program.
+            (root / "sharing").rmdir()
 
 
 def redact_result(layout: SiteLayout, record: RunRecord) -> None:
@@ -114,21 +136,42 @@ def _explain_failed_redaction(layout: SiteLayout, digest: str) -> Iterator[None]
         ) from error
 
 
+def _count_intact_copies(directories: Sequence[Path]) -> int:
+    """Read the dataset in `directories` completely, and return the lowest number of intact copies of an array."""
+    try:
+        files = open_copies(directories).files.values()
+    except DamagedDatasetError:
+        return 0
+    return min(sum(map(file.is_copy_intact, file.paths)) for file in files)
+
+
+def _install_redacted_copies(layout: SiteLayout, digest: str, outdated_directories: Sequence[Path]) -> None:
+    """Raise `DamagedDatasetError` unless the redacted dataset is intact afterwards."""
+    directories = get_dataset_directories(layout, digest)
+    if (copy_count := _count_intact_copies(directories)) == len(directories):
+        return
+    donors = {donor for withdrawal in list_withdrawals(layout, digest) for donor in withdrawal.ids}
+    for directory in sorted(outdated_directories, key=lambda path: path.name):
+        with suppress(DamagedDatasetError), create_scratch_directory(layout) as scratch_directory:
+            # The arrays that no redaction changes have a copy in every directory.
+            dataset = open_copies([directory, *outdated_directories, *directories]).create_view()
+            write_redacted_dataset(dataset, read_withdrawn_rows(layout, digest), donors, scratch_directory / digest)
+            with stage_dataset(layout, scratch_directory / digest) as install_copies:
+                install_copies(directories[0].name)
+            return
+    if not copy_count:
+        raise DamagedDatasetError(f"no stored version of dataset {digest} is intact")
+
+
 def _redact_dataset(layout: SiteLayout, digest: str) -> None:
     """The outdated directories are deleted last, so that their existence marks the work as incomplete."""
+    if is_redacted(layout, digest) and not has_columns(layout, digest):
+        return
     with lock_datasets(layout), _explain_failed_redaction(layout, digest):
         delete_columns(layout, digest)
         if not (outdated_directories := _list_outdated_directories(layout, digest)):
             return
-        directories = get_dataset_directories(layout, digest)
-        if not any(directory.exists() for directory in directories):
-            name = min(directory.name for directory in outdated_directories)
-            dataset = open_copies([root / name for root in layout.dataset_roots]).create_view()
-            donors = {donor for withdrawal in list_withdrawals(layout, digest) for donor in withdrawal.ids}
-            with create_scratch_directory(layout) as scratch_directory:
-                write_redacted_dataset(dataset, read_withdrawn_rows(layout, digest), donors, scratch_directory / name)
-                with stage_dataset(layout, scratch_directory / name) as install_copies:
-                    install_copies(directories[0].name)
+        _install_redacted_copies(layout, digest, outdated_directories)
         for record in select_dataset_runs(list_runs(layout), {digest}):
             redact_result(layout, record)
         for directory in outdated_directories:

@@ -156,5 +156,9 @@ def stage_dataset(layout: SiteLayout, directory: Path) -> Iterator[Callable[[str
         yield install_copies
 
 
+def has_columns(layout: SiteLayout, digest: str) -> bool:
+    return any((root / digest).exists() for root in layout.column_directories)
+
+
 def delete_columns(layout: SiteLayout, digest: str) -> None:
     create_content_store(layout, "columns", object).delete_file(digest)

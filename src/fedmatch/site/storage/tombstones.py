@@ -7,6 +7,7 @@ file named after the run, so that it can be written to a full disk. The others a
 
 import shutil
 import zlib
+from contextlib import suppress
 from datetime import UTC, datetime
 from functools import lru_cache
 from pathlib import Path
@@ -121,14 +122,22 @@ def create_tombstone_store(layout: SiteLayout, directory_name: str) -> MirroredS
     return MirroredStore("tombstones", roots, lock_path, _read_copy, restore_copy=_copy_with_time)
 
 
-def _write_first_copy(layout: SiteLayout, directory_name: str, name: str, content: bytes) -> None:
-    create_directory(layout.directory / directory_name)
-    write_file(layout.directory / directory_name / name, content)
+def _write_copies(layout: SiteLayout, directory_name: str, name: str, content: bytes) -> None:
+    """The first copy is the commit. `replicate_tombstones` writes any other one that fails here."""
+    store = create_tombstone_store(layout, directory_name)
+    first_path, *other_paths = store.get_paths(name)
+    with store.exclude_repairs():
+        create_directory(first_path.parent)
+        write_file(first_path, content)
+        for path in other_paths:
+            with suppress(OSError):
+                create_directory(path.parent)
+                _copy_with_time(first_path, path)
 
 
 def write_run_tombstone(layout: SiteLayout, run_id: str) -> None:
     if not layout.is_run_removed(run_id):
-        _write_first_copy(layout, REMOVED_RUNS, run_id, b"")
+        _write_copies(layout, REMOVED_RUNS, run_id, b"")
 
 
 def read_removed_runs(layout: SiteLayout) -> dict[str, datetime]:
@@ -140,7 +149,7 @@ def read_removed_runs(layout: SiteLayout) -> dict[str, datetime]:
 
 def write_tombstone(layout: SiteLayout, tombstone: Tombstone) -> None:
     content = msgspec.json.encode(tombstone)
-    _write_first_copy(layout, _DIRECTORY_NAMES[type(tombstone)], compute_digest(content), content)
+    _write_copies(layout, _DIRECTORY_NAMES[type(tombstone)], compute_digest(content), content)
 
 
 @lru_cache(maxsize=1024)
