@@ -16,15 +16,18 @@ HELD_FILE_NAME = "held-runs"
 
 
 async def wait_while_held(path, message):
+    position = getattr(message, "position", None)
+
     def is_held():
         with suppress(FileNotFoundError):
             message_type, first_round_index = path.read_text().split()
-            return message_type == type(message).__name__ and message.position.round_index >= int(first_round_index)
+            is_due = position is None or position.round_index >= int(first_round_index)
+            return message_type == type(message).__name__ and is_due
         return False
 
-    if is_held():
+    if position is not None and is_held():
         with path.with_name(HELD_FILE_NAME).open("a") as file:
-            print(message.position.run_id, file=file)
+            print(position.run_id, file=file)
     while is_held():
         await asyncio.sleep(0.02)
 

@@ -201,7 +201,8 @@ def test_restored_site_needs_its_steward_if_two_servers_were_replaced_too(cluste
         restore_node(cluster, name, tmp_path / name)
     shutil.rmtree(cluster.nodes["server-2"].data_directory)
     delete_anchor(cluster.nodes["server-2"].directory)  # As on a new machine.
-    cluster.start_processes()
+    start_nodes(cluster, "protein", "server-1", "server-2")
+    wait_for_sites(cluster, SERVERS, SIDES)
     run_id = cluster.client.submit_run(*SIDES).run_id
     wait_until(lambda: "may have lost withdrawals" in (cluster.client.get_status(run_id).reason or ""))
     run_command("site", "confirm-withdrawals", "--directory", cluster.nodes["protein"].directory, "--yes")

@@ -1,5 +1,6 @@
 """A consortium of real processes on this machine."""
 
+import logging
 import random
 import socket
 import subprocess
@@ -36,7 +37,9 @@ _HOST = "127.0.0.1"
 _SERVER_PORTS = range(20_000, 32_000)
 """Below Linux's ephemeral ports, so that no outgoing connection takes the port of a server that is restarting."""
 _READY_TIMEOUT_SECONDS = 600.0
+_WARNING_INTERVAL_SECONDS = 60.0
 _STOP_TIMEOUT_SECONDS = 5.0
+_LOGGER = logging.getLogger(__name__)
 
 
 class Process(msgspec.Struct):
@@ -153,12 +156,15 @@ class LocalCluster:
                 raise UnavailableError(f"{name} exited with code {child.returncode}: {''.join(lines[-1:])}")
 
     def wait_until_ready(self) -> None:
-        """Wait until every shard is attached and every site has published a dataset on every server."""
-        client, deadline = Client(self.directory), time.monotonic() + _READY_TIMEOUT_SECONDS
-        while pending := self._list_pending_nodes(client):
+        """Wait until every shard is attached and every site has caught up and published a dataset on every server."""
+        client, start_time, warning_count = Client(self.directory), time.monotonic(), 0
+        while pending := ", ".join(sorted(self._list_pending_nodes(client))):
             self.check_processes()
-            if time.monotonic() > deadline:
-                raise UnavailableError(f"not ready after {_READY_TIMEOUT_SECONDS:.0f} s: {', '.join(sorted(pending))}")
+            if (seconds := time.monotonic() - start_time) > _READY_TIMEOUT_SECONDS:
+                raise UnavailableError(f"not ready after {_READY_TIMEOUT_SECONDS:.0f} s: {pending}")
+            if seconds > (warning_count + 1) * _WARNING_INTERVAL_SECONDS:
+                _LOGGER.warning("still waiting for %s", pending)
+                warning_count += 1
             time.sleep(0.05)
 
     def _list_pending_nodes(self, client: Client) -> set[str]:
@@ -169,8 +175,10 @@ class LocalCluster:
         ready = {overview.server for overview in overviews}
         ready |= set(self.list_names("server")).difference(read_server_names(self.directory))  # Removed servers.
         ready |= {shard.name for overview in overviews for shard in overview.shards}
-        site_sets = [{s.name for s in overview.sites if s.is_connected and s.datasets} for overview in overviews]
-        return self.processes.keys() - ready - (set.intersection(*site_sets) if site_sets else set())
+        site_sets = [{s.name for s in overview.sites if s.is_ready} for overview in overviews]
+        pending = self.processes.keys() - ready - (set.intersection(*site_sets) if site_sets else set())
+        reasons = {s.name: s.catch_up_reason for overview in overviews for s in overview.sites if s.catch_up_reason}
+        return {f"{name} ({reasons[name]})" if name in reasons else name for name in pending}
 
     def stop_processes(self, names: Sequence[str] | None = None) -> int:
         """Stop the running nodes and return their number."""

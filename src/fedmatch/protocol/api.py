@@ -170,6 +170,12 @@ class SiteInfo(msgspec.Struct, frozen=True):
     datasets: tuple[DatasetInfo, ...]
     """Those for which the site's policy lists the researcher who asks."""
     is_researcher_listed: bool = True
+    catch_up_reason: str | None = None
+    """Why the connected site would refuse the steps of some runs."""
+
+    @property
+    def is_ready(self) -> bool:
+        return self.is_connected and bool(self.datasets) and self.catch_up_reason is None
 
 
 class ShardInfo(msgspec.Struct, frozen=True):

@@ -292,6 +292,8 @@ class SiteStatus(Message, frozen=True):
     declined_runs: dict[Name, tuple[RunId, ...]] = {}
     """The `declined_runs` of each server that has any."""
     configured_servers: tuple[Name, ...] = ()
+    catch_up_reason: str | None = None
+    """Why the site would refuse the steps of some runs until it has caught up."""
 
 
 class ServerStatus(Message, frozen=True):

@@ -221,8 +221,9 @@ class ResearcherApi:
 
     def _get_site(self, researcher: str, name: str) -> api.SiteInfo:
         catalog = self._sites.catalogs.get(name, messages.Catalog(()))
-        datasets = list_visible_datasets(catalog, researcher)
-        return api.SiteInfo(name, self._sites.get_status(name) is not None, datasets, catalog.is_listed(researcher))
+        datasets, status = list_visible_datasets(catalog, researcher), self._sites.get_status(name)
+        reason = status.catch_up_reason if status else None
+        return api.SiteInfo(name, status is not None, datasets, catalog.is_listed(researcher), reason)
 
     async def _find_sites(self, researcher: str, names: tuple[str, ...]) -> list[api.SiteInfo]:
         await _wait_until(lambda: all(map(self._sites.get_status, names)) or self._is_caught_up())

@@ -119,7 +119,17 @@ class CatchUp:
 
     def find_rejection(self, run_id: str) -> Rejected | None:
         """Return why the site cannot send data for the run yet, or None."""
-        groups = self._members.placement.get_groups(run_id) if self.has_withdrawals else self._list_withdrawal_groups()
+        return self._find_group_rejection(self._members.placement.get_groups(run_id))
+
+    def describe_wait(self) -> str | None:
+        """Return why the site cannot send data for every run yet, or None."""
+        if self.has_withdrawals and self._has_heard_all(self._members.placement.all_servers):
+            return None
+        rejection = self._find_group_rejection(tuple(self._list_groups()))
+        return rejection.reason if rejection else None
+
+    def _find_group_rejection(self, record_groups: tuple[Group, ...]) -> Rejected | None:
+        groups = record_groups if self.has_withdrawals else self._list_withdrawal_groups()
         if self.has_withdrawals and self._has_record_quorum(groups, has_partner=True):
             return None
         if not self.has_withdrawals and self.has_withdrawal_quorum():

@@ -124,6 +124,7 @@ class _Site:
             slow_runs=self._queue.list_slow_runs(deadline_seconds),
             declined_runs={name: runs for name, link in links.items() if (runs := link.server_status.declined_runs)},
             configured_servers=tuple(server.name for server in config.servers),
+            catch_up_reason=self._catch_up.describe_wait(),
         )
 
     async def _report_continuously(self) -> None:
