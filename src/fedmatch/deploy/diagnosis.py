@@ -134,7 +134,8 @@ def _check_results(directory: Path) -> str:
         releases, side = find_releases(layout, record.run_id, record.commits[-1].version), record.request.get_side(site)
         if not storage.has_result(record.run_id) or describe_lost_releases(record, side, releases):
             run_ids.append(record.run_id)
-    if run_ids:
+    # A run may have been removed since the first listing.
+    if run_ids and (run_ids := [record.run_id for record in list_runs(layout) if record.run_id in run_ids]):
         raise InputError(
             f"{len(run_ids)} run(s), such as {run_ids[0]}, have lost their result or a received release; "
             "`fedmatch site export` names the remedy, and `fedmatch site remove-run` discards a run"
