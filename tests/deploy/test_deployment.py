@@ -73,11 +73,19 @@ def test_repeated_deployment_keeps_edited_settings(tmp_path, name, has_baseline)
     write_deployment(Inventory((HUB, SPARE, SITE)), tmp_path)
     config = load_node_config(tmp_path / name)
     assert {key: getattr(config, key) for key in settings} == settings
-    assert [server.name for server in config.servers] == ["hub", "spare"]
+    assert [server.name for server in config.servers] == ["hub"]
+
+
+def test_repeated_deployment_changes_addresses_but_not_the_list_of_servers(tmp_path):
+    write_deployment(Inventory((HUB, SITE)), tmp_path)
+    added = SPARE, Node("south", "site", "south.example"), Node("worker", "shard", "worker.example")
+    write_deployment(Inventory((replace(HUB, port=2), SITE, *added)), tmp_path)
+    for name in (".", "researcher", "nodes/north", "nodes/south", "nodes/worker"):
+        assert load_node_config(tmp_path / name).servers == (ServerAddress("hub", "https://hub.example:2"),)
 
 
 def test_changes_of_the_inventory_are_merged_with_edits(tmp_path):
-    write_deployment(Inventory((HUB, replace(SITE, metrics_port=9))), tmp_path)
+    write_deployment(Inventory((HUB, replace(SPARE, port=2), replace(SITE, metrics_port=9))), tmp_path)
     directory, gateway = tmp_path / "nodes/north", ServerAddress("hub", "https://gateway.example:2")
     write_node_config(directory, replace(load_node_config(directory), servers=(gateway,)))
     unit_path = directory / "fedmatch-north.service"

@@ -1,8 +1,8 @@
 """The SQLite ledger, on real files."""
 
+import os
 import shutil
 import sqlite3
-import threading
 import zlib
 from collections import Counter
 from contextlib import ExitStack, closing
@@ -236,6 +236,7 @@ def test_sql_error_is_reported_without_a_quarantine(open_ledger, tmp_path):
         lambda data, run_id: data[:18] + b"\x03" + data[19:],  # The write version.
         lambda data, run_id: data[:44] + b"\0\0\0\x09" + data[48:],  # The schema format number.
         lambda data, run_id: data[:60] + b"\x7f" + data[61:],  # user_version.
+        lambda data, run_id: data[:63] + bytes([data[63] ^ 4]) + data[64:],  # Its low byte.
         lambda data, run_id: bytes(len(run_id)).join(data.rsplit(run_id, 1)),  # The key in the index of run ids.
     ],
 )
@@ -269,8 +270,7 @@ def test_flipped_bit_causes_a_quarantine_or_changes_no_answer(open_ledger, tmp_p
     expected = query_ledger(ledger)
     ledger.close()
     content = (tmp_path / "ledger" / LEDGER_FILE_NAME).read_bytes()
-    # A flip in byte 63, the low byte of user_version, is refused as a newer format.
-    used_offsets = [offset for offset, value in enumerate(content) if value and offset != 63]
+    used_offsets = [offset for offset, value in enumerate(content) if value]
     for offset in generator.sample(used_offsets, 300):
         directory, damaged = tmp_path / str(offset), bytearray(content)
         damaged[offset] ^= 1 << generator.randrange(8)
@@ -296,17 +296,27 @@ def test_corrupt_record_is_found_at_the_start_without_being_asked_for(open_ledge
     assert list((tmp_path / "ledger").glob("*.corrupt-*"))
 
 
-def test_large_ledger_is_verified_after_the_start(open_ledger, tmp_path, monkeypatch):
-    monkeypatch.setattr("fedmatch.storage.ledger._MAX_START_VERIFICATION_BYTES", 0)
-    ledger, is_quarantined = open_ledger(), threading.Event()
+def test_large_ledger_is_verified_before_its_first_answer(open_ledger, tmp_path):
+    ledger = open_ledger()
     ledger.store_records([create_ended_run(0)])
     ledger.close()
     flip_record_byte(tmp_path / "ledger")
+    os.truncate(tmp_path / "ledger" / LEDGER_FILE_NAME, 300 << 20)  # A sparse file.
+    with pytest.raises(LedgerError):
+        open_ledger().read_cursor("peer")
+
+
+def test_corrupt_cursor_skips_no_record(open_ledger, tmp_path):
+    ledger, sequence = open_ledger(), 0x12345678
+    ledger.read_cursor("peer")
+    ledger.store_records([create_run(0)], ("peer", Cursor("epoch", sequence)))
+    ledger.close()
+    path = tmp_path / "ledger" / LEDGER_FILE_NAME
+    path.write_bytes(path.read_bytes().replace(sequence.to_bytes(4), (sequence + 1).to_bytes(4)))
     ledger = open_ledger()
-    ledger.on_quarantine = is_quarantined.set
+    with pytest.raises(LedgerError):
+        ledger.read_cursor("peer")
     assert ledger.read_cursor("peer") == Cursor()
-    assert is_quarantined.wait(60)
-    assert ledger.list_result_run_ids() == set()
 
 
 def test_quarantine_during_a_pull_does_not_skip_the_earlier_records(open_ledger, tmp_path):

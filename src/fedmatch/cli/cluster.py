@@ -70,9 +70,12 @@ def deploy_consortium(
 ) -> None:
     """Write each machine's configuration, certificate, start script and systemd unit. Repeat it to add nodes."""
     from fedmatch.deploy.deployment import RESEARCHER_DIRECTORY_NAME, load_inventory, write_deployment
+    from fedmatch.transport.membership import read_server_names
 
     inventory = load_inventory(inventory_path)
     write_deployment(inventory, directory)
     print(f"Wrote {len(inventory.nodes)} node directories to {directory / 'nodes'}.")
     print(f"Copy each to {inventory.install_directory}/NAME on its host, and run its start.sh or install its unit.")
     print(f"Give the researcher only {directory / RESEARCHER_DIRECTORY_NAME}: the rest holds the CA's and nodes' keys.")
+    if set(members := read_server_names(directory)) != {node.name for node in inventory.nodes if node.role == "server"}:
+        print(f"The servers remain {', '.join(members)} until you run `fedmatch cluster change-servers`.")

@@ -16,7 +16,8 @@ from fedmatch.protocol.records import Name
 from fedmatch.site.governance.policy import BUILT_IN_LINKS, DEFAULT_MIN_DONOR_COUNT, WILDCARD, Policy, write_policy
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.storage.files import create_directory
-from fedmatch.transport.config import NodeConfig, ServerAddress
+from fedmatch.transport.config import CONFIG_FILE, NodeConfig, ServerAddress, load_node_config
+from fedmatch.transport.membership import MembershipStore
 
 RESEARCHER_NAME = "researcher"
 ProcessRole = Literal["site", "server", "shard"]
@@ -44,6 +45,15 @@ def get_start_arguments(role: ProcessRole, node_directory: Path) -> list[str]:
     return [*_SUBCOMMANDS[role], "--directory", str(node_directory)]
 
 
+def _list_servers(directory: Path, nodes: Sequence[Node]) -> dict[str, ServerAddress]:
+    """The first deployment determines the servers. From then on, only `change_servers` adds or removes one."""
+    servers = {n.name: ServerAddress(n.name, f"https://{n.host}:{n.port}") for n in nodes if n.role == "server"}
+    if not (directory / CONFIG_FILE).exists():
+        return servers
+    members = MembershipStore(directory, load_node_config(directory)).addresses
+    return {name: servers.get(name, address) for name, address in members.items()} or servers
+
+
 def create_nodes(directory: Path, nodes: Sequence[Node], defaults: NodeConfig) -> None:
     """Write the CA, a directory for each node, and the researcher's files at the top of `directory`.
 
@@ -52,7 +62,7 @@ def create_nodes(directory: Path, nodes: Sequence[Node], defaults: NodeConfig) -
     authority_directory = directory / "authority"
     if not (authority_directory / CA_FILE).exists():
         create_authority(authority_directory)
-    servers = {n.name: ServerAddress(n.name, f"https://{n.host}:{n.port}") for n in nodes if n.role == "server"}
+    servers = _list_servers(directory, nodes)
     sites = tuple(node.name for node in nodes if node.role == "site")
     configs, shard_count = {directory: NodeConfig(servers=tuple(servers.values()))}, 0
     for node in nodes:

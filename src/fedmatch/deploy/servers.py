@@ -65,7 +65,8 @@ def _read_membership(pool: ServerPool, added: Collection[str]) -> Membership:
     if pool.members.membership.version:
         return pool.members.membership
     addresses = pool.members.addresses
-    names = {name for view in views.values() for name in view.configured_servers} or addresses.keys() - added
+    configured = {name for view in views.values() for name in view.configured_servers}
+    names = configured.difference(added) or configured or addresses.keys() - added
     if unknown := sorted(names - addresses.keys()):
         raise InputError(f"the sites use {', '.join(unknown)}, which node.toml must list until this change is complete")
     return Membership(servers={name: address.url for name, address in addresses.items() if name in names})
@@ -89,6 +90,10 @@ def _send_membership(pool: ServerPool, membership: Membership, change: Membershi
     """Return the leaving servers of `change` that have not stored `membership`. All others must."""
     names = change.previous_servers | change.servers
     views, errors = pool.broadcast_request(names, membership, api.MembershipView, api.MEMBERSHIP_PATH)
+    replies = (pool.members.membership, *(view.membership for view in views.values()))
+    if other := next((reply for reply in replies if reply.encode_body() != membership.encode_body()), None):
+        pool.members.adopt_membership(other)
+        raise InputError("another command has changed the servers meanwhile; `fedmatch cluster servers` lists them")
     if missing := sorted(change.servers.keys() - views.keys()):
         raise UnavailableError(
             f"every server that stays must run this release and answer; start, upgrade or remove {', '.join(missing)}: "
@@ -98,8 +103,6 @@ def _send_membership(pool: ServerPool, membership: Membership, change: Membershi
 
 
 def _sign_membership(pool: ServerPool, authority_directory: Path, membership: Membership) -> Membership:
-    """The time keeps versions distinct, also if the only server that stored an interrupted change is down."""
-    membership = replace(membership, version=max(pool.members.membership.version + 1, int(1000 * time.time())))
     membership = replace(membership, signature=sign_as_authority(authority_directory, membership.encode_body()))
     pool.members.adopt_membership(membership)
     return membership
@@ -127,7 +130,11 @@ def change_servers(
             raise UnavailableError(
                 "no current server answers, so no node would learn of the change; start one, even with an empty disk"
             )
-        joint = _sign_membership(pool, authority_directory, replace(change, lost_servers=tuple(sorted(lost_servers))))
+        # The time keeps versions distinct, also if the only server that stored an interrupted change is down. The
+        # version after a joint one is reserved for its final one, so that a delayed command replaces no later change.
+        version = max(pool.members.membership.version + 2, int(1000 * time.time()))
+        joint = replace(change, version=version, lost_servers=tuple(sorted(lost_servers)))
+        joint = _sign_membership(pool, authority_directory, joint)
         reachable = {name: url for name, url in change.previous_servers.items() if name not in lost_servers}
         change = replace(change, previous_servers=reachable)
         try:
@@ -135,7 +142,7 @@ def change_servers(
             sources = pool.members.placement.sources
             with ThreadPoolExecutor(_COPY_THREAD_COUNT) as executor:
                 list(executor.map(partial(_copy_records, pool, joint, sources), sources))
-            final = _sign_membership(pool, authority_directory, Membership(servers=change.servers))
+            final = _sign_membership(pool, authority_directory, Membership(version + 1, change.servers))
             _send_membership(pool, final, change)
         except UnavailableError as error:
             raise UnavailableError(

@@ -114,7 +114,7 @@ class RunStatus(msgspec.Struct, frozen=True):
     warning: str | None = None
     """Set if the run succeeded with an inconclusive quality verdict."""
     notice: str | None = None
-    """Set if a site has removed the run or withdrawn a donor from its dataset."""
+    """Set if the researcher or a site has removed the run, or a site has withdrawn a donor from its dataset."""
     protein_dataset: str | None = None
     rna_dataset: str | None = None
     """See `RunRequest.get_dataset_name`."""

@@ -188,7 +188,10 @@ class SiteRegistry:
         """Return the site (None for this server) and the message of each upgrade that the run has to wait for."""
         algorithm_version = record.request.spec.algorithm_version
         if algorithm_version < ALGORITHM_VERSION:
-            return []  # Its driver fails it.
+            statuses = filter(None, map(self.get_status, record.request.sites))
+            is_only_server = len(self._members.placement.get_holders(record.run_id)) == 1
+            if is_only_server or any(status.version.algorithm > algorithm_version for status in statuses):
+                return []  # Its driver fails it. Otherwise a server of the sites' release may still complete it.
         if algorithm_version > ALGORITHM_VERSION:
             return [(None, messages.describe_upgrade(f"server {self._server}"))]
         return list(dict.fromkeys(filter(None, map(self._describe_upgrade, record.request.sites))))

@@ -26,6 +26,7 @@ def get_run_status(record: RunRecord, scheduler: Scheduler) -> RunStatus:
         owner, run_seconds = scheduler.sites.select_owner(record), max(time.time() - record.submitted_at, 0.0)
         state, reason, waiting_for = _get_unsettled_state(record, scheduler, owner)
     overlap = read_overlap(record.commits[0].report.metrics) if record.commits else None
+    removal_notice = f"researcher {request.researcher} has removed the run" if record.tombstone else None
     return RunStatus(
         run_id=record.run_id,
         state=state,
@@ -42,7 +43,7 @@ def get_run_status(record: RunRecord, scheduler: Scheduler) -> RunStatus:
         submitted_at=record.submitted_at,
         server=owner,
         warning=record.warning,
-        notice=record.notice_text,
+        notice="; ".join(filter(None, (record.notice_text, removal_notice))) or None,
         protein_dataset=request.get_dataset_name("protein"),
         rna_dataset=request.get_dataset_name("rna"),
         common_lineages=overlap.common_lineages if overlap and overlap.is_declared else None,

@@ -27,6 +27,11 @@ def has_valid_stamp(directory: Path) -> bool:
         return False
 
 
+def is_copy(directory: Path) -> bool:
+    """Return whether `directory` has the stamp of another one."""
+    return (directory / _STAMP_NAME).exists() and not has_valid_stamp(directory)
+
+
 def invalidate_stamp(directory: Path) -> None:
     (directory / _STAMP_NAME).unlink(missing_ok=True)
     write_file(directory / _ANCHOR_NAME, uuid.uuid4().hex.encode())

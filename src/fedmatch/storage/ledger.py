@@ -7,7 +7,7 @@ import threading
 import uuid
 import zlib
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import closing, contextmanager, suppress
+from contextlib import closing, contextmanager
 from pathlib import Path
 from typing import TypeVar
 
@@ -20,6 +20,7 @@ from fedmatch.storage.continuity import invalidate_stamp
 from fedmatch.storage.files import create_directory, sync_path
 from fedmatch.storage.ledger_format import (
     FORMAT_VERSION,
+    VERSION_SETTING,
     CorruptionError,
     decode_record,
     encode_record,
@@ -28,7 +29,6 @@ from fedmatch.storage.ledger_format import (
     read_format_version,
     verify_checksum,
     verify_database,
-    verify_tables,
     verify_write_version,
 )
 from fedmatch.storage.listings import Datasets, select_newest_run_ids, update_listing
@@ -46,8 +46,6 @@ _SITE_CHANGES = (
 _PAGE_ROW_COUNT = 4000
 """Bounds the time for which a page holds the lock if few of the rows are selected."""
 _RETRY_SECONDS = 0.5
-_MAX_START_VERIFICATION_BYTES = 256 << 20
-"""A larger ledger is verified in the background, so that the start takes no longer than about a second."""
 _DATABASE_ERRORS = sqlite3.Error, OSError, UnicodeDecodeError, CorruptionError
 _Result = TypeVar("_Result")
 
@@ -71,8 +69,6 @@ class Ledger:
         self._lock = threading.Lock()
         self._database: sqlite3.Connection | None = None
         self._epoch = ""
-        self._is_corrupt = threading.Event()
-        """Set by the background verification. It belongs to one database file, and is replaced with it."""
         self.on_quarantine: Callable[[], object] = lambda: None
         """Called, on any thread, when the ledger has become empty and has to catch up again."""
         self._cursor_peers: set[str] = set()
@@ -98,11 +94,11 @@ class Ledger:
         is_first_open = self._is_owner and not self._epoch
         if is_first_open and self._path.exists():
             verify_write_version(self._path)
-        self._database = database = self._connect_database("rwc")
+        self._database = database = sqlite3.connect(self._path, check_same_thread=False)
+        database.text_factory = bytes.decode  # Raises UnicodeDecodeError, where the default raises OperationalError.
         version = read_format_version(database)
-        is_deferred = version == FORMAT_VERSION and self._path.stat().st_size > _MAX_START_VERIFICATION_BYTES
         if version and is_first_open:
-            (verify_tables if is_deferred else verify_database)(database, version)
+            verify_database(database, version)
         database.executescript("PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;")
         # The owner may still be a process of the earlier release, and a reader's queries fit every version.
         if version == 0 or (version < FORMAT_VERSION and self._is_owner):
@@ -114,26 +110,8 @@ class Ledger:
             self._epoch = uuid.uuid4().hex
             with database:
                 database.execute(f"INSERT INTO epochs (epoch, start) VALUES (?, {_LAST_SEQUENCE})", (self._epoch,))
-        if is_first_open and is_deferred:
-            threading.Thread(target=self._verify_snapshot, args=(self._is_corrupt,), daemon=True).start()
+                _replace_setting(database, VERSION_SETTING, FORMAT_VERSION)
         return database
-
-    def _connect_database(self, mode: str) -> sqlite3.Connection:
-        database = sqlite3.connect(f"{self._path.absolute().as_uri()}?mode={mode}", uri=True, check_same_thread=False)
-        database.text_factory = bytes.decode  # Raises UnicodeDecodeError, where the default raises OperationalError.
-        return database
-
-    def _verify_snapshot(self, is_corrupt: threading.Event) -> None:
-        try:
-            with closing(self._connect_database("ro")) as database:
-                verify_database(database, FORMAT_VERSION)
-            _LOGGER.info("the ledger is intact")
-        except _DATABASE_ERRORS as error:
-            _LOGGER.error("the verification of the ledger has failed: %s", error)
-            if is_corruption(error):
-                is_corrupt.set()
-                with suppress(LedgerError), self._open_transaction():
-                    pass
 
     def _quarantine_database(self) -> None:
         self._cursor_peers.clear()
@@ -142,15 +120,12 @@ class Ledger:
         for path in sorted(self._path.parent.glob(f"{LEDGER_FILE_NAME}*"), reverse=True):
             if ".corrupt-" not in path.name:
                 path.rename(path.with_name(path.name + suffix))
-        self._is_corrupt = threading.Event()
         self.on_quarantine()
 
     @contextmanager
     def _open_transaction(self) -> Iterator[sqlite3.Connection]:
         with self._lock:
             try:
-                if self._is_corrupt.is_set():
-                    raise CorruptionError("the database has failed its verification")
                 with self._database or self._open_database() as database:
                     yield database
             except InputError:
@@ -181,7 +156,7 @@ class Ledger:
                 changes.append((stored, merged))
             if peer_cursor is not None and peer_cursor[0] in self._cursor_peers:
                 peer, cursor = peer_cursor
-                database.execute("REPLACE INTO cursors VALUES (?, ?, ?)", (peer, cursor.epoch, cursor.sequence))
+                _replace_setting(database, f"cursors/{peer}", cursor)
         return changes
 
     def read_record(self, run_id: str) -> RunRecord | None:
@@ -216,11 +191,13 @@ class Ledger:
             return {run_id for (run_id,) in database.execute("SELECT run_id FROM runs WHERE has_result")}
 
     def read_cursor(self, peer: str) -> Cursor:
-        """Return how far this ledger has caught up with the ledger of `peer`."""
+        """Return how far this ledger has caught up with the ledger of `peer`.
+
+        The table `cursors` is not read: it has no checksum, and a corrupt sequence number would skip records.
+        """
         with self._open_transaction() as database:
-            row = database.execute("SELECT epoch, sequence FROM cursors WHERE peer = ?", (peer,)).fetchone()
             self._cursor_peers.add(peer)
-        return Cursor(*row or ())
+            return _select_setting(database, f"cursors/{peer}", Cursor) or Cursor()
 
     def read_page(self, cursor: Cursor, site: str | None, is_selected: Callable[[str], bool] = bool) -> Page:
         """Return the records that changed after `cursor`: those of `site`, or of any, whose run id `is_selected`.

@@ -56,6 +56,8 @@ MIGRATIONS = (
 """Script i turns format version i into i + 1. Append a script to change the tables; a new ledger runs them all."""
 
 FORMAT_VERSION = len(MIGRATIONS)
+VERSION_SETTING = "format_version"
+"""A second copy of the version in the header, which has no checksum. A migration deletes it."""
 _MAX_FORMAT_VERSION = 0xFFFF
 """Any larger value is a corrupt header."""
 _DECODER = msgspec.msgpack.Decoder(RunRecord)
@@ -73,10 +75,20 @@ def is_corruption(error: Exception) -> bool:
     return type(error) in (sqlite3.DatabaseError, UnicodeDecodeError, CorruptionError)
 
 
+def _has_current_content(database: sqlite3.Connection) -> bool:
+    try:
+        verify_tables(database, FORMAT_VERSION)
+    except CorruptionError:
+        return False
+    row = database.execute("SELECT value FROM settings WHERE name = ?", (VERSION_SETTING,)).fetchone()
+    return bool(row == (msgspec.msgpack.encode(FORMAT_VERSION),))
+
+
 def read_format_version(database: sqlite3.Connection) -> int:
     """Return the format version, which is 0 for a new database. Raise `InputError` if a later release wrote it."""
     (version,) = database.execute("PRAGMA user_version").fetchone()
-    if not 0 <= version <= _MAX_FORMAT_VERSION:
+    # The next version is always taken for a later release's, because a refusal, unlike a quarantine, changes nothing.
+    if not 0 <= version <= _MAX_FORMAT_VERSION or (version > FORMAT_VERSION + 1 and _has_current_content(database)):
         raise CorruptionError(f"the database header has the format version {version}")
     if version > FORMAT_VERSION:
         raise InputError(
@@ -91,6 +103,7 @@ def migrate_database(database: sqlite3.Connection, version: int) -> None:
     scripts = "".join(MIGRATIONS[version:])
     with database:
         database.executescript(f"BEGIN IMMEDIATE; {scripts} PRAGMA user_version = {FORMAT_VERSION};")
+        database.execute("DELETE FROM settings WHERE name = ?", (VERSION_SETTING,))
         for row in database.execute("SELECT checksum, record FROM runs") if version < 3 else ():
             update_listing(database, None, decode_record(*row))
 

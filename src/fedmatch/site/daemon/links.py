@@ -62,7 +62,7 @@ class ServerLink:
     @property
     def is_outdated(self) -> bool:
         """A server of protocol version 2 holds every run, and withdrawals only as the notices of runs."""
-        return self.server_status.version.protocol < 3
+        return self.server_status is not _UNKNOWN_STATUS and self.server_status.version.protocol < 3
 
 
 RequestHandler = Callable[[ServerLink, messages.ServerToSite], Awaitable[messages.SiteToServer | None]]
