@@ -11,6 +11,7 @@ from typing import Annotated, Literal
 
 import msgspec
 
+from fedmatch.protocol.signatures import is_signed_with
 from fedmatch.protocol.spec import SIDES, RoundReport, Side, Spec
 from fedmatch.protocol.versions import compute_digest, compute_spec_digest
 
@@ -33,6 +34,11 @@ class Signed(msgspec.Struct, frozen=True):
     body: Annotated[bytes, msgspec.Meta(max_length=1 << 17)]
     certificate: Annotated[bytes, msgspec.Meta(max_length=1 << 13)]
     signature: Annotated[bytes, msgspec.Meta(max_length=1 << 10)]
+
+    @property
+    def is_consistent(self) -> bool:
+        """False for a notice that release 0.3.0 signed during a key replacement, which every peer rejects."""
+        return is_signed_with(self.body, self.certificate, self.signature)
 
 
 class RunRequest(msgspec.Struct, frozen=True, tag="run"):
@@ -265,6 +271,9 @@ def _rank_outcome(record: RunRecord) -> tuple[object, ...]:
 
 def _merge_notices(stored: tuple[Signed, ...], received: tuple[Signed, ...]) -> tuple[Signed, ...]:
     notices = {signed.body: signed for signed in (*received, *stored)}
+    for signed in received:
+        if notices[signed.body] != signed and signed.is_consistent and not notices[signed.body].is_consistent:
+            notices[signed.body] = signed
     return tuple(notices[body] for body in sorted(notices)[:MAX_NOTICE_COUNT])
 
 
