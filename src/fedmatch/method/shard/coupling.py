@@ -79,8 +79,9 @@ def couple_samples(samples: list[Sample], parameters: Parameters, round_index: i
     unbalanced transport. A population can therefore be many times larger at one site, or have no pair at all.
     """
     row_count = max(len(sample.masses) for sample in samples)
-    sample_size = get_round_sample_size(parameters.sample_size or DEFAULT_SAMPLE_SIZE, round_index)
-    copy_count = max(row_count, min(_COPIES_PER_ROW * row_count, sample_size))
+    # Only a small sample needs more copies than rows, so no `sample_size` can exceed the solver's row limit.
+    sample_size = min(parameters.sample_size or DEFAULT_SAMPLE_SIZE, DEFAULT_SAMPLE_SIZE)
+    copy_count = max(row_count, min(_COPIES_PER_ROW * row_count, get_round_sample_size(sample_size, round_index)))
 
     copies = [_draw_copies(samples[side], copy_count, [parameters.seed, round_index, side]) for side in range(2)]
     rows, vectors, biases = map(list, zip(*copies, strict=True))
