@@ -13,8 +13,9 @@ from fedmatch.deploy.local import MANIFEST_NAME, LocalCluster, _find_free_ports
 from fedmatch.deploy.nodes import get_node_directory, get_start_arguments
 from fedmatch.pki.authority import create_authority, issue_node
 from fedmatch.pki.identity import CA_FILE
+from fedmatch.storage.continuity import write_stamp
 
-RELEASES = ("0.1.0", "0.2.0")
+RELEASES = ("0.1.0", "0.2.0", "0.3.0")
 
 
 @dataclass(frozen=True)
@@ -66,6 +67,8 @@ def extract_archive(directory, release="0.1.0"):
     description = json.loads((directory / "archive.json").read_text())
     for path in directory.rglob("*.json"):
         path.write_text(path.read_text().replace(description["directory"], json.dumps(str(directory))[1:-1]))
+    for path in directory.rglob(".caught-up"):  # An upgrade keeps the disks, so no node is a copy.
+        write_stamp(path.parent)
     _replace_ports(directory)
     _renew_certificates(directory, description["roles"])
     _write_manifest(directory, description["roles"])

@@ -6,8 +6,8 @@ import subprocess
 import tarfile
 from pathlib import Path
 
-COMMIT = "b604dfd"
-"""Release 0.2.0."""
+COMMIT = "fcf24d9"
+"""Release 0.3.0."""
 
 
 def extract_previous_release(directory):

@@ -21,7 +21,7 @@ from tests.system.commands import run_command, wait_until
 TIMEOUT_SECONDS = 120
 
 
-@pytest.fixture(scope="module", params=RELEASES)
+@pytest.fixture(scope="module", params=RELEASES[:2])
 def archive(request, tmp_path_factory):
     archive = extract_archive(tmp_path_factory.mktemp("archive"), request.param)
     cluster = archive.get_cluster()
@@ -132,6 +132,7 @@ def test_export_names_the_lost_releases_until_they_are_repeated(archive, client,
     for name in ("data", "mirror/releases"):
         shutil.rmtree(directory / name)
     cluster.start_processes()
+    cluster.wait_until_ready()
     wait_until(lambda: try_export(directory, run_id, accept_lost_releases=True))
     options = (run_id, "--directory", directory, "--output", tmp_path / "result.h5ad")
     message = run_command("site", "export", *options, expected_code=2).stderr

@@ -150,7 +150,7 @@ def complete_runs(root, client, links):
     client.impute_genes(run_ids["released"], genes[:3])
     client.impute_genes(run_ids["released"], genes[2:5])
     client.remove_run(run_ids["removed"])
-    wait_until(lambda: not list(root.glob(f"nodes/*/*/*/{run_ids['removed']}")))
+    wait_until(lambda: all(path.parent.name == "records" for path in root.glob(f"nodes/*/*/*/{run_ids['removed']}")))
     run_command("site", "remove-run", run_ids["removed_by_steward"], "--directory", root / "nodes" / "protein")
     return run_ids
 
