@@ -215,12 +215,16 @@ def write_manifest(
     write_file(directory / MANIFEST_NAME, msgspec.json.format(msgspec.json.encode(manifest)))
 
 
-def write_edited_manifest(dataset: PreparedDataset, directory: Path, **description_fields: Any) -> None:
-    """Write the manifest of `dataset` to `directory`, with `description_fields` replaced and the resulting digest."""
+def write_edited_manifest(
+    dataset: PreparedDataset, directory: Path, options: PrepareOptions | None = None, **description_fields: Any
+) -> None:
+    """Write the manifest of `dataset` to `directory`, with `options`, `description_fields` and the resulting digest."""
     manifest = msgspec.json.decode((dataset.directory / MANIFEST_NAME).read_bytes(), type=_Manifest)
     description = msgspec.structs.replace(manifest.description, **description_fields)
     digest = description.compute_digest(manifest.secret, manifest.format_version)
-    manifest = msgspec.structs.replace(manifest, description=description, digest=digest)
+    manifest = msgspec.structs.replace(
+        manifest, description=description, digest=digest, options=options or manifest.options
+    )
     write_file(directory / MANIFEST_NAME, msgspec.json.format(msgspec.json.encode(manifest)))
 
 

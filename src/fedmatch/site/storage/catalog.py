@@ -21,7 +21,7 @@ from fedmatch.site.storage.scratch import create_scratch_directory
 from fedmatch.site.storage.secret import load_site_secret
 from fedmatch.site.storage.suppression import check_no_withdrawn_cells, exclude_withdrawn_donors
 from fedmatch.site.storage.tombstones import DatasetRemoval, RegistrationKey, list_withdrawals, read_tombstones
-from fedmatch.storage.files import create_directory, write_file
+from fedmatch.storage.files import create_directory, delete_path, write_file
 from fedmatch.synthetic.sites import SyntheticSite
 
 Source = str | SyntheticSite
@@ -83,6 +83,18 @@ def write_registration(layout: SiteLayout, registration: Registration) -> None:
 
 def list_removed_keys(layout: SiteLayout) -> set[RegistrationKey]:
     return {key for removal in read_tombstones(layout, DatasetRemoval).values() for key in removal.registrations}
+
+
+def list_removed_registration_names(layout: SiteLayout) -> list[str]:
+    """Return the names whose current dataset has been removed, and whose file `delete_registration` has not deleted."""
+    keys = list_removed_keys(layout)
+    paths = {key.name: get_registration_path(layout, key.name) for key in keys}
+    return [name for name, path in paths.items() if path.exists() and read_registration(path).key in keys]
+
+
+def delete_registration(layout: SiteLayout, name: str) -> None:
+    """Call it with `lock_datasets` held."""
+    delete_path(get_registration_path(layout, name))
 
 
 def list_registrations(layout: SiteLayout) -> list[Registration]:

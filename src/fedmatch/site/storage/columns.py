@@ -14,7 +14,7 @@ from fedmatch.protocol.versions import compute_digest
 from fedmatch.releases.interfaces import LabelledColumn
 from fedmatch.site.storage.content import read_content, write_content
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.site.storage.mirror import create_content_store
+from fedmatch.site.storage.mirror import MirroredStore, create_content_store
 
 
 class _FrozenArrays(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -33,11 +33,15 @@ class _Comparison(msgspec.Struct, frozen=True):
     source_fingerprint: str | None
 
 
+def create_column_store(layout: SiteLayout) -> MirroredStore[_FrozenArrays]:
+    return create_content_store(layout, "columns", _FrozenArrays, pattern="[0-9a-f]*/[dm]*")  # donors and masks-*
+
+
 class ColumnStore:
     """Hold `lock_datasets` for every write. A withdrawal or a removal deletes the files under the same lock."""
 
     def __init__(self, layout: SiteLayout, digest: str) -> None:
-        self._files, self._digest = create_content_store(layout, "columns", _FrozenArrays), digest
+        self._files, self._digest = create_column_store(layout), digest
 
     def _get_name(self, prefix: str, key: object) -> str:
         return f"{self._digest}/{prefix}-{compute_digest(msgspec.msgpack.encode(key))}"
