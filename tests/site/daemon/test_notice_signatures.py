@@ -2,9 +2,11 @@
 
 from types import SimpleNamespace
 
+import msgspec
 import pytest
 
-from fedmatch.protocol.records import merge_records
+from fedmatch.pki.signatures import sign_message
+from fedmatch.protocol.records import Signed, SiteNotice, merge_records
 from fedmatch.site.daemon.erasures import ErasureWorker
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.records import read_site_record
@@ -33,3 +35,12 @@ def test_notice_is_signed_with_the_last_valid_key_pair(archive, layout, file_nam
     record = add_removal_notice(layout, read_site_record(layout, archive.run_ids["succeeded"]))
     assert record.notices
     verifier.verify_record(record)
+
+
+def test_stored_notice_with_an_invalid_signature_is_replaced(archive, layout):
+    record = read_site_record(layout, archive.run_ids["succeeded"])
+    body = msgspec.msgpack.encode(SiteNotice(record.run_id, "rna", "removed"))
+    invalid_record = record.add_notice(Signed(body, *sign_message(layout.directory, b"other body")))
+    record = add_removal_notice(layout, invalid_record)
+    assert len(record.notices) == 1
+    RecordVerifier(layout.directory).verify_record(merge_records(record, invalid_record))

@@ -14,7 +14,7 @@ from fedmatch.site.export import export_result, load_result
 from fedmatch.site.governance.audit import read_audit_entries
 from fedmatch.site.governance.erasure import complete_erasures, count_pending_erasures
 from fedmatch.site.governance.removal import list_runs
-from fedmatch.site.storage.catalog import find_registration, list_registrations
+from fedmatch.site.storage.catalog import delete_registration, find_registration, list_registrations
 from fedmatch.site.storage.layout import load_layout
 from tests.site.governance.crash_states import collect_crash_states
 from tests.system.commands import run_command
@@ -108,7 +108,7 @@ def test_unregistered_dataset_stays_until_its_digest_is_removed(layout):
     digest = find_registration(layout, "table").info.digest
     with pytest.raises(InputError, match="by its name"):
         remove_site_dataset(digest, layout.directory)
-    (layout.catalog_directory / "table.json").unlink()
+    delete_registration(layout, "table")
     complete_erasures(layout)
     assert list_stored_paths(layout, digest)
     with pytest.raises(NotFoundError, match="no dataset table"):

@@ -151,9 +151,8 @@ class ErasureWorker:
         notices = [SiteNotice(run_id, site, "removed")] if run_id in self._removed_run_ids else []
         notices += [SiteNotice(run_id, site, "withdrawn", token) for token in sorted(self._tokens.get(digest, ()))]
         updated = record
-        for notice in notices:
-            if notice not in record.notices:
-                body = msgspec.msgpack.encode(notice)
+        for body in map(msgspec.msgpack.encode, notices):
+            if not any(signed.body == body and signed.is_consistent for signed in record.signed_notices):
                 updated = updated.add_notice(Signed(body, *sign_message(self._layout.directory, body)))
         if updated != record:
             self._host.store_records([updated])

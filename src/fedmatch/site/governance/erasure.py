@@ -21,10 +21,10 @@ from fedmatch.protocol.spec import SIDES
 from fedmatch.site.governance.audit import list_audited_erasures, write_erasure_entry
 from fedmatch.site.governance.removal import list_runs, select_dataset_runs
 from fedmatch.site.storage.catalog import (
-    get_registration_path,
+    delete_registration,
     list_all_registrations,
     list_removed_keys,
-    read_registration,
+    list_removed_registration_names,
 )
 from fedmatch.site.storage.datasets import (
     delete_columns,
@@ -50,7 +50,7 @@ from fedmatch.site.storage.tombstones import (
     read_tombstones,
     replicate_tombstones,
 )
-from fedmatch.storage.files import delete_path, sync_path
+from fedmatch.storage.files import delete_path
 
 _SHARING_RECORD_NAME = re.compile(r"\.?(protein|rna)-[0-9a-f]{64}")
 
@@ -76,19 +76,12 @@ def _list_removed_digests(layout: SiteLayout) -> set[str]:
     return {digest for digest in digests if not select_dataset_runs(records, {digest})}
 
 
-def _list_removed_registration_paths(layout: SiteLayout) -> list[Path]:
-    keys = list_removed_keys(layout)
-    paths = {get_registration_path(layout, key.name) for key in keys}
-    return [path for path in paths if path.exists() and read_registration(path).key in keys]
-
-
 def _delete_removed_datasets(layout: SiteLayout) -> None:
-    if not (_list_removed_registration_paths(layout) or _list_removed_digests(layout)):
+    if not (list_removed_registration_names(layout) or _list_removed_digests(layout)):
         return
     with lock_datasets(layout):
-        for path in _list_removed_registration_paths(layout):
-            path.unlink()
-            sync_path(path.parent)
+        for name in list_removed_registration_names(layout):
+            delete_registration(layout, name)
         directories = list_stored_directories(layout)
         for digest in _list_removed_digests(layout):
             delete_columns(layout, digest)

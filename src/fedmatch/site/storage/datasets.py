@@ -16,8 +16,9 @@ from fedmatch.datasets.prepared import MANIFEST_NAME, PreparedDataset
 from fedmatch.datasets.verified import DamagedDatasetError, VerifiedDataset, raise_resource_error
 from fedmatch.errors import InputError
 from fedmatch.protocol.versions import compute_digest
+from fedmatch.site.storage.columns import create_column_store
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.site.storage.mirror import MirroredStore, create_content_store
+from fedmatch.site.storage.mirror import MirroredStore
 from fedmatch.site.storage.scratch import create_scratch_directory
 from fedmatch.site.storage.tombstones import list_withdrawals
 from fedmatch.storage.files import copy_file, create_directory, lock_file, sync_path
@@ -157,8 +158,8 @@ def stage_dataset(layout: SiteLayout, directory: Path) -> Iterator[Callable[[str
 
 
 def has_columns(layout: SiteLayout, digest: str) -> bool:
-    return any((root / digest).exists() for root in layout.column_directories)
+    return create_column_store(layout).has_file(digest)
 
 
 def delete_columns(layout: SiteLayout, digest: str) -> None:
-    create_content_store(layout, "columns", object).delete_file(digest)
+    create_column_store(layout).delete_file(digest)
