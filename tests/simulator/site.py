@@ -108,6 +108,9 @@ class Site(Node):
             raise RejectionError(kind, "the policy or the dataset does not allow the run")
         return Dataset(self.side, partial(self._draw_error, checker), partial(checker.check_result_source, self))
 
+    def check_not_superseded(self, request):
+        """The interface of `DatasetRegistry`. A simulated dataset is never prepared again."""
+
     def _draw_error(self, checker):
         if not self.is_faulty:
             return 0

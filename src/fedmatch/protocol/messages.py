@@ -267,6 +267,13 @@ class Catalog(Message, frozen=True):
     """The researchers whom the site's policy lists for any dataset."""
     dataset_researchers: dict[Name, tuple[str, ...]] | None = None
     """Who may see each dataset and its runs. None, as stored by release 0.1.0, stands for `researchers`."""
+    retired_digests: dict[Name, tuple[Digest, ...]] = {}
+    """For each published name, its superseded and withdrawn datasets. Their runs stay visible; none can start."""
+
+    def list_names(self, digest: str) -> list[str]:
+        """Return the published names that have or had the dataset `digest`."""
+        names = [dataset.name for dataset in self.datasets if dataset.digest == digest]
+        return names + [name for name, digests in self.retired_digests.items() if digest in digests]
 
     def is_listed(self, researcher: str, dataset: str | None = None) -> bool:
         """Return whether the policy lists `researcher` for `dataset`, or for any dataset if that is None."""

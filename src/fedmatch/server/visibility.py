@@ -14,10 +14,14 @@ def list_visible_datasets(catalog: Catalog, researcher: str) -> tuple[DatasetInf
 
 def group_visible_datasets(catalogs: Mapping[str, Catalog], researcher: str) -> Datasets:
     """Return the datasets between which `researcher` also sees the runs of others."""
-    visible = [
-        (site, info) for site, catalog in catalogs.items() for info in list_visible_datasets(catalog, researcher)
-    ]
-    return {side: [(site, info.digest) for site, info in visible if info.side == side] for side in SIDES}
+    datasets: dict[Side, list[tuple[str, str]]] = {side: [] for side in SIDES}
+    for site, catalog in catalogs.items():
+        for info in list_visible_datasets(catalog, researcher):
+            datasets[info.side].append((site, info.digest))
+        for name, digests in catalog.retired_digests.items():
+            for side in SIDES if catalog.is_listed(researcher, name) else ():
+                datasets[side] += [(site, digest) for digest in digests]
+    return datasets
 
 
 def _is_listed(catalog: Catalog | None, researcher: str, request: RunRequest, side: Side) -> bool:
@@ -25,7 +29,9 @@ def _is_listed(catalog: Catalog | None, researcher: str, request: RunRequest, si
     is_own_run = researcher == request.researcher
     if catalog is None:
         return is_own_run
-    names = [dataset.name for dataset in catalog.datasets if dataset.digest == request.spec.get_dataset(side)]
+    names = catalog.list_names(request.spec.get_dataset(side))
+    if request.dataset_names:
+        names = [name for name in names if name == request.get_dataset_name(side)]
     if not names:
         return is_own_run and catalog.is_listed(researcher)
     return any(catalog.is_listed(researcher, name) for name in names)
