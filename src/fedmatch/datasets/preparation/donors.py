@@ -21,7 +21,7 @@ _MIN_MIXING = 0.1
 """A donor is isolated if its cells share their clusters with less than this fraction of the expected other cells."""
 
 
-def read_donors(source: CellSource, donor_column: str) -> tuple[Array, tuple[str, ...]]:
+def read_donors(source: CellSource, donor_column: str, *, checks_values: bool = True) -> tuple[Array, tuple[str, ...]]:
     """Return each cell's donor as an int32 index into the sorted donor names, and those names."""
     if donor_column not in source.column_names:
         raise InputError(f"donor column {donor_column!r} does not exist; the columns are {list(source.column_names)}")
@@ -29,7 +29,8 @@ def read_donors(source: CellSource, donor_column: str) -> tuple[Array, tuple[str
     if (donors < 0).any():
         raise InputError(f"donor column {donor_column!r} has no value for {np.count_nonzero(donors < 0)} cells")
     names, indices = np.unique([str(value) for value in values], return_inverse=True)
-    check_donor_values(donor_column, names.tolist(), source.cell_count)
+    if checks_values:
+        check_donor_values(donor_column, names.tolist(), source.cell_count)
     return indices.astype(np.int32)[donors], tuple(names.tolist())
 
 

@@ -44,7 +44,7 @@ from fedmatch.datasets.preparation.pooling import (
 from fedmatch.datasets.preparation.scan import SourceScan, encode_cell_names, scan_source
 from fedmatch.datasets.preparation.workers import Workers
 from fedmatch.datasets.prepared import Description, PreparedDataset, load_dataset, write_array, write_manifest
-from fedmatch.datasets.sources.base import CellSource, ValueScale
+from fedmatch.datasets.sources.base import CellSource, Interpretation, ValueScale
 from fedmatch.datasets.sources.formats import open_source
 from fedmatch.datasets.sources.scale import infer_value_scale
 from fedmatch.errors import InputError
@@ -68,25 +68,28 @@ def prepare_dataset(
     thread_count: int,
     report_progress: Callable[[str, float], None] | None = None,
     linkable_features: tuple[str, ...] | None = None,
+    interpretation: Interpretation | None = None,
     site_secret: bytes | None = None,
 ) -> PreparedDataset:
     """Prepare `source_path`. `output_directory` must not exist; it appears atomically and durably, or not at all.
 
-    `linkable_features` replaces the lookup in the installed link table, to reproduce an earlier dataset.
+    `linkable_features` replaces the lookup in the installed link table, and `interpretation` the readers' rules, to
+    reproduce an earlier dataset.
     `site_secret` keys the noise under a donor floor. None derives the key from the cells, so the noise of overlapping
     datasets could be averaged out.
     """
     options.check_limits()
     if output_directory.exists():
         raise InputError(f"the output directory {output_directory} already exists")
-    with open_source(source_path, options.side, options.source) as source:
+    with open_source(source_path, options.side, options.source, stored=interpretation) as source:
         create_directory(output_directory.parent)
         directory = Path(tempfile.mkdtemp(".tmp", f".{output_directory.name}.", output_directory.parent))
         try:
             linkable_indices = _get_linkable_indices(source, options, linkable_features)
             workers = Workers(thread_count, report_progress)
             description, secret = _write_arrays(source, directory, options, linkable_indices, site_secret, workers)
-            write_manifest(directory, description, secret, source_path, options, source.get_interpretation())
+            interpretation = interpretation or source.get_interpretation()
+            write_manifest(directory, description, secret, source_path, options, interpretation)
             directory.rename(output_directory)
         finally:
             shutil.rmtree(directory, ignore_errors=True)
