@@ -68,6 +68,9 @@ absolute limit of 300 counts. The thresholds were checked only on simulated drop
 300 CSV files of 10,000 cells and 46 markers (965 MiB) prepared in 84 s on 4 threads of a busy machine, with a peak RSS of
 1.54 GiB. All files share one temporary file, and a reader keeps no rows of its header sample.
 
+A later measurement, with `/usr/bin/time -v fedmatch site prepare` on 300 QuPath-style files of 10,000 simulated cells, 50 markers,
+36-character ids and 60 donors (1.4 GiB), gave 2.32 GiB and 76 s on 8 shared cores, and 2.13 GiB with `--threads 32`.
+
 ## The first blind check
 
 A writer who had not seen the rules, the tests or the docs made 40 files, with the expected
@@ -148,6 +151,107 @@ Faults known from the probes:
   unless the column has the markers' affix or statistic.
 - **`CD16.2`** has its own row. Its human genes are those of CD16, because Seurat's `CD16-2`, a second clone, has the same normalised
   spelling. A number that completes a known name is no longer removed as the panel's shared suffix.
+
+## The third blind check
+
+A third model, which had seen the command's help and the list of reported kinds, wrote 41 files of 600 cells with the expected
+features, links, scale and cell count. It then read the rules, fixed the faults, and twice wrote 25 further files, preferring
+instruments and tools that no check had covered. Those 50 are new but not blind. HALO, inForm, MACSima, HORIZON, CODEX and AbSeq
+names follow public repositories; the others are from memory, and all values are simulated.
+
+| Result at the first run (after all fixes) | 41 blind files | 25 further | 25 more |
+|---|---|---|---|
+| Right | 30 (34) | 9 (17) | 18 (22) |
+| Right, except that isotype controls were unlinked markers | 3 (3) | 0 | 0 |
+| Right features, but a link or the coordinates reported missing | 2 (2) | 1 (1) | 0 |
+| Stopped with a panel file | 1 (0) | 7 (5) | 4 (3) |
+| Refused with a message: genes in rows, loom, `.LMD`, no `X` | 2 (2) | 2 (2) | 0 |
+| Misread in silence | 3 (0) | 6 (0) | 3 (0) |
+
+There was no traceback. **The target of no silent misread was missed in each set**, and the rate did not fall, so more kinds remain.
+The target of 32 files is met by 35, or missed by 30 if only the first row counts. Four scores were changed after the run: one
+failure was the checking script's; z-scored linear values as `intensities` and integer intensities as `counts` are documented and
+normalised alike; and the HORIZON file had passed until the selected columns were compared, which was not done for the last 25.
+
+| Misreading | Cause, and the change |
+|---|---|
+| `Er(170)_170Er-HLA-DR` linked to ESR1, and `Pr(141)...` to PGR | The isotope grammar had no brackets. A probe of 26 spellings found five more with this fault, so `Er` or `Pr` before another name is now always an element |
+| Nuclei were read although `Cells (distance 5 px)/...` existed | A parameter in brackets hid the compartment |
+| Height and area of `CCR7 PB450` were two markers | Pulses were paired only for listed dyes. They are now paired by name |
+| `RNA_snn_res.0.8` made an antibody table RNA | A result counted as a gene with an assay prefix |
+| Genes named `CD3E__chr11` were markers | Compound names implied segmentation output. The number of distinct words now decides too |
+| `G2M.Score`, `Cytotoxic1` and `HALLMARK_HYPOXIA` were genes | Any name with a digit was a symbol, and values were not consulted. Whole words, and negative values at a table's ends, now count. Of Ensembl's names this loses none more in release 100, and three non-coding RNAs in release 84 |
+| A serum level, `CEA`, was a marker | Known names were exempt from the check for values that are constant within a sample |
+| `Cy5_N1`, a control image, was a marker | A dye was evidence for a marker even if no known marker had one. It now stops |
+| `Nuclei Selected - Cell Roundness` was a marker | A compartment without a statistic counted as the markers' convention |
+| `NIR`, `104Pd_BC`, `157Gd_open` and `195Pt-Seg1` were markers | Vocabulary; no general rule was found |
+
+Still misread then: a control channel with an unlisted stain name becomes an unlinked marker, a non-negative score named like a symbol
+becomes a gene, and cadmium in upper case (`CD116_ITLN2`) is taken for the CD marker.
+
+## The fourth blind check
+
+A fourth model, which had seen the command's help, one sample output and the list of reported kinds, wrote 40 files of 300 cells with
+the expected side, markers, links and cell count. Most names are from excerpts of public repositories and documentation. The headers
+are shortened, and common markers, some isotopes and the container layouts were filled in from memory. All values are simulated.
+
+| Result at the first run, at 3b54a0c | Files |
+|---|---|
+| Right, with every expected link | 20 |
+| Right features, but an expected link reported missing | 12 |
+| Stopped with a panel file | 5 |
+| Refused with a message: genes in rows | 1 |
+| Misread in silence | 2 |
+
+There was no traceback, wrong link or lost marker, and no score was changed. **The target of no silent misread was missed.** The target
+of 32 files is met exactly, or missed by 12 if only the first row counts. Values, coordinates and the selected compartment were not
+compared, and a link passed if one of its genes began with the expected symbol.
+
+- Both misreads are control channels that became unlinked markers: `194Pt_Cis_2`, `198Pt_Cis_3` and `102Pd_BAR` in an FCS file, whose
+  stain names are public but whose isotopes the writer chose, and CosMx's `Mean.G`. All share the known markers' naming convention,
+  which alone counts as evidence. The next section changes that.
+- A table of `Cell_Index` and three mouse AbSeq columns, such as `CD274|Cd274|AMM2038|pAbO`, stops with "no marker or gene columns".
+- Among the missing links are `huCD45`, `Ly108`, `IFNb`, `LaminABC_488` and `Synapto`.
+
+## Independent evidence for an unknown column
+
+A rule for each misread did not lower the rate in new files. In the first design, one piece of evidence made a marker: the known
+markers' convention, or a position among them. In the second, that only proposes a marker, and the name, the reporter and the
+values must each agree, or the command stops.
+
+`experiments/column_evidence.py` has the variants. They ran on the 131 files of the third and fourth checks, on the 28 public
+files, and on a probe of 38 marker names and 40 control names in 10 layouts each. I wrote the probe together with the rules and
+widened the name rule after seeing the files, so **none of this is blind**. Isotype controls and value scales are scored as before.
+
+| Design | Misread, of 131 | Opened, of 131 | Public files stopped | Controls accepted, of 400 | Markers stopped, of 380 |
+|---|---|---|---|---|---|
+| Convention or position suffices | 2 | 114 | 0 | 342 | 20 |
+| Reporter and values must agree | 1 | 113 | 0 | 342 | 20 |
+| **And the name: a symbol, an acronym or a truncated marker (chosen)** | 0 | 110 | 0 | 76 | 56 |
+| As chosen, but only numbered symbols and proteins' names | 0 | 103 | 2 | 40 | 200 |
+| As chosen, and as bright and skewed as the known markers | 0 | 110 | 1 | 76 | 56 |
+
+The probe varies only names. The first and the fourth set now each open 32 of 40 files; the markers `PV`, `Plasma Cell`, `Ab` and
+`Lin` newly stop. Controls named like symbols (`DIC`, `TOPRO3`) still pass. Matrices without annotations, declared antibodies and
+files with fewer than two known markers are exempt.
+
+**What such a misread costs.** `experiments/junk_columns.py` appends two unlinked columns to real protein data. These are the mean
+accuracies of three seeds, for protein / RNA cells:
+
+| Two extra columns | `mimitou`, 46 markers | `mibi_breast`, 39 markers |
+|---|---|---|
+| None | 0.704 / 0.672 | 0.694 / 0.891 |
+| Independent noise | 0.706 / 0.661 | 0.691 / 0.892 |
+| Proportional to the cell's total | 0.705 / 0.646 | 0.696 / 0.879 |
+| Bimodal, like a barcode | 0.710 / 0.663 | 0.712 / 0.895 |
+
+Only the loss of 0.025 on the RNA side of `mimitou` is clearly outside the spread between seeds, which reaches 0.08 on `mibi_breast`.
+So the stricter variants are not worth their stops. Small panels were not measured.
+
+Changed at the same time: `CD116` beside other text is cadmium if most markers' names have an isotope; a mostly fractional column at
+either end of gene counts is a score (among normalised genes, a non-negative one remains a gene); an id beside tagged antibodies no
+longer makes a table RNA; and joined species prefixes (`huCD45`) are tags.
+Truncated names stay unlinked, because `Synapto` may be synaptopodin.
 
 ## Spillover
 

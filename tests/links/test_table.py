@@ -51,6 +51,9 @@ from fedmatch.links.table import get_linkable_genes, load_genes, load_markers, n
         ("Arginase-2", "ARG2"),
         ("Neuropilin-2", "NRP2"),
         ("TNF-beta", "LTA"),
+        ("huCD45", "PTPRC"),
+        ("hCD19 APC", "CD19"),
+        ("msEpCAM", "EPCAM"),
     ],
 )
 def test_spellings_identify_the_marker(name, expected_genes):

@@ -11,7 +11,7 @@ from functools import cache, lru_cache
 from typing import NamedTuple
 
 from fedmatch.links.table import Marker, get_marker, join_words, load_markers, normalize_letters
-from fedmatch.links.tags import is_isotype_control, remove_tags
+from fedmatch.links.tags import has_metal, is_isotype_control, normalize_cadmium, remove_tags
 
 MIN_FAMILY_SIZE = 3
 """The number of different markers that must share an affix for it to be a naming convention."""
@@ -21,13 +21,15 @@ _WORD = re.compile(r"([^A-Z0-9]*)([A-Z0-9]+)")
 _CD_NAME = re.compile(r"CD\d+[A-Z]{0,2}\d?")
 # A state of the protein that RNA does not show, or no binding at all.
 _STATE = re.compile(
-    r"PHOSPHO\w*|PHOS|CLEAVED|ACTIVE|ACETYL|P[STY]\d+|P?(SER|THR|TYR)\d*|CONTROL|CTRL|FMO|"
+    r"PHOSPHO\w*|PHOS|CLEAVED\w*|ACTIVE|ACETYL|P[STY]\d+|P?(SER|THR|TYR)\d*|CONTROL|CTRL|FMO|"
     # Reagents that are named after the ligand of the receptor which they detect.
     r"(TETRA|DEXTRA|PENTA|MULTI)MER|PBS57|CAR"
 )
 _SITE = re.compile(r"[STY]\d{2,4}")
 # Directly beside a name, these words make it the name of another protein.
 _RELATIVE = re.compile(r"RECEPTOR|LIGAND|LIKE|BINDING|BP\d?|[RL][ABG]?\d?|P|PRO|I{2,3}|IV")
+# Before another name, Er and Pr are erbium and praseodymium, however their mass is written, and no hormone receptors.
+_ELEMENT_HOMONYM = re.compile(r"^[\W\d_]*[EP]r[\W\d_]+(?=[A-Za-z])")
 _MAX_NAME_WORD_COUNT = 8
 
 
@@ -117,7 +119,8 @@ def find_marker(name: str) -> Marker | None:
         return marker
     if names_state(name):
         return None
-    fields = [words for field in _FIELD_SEPARATOR.split(remove_tags(name)) if (words := _split_words(field))]
+    text = _ELEMENT_HOMONYM.sub("", remove_tags(name))
+    fields = [words for field in _FIELD_SEPARATOR.split(text) if (words := _split_words(field))]
     if "::" in name:  # FlowJo writes "detector :: stain".
         return find_marker(name.rpartition("::")[2].strip())
     fields = [words for words in fields if not _join(words).isdigit()]
@@ -173,6 +176,10 @@ def _identify_channel(name: str, words: list[_Word], affixes: Sequence[_Affix]) 
 
 def identify_channels(names: Sequence[str]) -> list[Channel]:
     """Identify the marker of each of a panel's `names`, also where all carry text that `find_marker` does not know."""
+    # If most markers are named with an isotope, that of CD116_ITLN2 is cadmium.
+    is_tagged = [has_metal(name) for name in names if find_marker(name) and normalize_cadmium(name) == name]
+    if sum(is_tagged) > len(is_tagged) / 2:
+        names = list(map(normalize_cadmium, names))
     panel = [_split_words(remove_tags(name)) for name in names]
     affixes = _find_shared_affixes(panel)
     return [_identify_channel(name, words, affixes) for name, words in zip(names, panel, strict=True)]

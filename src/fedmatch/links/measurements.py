@@ -47,7 +47,10 @@ _AFFIXES = [
     )
 ]
 _UNIT = re.compile(
-    r"(?<=\w)[\W_]+((normalized|raw)[\W_]counts|optical[\W_]density).*|\s*[(\[](a\.?u\.?|counts|gr[ae]y levels?)[)\]]$",
+    r"(?<=\w)[\W_]+((normalized|raw)[\W_]counts|optical[\W_]density).*|"
+    r"\s*[(\[](a\.?u\.?|counts|gr[ae]y levels?|%)[)\]]$|"
+    # The parameter of a segmentation: "Cells (distance 5 px)".
+    r"\s*\([^()]*\d\s?(px|[uµμ]m)\)",
     re.IGNORECASE,
 )
 _CODEX_CYCLE = re.compile(r"^cyc\d+_ch\d+[:.]|[:.]cyc_\d+_ch_\d+$", re.IGNORECASE)

@@ -29,7 +29,7 @@ _GREEK_LETTERS = {
     "\N{GREEK CAPITAL LETTER LAMDA}": "LAMBDA",
 }
 _GREEK_LETTER = re.compile("|".join(_GREEK_LETTERS))
-_GENE_DECORATION = re.compile(r"^(GRCH3[78]|HG19|HG38|MM10|MM39|GRCM3[89])[-_]+| \(\d+\)$")
+_GENE_DECORATION = re.compile(r"^(GRCH3[78]|HG19|HG38|MM10|MM39|GRCM3[89])[-_]+| \(\d+\)$|[-_]{2}CHR\w+$")
 _ENSEMBL_ID = re.compile(r"(ENS[A-Z]*G\d{11})(\.\d+)?")
 _MOUSE_GENE = re.compile(r"(mm\d\d|GRCm3\d)[-_]|ENSMUSG|H2[-.]|(?!GRCh|.*orf\d)[A-Z][A-Z\d]*[a-z]")
 _GENE_FILES: dict[Species, str] = {"human": "genes.csv", "mouse": "mouse_genes.csv"}

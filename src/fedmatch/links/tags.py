@@ -44,16 +44,21 @@ _ISOTOPE_MASSES = {
 _UNCONJUGATED_ELEMENTS = ("ArAr", "Ru", "I", "Xe", "Cs", "Ba", "Os", "Ir", "Pb")
 """Contaminants and stains of nucleic acids, with which no antibody is labelled."""
 _BARCODING_ELEMENTS = ("Pd", "Cd", "In", "Sn", "Te", "Pt")
+_CONTROL_ELEMENTS = ("Rh", "Pd", "Sn", "Te", "Ce", "Ta", "Pt", "Au")
+"""Barcodes, viability stains, beads and slide coatings. Few antibodies are labelled with them."""
 _CADMIUM_MASSES = "10[68]|11[0-46]"
+_UPPER_CASE_CADMIUM = re.compile(rf"(?<![A-Za-z0-9])CD(?=(?:{_CADMIUM_MASSES})(?:D[IiDd])?(?![A-Za-z0-9]))")
+# Hyperion writes Er(170), and R puts an X before a leading digit.
+_ISOTOPE = r"{symbol}(?:[ _.-]?(?:{mass})| ?[(\[](?:{mass})[)\]])|(?:^X)?(?:{mass})[ _.-]?{element}"
 _ISOTOPES = {
-    **{element: f"{element}[ _.-]?(?:{mass})|(?:{mass})[ _.-]?{element}" for element, mass in _ISOTOPE_MASSES.items()},
+    **{name: _ISOTOPE.format(symbol=name, element=name, mass=mass) for name, mass in _ISOTOPE_MASSES.items()},
     # CD111 is a marker, and Cd111 an isotope.
-    "Cd": f"(?-i:Cd)[ _.-]?(?:{_CADMIUM_MASSES})|(?:{_CADMIUM_MASSES})[ _.-]?Cd",
+    "Cd": _ISOTOPE.format(symbol="(?-i:Cd)", element="Cd", mass=_CADMIUM_MASSES),
     "ArAr": "ArAr[ _.-]?80|80[ _.-]?ArAr",
 }
-_METAL, _UNCONJUGATED_METAL, _BARCODING_METAL = (
+_METAL, _UNCONJUGATED_METAL, _BARCODING_METAL, _CONTROL_METAL = (
     re.compile(rf"(?:{isotope})\)?D[id](?![a-z])|(?<![a-z0-9])(?:{isotope})(?![a-z0-9])", re.IGNORECASE)
-    for elements in (_ISOTOPES, _UNCONJUGATED_ELEMENTS, _BARCODING_ELEMENTS)
+    for elements in (_ISOTOPES, _UNCONJUGATED_ELEMENTS, _BARCODING_ELEMENTS, _CONTROL_ELEMENTS)
     for isotope in ["|".join(_ISOTOPES[element] for element in elements)]
 )
 _NUMBERED_DYES = (
@@ -68,7 +73,10 @@ _DYE = (
     r"vio[\W_]?(?:blue|green)|krome[\W_]?orange|biotin|fl[\W_]?\d\d?|[vbyr]l\d"
 )
 _FLUOROPHORE = re.compile(
-    rf"(?<![a-z0-9])(?:(?:fj)?comp[\W_])?(?:(?:{_DYE})[\W_]?)*(?:{_DYE})(?:[-._ ][AHW])?(?![a-z0-9])", re.IGNORECASE
+    rf"(?<![a-z0-9])(?:(?:fj)?comp[\W_])?(?:(?:{_DYE})[\W_]?)*(?:{_DYE})(?:[-._ ][AHW])?(?![a-z0-9])|"
+    # Any other dye, by its wavelength and pulse suffix after a stain: "CCR7 PB450-A".
+    r"(?<=\w[ -])(?!cd\d)[a-z]{2,}[3-8]\d\d-[AHW]$",
+    re.IGNORECASE,
 )
 _PRODUCT = re.compile(
     r"(?<![a-z0-9])(?:total[\W_]?seq(?:[\W_]?[a-d](?:[\W_]?\d{4})?)?|adt|cite|prot|protein(?=$)|(?<!tcr.)ab|abseq|pabo|"
@@ -77,6 +85,9 @@ _PRODUCT = re.compile(
     r"\d{3}[\W_]?nm)(?![a-z0-9])",
     re.IGNORECASE,
 )
+# Clinical cytometry prefixes the site of staining: cyCD3, smIgM, nuTdT. The "c" of cPARP means cleaved.
+_STAINING_SITE = re.compile(r"(?<![A-Za-z0-9])(?:(?:cyt?|sm|nu|ic)(?=[A-Z][A-Za-z])|[csm](?=CD\d)|[cs](?=Ig))")
+_SPECIES_PREFIX = re.compile(r"(?<![A-Za-z0-9])(?:(?:hu|ms|mu)(?=[A-Z][A-Za-z])|(?:h|Hu|Ms|Mu|HU)(?=CD\d))")
 _ISOTYPE_CONTROL = re.compile(
     r"isotype|(?<![a-z])(?:iso(?![a-z])|(?:mouse|rat|hamster|rabbit|goat|ms|rb|rt|gt|ham?|m|r)[\W_]*ig[gmae])|"
     r"ig[gm](?:\d[abc]?)?[\W_]*(?:k(?:appa)?[\W_]*)?(?:control|ctrl)|igg\d[abc]?(?![\W_]*\d)",
@@ -102,11 +113,31 @@ def has_barcoding_metal(name: str) -> bool:
     return _BARCODING_METAL.search(name) is not None
 
 
+def has_control_metal(name: str) -> bool:
+    return _CONTROL_METAL.search(name) is not None
+
+
+def has_metal(name: str) -> bool:
+    return _METAL.search(name) is not None
+
+
+def normalize_cadmium(name: str) -> str:
+    """Return `name` with Cd116 in place of CD116, if it has further text but no other isotope."""
+    normalized_name = _UPPER_CASE_CADMIUM.sub("Cd", name)
+    return name if has_metal(name) or is_metal(normalized_name) else normalized_name
+
+
+def has_fluorophore(name: str) -> bool:
+    return _FLUOROPHORE.search(name) is not None
+
+
 def has_reporter(name: str) -> bool:
     """Whether `name` mentions an isotope or a fluorophore."""
     return bool(_METAL.search(name) or _FLUOROPHORE.search(name))
 
 
 def remove_tags(name: str) -> str:
-    """Return `name` with "_" in place of isotopes, fluorophores, imaging cycles, species and product codes."""
-    return _PRODUCT.sub("_", _FLUOROPHORE.sub("_", _METAL.sub("_", name)))
+    """Return `name` with "_" in place of isotopes, fluorophores, cycles, species, staining sites and products."""
+    for pattern in (_METAL, _FLUOROPHORE, _PRODUCT, _STAINING_SITE, _SPECIES_PREFIX):
+        name = pattern.sub("_", name)
+    return name

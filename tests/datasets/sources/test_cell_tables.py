@@ -144,9 +144,9 @@ def test_centroid_headers(tmp_path, header):
     ],
 )
 def test_one_measurement_is_selected_for_each_marker(tmp_path, templates):
-    header = "|".join(template.format(name) for name in ("CD3", "PD-1", "Novel", "DAPI") for template in templates)
+    header = "|".join(template.format(name) for name in ("CD3", "PD-1", "ITLN1", "DAPI") for template in templates)
     contents = read_header(tmp_path, f"{header}|Nucleus: Area")
-    assert (contents["features"], contents["values"]) == (["CD3", "PD-1", "Novel"], [[1.5, 4.5, 7.5]])
+    assert (contents["features"], contents["values"]) == (["CD3", "PD-1", "ITLN1"], [[1.5, 4.5, 7.5]])
 
 
 def test_compartment_can_be_selected(tmp_path):

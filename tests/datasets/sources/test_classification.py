@@ -281,3 +281,136 @@ def test_possible_fluorescent_barcodes_require_a_panel(tmp_path):
     path = write_table(tmp_path, draw_intensities([*MARKERS, "CD45 FITC", "CD45 PE", "CD45 APC"]))
     with pytest.raises(PanelRequiredError, match="'CD45 FITC', 'CD45 PE', 'CD45 APC'"):
         open_source(path, "protein")
+
+
+def test_pulse_height_is_dropped_for_unlisted_dyes(tmp_path):
+    names = [*(f"{marker} FITC" for marker in MARKERS), "ITLN2 PB450", "CD38 KrO", "ITLN1 Kiravia"]
+    expected = draw_intensities([f"{name}-A" for name in names])
+    assert_panel_is_read(
+        write_fcs(tmp_path, draw_intensities(["PI/PE-Cy5.5-A", *(f"{name}-H" for name in names)]), expected), expected
+    )
+
+
+@pytest.mark.parametrize(
+    ("name", "gene"),
+    [("CCR7 PB450-A", "CCR7"), ("cyCD79a", "CD79A"), ("nuTdT", "DNTT"), ("smIgM", "IGHM"), ("cleavedPARP", None)],
+)
+def test_staining_sites_and_unlisted_dyes_do_not_prevent_links(tmp_path, name, gene):
+    summary, _ = inspect_source(write_table(tmp_path, draw_intensities([*MARKERS, name])), None, SourceOptions())
+    assert name in summary.features
+    assert list(summary.links.get(name, [None])) == [gene]
+
+
+def test_seurat_results_do_not_make_an_antibody_table_rna(tmp_path):
+    names = [f"adt_{marker}" for marker in MARKERS]
+    path = write_table(tmp_path, draw_columns(["RNA_snn_res.0.8", "G2M.Score"]), draw_intensities(names))
+    with open_source(path, None) as source:
+        assert (source.side, list(source.feature_names)) == ("protein", names)
+
+
+@pytest.mark.parametrize("offset", [0, -5])
+def test_scores_are_told_from_genes(tmp_path, offset):
+    genes = draw_intensities(["Metazoa_SRP", "5S_rRNA", *(f"ZNF{number}" for number in range(300))]) + offset
+    named_scores = draw_columns(
+        ["G2M.Score", "Cluster1", "Exhaustion_UCell", "HALLMARK_HYPOXIA", "malignant(1=no,2=yes)"]
+    )
+    signed_scores = draw_columns([] if offset else ["Treg1", "IFN1"]) - 500
+    with open_source(write_table(tmp_path, genes, named_scores, signed_scores), "rna") as source:
+        assert list(source.feature_names) == list(genes)
+
+
+def test_genes_with_a_chromosome_suffix_are_rna(tmp_path):
+    genes = ["MS4A1__chr11", *(f"ZNF{number}__chr19" for number in range(200, 700))]
+    summary, _ = inspect_source(write_table(tmp_path, draw_intensities(genes)), None, SourceOptions())
+    assert (summary.side, list(summary.linkable_genes)) == ("rna", genes[:1])
+
+
+def test_whole_cell_with_a_segmentation_parameter_is_preferred(tmp_path):
+    expected = draw_intensities([f"Cells (distance 5 px)/Mean Intensity ({marker} - Cy5)" for marker in PANEL])
+    nuclei = draw_intensities([f"Nuclei/Mean Intensity ({marker} - Cy5)" for marker in PANEL])
+    assert_panel_is_read(write_table(tmp_path, nuclei, expected), expected)
+
+
+def test_shape_with_the_prefix_of_the_markers_is_an_annotation(tmp_path):
+    expected = draw_intensities([f"Nuclei Selected - {marker} Mean" for marker in MARKERS])
+    others = [*(f"Nuclei Selected - {marker} CV [%]" for marker in MARKERS), "Nuclei Selected - Cell Roundness"]
+    assert_panel_is_read(write_table(tmp_path, expected, draw_intensities(others)), expected)
+
+
+def test_channel_named_after_a_dye_requires_a_panel(tmp_path):
+    names = [f"{name}: Cell: Mean" for name in (*MARKERS, "TRITC_N1", "Cy5 baseline", "ITLN1 Cy5")]
+    with pytest.raises(PanelRequiredError) as error:
+        open_source(write_table(tmp_path, draw_intensities(names)), "protein")
+    assert [report.column for report in error.value.columns if report.role == "unknown"] == ["TRITC_N1: Cell: Mean"]
+
+
+def test_serum_level_is_told_from_a_rare_marker(tmp_path):
+    expected = draw_intensities(MARKERS)
+    expected.loc[8:, "CD56"] = -0.125
+    levels = pd.DataFrame({"CEA": np.repeat([2.5, 7.5, 1.25, 40], CELL_COUNT // 4)})
+    assert_panel_is_read(write_table(tmp_path, expected, levels), expected)
+    with pytest.raises(PanelRequiredError, match="'CEA'"):
+        open_source(write_table(tmp_path, expected, levels.sample(frac=1, random_state=0, ignore_index=True)), None)
+
+
+@pytest.mark.parametrize(
+    ("name", "genes"),
+    [("Er|170|CD20", ("MS4A1",)), ("Pr (ITLN1)", None), ("Er_156Gd", ("ESR1",)), ("ER (SP1)", ("ESR1",))],
+)
+def test_element_without_an_adjacent_mass_is_not_linked(tmp_path, name, genes):
+    summary, _ = inspect_source(write_fcs(tmp_path, draw_intensities(["CD3", name, "CD4"])), None, SourceOptions())
+    assert summary.links.get(name) == genes
+
+
+def test_abbreviated_nucleus_coordinates_are_found(tmp_path):
+    coordinates = draw_columns(["Nuc X", "Nuc Y"])
+    with open_source(write_table(tmp_path, coordinates, draw_intensities(MARKERS)), None) as source:
+        np.testing.assert_allclose(source.read_coordinates(), coordinates, rtol=1e-6)
+
+
+@pytest.mark.parametrize("template", ["{0}({1})_{1}{0}-{2}", "{0}[{1}] {2}", "X{1}{0}_{2}", "{0}.{1}._{2}"])
+def test_element_symbols_are_not_linked_as_hormone_receptors(tmp_path, template):
+    isotopes = [("Pr", 141), ("Er", 170), ("Y", 89), ("Nd", 143), ("Sm", 147), ("Yb", 176)]
+    names = [template.format(*isotope, marker) for isotope, marker in zip(isotopes, MARKERS, strict=True)]
+    controls = [template.format(*fields) for fields in (("Pt", 195, "Seg1"), ("Pd", 104, "BC"), ("Gd", 157, "open"))]
+    summary, _ = inspect_source(write_table(tmp_path, draw_intensities(names + controls)), None, SourceOptions())
+    assert list(summary.features) == names
+    assert [summary.links[name][0] for name in names] == ["CD3D", "CD4", "CD8A", "CD19", "CD14", "NCAM1"]
+
+
+@pytest.mark.parametrize("write_file", [write_table, write_fcs])
+@pytest.mark.parametrize(
+    ("template", "name"),
+    [("152Sm_{}", "194Pt_Cis_2"), ("152Sm_{}", "102Pd_BAR"), ("Mean.{}", "Mean.G"), ("{}", "Brightfield")],
+)
+def test_convention_or_position_alone_requires_a_panel(tmp_path, write_file, template, name):
+    names = [template.format(marker) for marker in (*MARKERS, "AMACR", "IkBa", "Synapto", "CD45")]
+    with pytest.raises(PanelRequiredError) as error:
+        open_source(write_file(tmp_path, draw_intensities([*names[:3], name, *names[3:]])), "protein")
+    assert [report.column for report in error.value.columns if report.role == "unknown"] == [name]
+
+
+def test_codes_named_like_the_markers_require_a_panel(tmp_path):
+    markers = draw_intensities(f"Mean.{marker}" for marker in MARKERS)
+    with pytest.raises(PanelRequiredError, match="RCN1"):
+        open_source(write_table(tmp_path, markers, draw_columns(["Mean.RCN1"], 12, int)), "protein")
+
+
+def test_upper_case_cadmium_is_not_linked(tmp_path):
+    names = ["ND142_CD19", "SM152_CD4", "ER170_CD116", "CD116_ITLN2", "CD111_CD45"]
+    summary, _ = inspect_source(write_table(tmp_path, draw_intensities(names)), None, SourceOptions())
+    assert list(summary.features) == names
+    assert [summary.links.get(name) for name in names[2:]] == [("CSF2RA",), None, ("PTPRC",)]
+
+
+def test_abseq_table_without_genes_is_protein(tmp_path):
+    names = ["Siglec-F|Siglecf|AMM2013|pAbO", "CD274|Cd274|AMM2038|pAbO"]
+    path = write_table(tmp_path, pd.DataFrame({"Cell_Index": range(CELL_COUNT)}), draw_intensities(names).round())
+    with open_source(path, None) as source:
+        assert (source.side, list(source.feature_names)) == ("protein", names)
+
+
+def test_fractional_scores_are_told_from_gene_counts(tmp_path):
+    genes = draw_intensities(f"ZNF{number}" for number in range(300)).round()
+    with open_source(write_table(tmp_path, genes, draw_columns(["Treg1", "EMT"], 1)), "rna") as source:
+        assert list(source.feature_names) == list(genes)

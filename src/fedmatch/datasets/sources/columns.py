@@ -31,6 +31,9 @@ MAX_USUAL_PANEL_SIZE = 400
 _MIN_GENE_PANEL_SIZE = 50
 _MAX_PANEL_SIZE = 1000
 """More markers than any antibody panel has."""
+_MAX_SCORE_COUNT = 64
+"""The number of columns at each end of a gene table whose values are checked."""
+_APPENDED_WORD = re.compile(r"[._][A-Za-z]{5,}(?![A-Za-z\d])")
 _FEATURE_TYPES: dict[Side, tuple[str, ...]] = {
     "rna": ("Gene Expression", "GEX", "RNA", "mRNA", "gene"),
     "protein": ("Antibody Capture", "ADT", "Protein Expression", "protein", "prot", "antibody", "AB"),
@@ -59,7 +62,9 @@ def _is_numeric(column: Column) -> bool:
 def _are_genes(columns: Sequence[Column]) -> bool:
     """Whether `columns` are too many for antibodies or, as in a targeted panel, say MS4A1 rather than CD20."""
     if len(columns) > MAX_USUAL_PANEL_SIZE:
-        return _count_compound_names(columns) <= len(columns) / 2
+        # Compound names of measurements combine a few words; those of genes (CD3E__chr11) each have their own.
+        words = {word for column in columns for word in re.findall(r"[A-Za-z][A-Za-z\d]*", column.name)}
+        return len(words) > MAX_USUAL_PANEL_SIZE or _count_compound_names(columns) <= len(columns) / 2
     symbols = index_genes("human").keys() | index_genes("mouse").keys()
     is_symbol = [
         normalize_gene_name(column.name) in symbols
@@ -81,6 +86,11 @@ def may_be_genes(names: Sequence[str]) -> bool:
     return len(names) >= _MIN_GENE_PANEL_SIZE and not are_markers(names)
 
 
+def _is_tagged_gene(name: str) -> bool:
+    """Seurat prefixes its assay's name to genes (rna_CD3E), but also to results (RNA_snn_res.1)."""
+    return name.lower().startswith("rna_") and not is_annotation_name(name)
+
+
 def _find_column_sides(columns: Sequence[Column]) -> list[Side | None] | None:
     """Return the side of each column, if feature types or names distinguish antibodies from genes."""
     sides = [get_feature_side(column.feature_type) for column in columns]
@@ -91,7 +101,7 @@ def _find_column_sides(columns: Sequence[Column]) -> list[Side | None] | None:
     ]
     if sum(is_antibody) > 1 and (
         _are_genes([column for column, value in zip(columns, is_antibody, strict=True) if not value])
-        or any(column.name.endswith("|pAbO") or column.name.lower().startswith("rna_") for column in columns)
+        or any(column.name.endswith("|pAbO") or _is_tagged_gene(column.name) for column in columns)
     ):
         return ["protein" if value else "rna" for value in is_antibody]
     return None
@@ -105,7 +115,12 @@ def _count_compound_names(columns: Sequence[Column]) -> int:
 def _select_side(columns: Sequence[Column], column_sides: list[Side | None] | None, side: Side | None) -> Side:
     if column_sides is None:
         return side or ("rna" if _are_genes(list(filter(_is_numeric, columns))) else "protein")
-    side = side or ("rna" if "rna" in column_sides else "protein")
+    # An id or an annotation beside tagged antibodies does not make a table one of genes.
+    has_genes = any(
+        column_side == "rna" and _is_numeric(column) and (column.feature_type or not is_annotation_name(column.name))
+        for column, column_side in zip(columns, column_sides, strict=True)
+    )
+    side = side or ("rna" if has_genes else "protein")
     if side not in column_sides:
         feature_types = sorted({column.feature_type for column in columns})
         raise InputError(
@@ -133,7 +148,20 @@ def _find_id_column(columns: Sequence[Column], id_column: str | None, sample_col
     return 0 if columns[0].content == "keys" else None
 
 
+def _find_score_columns(indices: list[int], sample_columns: SampleColumns) -> list[int]:
+    """Return the columns at both ends of the genes `indices` that are negative or fractional, unlike the others."""
+    if len(indices) < 3 * _MAX_SCORE_COUNT:
+        return []
+    outer = indices[:_MAX_SCORE_COUNT] + indices[-_MAX_SCORE_COUNT:]
+    inner = indices[_MAX_SCORE_COUNT : -_MAX_SCORE_COUNT : len(indices) // _MAX_SCORE_COUNT]
+    outer_values, inner_values = np.hsplit(np.nan_to_num(sample_columns(outer + inner)), [len(outer)])
+    is_signed = (outer_values < 0).any(axis=0) & (inner_values >= 0).all()
+    is_fractional = (np.count_nonzero(outer_values % 1, axis=0) > len(outer_values) / 2) & (inner_values % 1 == 0).all()
+    return [outer[position] for position in np.flatnonzero(is_signed | is_fractional)]
+
+
 def _classify_genes(columns: Sequence[Column], is_table: bool) -> list[Assignment]:
+    has_plain_symbols = sum(not _APPENDED_WORD.search(column.name) for column in columns) > 0.9 * len(columns)
     is_cased = sum(not column.name.islower() for column in columns) > 0.9 * len(columns)
     homonyms = find_axis_homonyms([column.name for column in columns])
 
@@ -141,8 +169,10 @@ def _classify_genes(columns: Sequence[Column], is_table: bool) -> list[Assignmen
         """Whether `name` is spelled as text, unlike the symbols around it. Short words such as Max are mouse genes."""
         if is_cased and re.fullmatch(r"[a-z]+([._][a-z\d]+)*", name):
             return True
+        if has_plain_symbols and _APPENDED_WORD.search(name):
+            return True
         is_word = len(name) > 3 and name.isalpha() and name.istitle() and is_annotation_name(name)
-        return is_word or re.search(r"[a-z]{2} [A-Za-z]", name) is not None
+        return is_word or re.search(r"[a-z]{2} [A-Za-z]|[=%?]", name) is not None
 
     def assign_role(column: Column) -> Assignment:
         name = column.name
@@ -222,6 +252,9 @@ def classify_columns(
     candidates, measurement = [columns[index] for index in indices], ""
     if side == "rna":
         assigned |= zip(indices, _classify_genes(candidates, is_table), strict=True)
+        gene_indices = [index for index in indices if is_table and assigned[index].role == "feature"]
+        for index in _find_score_columns(gene_indices, sample_columns):
+            assigned[index] = Assignment("annotation", columns[index].name, "negative or fractional, unlike the genes")
     elif indices:
         _check_panel_size(len(candidates) - _count_compound_names(candidates))
         # Cytometry files, like tables, hold instrument parameters and results beside the markers.

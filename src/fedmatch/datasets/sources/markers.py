@@ -1,8 +1,8 @@
 """The roles of the numeric columns of a protein file.
 
-A column is a marker only on evidence: a name in the marker table, the naming convention of the known markers, the
-format's own declaration, or a protein-like name or position together with values like a marker's. Without evidence
-for any role, its role is "unknown".
+A column is a marker only on evidence: a name in the marker table, the format's own declaration, or else the known
+markers' naming convention or position, which in a table its name, reporter and values must all confirm. Without
+evidence for any role, its role is "unknown".
 """
 
 import re
@@ -26,8 +26,16 @@ from fedmatch.datasets.sources.vocabulary import (
 from fedmatch.errors import InputError
 from fedmatch.links.channels import MIN_FAMILY_SIZE, Channel, find_marker, identify_channels, names_state
 from fedmatch.links.measurements import COMPARTMENTS, Measurement, parse_header
-from fedmatch.links.table import get_marker
-from fedmatch.links.tags import has_barcoding_metal, has_reporter, has_unconjugated_metal, is_metal, remove_tags
+from fedmatch.links.table import get_marker, load_markers
+from fedmatch.links.tags import (
+    has_barcoding_metal,
+    has_control_metal,
+    has_fluorophore,
+    has_reporter,
+    has_unconjugated_metal,
+    is_metal,
+    remove_tags,
+)
 
 _MIN_SAMPLE_SIZE = 30
 _MIN_KNOWN_MARKER_COUNT = 2
@@ -51,6 +59,10 @@ _SYMBOL = re.compile(
     rf"{_PROTEIN_NAME.pattern}|[A-Za-z]*[A-Z][A-Za-z]*[-._ ]?\d.*|[a-z]{{1,6}}\d[a-z\d]*|"
     r"[a-z]?[-._]?(?![A-Za-z]{9})[A-Z]{2}[A-Za-z\d._/-]*( \S{1,3})*"
 )
+# IkBa, CytC, NeuroD.
+_MIXED_CASE_SYMBOL = re.compile(r"[A-Z][a-z]{1,4}[A-Z]{1,2}[a-z]?")
+_MIN_SYMBOL_LENGTH = 3
+_MIN_TRUNCATED_LENGTH = 6
 _MAX_DIMMING_FACTOR = 10
 """How far the maximum of an unknown marker may lie below that of the dimmest known one."""
 _PLACEHOLDER_NAME = re.compile(
@@ -73,6 +85,8 @@ class _Profile(NamedTuple):
     size: int
     distinct_count: int
     nonzero_count: int
+    nonmodal_count: int
+    """The number of values other than the most frequent one."""
     change_count: int
     is_integral: bool
     is_increasing: bool
@@ -85,12 +99,14 @@ class _Profile(NamedTuple):
 def _summarize_values(values: Array) -> _Profile:
     values = values[np.isfinite(values)]
     if len(values) == 0:
-        return _Profile(0, 0, 0, 0, False, False, False, 0, 0)
+        return _Profile(0, 0, 0, 0, 0, False, False, False, 0, 0)
     lower, median, upper = np.sort(values)[[len(values) // 50, len(values) // 2, -1 - len(values) // 50]]
+    _, frequencies = np.unique(values, return_counts=True)
     return _Profile(
         len(values),
-        len(np.unique(values)),
+        len(frequencies),
         int(np.count_nonzero(values)),
+        len(values) - int(frequencies.max()),
         int(np.count_nonzero(np.diff(values))),
         np.array_equal(values, np.rint(values)),
         bool(np.count_nonzero(np.diff(values) > 0) > 0.95 * len(values)),
@@ -107,6 +123,17 @@ def _remove_number(name: str) -> str:
 def _remove_annotation_words(name: str) -> str:
     words = re.findall(r"[^\s_:.]+", remove_tags(name))
     return " ".join(word for word in words if word.isdigit() or not is_annotation_name(word))
+
+
+def _has_protein_name(name: str) -> bool:
+    """Whether `name` contains a symbol, a known marker, or the start of one's name, as "Synapto" does."""
+    text = remove_tags(name).strip(" _-.:()")
+    return names_state(name) or any(
+        get_marker(word)
+        or (len(word) >= _MIN_SYMBOL_LENGTH and (_SYMBOL.fullmatch(word) or _MIXED_CASE_SYMBOL.fullmatch(word)))
+        or (len(word) >= _MIN_TRUNCATED_LENGTH and any(known.startswith(word.upper()) for known in load_markers()))
+        for word in (text, *re.findall(r"[^\W_]+", text), *re.split(r"[\s_:()]+", text))
+    )
 
 
 @dataclass
@@ -147,6 +174,7 @@ class _Panel:
         self._is_tagged = bool(known) and all(remove_tags(item.column.label) != item.column.label for item in known)
         self._has_stains = sum(item.column.has_stain for item in known) > len(known) / 2
         self._has_pulses = sum(bool(_PULSE_SUFFIX.search(item.column.label)) for item in known) > len(known) / 2
+        self._has_reporters = any(has_reporter(item.column.label) for item in known)
         self._has_detectors = sum(has_reporter(item.column.detector) for item in known) > len(known) / 2
         self._is_fractional = sum(not item.values.is_integral for item in varying) > len(varying) * 2 / 3
         self._is_continuous = sum(item.values.distinct_count > item.values.nonzero_count / 2 for item in varying) > (
@@ -264,18 +292,50 @@ class _Panel:
         is_bright = values.maximum * _MAX_DIMMING_FACTOR >= self._lowest_maximum
         return is_bright and (values.is_skewed or not self._is_skewed)
 
+    def _may_be_control_image(self, name: str) -> bool:
+        """Whether `name` has a dye and no protein, although no known marker's name has a dye: "Cy5_N1"."""
+        if not self._has_reference or self._has_reporters or not has_fluorophore(name) or names_state(name):
+            return False
+        rest = remove_tags(name).strip(" _-.()")
+        return bool(rest) and not _PROTEIN_NAME.fullmatch(rest)
+
+    def _assign_known_role(self, item: _Candidate, name: str) -> Assignment:
+        values = item.values
+        if self._is_gate(item):
+            return Assignment("annotation", item.column.label, "gate")
+        if find_control_reason(name) == "sample barcode" and not item.column.feature_type:
+            return Assignment("ignore", name, "sample barcode")
+        # A serum level or a pathologist's score is named after its protein too.
+        if self._is_continuous and values.change_count < values.nonmodal_count / 10:
+            return Assignment("annotation", item.column.label, "constant in consecutive rows")
+        if self._is_continuous and values.minimum > 0 and values.distinct_count < values.nonmodal_count / 50:
+            return Assignment("unknown", name, "few distinct values")
+        return Assignment("feature", name, "known marker")
+
+    def _describe_mismatch(self, item: _Candidate, name: str) -> str | None:
+        """Return which of the reporter, the name and the values of `item` is unlike a marker's, or None."""
+        if has_control_metal(f"{name} {item.column.detector}"):
+            return "unknown name, with an isotope that few antibodies carry"
+        if not _has_protein_name(name):
+            return "not named like a protein"
+        return self._describe_codes(item.values)
+
     def assign_role(self, position: int, item: _Candidate) -> Assignment:
+        assignment = self._propose_role(position, item)
+        is_declared = item.is_known or item.column.feature_type or _PLACEHOLDER_NAME.fullmatch(assignment.name)
+        if assignment.role != "feature" or is_declared or not (self._is_table and self._has_reference):
+            return assignment
+        reason = self._describe_mismatch(item, assignment.name)
+        return Assignment("unknown", assignment.name, reason) if reason else assignment
+
+    def _propose_role(self, position: int, item: _Candidate) -> Assignment:
         label = item.column.label
         is_qualified = item.is_known or item.measurement.qualifiers in self.qualifiers
         name = item.measurement.channel if is_qualified or not item.measurement.qualifiers else label
         # Unlike CD112, the unused cadmium channel Cd112 is named after its detector.
         is_detector = is_metal(name) and item.column.detector.startswith(name)
         if item.is_known and not is_detector:
-            if self._is_gate(item):
-                return Assignment("annotation", label, "gate")
-            if find_control_reason(name) == "sample barcode" and not item.column.feature_type:
-                return Assignment("ignore", name, "sample barcode")
-            return Assignment("feature", name, "known marker")
+            return self._assign_known_role(item, name)
         if reason := find_control_reason(name):
             return Assignment("ignore", name, reason)
         if has_unconjugated_metal(f"{name} {item.column.detector}"):
@@ -287,7 +347,8 @@ class _Panel:
         is_numbered = name.isdigit() and (is_qualified or not self._is_table or not self._has_reference)
         if is_annotation_name(name.partition(" - ")[0]) and not is_declared and not is_numbered:
             if self._may_name_protein(name) and self._resembles_markers(item.values):
-                if (is_qualified and item.measurement.compartment) or (self._is_tagged and has_reporter(label)):
+                is_measured = is_qualified and item.measurement.compartment and item.measurement.statistic
+                if is_measured or (self._is_tagged and has_reporter(label)):
                     return Assignment("feature", name, "named like the known markers")
                 is_possible = self._shares_convention(item) or self._is_positioned_as_marker(position, name)
                 if is_possible and not self._describe_codes(item.values):
@@ -299,6 +360,8 @@ class _Panel:
         if self._is_gate(item) and not is_placeholder and (self._is_table or _GATE_NAME.search(label)):
             return Assignment("annotation", label, "gate or code")
         if (is_qualified or not self._is_qualified) and (reason := self._describe_convention(item)):
+            if self._may_be_control_image(name) and not item.column.feature_type:
+                return Assignment("unknown", name, "named after a dye, unlike the known markers")
             return Assignment("feature", name, reason)
         return self._compare_with_markers(position, item, name)
 
@@ -346,25 +409,33 @@ def _rank_measurement(item: _Candidate, unknown_affixes: set[str]) -> tuple[int,
         _STATISTIC_ORDER.index(statistic),
         compartment is not None,
         _TRANSFORMATION_ORDER.index(transformation),
-        any(_PULSE_SHAPE.search(name) and has_reporter(name) for name in names),
+        any(map(_PULSE_SHAPE.search, names)),
         not any(re.match(r"(?i)(fj)?comp[\W_]", name) for name in names),
     )
+
+
+def _group_channels(candidates: Sequence[_Candidate], assignments: Sequence[Assignment]) -> list[list[int]]:
+    """Return the columns of each channel. A pulse's height and width belong to its area, whatever the dye is called."""
+    groups: dict[object, list[int]] = defaultdict(list)
+    channels = {assignment.name: item.channel for item, assignment in zip(candidates, assignments, strict=True)}
+    for index, (item, (role, name, _)) in enumerate(zip(candidates, assignments, strict=True)):
+        if role in ("feature", "ignore"):
+            area_name = _PULSE_SHAPE.sub(lambda match: match[0][0] + ("Area" if match[1][1:] else "A"), name)
+            channel = item.channel if area_name == name else channels.get(area_name, item.channel)
+            core = channel.core if re.search("[A-Z]{2}", channel.core) else ""
+            groups[role, channel.marker or core or area_name].append(index)
+    return list(groups.values())
 
 
 def _select_measurements(
     candidates: Sequence[_Candidate], assignments: list[Assignment], compartment: Compartment | None
 ) -> list[list[int]]:
     """Mark all but the best columns of each channel as ignored, and return the best ones of each marker."""
-    groups: dict[object, list[int]] = defaultdict(list)
-    for index, (item, assignment) in enumerate(zip(candidates, assignments, strict=True)):
-        if assignment.role in ("feature", "ignore"):
-            core = item.channel.core if re.search("[A-Z]{2}", item.channel.core) else ""
-            groups[assignment.role, item.channel.marker or core or _PULSE_SHAPE.sub("", assignment.name)].append(index)
     unknown_affixes = {
         item.channel.affix for item in candidates if find_marker(item.measurement.channel) != item.channel.marker
     }
     selections = []
-    for indices in groups.values():
+    for indices in _group_channels(candidates, assignments):
         ranks = {
             index: _rank_measurement(candidates[index], unknown_affixes)
             for index in indices
@@ -424,8 +495,8 @@ def classify_markers(
             measurement,
             channel,
             _summarize_values(values),
-            find_marker(measurement.channel) is not None
-            or (channel.marker is not None and not is_annotation_name(measurement.channel)),
+            channel.marker is not None
+            and (find_marker(measurement.channel) is not None or not is_annotation_name(measurement.channel)),
         )
         for column, measurement, channel, values in zip(columns, measurements, channels, sample.T, strict=True)
     ]

@@ -43,7 +43,8 @@ _GENERIC_WORD = re.compile(
 _ANY_WORDS = f"(?:{_ANNOTATION_WORD.pattern}|{_GENERIC_WORD.pattern})*"
 _JOINED_WORDS = re.compile(rf"(?=[a-z]{{8}}){_ANY_WORDS}(?:{_ANNOTATION_WORD.pattern}){_ANY_WORDS}(?<!in)")
 _EMBEDDING_AXIS = re.compile(
-    r"(x[\W_])?(pc|dc|ica?|lsi|lv|ld|fa|fdl|.*umap|.*t-?sne|pca|dim|som|comp|diffusion[\W_]?map)[\W_]?\d+",
+    r"(x[\W_])?(pc|dc|ica?|lsi|lv|ld|fa|fdl|.*umap|.*t-?sne|pca|dim|som|comp|diffusion[\W_]?map)[\W_]?\d+|"
+    r".*(umap|t-?sne)[\W_]?[xyz]",
     re.IGNORECASE,
 )
 # Results are named after the parameters that produced them: pANN_0.25_0.09, wsnn_res.1.2.
@@ -57,24 +58,26 @@ _CONTROL_CHANNELS = {
         ),
         "blank channel": (
             r"blank|empty|background|bckg|bkg|bg(\d[a-z]?)?|autofluorescence|autofluo|auto[\W_]?fl|af(?![\W_]?\d{3})|"
-            r"environ(ment(al)?)?|"
-            r"unused|^(control|ctrl)[\W_]*\d*$|noodle|noise|^none$|^na$|^chan[\W_]?\d+$"
+            r"environ(ment(al)?)?|baseline|elution|bleach(ed)?|"
+            r"unused|^open$|^(control|ctrl)[\W_]*\d*$|noodle|noise|^none$|^na$|^chan[\W_]?\d+$"
         ),
         "viability stain": (
             r"live|dead|livedead|l/d|^ld$|viability|viab|cisplatin|cispt|zombie|7[\W_]?aad|fv[sd]|^pi$|ghost|aqua|"
-            r"viakrome|calcein"
+            r"viakrome|calcein|^n(ear)?[\W_]?ir$"
         ),
         "proliferation dye": r"cfse|ctv|cell[\W_]?trace|(br|e|i)du",
+        "segmentation stain": r"^seg(mentation)?[\W_]*\d*$",
         "dump channel": r"dump",
         "sample barcode": (
-            r"mcb|bc(?=[\W_]?\d)|barcodes?|hash(tag|ing)?|hto|cmo|sample[\W_]?tag|stabo|debarcode|"
+            r"mcb|^bc$|bc(?=[\W_]?\d)|barcodes?|hash(tag|ing)?|hto|cmo|sample[\W_]?tag|stabo|debarcode|"
             # The product numbers of TotalSeq's human and mouse hashtags.
             r"^(total[\W_]?seq[\W_]?)?[a-c][\W_]?0(25[1-9]|26[0-5]|30[1-9]|31[0-5])$"
         ),
         "secondary antibody": r"^anti[\W_]?(rabbit|mouse|rat|goat|chicken|sheep)[\W_\d]*$|secondary",
         "acquisition parameter": (
             r"time|(event|cell)[\W_]?length|(eq\d?[\W_]?)?beads?|beaddist|^eq\d?$|^center$|^offset$|^width$|^residual$|"
-            r"[vb]?(fsc|ssc)|^(fs|ss)(?=[\W_]|$)|scatter|light[\W_]?loss|(start|end)[\W_]push|pushes"
+            r"[vb]?(fsc|ssc)|^(fs|ss)(?=[\W_]|$)|scatter|light[\W_]?loss|(start|end)[\W_]push|pushes|"
+            r"^t[lm]sw$|^hdr[\W_](ce|se|[tv])$"
         ),
         "unassigned reads": r"unmapped|no[\W_]match|bad[\W_]struct|ambiguous|total[\W_]reads",
     }.items()
@@ -107,7 +110,7 @@ _COORDINATE_WORDS = {
     **dict.fromkeys(["centroid", "center", "centre", "location", "position", "pos", "coord", "coordinate"], -1),
     **dict.fromkeys(["cell", "cells", "object", "spatial", "area", "shape", "info", "in", "of", "mean", "loc"], 0),
     **dict.fromkeys(["um", "µm", "μm", "m", "mm", "px", "pxl", "pixel", "pixels", "micron", "microns", "image"], 0),
-    **dict.fromkeys(["nucleus", "nuclei", "nuclear", "mass", "weighted", "array"], 2),
+    **dict.fromkeys(["nucleus", "nuclei", "nuclear", "nuc", "nucl", "mass", "weighted", "array"], 2),
     **dict.fromkeys(["local", "tile", "fov", "within", "withintile"], 5),
 }
 _AXIS_WORDS = (("x", "y"), ("col", "row"), ("column", "row"), ("imagecol", "imagerow"), ("1", "0"))
@@ -149,7 +152,10 @@ def is_annotation_among_genes(name: str, is_table: bool = True) -> bool:
     if re.fullmatch(
         r"[A-Z][A-Za-z]*\d[A-Za-z\d.-]*|[A-Z][A-Za-z]{1,2}(?<!FOV)(?<!ROI)(?<!ID)(?i:(?<!age)(?<!sex)(?<!day))", name
     ):
-        return _EMBEDDING_AXIS.fullmatch(name) is not None
+        # A digit does not make a symbol of a name with a whole word: G2M.Score, Cluster1.
+        words = re.findall(r"[A-Za-z][a-z]{4,}", name)
+        has_word = is_table and any(_ANNOTATION_WORD.fullmatch(word.lower()) for word in words)
+        return has_word or _EMBEDDING_AXIS.fullmatch(name) is not None
     words = split_words(name)
     if not is_table and not all(_ANNOTATION_WORD.fullmatch(word) or _GENERIC_WORD.fullmatch(word) for word in words):
         return False
@@ -179,7 +185,7 @@ def find_control_reason(name: str) -> str | None:
         return "element channel"
     if is_control_probe(name):
         return "control probe"
-    spellings = name, remove_tags(name).strip(" _-.()")
+    spellings = name, remove_tags(name).strip(" _-.()[]/:|")
     return next((reason for reason, words in _CONTROL_CHANNELS.items() if any(map(words.search, spellings))), None)
 
 
