@@ -17,6 +17,8 @@ from typing import IO, NamedTuple, cast
 
 from fedmatch.errors import InputError, convert_read_error
 
+MISSING_VALUES = ("", "NA", "N/A", "n/a", "#N/A", "NaN", "nan", "NULL", "null")
+"""What R, pandas, databases and spreadsheets write for an empty field."""
 _DELIMITERS = ",\t;|"
 _SAMPLE_ROW_COUNT = 200
 _ENCODING_SAMPLE_BYTES = 2**16
@@ -47,9 +49,10 @@ def detect_encoding(path: Path) -> str:
         content = file.read(_ENCODING_SAMPLE_BYTES)
     if content.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)):
         return "utf-16"
-    # Western text has single bytes above 127, as in "µm²"; UTF-8 and other scripts have runs of them.
+    # Western text has one or two adjacent bytes above 127 that are not UTF-8, as in "µm²" and "Größe".
     runs = [] if content.isascii() else re.findall(rb"[\x80-\xff]++(?!\Z)", content)
-    return "cp1252" if runs and max(map(len, runs)) == 1 else "utf-8-sig"
+    is_western = all(len(run) <= 2 and not run.decode(errors="ignore") for run in runs)
+    return "cp1252" if runs and is_western else "utf-8-sig"
 
 
 @contextmanager

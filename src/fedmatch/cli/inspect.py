@@ -8,6 +8,7 @@ import msgspec
 import typer
 
 from fedmatch.cli import source_options
+from fedmatch.cli.options import print_warning
 from fedmatch.protocol.spec import Side
 
 _MAX_LISTED_NAMES = 60
@@ -72,6 +73,8 @@ def inspect_file(
         result, columns = inspect_source(path, side, source)
     if draft_path is not None:
         write_panel(draft_path, columns, source.get_marker_genes())
+    for warning in result.warnings:
+        print_warning(warning)
     if as_json:
         typer.echo(msgspec.json.encode(result))
         return

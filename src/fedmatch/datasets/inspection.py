@@ -2,15 +2,17 @@
 
 from collections.abc import Sequence
 from pathlib import Path
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 import msgspec
 
 from fedmatch.datasets.options import PrepareOptions
 from fedmatch.datasets.sources.base import SourceOptions, ValueScale
+from fedmatch.datasets.sources.checks import EmptyDropletsError
 from fedmatch.datasets.sources.formats import open_source
 from fedmatch.datasets.sources.panel import ColumnReport
-from fedmatch.datasets.sources.scale import infer_value_scale
+from fedmatch.datasets.sources.scale import AmbiguousScaleError, infer_value_scale
+from fedmatch.errors import InputError
 from fedmatch.links.channels import identify_channels
 from fedmatch.links.resolve import select_linkable_genes
 from fedmatch.protocol.spec import Side
@@ -23,7 +25,7 @@ class Inspection(msgspec.Struct, frozen=True):
     side: Side
     cell_count: int
     features: tuple[str, ...]
-    value_scale: ValueScale
+    value_scale: ValueScale | Literal["ambiguous"]
     dropped_features: dict[str, str]
     annotation_columns: tuple[str, ...]
     first_cell_names: list[str]
@@ -34,6 +36,7 @@ class Inspection(msgspec.Struct, frozen=True):
     unlinked_markers: tuple[str, ...]
     linkable_genes: list[str]
     """On the RNA side, the features that the built-in table can link."""
+    warnings: tuple[str, ...]
 
 
 class SourceNames(NamedTuple):
@@ -44,7 +47,14 @@ class SourceNames(NamedTuple):
 
 
 def read_source_names(path: Path, options: PrepareOptions, label_columns: Sequence[str]) -> SourceNames:
-    with open_source(path, options.side, options.source) as source:
+    """Return the names in a file of `match`, whose --min-counts applies only to the RNA side."""
+    try:
+        source = open_source(path, options.side, options.source)
+    except EmptyDropletsError as error:
+        if options.side == "rna":
+            raise
+        raise InputError(str(error).rpartition(", or pass")[0]) from error
+    with source:
         shared_labels = tuple(
             column
             for column in label_columns
@@ -71,12 +81,18 @@ def inspect_source(path: Path, side: Side | None, options: SourceOptions) -> tup
     with open_source(path, side, options) as source:
         markers = source.feature_names if source.side == "protein" else ()
         links = _list_links(markers, options.get_marker_genes())
+        value_scale: ValueScale | Literal["ambiguous"]
+        scale_warnings = []
+        try:
+            value_scale = infer_value_scale(source)
+        except AmbiguousScaleError as error:
+            value_scale, scale_warnings = "ambiguous", [str(error)]
         inspection = Inspection(
             format=source.format_name,
             side=source.side,
             cell_count=source.cell_count,
             features=source.feature_names,
-            value_scale=infer_value_scale(source),
+            value_scale=value_scale,
             dropped_features=source.dropped_features,
             annotation_columns=source.column_names,
             first_cell_names=source.read_cell_names()[:_EXAMPLE_CELL_COUNT].to_pylist(),
@@ -85,5 +101,6 @@ def inspect_source(path: Path, side: Side | None, options: SourceOptions) -> tup
             links=links,
             unlinked_markers=tuple(marker for marker in markers if marker not in links),
             linkable_genes=[] if markers else select_linkable_genes(source.feature_names, ()),
+            warnings=(*scale_warnings, *source.warnings),
         )
         return inspection, source.describe_columns()

@@ -104,9 +104,12 @@ def register_inputs(
 def check_declarations(
     datasets: Mapping[Side, PreparedDataset], report_warning: Callable[[str], None]
 ) -> dict[Side, list[LineageCount]]:
-    """Report the warnings about each side's declared lineages, and return its cells by lineage."""
+    """Report the warnings about each side's file and declared lineages, and return its cells by lineage."""
     compositions = {side: compute_composition(dataset) for side, dataset in datasets.items()}
     for side, composition in compositions.items():
+        interpretation = datasets[side].interpretation
+        for warning in interpretation.warnings if interpretation else ():
+            report_warning(f"{side} input: {warning}")
         for warning in composition.warnings:
             report_warning(f"{side} lineages: {warning}")
     return {side: composition.counts for side, composition in compositions.items()}

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import msgspec
 
-from fedmatch.delimited import read_records
+from fedmatch.delimited import MISSING_VALUES, read_records
 from fedmatch.errors import InputError
 from fedmatch.links.channels import identify_channels
 from fedmatch.links.measurements import parse_measurement
@@ -43,7 +43,7 @@ def read_links(path: Path) -> list[tuple[str, str]]:
     for line_number, fields in read_records(path, _COLUMNS):
         if next(iter(fields.values())).startswith("#"):
             continue
-        record = {name.lower(): field for name, field in fields.items()}
+        record = {name.lower(): field for name, field in fields.items() if field not in MISSING_VALUES}
         protein = record.get("protein", "")
         genes = split_genes(record.get("gene", ""))
         if not (protein and genes):
@@ -54,14 +54,22 @@ def read_links(path: Path) -> list[tuple[str, str]]:
     return links
 
 
-def _remove_reference_prefix(genes: Sequence[str]) -> Sequence[str]:
-    """Return `genes` without the prefix, such as "GRCh38premrna-", that a third of them have before their symbols."""
-    counts = Counter(gene[: match.end()] for gene in genes for match in re.finditer(r"[\W_]+", gene))
-    prefixes = sorted(prefix for prefix, count in counts.items() if count > len(genes) / 3)
-    if not prefixes:
+def _remove_reference_name(genes: Sequence[str]) -> Sequence[str]:
+    """Return `genes` without the prefix or suffix, such as "GRCh38premrna-", that a third of their symbols have."""
+    counts = Counter(
+        affixes
+        for gene in genes
+        for match in re.finditer(r"[\W_]+", gene)
+        for affixes in ((gene[: match.end()], ""), ("", gene[match.start() :]))
+    )
+    # HLA-F-AS1 is another gene than HLA-F, so a suffix must be more than a coincidence in a short list.
+    shared = sorted(pair for pair, count in counts.items() if count > max(len(genes) / 3, 2 if pair[1] else 0))
+    if not shared:
         return genes
     symbols = index_genes("human").keys() | index_genes("mouse").keys()
-    candidates = ([gene.removeprefix(prefix) for gene in genes] for prefix in ("", *prefixes))
+    candidates = (
+        [gene.removeprefix(prefix).removesuffix(suffix) for gene in genes] for prefix, suffix in [("", ""), *shared]
+    )
     return max(candidates, key=lambda names: sum(normalize_gene_name(name) in symbols for name in names))
 
 
@@ -69,7 +77,7 @@ class GeneIndex:
     """Looks up a dataset's genes by any spelling and, for genes of the table, by Ensembl id or former symbol."""
 
     def __init__(self, genes: Sequence[str]) -> None:
-        symbols = _remove_reference_prefix(genes)
+        symbols = _remove_reference_name(genes)
         self.species = infer_species(symbols)
         self._table = index_genes(self.species)
         self._genes: dict[str, list[str]] = {}

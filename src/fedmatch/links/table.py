@@ -1,6 +1,7 @@
 """The built-in table of markers and their human and mouse genes, and the spellings under which both are recognised.
 
-markers.csv is model-written. The Ensembl ids and the former human symbols are from Ensembl release 100 and HGNC.
+markers.csv is model-written. The Ensembl ids, the former human symbols and gene_symbols.txt are from Ensembl release
+100 and HGNC.
 """
 
 import csv
@@ -132,3 +133,13 @@ def get_linkable_genes(species: Species = "human") -> frozenset[str]:
 def get_marker(name: str) -> Marker | None:
     """Return the marker of which the whole of `name` is a spelling."""
     return load_markers().get(normalize_marker_name(name))
+
+
+@cache
+def _load_gene_symbols() -> frozenset[str]:
+    return frozenset(Path(__file__).with_name("gene_symbols.txt").read_text("utf-8").upper().replace("-", "").split())
+
+
+def is_gene_symbol(name: str) -> bool:
+    """Whether `name` is the symbol of a human protein-coding gene, apart from letter case and hyphens."""
+    return normalize_gene_name(name).replace("-", "") in _load_gene_symbols()

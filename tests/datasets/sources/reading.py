@@ -2,6 +2,7 @@ import numpy as np
 
 from fedmatch.datasets.sources.base import SourceOptions
 from fedmatch.datasets.sources.formats import open_source
+from fedmatch.datasets.sources.samples import collect_samples
 
 
 def read_dense(source, block_size=7):
@@ -20,3 +21,8 @@ def read_contents(path, side=None, **options):
             "names": source.read_cell_names().to_pylist(),
             "coordinates": None if coordinates is None else coordinates.tolist(),
         }
+
+
+def open_files(paths, side="protein", stored=None, **options):
+    path, samples = collect_samples(paths)
+    return open_source(path, side, SourceOptions(samples=samples, **options), stored=stored)

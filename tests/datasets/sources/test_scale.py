@@ -35,7 +35,7 @@ CASES = {
     "standardised linear markers": (standardize_columns(INTENSITIES), "intensities"),
     "small linear markers": (15 * INTENSITIES / INTENSITIES.max(), "intensities"),
     "log markers in deviations of the background": (np.log(INTENSITIES) / 0.3, "log"),
-    "percentile-rescaled": (np.clip((INTENSITIES - LOWER) / (UPPER - LOWER), 0, 1), "scaled"),
+    "percentile-rescaled": (np.clip((INTENSITIES - LOWER) / (UPPER - LOWER), 0, 1), "intensities"),
     "one marker multiplied by 1,000": (COUNTS * np.where(np.arange(200) == 0, 1000, 1), "counts"),
 }
 

@@ -1,8 +1,11 @@
 import zlib
 
+import anndata
 import flowio
 import numpy as np
 import pandas as pd
+import scipy.io
+from scipy.sparse import csr_matrix
 
 CELL_COUNT = 400
 MARKERS = ["CD3", "CD4", "CD8a", "CD19", "CD14", "CD56"]
@@ -25,9 +28,29 @@ def write_table(directory, *parts, name="cells.csv"):
     return directory / name
 
 
-def write_fcs(directory, *parts, detectors=None, stains=None):
+def write_fcs(directory, *parts, detectors=None, stains=None, name="cells.fcs", keywords=None):
     """By default, the column names are the detector names ($PnN)."""
     events = pd.concat(parts, axis=1)
-    with (directory / "cells.fcs").open("wb") as file:
-        flowio.create_fcs(file, events.to_numpy().ravel().tolist(), detectors or list(events), stains)
-    return directory / "cells.fcs"
+    with (directory / name).open("wb") as file:
+        flowio.create_fcs(file, events.to_numpy().ravel().tolist(), detectors or list(events), stains, keywords)
+    return directory / name
+
+
+def create_anndata(values, **obs):
+    """`values` is a data frame, and `obs` has further columns."""
+    return anndata.AnnData(
+        values.to_numpy(), pd.DataFrame(obs, values.index.astype(str)), pd.DataFrame(index=values.columns)
+    )
+
+
+def write_h5ad(directory, data, name="cells.h5ad"):
+    data.write_h5ad(directory / name)
+    return directory / name
+
+
+def write_matrix_market(directory, values, lists, name="matrix.mtx"):
+    """`lists` has the text of each file beside the matrix."""
+    scipy.io.mmwrite(directory / name, csr_matrix(values).T)
+    for list_name, text in lists.items():
+        (directory / list_name).write_text(text)
+    return directory

@@ -2,6 +2,9 @@
 
 import re
 import warnings
+from collections import Counter
+from collections.abc import Callable
+from functools import cache
 from pathlib import Path
 from typing import Any
 
@@ -15,9 +18,16 @@ from anndata.io import read_elem
 
 from fedmatch.arrays import Array
 from fedmatch.datasets.sources.cell_file import Column, MatrixFile, ReadContext, combine_coordinates, list_names
-from fedmatch.datasets.sources.columns import MAX_USUAL_PANEL_SIZE, are_markers, get_feature_side, may_be_genes
-from fedmatch.datasets.sources.matrices import CsrMatrix, DenseMatrix, Matrix, transpose_matrix
+from fedmatch.datasets.sources.columns import (
+    MAX_USUAL_PANEL_SIZE,
+    are_markers,
+    count_feature_names,
+    get_feature_side,
+    may_be_genes,
+)
+from fedmatch.datasets.sources.matrices import CsrMatrix, DenseMatrix, Matrix, densify, transpose_matrix
 from fedmatch.datasets.sources.vocabulary import find_coordinate_columns
+from fedmatch.datasets.sources.zarr_chunks import check_chunks
 from fedmatch.errors import InputError
 from fedmatch.links.channels import find_marker
 from fedmatch.links.table import is_ensembl_id
@@ -26,6 +36,7 @@ _SYMBOL_COLUMNS = (
     *("gene_symbols", "gene_symbol", "feature_name", "gene_names", "gene_name", "hgnc_symbol", "symbol"),
     *("external_gene_name", "gene_short_name", "gene", "marker", "target", "name"),
 )
+_MIN_SYMBOL_COUNT = 10
 _MARKER_COLUMN = re.compile(
     r"(markers?|target|antigen|antibody|protein|stain|channel|clean_target)(_?name)?|\$?pns|desc|name"
 )
@@ -37,6 +48,10 @@ _SIDE_KEYS = {
     ),
     "rna": re.compile(r".*(rna|gex|gene)", re.IGNORECASE),
 }
+_RESULT_KEY = "match_imputed"
+"""The partner's genes in an annotated object. Their symbols are the names of known markers too."""
+_MISSING_TEXTS = ("nan", "<NA>")
+"""What pandas makes of a missing value when it converts a column to text."""
 _UNPROCESSED_KEY = re.compile(r"(protein|prot|adt)(_expression|_counts)?", re.IGNORECASE)
 
 
@@ -63,19 +78,18 @@ def _convert_to_categorical(values: Any) -> pd.Categorical:
 class _Frame:
     """A data frame that is stored as a group of columns, which are read on demand."""
 
-    def __init__(self, group: Any) -> None:
-        self._group = group
+    def __init__(self, open_group: Callable[[], Any]) -> None:
+        self._open_group, group = open_group, open_group()
         self._index_name = _decode_text(np.ravel(group.attrs.get("_index", "_index"))[0])
         order = group.attrs.get("column-order", [key for key in group if key not in (self._index_name, "__categories")])
         self.names = tuple(name for name in map(_decode_text, np.ravel(order)) if name in group)
 
     def count_rows(self) -> int:
-        index = self._group[self._index_name]
-        return (
-            next(index[key] for key in ("values", "codes") if key in index).shape[0]
-            if _is_group(index)
-            else index.shape[0]
-        )
+        return int(self.open_index().shape[0])
+
+    def open_index(self) -> Any:
+        index = self._open_group()[self._index_name]
+        return next(index[key] for key in ("values", "codes") if key in index) if _is_group(index) else index
 
     def _read_element(self, element: Any, max_count: int | None = None) -> Any:
         if _is_group(element):
@@ -87,13 +101,13 @@ class _Frame:
         return element[:max_count].astype(object) if element.dtype.kind in "UT" else element[:max_count]
 
     def read_index(self, max_count: int | None) -> Any:
-        return self._read_element(self._group[self._index_name], max_count)
+        return self._read_element(self._open_group()[self._index_name], max_count)
 
     def read_column(self, name: str | None = None) -> Any:
         """Return the column `name`, or the index."""
-        element = self._group[name or self._index_name]
+        element = self._open_group()[name or self._index_name]
         if name and "categories" in element.attrs:  # The layout of anndata 0.7.
-            return pd.Categorical.from_codes(element[:], self._read_element(self._group[f"__categories/{name}"]))
+            return pd.Categorical.from_codes(element[:], self._read_element(self._open_group()[f"__categories/{name}"]))
         return self._read_element(element)
 
 
@@ -127,12 +141,13 @@ class AnnDataFile(MatrixFile):
 
     def __init__(self, path: Path, context: ReadContext) -> None:
         super().__init__(path, context)
-        root: Any
+        self._store: Any = None
         if path.is_dir():
-            self.format_name, root = "Zarr", zarr.open_group(path, mode="r")
-        else:
-            root = context.resources.enter_context(h5py.File(path, "r"))
-        self._root, self._shared_obs = root, None
+            # Consolidated metadata can be outdated, and fails for columns whose names differ only in letter case.
+            settings: dict[str, Any] = {} if zarr.__version__.startswith("2.") else {"use_consolidated": False}
+            self.format_name, self._store = "Zarr", zarr.open_group(path, mode="r", **settings)
+        self._table_key = ""
+        self._shared_obs: _Frame | None = None
         layer = self._select_object(context.options.layer)
         if "obs" not in self._group or "var" not in self._group:
             raise InputError("it is not an AnnData file: it has no obs and var")
@@ -143,24 +158,42 @@ class AnnDataFile(MatrixFile):
             self.columns = [Column(name) for name in self._read_obsm_names()]
         else:
             self.columns = self._describe_variables(self._variables["raw" if self._matrix_key[:3] == "raw" else "X"])
+        if self._store is not None and not context.is_legacy:
+            self._check_chunks()
         self.annotation_names = tuple(
             dict.fromkeys(self._obs.names + (self._shared_obs.names if self._shared_obs else ()))
         )
+
+    @property
+    def _root(self) -> Any:
+        return self.context.hdf5_pool.open_file(self.path) if self._store is None else self._store
+
+    @property
+    def _group(self) -> Any:
+        return self._root[self._table_key] if self._table_key else self._root
+
+    def _check_chunks(self) -> None:
+        element = self._group[self._matrix_key]
+        arrays = (
+            [element[name] for name in ("data", "indices", "indptr") if name in element]
+            if _is_group(element)
+            else [element]
+        )
+        for array in (*arrays, self._obs.open_index(), *(frame.open_index() for frame in self._variables.values())):
+            check_chunks(self.path, array)
 
     def _select_object(self, layer: str | None) -> str | None:
         """Select a modality or a table of a container, and return the rest of `layer`."""
         container = next((key for key in ("mod", "tables") if key in self._root), None)
         if container is None:
-            self._group = self._root
             return layer
         names = sorted(self._root[container])
         name, _, rest = (layer or "").partition("/")
         if name not in names:
             name, rest = self._choose("table", lambda: self._select_table(names)), layer or ""
-        self._group = self._root[container][name]
-        self.details["table"] = f"{container}/{name}"
+        self._table_key = self.details["table"] = f"{container}/{name}"
         if container == "mod" and "obs" in self._root:
-            self.format_name, self._shared_obs = "MuData", _Frame(self._root["obs"])
+            self.format_name, self._shared_obs = "MuData", _Frame(lambda: self._root["obs"])
         return rest or None
 
     def _select_table(self, names: list[str]) -> str:
@@ -169,13 +202,16 @@ class AnnDataFile(MatrixFile):
             raise InputError(f"it holds several tables; select one with --layer NAME: {list_names(names)}")
         return (matches or names)[0]
 
+    def _open_frame(self, key: str) -> _Frame:
+        return _Frame(lambda: self._group[key])
+
     def _read_frames(self) -> dict[str, _Frame]:
         """Open obs, and return the variables of X and of raw.X."""
         self._spatial = None
         if _is_group(self._group["obs"]):
-            self._obs = _Frame(self._group["obs"])
+            self._obs = self._open_frame("obs")
             keys = {"X": "var", "raw": "raw/var"}
-            return {name: _Frame(self._group[key]) for name, key in keys.items() if key in self._group}
+            return {name: self._open_frame(key) for name, key in keys.items() if key in self._group}
         # Before version 0.7, data frames were record arrays with their categories in uns.
         with warnings.catch_warnings(action="ignore"):
             data = anndata.read_h5ad(self.path, backed="r")
@@ -191,7 +227,9 @@ class AnnDataFile(MatrixFile):
         return frame.names if frame else ()
 
     def _holds_proteins(self, key: str) -> bool:
-        return bool(_SIDE_KEYS["protein"].match(key)) or are_markers(self._get_obsm_columns(key))
+        return key != _RESULT_KEY and (
+            bool(_SIDE_KEYS["protein"].match(key)) or are_markers(self._get_obsm_columns(key))
+        )
 
     def _has_only_genes(self, variables: _Frame, protein_keys: list[str]) -> bool:
         if "protein" in map(get_feature_side, self._read_types(variables)):
@@ -202,16 +240,23 @@ class AnnDataFile(MatrixFile):
         # A table with the features of X is another transformation of X.
         return may_be_genes(names) and not any(set(names) <= set(self._get_obsm_columns(key)) for key in protein_keys)
 
+    def _has_more_genes(self, variables: _Frame, other: _Frame) -> bool:
+        """Genes that have only numbers do not count."""
+
+        def is_named(frame: _Frame) -> bool:
+            return not all(map(str.isdigit, _read_strings(frame, self._select_name_column(frame, False) or None)))
+
+        return variables.count_rows() > other.count_rows() and (is_named(variables) or not is_named(other))
+
     def _select_matrix(self, layer: str | None) -> str:
         keys = {"X": "X", "raw": "raw.X" if "raw.X" in self._group else "raw/X"}
         keys = {name: key for name, key in keys.items() if key in self._group and name in self._variables}
-        keys |= {name: f"layers/{name}" for name in self._list_elements("layers")}
         protein_keys = list(filter(self._holds_proteins, self._list_elements("obsm")))
         if layer is None and not self.context.is_version_1:
             variables = self._variables["X"]
             if self.context.side != "protein":
                 # X often keeps only the variable genes, and most linked genes are not among them.
-                if "raw" in keys and ("X" not in keys or self._variables["raw"].count_rows() > variables.count_rows()):
+                if "raw" in keys and ("X" not in keys or self._has_more_genes(self._variables["raw"], variables)):
                     return keys["raw"]
             elif protein_keys and self._has_only_genes(variables, protein_keys):
                 matches = list(filter(_UNPROCESSED_KEY.fullmatch, protein_keys)) or protein_keys
@@ -219,6 +264,11 @@ class AnnDataFile(MatrixFile):
                     names = list_names(f"obsm/{key}" for key in matches)
                     raise InputError(f"X holds genes; select the proteins with --layer NAME: {names}")
                 return f"obsm/{matches[0]}"
+        layer_keys = {name: f"layers/{name}" for name in self._list_elements("layers")}
+        # A layer can be named X or raw too, so the paths of the elements are accepted as well.
+        if (layer or "X") in (*keys.values(), *layer_keys.values()):
+            return layer or "X"
+        keys |= layer_keys
         if (layer or "").removeprefix("obsm/") in set(self._list_elements("obsm")) - keys.keys():
             return f"obsm/{str(layer).removeprefix('obsm/')}"
         if (layer or "X") not in keys:
@@ -229,7 +279,7 @@ class AnnDataFile(MatrixFile):
 
     def _get_obsm_frame(self, key: str) -> _Frame | None:
         element = self._group[key]
-        return _Frame(element) if _is_group(element) and "indptr" not in element else None
+        return self._open_frame(key) if _is_group(element) and "indptr" not in element else None
 
     def _read_obsm_names(self) -> list[str]:
         if frame := self._get_obsm_frame(self._matrix_key):
@@ -243,15 +293,36 @@ class AnnDataFile(MatrixFile):
         for name in _TYPE_COLUMNS[: 1 if self.context.is_version_1 else None]:
             if name in variables.names and any(map(get_feature_side, types := _read_strings(variables, name))):
                 return types
-        return [""] * variables.count_rows()
+        if variables is self._variables["X"] or self.context.is_legacy:
+            return [""] * variables.count_rows()
+        return self._derive_raw_types(_read_strings(variables))
+
+    def _derive_raw_types(self, names: list[str]) -> list[str]:
+        """Return the types that var gives to the features `names` of raw.X. Those that X lacks are genes."""
+        variables = self._variables["X"]
+        types = {
+            name: feature_type
+            for name, feature_type in zip(_read_strings(variables), self._read_types(variables), strict=True)
+            if feature_type and get_feature_side(feature_type) != "rna"
+        }
+        if repeated_names := [name for name, count in Counter(names).items() if count > 1 and name in types]:
+            raise InputError(
+                f"raw.var has no feature types that tell the genes {list_names(repeated_names)} from the antibodies of "
+                "the same names; add the column feature_types, or pass --layer X"
+            )
+        return [types.get(name, "Gene Expression" if types else "") for name in names]
 
     def _select_name_column(self, variables: _Frame, is_panel: bool) -> str:
         """Return the column with the features' names if the index holds ids, numbers or detectors, and else ""."""
         index = _read_strings(variables)
         columns = {column.lower().replace(" ", "_"): column for column in variables.names}
         symbol_column = next((columns[name] for name in _SYMBOL_COLUMNS if name in columns), "")
-        if symbol_column and sum(name.isdigit() or is_ensembl_id(name) for name in index) >= 0.9 * len(index):
-            return symbol_column
+        if sum(name.isdigit() or is_ensembl_id(name) for name in index) >= 0.9 * len(index):
+            if symbol_column:
+                return symbol_column
+            counts = {name: count_feature_names(_read_strings(variables, name)) for name in variables.names}
+            if max(counts.values(), default=0) >= min(_MIN_SYMBOL_COUNT, max(1, len(index) / 2)):
+                return max(counts, key=counts.__getitem__)
         if not is_panel:
             return ""
         return max(
@@ -273,18 +344,25 @@ class AnnDataFile(MatrixFile):
             for key, name, feature_type in zip(keys, _read_strings(variables, column), types, strict=True)
         ]
 
-    def _open_matrix(self) -> Matrix:
+    def _open_matrix(self, dtype: type[np.floating]) -> Matrix:
         element = self._group[self._matrix_key]
         if self._matrix_key.startswith("obsm/") and (frame := self._get_obsm_frame(self._matrix_key)):
-            return DenseMatrix(np.stack([np.asarray(frame.read_column(name), np.float32) for name in frame.names], 1))
+            values = np.stack([np.asarray(frame.read_column(name), dtype) for name in frame.names], 1)
+            return DenseMatrix(lambda: values, dtype)
         shape, expected_shape = _get_shape(element), (self._obs.count_rows(), len(self.columns))
         if shape != expected_shape:
             raise InputError(f"the matrix has shape {shape}, but obs and var describe {expected_shape}")
+
+        def open_element(*names: str) -> Any:
+            return self._group["/".join([self._matrix_key, *names])]
+
+        # Unlike an HDF5 dataset, a Zarr array keeps no file open.
+        open_dataset = open_element if self._store is None else cache(open_element)
         if not _is_group(element):
-            return DenseMatrix(element)
+            return DenseMatrix(open_dataset, dtype)
         if "csc" in str(element.attrs.get("encoding-type", element.attrs.get("h5sparse_format"))):
-            return transpose_matrix(CsrMatrix(element, shape[0]), self.context.temporary_arrays)
-        return CsrMatrix(element, shape[1])
+            return transpose_matrix(CsrMatrix(open_dataset, shape[0], dtype), self.context.temporary_arrays)
+        return CsrMatrix(open_dataset, shape[1], dtype)
 
     def read_cell_names(self) -> pa.Array:
         return self.read_row_labels(None)
@@ -293,11 +371,28 @@ class AnnDataFile(MatrixFile):
         names = pa.array(self._obs.read_index(max_count), from_pandas=True).cast(pa.string())
         return names.combine_chunks() if isinstance(names, pa.ChunkedArray) else names
 
+    def _find_shared_rows(self, shared_obs: _Frame) -> Array:
+        """Return the row of each cell in the global obs of a MuData file, or -1."""
+        shared_names, names = pd.Index(shared_obs.read_column()), pd.Index(self._obs.read_column())
+        if shared_names.is_unique:
+            return shared_names.get_indexer(names)
+        # obsmap holds, for each global row, the modality's row counting from 1, or 0.
+        if (key := self._table_key.replace("mod/", "obsmap/", 1)) in self._root:
+            rows = np.full(len(names) + 1, -1)
+            rows[np.ravel(self._root[key][:])] = np.arange(len(shared_names))
+            return rows[1:]
+        if not shared_names.equals(names):
+            raise InputError(f"its cell names repeat, and it has no {key} that relates them to the global obs")
+        return np.arange(len(names))
+
     def read_annotation(self, name: str) -> pd.Categorical:
         if name in self._obs.names or self._shared_obs is None:
-            return _convert_to_categorical(self._obs.read_column(name))
-        rows = pd.Index(self._shared_obs.read_column()).get_indexer(self._obs.read_column())
-        return _convert_to_categorical(self._shared_obs.read_column(name)).take(rows, allow_fill=True)
+            column = _convert_to_categorical(self._obs.read_column(name))
+        else:
+            rows = self._find_shared_rows(self._shared_obs)
+            column = _convert_to_categorical(self._shared_obs.read_column(name)).take(rows, allow_fill=True)
+        missing_texts = [] if self.context.is_legacy else [text for text in _MISSING_TEXTS if text in column.categories]
+        return column.set_categories(column.categories.drop(missing_texts)) if missing_texts else column
 
     def _read_frame_coordinates(self, frame: _Frame) -> Array | None:
         axes = [[frame.names[index] for index in axis] for axis in find_coordinate_columns(frame.names)]
@@ -315,9 +410,13 @@ class AnnDataFile(MatrixFile):
             if frame and (coordinates := self._read_frame_coordinates(frame)) is not None:
                 return coordinates
             self.details["coordinates"] = key
-            return (
+            values = (
                 np.column_stack([frame.read_column(name) for name in frame.names[:2]])
                 if frame
-                else self._group[key][:, :2]
+                else densify(read_elem(self._group[key]))
             )
+            try:
+                return values[:, [0, 1]].astype(np.float64).reshape(self._obs.count_rows(), 2)
+            except (IndexError, ValueError) as error:
+                raise InputError(f"{key} does not hold the numbers x and y for each cell") from error
         return self._read_frame_coordinates(self._obs)

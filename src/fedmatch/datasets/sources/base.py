@@ -74,11 +74,8 @@ class SourceOptions(msgspec.Struct, frozen=True):
         return {row.marker: row.genes for row in self.panel if row.genes is not None}
 
 
-class Interpretation(msgspec.Struct, frozen=True):
-    """Every decision of the rules and the marker table, so that a later change of either cannot affect a rereading.
-
-    Columns are identified by their names, with the numbers of `number_duplicates`.
-    """
+class ColumnRoles(msgspec.Struct, frozen=True):
+    """The roles in one header. Columns are identified by their names, with the numbers of `number_duplicates`."""
 
     features: dict[str, str]
     """The name of the feature in each of the columns that hold one."""
@@ -86,8 +83,26 @@ class Interpretation(msgspec.Struct, frozen=True):
     """The roles of the other columns. One that is not listed is an annotation in a table, and otherwise ignored."""
     field_columns: tuple[str, ...]
     """The columns that prefix cell ids which restart in each image."""
+
+
+class Interpretation(ColumnRoles, frozen=True, omit_defaults=True):
+    """Every decision of the rules and the marker table, so that a later change of either cannot affect a rereading.
+
+    The inherited fields describe the header of the first file.
+    """
+
     file_choices: tuple[dict[str, str], ...]
     """For each file, the `choices` of its reader."""
+    header_indices: tuple[int, ...] = ()
+    """For each file, 0 or the position of its header in `other_headers`, counting from 1."""
+    other_headers: tuple[ColumnRoles, ...] = ()
+    warnings: tuple[str, ...] = ()
+    """What the user might expect to be read, and is not."""
+
+    @property
+    def is_legacy(self) -> bool:
+        """Whether release 0.3.0 or an earlier one wrote it, for the union of all files' columns."""
+        return not self.header_indices
 
 
 class StoredNames(NamedTuple):
@@ -117,6 +132,10 @@ class CellSource(ABC):
 
     def __exit__(self, *exception_info: object) -> None:
         self.resources.close()
+
+    def get_file_rows(self) -> dict[str, range]:
+        """Return the cells of each file."""
+        return {"": range(self.cell_count)}
 
     @abstractmethod
     def read_rows(self, start: int, stop: int) -> Array | csr_array:

@@ -3,7 +3,6 @@
 from abc import ABC, abstractmethod
 from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
-from contextlib import ExitStack
 from functools import cached_property
 from pathlib import Path
 from typing import Literal, NamedTuple
@@ -14,6 +13,7 @@ import pyarrow as pa
 
 from fedmatch.arrays import Array
 from fedmatch.datasets.sources.base import SourceOptions
+from fedmatch.datasets.sources.hdf5_pool import Hdf5Pool
 from fedmatch.datasets.sources.matrices import (
     ColumnSubset,
     Matrix,
@@ -22,10 +22,12 @@ from fedmatch.datasets.sources.matrices import (
     read_blocks,
     sample_blocks,
 )
+from fedmatch.errors import InputError
 from fedmatch.protocol.spec import Side
 
 _SAMPLE_BLOCK_SIZE = 256
 _MAX_LISTED_NAMES = 10
+_MAX_FLOAT32_INTEGER = 2**24
 
 
 class Column(NamedTuple):
@@ -36,6 +38,8 @@ class Column(NamedTuple):
     """The name to classify instead, if the file's metadata gives a better one."""
     detector: str = ""
     feature_type: str = ""
+    is_repeated: bool = False
+    """Whether it belongs to a row index that gives several rows one name."""
 
     @property
     def label(self) -> str:
@@ -52,7 +56,9 @@ class ReadContext(NamedTuple):
     options: SourceOptions
     is_version_1: bool
     """Select the matrix and its names as for datasets of format version 1."""
-    resources: ExitStack
+    is_legacy: bool
+    """Read the cells and values that release 0.3.0 read, to reproduce a dataset that it or an earlier one prepared."""
+    hdf5_pool: Hdf5Pool
     temporary_arrays: TemporaryArrays
     choices: dict[str, str]
     """The decisions of `CellFile._choose` for one file; those of a stored dataset are present from the start."""
@@ -96,6 +102,7 @@ class CellFile(ABC):
         self.path, self.context = path, context
         self.details: dict[str, str] = {}
         """How the file was interpreted, for display."""
+        self.warnings: list[str] = []
 
     def _choose(self, key: str, infer_choice: Callable[[], str]) -> str:
         """Return the stored choice `key`, or else infer and record it. This is for what the format does not specify."""
@@ -127,6 +134,10 @@ class CellFile(ABC):
     def read_cell_names(self) -> pa.Array | None:
         return None
 
+    def get_row_numbers(self, row_count: int) -> Array:
+        """Return the position of each of the `row_count` cells among the file's rows."""
+        return np.arange(row_count)
+
     def read_annotation(self, name: str) -> pd.Categorical:
         raise KeyError(name)
 
@@ -138,11 +149,11 @@ class MatrixFile(CellFile):
     """A file whose columns are those of one numeric matrix."""
 
     @abstractmethod
-    def _open_matrix(self) -> Matrix: ...
+    def _open_matrix(self, dtype: type[np.floating]) -> Matrix: ...
 
     @cached_property
     def _matrix(self) -> Matrix:
-        return self._open_matrix()
+        return self._open_matrix(np.float32)
 
     def sample_columns(self, indices: list[int]) -> Array:
         blocks = sample_blocks(ColumnSubset(self._matrix, indices), _SAMPLE_BLOCK_SIZE)
@@ -152,9 +163,24 @@ class MatrixFile(CellFile):
         is_complete = feature_indices == list(range(len(self.columns)))
         return self._matrix if is_complete else ColumnSubset(self._matrix, feature_indices)
 
-    def read_numbers(self, index: int) -> Array:
-        blocks = read_blocks(ColumnSubset(self._matrix, [index]), len(self.columns))
+    def _read_column(self, matrix: Matrix, index: int) -> Array:
+        blocks = read_blocks(ColumnSubset(matrix, [index]), len(self.columns))
         return np.concatenate([densify(block)[:, 0] for block in blocks])
 
+    def read_numbers(self, index: int) -> Array:
+        return self._read_column(self._matrix, index)
+
     def read_text(self, index: int) -> pa.Array:
-        return pa.array(self.read_numbers(index), from_pandas=True).cast(pa.string())
+        values = self.read_numbers(index)
+        if (np.abs(values) >= _MAX_FLOAT32_INTEGER).any():
+            exact_values = self._read_column(self._open_matrix(np.float64), index)
+            present = exact_values[~np.isnan(exact_values)]
+            are_integers = np.abs(present).max() < 2**63 and np.array_equal(present, np.rint(present))
+            if are_integers and not self.context.is_legacy:
+                return pa.array(exact_values, from_pandas=True).cast(pa.int64()).cast(pa.string())
+            if are_integers and not np.array_equal(values, exact_values, equal_nan=True):
+                raise InputError(
+                    f"the version that prepared the dataset rounded the integers of column "
+                    f"{self.columns[index].name!r} to 24 bits; prepare it again"
+                )
+        return pa.array(values, from_pandas=True).cast(pa.string())

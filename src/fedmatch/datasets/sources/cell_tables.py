@@ -4,7 +4,9 @@ import re
 from abc import abstractmethod
 from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
+from contextlib import closing
 from functools import cache
+from itertools import takewhile
 from pathlib import Path
 
 import numpy as np
@@ -17,10 +19,10 @@ import pyarrow.parquet
 from fedmatch.arrays import Array
 from fedmatch.datasets.sources.cell_file import CellFile, Column, ReadContext
 from fedmatch.datasets.sources.matrices import Matrix, TemporaryDenseMatrix
-from fedmatch.delimited import Layout, Row, detect_layout, is_number, open_utf8_path
+from fedmatch.datasets.sources.vocabulary import find_id_columns
+from fedmatch.delimited import MISSING_VALUES, Layout, Row, detect_layout, is_number, open_utf8_path, read_rows
 from fedmatch.errors import InputError
 
-_MISSING_VALUES = ("", "NA", "N/A", "n/a", "#N/A", "NaN", "nan", "NULL", "null")
 _TEXT_BLOCK_BYTES = 2**22
 _PARQUET_BATCH_ENTRIES = 2**21
 _MAX_SCANNED_ROW_COUNT = 2**15
@@ -36,6 +38,8 @@ class CellTable(CellFile):
 
     format_name = "cell table"
     is_table = True
+    _scalar_indices: Sequence[int]
+    """The columns that can be read as text."""
 
     @abstractmethod
     def _read_batches(self, column_types: Mapping[int, pa.DataType]) -> Iterator[dict[int, pa.Array]]:
@@ -50,6 +54,17 @@ class CellTable(CellFile):
             if (remaining_count := remaining_count - len(values)) <= 0:
                 break
         return {index: pa.chunked_array(parts[index], column_types[index]).combine_chunks() for index in parts}
+
+    def _describe_index(self, levels: list[int], sample: Sequence[Sequence[str]]) -> None:
+        """Mark the columns `levels`, which hold the index of a data frame. `sample` has each column's first values."""
+        if self.context.is_legacy:
+            return
+        labels = list(zip(*(sample[index] for index in levels), strict=False))
+        for index in levels:
+            content = "index" if len(levels) > 1 else self.columns[index].content
+            self.columns[index] = self.columns[index]._replace(
+                content=content, is_repeated=len(set(labels)) < len(labels)
+            )
 
     def sample_columns(self, indices: list[int]) -> Array:
         row_count = min(_MAX_SCANNED_ROW_COUNT, _MAX_SCANNED_ENTRIES // len(indices))
@@ -103,7 +118,31 @@ class CellTable(CellFile):
         self._loaded = {index: pa.chunked_array(parts, types[index]).combine_chunks() for index, parts in kept.items()}
         if id_index is not None and matrix.row_count:
             _check_ids(self._loaded[id_index])
+        if not self._is_cell.all() and not self.context.is_legacy:
+            self._check_skipped_rows()
         return matrix
+
+    def _check_skipped_rows(self) -> None:
+        """Raise InputError if a row without features has another value, and so is a cell."""
+        start = 0
+        for batch in self._read_batches(dict.fromkeys(self._scalar_indices, pa.string())):
+            for index, values in batch.items():
+                rows = np.flatnonzero(~self._is_cell[start : start + len(values)])
+                for row, value in zip(rows, values.take(rows).to_pylist(), strict=True):
+                    if value not in (None, *MISSING_VALUES):
+                        raise InputError(
+                            f"all features of cell {start + row + 1} (counting from 1) are missing or NaN, although "
+                            f"it has a value in column {self.columns[index].name!r}; fill them in or remove the row"
+                        )
+            start += len(values)
+
+    def get_row_numbers(self, row_count: int) -> Array:
+        """A row of empty fields is no cell, but it has a number in a data frame or a spreadsheet."""
+        if self.context.is_legacy:
+            return np.arange(row_count)
+        if not self._is_cell[:row_count].all():
+            self.warnings.append("rows without any value are left out; they count in the other cells' row numbers")
+        return np.flatnonzero(self._is_cell)
 
     def _read_column(self, index: int, data_type: pa.DataType) -> pa.Array:
         if index in self._loaded and self._loaded[index].type == data_type:
@@ -172,6 +211,8 @@ class ParquetTable(CellTable):
             self.columns[index] = (
                 Column(name, "index") if is_named_index else _describe_text_column(name, sample[index])
             )
+        self._scalar_indices = scalars
+        self._describe_index([index for index in scalars if schema.names[index] in index_columns], sample)
         self.columns = _name_halo_dyes(self.columns, sample)
 
     def _read_batches(self, column_types: Mapping[int, pa.DataType]) -> Iterator[dict[int, pa.Array]]:
@@ -190,7 +231,8 @@ class ParquetTable(CellTable):
 
 
 def _is_nested_or_binary(data_type: pa.DataType) -> bool:
-    return pa.types.is_nested(data_type) or pa.types.is_binary(data_type) or pa.types.is_large_binary(data_type)
+    tests = pa.types.is_nested, pa.types.is_binary, pa.types.is_large_binary, pa.types.is_fixed_size_binary
+    return any(test(getattr(data_type, "storage_type", data_type)) for test in tests)
 
 
 def _merge_header_rows(layout: Layout) -> Layout:
@@ -206,14 +248,25 @@ def _merge_header_rows(layout: Layout) -> Layout:
     return Layout(layout.delimiter, Row(line_number, names), layout.sample[1:])
 
 
-def _align_header(layout: Layout) -> list[str]:
-    """Return the header, extended if every row has a leading row name (R's write.table) or a trailing delimiter."""
-    names, rows = layout.header.fields, [row.fields for row in layout.sample]
-    if sum(map(is_number, names)) > len(names) / 2:
-        raise InputError(f"it has no header row: line {layout.header.line_number} holds numbers instead of names")
-    if rows and all(len(row) == len(names) + 1 for row in rows):
-        return ["", *names] if any(row[-1] for row in rows) else [*names, ""]
-    return names
+def _may_be_ids(values: Sequence[str]) -> bool:
+    return len(set(values)) == len(values) and all(value.isdecimal() or not is_number(value) for value in values)
+
+
+def _locate_unnamed_field(path: Path, layout: Layout) -> str:
+    """Return whether the header lacks the "first" or the "last" field, which is empty in the sampled rows."""
+    first, second = ([row.fields[index] for row in layout.sample] for index in (0, 1))
+    if not _may_be_ids(first):
+        return "last"
+    with closing(read_rows(path, layout.delimiter)) as rows:
+        if any(row.fields[-1] for row in rows if row.line_number > layout.header.line_number):
+            return "first"
+    if find_id_columns(layout.header.fields[:1]) and not _may_be_ids(second):
+        return "last"
+    raise InputError(
+        f"its rows have one field more than the header on line {layout.header.line_number}, and the last is always "
+        "empty, so they either start with a row name or end with a delimiter; add a delimiter to the start of the "
+        "header in the first case, and to its end in the second"
+    )
 
 
 def _select_examples(values: Sequence[str]) -> tuple[str, ...]:
@@ -264,7 +317,8 @@ class TextTable(CellTable):
         layout = _merge_header_rows(detect_layout(path))
         self._delimiter, self._header_line = layout.delimiter, layout.header.line_number
         self._decimal_mark: str | None = context.options.decimal_mark
-        names = _align_header(layout)
+        names = self._align_header(layout)
+        self._scalar_indices = range(len(names))
         sample: list[list[str]] = [[] for _ in names]
         for line_number, fields in layout.sample:
             if len(fields) != len(names):
@@ -273,12 +327,30 @@ class TextTable(CellTable):
                     f"has {len(names)} (delimiter {self._delimiter!r})"
                 )
             for values, field in zip(sample, fields, strict=True):
-                if field not in _MISSING_VALUES:
+                if field not in MISSING_VALUES:
                     values.append(field)
         self._is_empty = not layout.sample
         self._examples = list(map(_select_examples, sample))
         self.columns = _name_halo_dyes(list(map(_describe_text_column, names, sample)), sample)
+        self._describe_index(
+            list(takewhile(lambda index: not names[index] and sample[index], range(len(names)))), sample
+        )
         self.details = {"delimiter": repr(self._delimiter), "header line": str(self._header_line)}
+
+    def _align_header(self, layout: Layout) -> list[str]:
+        """Return the header, extended if every row has a leading name (R's write.table) or a trailing delimiter."""
+        names, rows = layout.header.fields, [row.fields for row in layout.sample]
+        if sum(map(is_number, names)) > len(names) / 2:
+            raise InputError(f"it has no header row: line {layout.header.line_number} holds numbers instead of names")
+        if not rows or any(len(row) != len(names) + 1 for row in rows):
+            return names
+        if any(row[-1] for row in rows):
+            return ["", *names]
+        is_last = (
+            self.context.is_legacy
+            or self._choose("unnamed field", lambda: _locate_unnamed_field(self.path, layout)) == "last"
+        )
+        return [*names, ""] if is_last else ["", *names]
 
     def _get_decimal_mark(self, numeric_indices: list[int]) -> str:
         if self._decimal_mark is None and numeric_indices:
@@ -302,7 +374,7 @@ class TextTable(CellTable):
         convert_options = pyarrow.csv.ConvertOptions(
             column_types=types,
             include_columns=list(types),
-            null_values=_MISSING_VALUES,
+            null_values=MISSING_VALUES,
             decimal_point=self._get_decimal_mark([int(key) for key in types if types[key] != pa.string()]),
         )
         try:
@@ -323,4 +395,4 @@ def _clean_text(values: pa.Array) -> pa.Array:
     if values.type != pa.string():
         return values
     values = pc.utf8_trim(values, ' \t"\N{NO-BREAK SPACE}')
-    return pc.if_else(pc.is_in(values, pa.array(_MISSING_VALUES)), None, values)
+    return pc.if_else(pc.is_in(values, pa.array(MISSING_VALUES)), None, values)

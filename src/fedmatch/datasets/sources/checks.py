@@ -10,12 +10,14 @@ import pyarrow.compute as pc
 from scipy.sparse import csr_array
 
 from fedmatch.arrays import Array
-from fedmatch.datasets.sources.cell_file import CellFile, list_names
+from fedmatch.datasets.sources.cell_file import CellFile, Column, list_names
+from fedmatch.datasets.sources.columns import KEPT_REASON, PANEL_REASON
+from fedmatch.datasets.sources.markers import Assignment
 from fedmatch.datasets.sources.matrices import Matrix, sample_blocks
 from fedmatch.datasets.sources.vocabulary import split_words
 from fedmatch.errors import InputError
 from fedmatch.links.channels import identify_channels
-from fedmatch.links.table import get_marker, is_ensembl_id, load_markers
+from fedmatch.links.table import get_marker, is_ensembl_id, is_gene_symbol, load_markers
 from fedmatch.numerics.kernels import compile_kernel
 
 _MAX_ROW_LABEL_COUNT = 70_000
@@ -29,6 +31,9 @@ _FEATURE_HEADER = re.compile(
 )
 _MAX_EMPTY_DROPLET_COUNTS = 300
 _EMPTY_DROPLET_RATIO = 20
+_MAX_AGGREGATE_COUNT = 50
+_BACKGROUND_RATIO = 10
+_MAX_LONG_FORMAT_COLUMN_COUNT = 30
 _MAX_EMPTY_DROPLET_SHARE = 1 / 3
 _OBJECT_COLUMN = re.compile(r"(mask|segmentation|compartment)( ?(type|name|kind))?|(object|roi) ?(type|kind)")
 # In the order of preference.
@@ -40,6 +45,10 @@ _OBJECT_TYPES = (
     r"(cell )?(membrane|ring)",
     r"annotations?|tma ?core|tile|image|root",
 )
+
+
+class EmptyDropletsError(InputError):
+    """The message ends with the advice to pass --min-counts."""
 
 
 def _count_known_rows(labels: pa.Array) -> int:
@@ -109,15 +118,56 @@ def check_droplets(matrix: Matrix, feature_count: int) -> None:
     totals = totals[totals > 0]
     if len(totals) == 0:
         return
+    # A few aggregates can hold most counts.
+    outlier_count = min(len(totals) // 100, -(-_MAX_AGGREGATE_COUNT * sum(map(len, parts)) // matrix.row_count))
+    totals = np.minimum(totals, totals[-1 - outlier_count])
     # Half of all counts are in rows with at least this total. Empty droplets outnumber cells, but hardly change it.
     typical_total = totals[np.searchsorted(np.cumsum(totals), totals.sum() / 2)]
     threshold = min(typical_total // _EMPTY_DROPLET_RATIO, _MAX_EMPTY_DROPLET_COUNTS)
     share = np.count_nonzero(totals < threshold) / len(totals)
     if share > _MAX_EMPTY_DROPLET_SHARE:
-        raise InputError(
+        raise EmptyDropletsError(
             f"it seems to be an unfiltered matrix with empty droplets: {share:.0%} of its barcodes have fewer than "
             f"{threshold} counts, and a typical cell has {typical_total}. Use the filtered matrix, or pass "
             f"--min-counts {typical_total // 10} to leave them out (0 keeps all)"
+        )
+
+
+def check_long_format(columns: Sequence[Column], assignments: Sequence[Assignment]) -> None:
+    """Raise InputError if a text column names each row's gene or marker, and no feature is named like one."""
+    names = [
+        column.name
+        for column in columns
+        if column.content in ("text", "keys")
+        and (_FEATURE_HEADER.fullmatch(column.name) or column.name.lower() == "target")
+    ]
+    if not names or len(columns) > _MAX_LONG_FORMAT_COLUMN_COUNT:
+        return
+    features = [item for item in assignments if item.role == "feature"]
+    if not _count_markers([item.name for item in features]) and not any(
+        item.reason in (KEPT_REASON, PANEL_REASON) or is_gene_symbol(item.name) or is_ensembl_id(item.name)
+        for item in features
+    ):
+        raise InputError(
+            f"its rows seem to be transcripts or single measurements, because column {names[0]!r} names their "
+            "features; pass the matrix with one row for each cell and one column for each gene or marker"
+        )
+
+
+def check_background_rows(columns: Sequence[Column], id_index: int, ids: pa.Array, matrix: Matrix) -> None:
+    """Raise InputError if the rows with the id 0 hold all that lies outside the cells of a segmentation mask."""
+    rows = np.flatnonzero(pc.equal(ids, "0").to_numpy(zero_copy_only=False))[:16].tolist()
+    if not rows:
+        return
+    name = columns[id_index].name
+    # CosMx numbers its cells from 1; other programs start at 0.
+    is_cosmx = name == "cell_ID" and any(column.name == "fov" for column in columns)
+    typical_total = np.median(np.concatenate([compute_row_totals(abs(block)) for block in sample_blocks(matrix, 16)]))
+    totals = [compute_row_totals(matrix.read_rows(row, row + 1))[0] for row in rows]
+    if min(totals) > (1 if is_cosmx else _BACKGROUND_RATIO) * typical_total > 0:
+        raise InputError(
+            f"its rows with the id 0 in column {name!r} seem to hold the signal outside all cells, as CosMx's "
+            f"unassigned transcripts do; pass --exclude {shlex.quote(f'{name}=0')}"
         )
 
 

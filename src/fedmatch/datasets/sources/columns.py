@@ -1,7 +1,7 @@
 """The classification of columns, for all formats. Every column gets a role and a reason."""
 
 import re
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from fnmatch import fnmatchcase
 from typing import NamedTuple
 
@@ -9,7 +9,7 @@ import numpy as np
 
 from fedmatch.arrays import Array
 from fedmatch.datasets.sources.base import Role, SourceOptions
-from fedmatch.datasets.sources.cell_file import Column, number_duplicates
+from fedmatch.datasets.sources.cell_file import Column, list_names, number_duplicates
 from fedmatch.datasets.sources.markers import Assignment, classify_markers
 from fedmatch.datasets.sources.vocabulary import (
     find_axis_homonyms,
@@ -21,12 +21,16 @@ from fedmatch.datasets.sources.vocabulary import (
 )
 from fedmatch.errors import InputError
 from fedmatch.links.channels import identify_channels
-from fedmatch.links.resolve import describe_unknown_names
-from fedmatch.links.table import get_marker, index_genes, normalize_gene_name, normalize_marker_name
+from fedmatch.links.measurements import parse_header
+from fedmatch.links.table import get_marker, index_genes, is_gene_symbol, normalize_gene_name, normalize_marker_name
 from fedmatch.protocol.spec import Side
 
 AXES: tuple[Role, Role] = ("x", "y")
 KEPT_REASON = "kept on request"
+PANEL_REASON = "panel file"
+_DROPPED_REASON = "dropped on request"
+_MAX_CODE_COUNT = 20
+"""The number of distinct numbers that a text column may have without being a measurement with placeholders."""
 MAX_USUAL_PANEL_SIZE = 400
 _MIN_GENE_PANEL_SIZE = 50
 _MAX_PANEL_SIZE = 1000
@@ -80,6 +84,11 @@ def are_markers(names: Sequence[str]) -> bool:
     if len(names) > MAX_USUAL_PANEL_SIZE or _are_genes(list(map(Column, names))):
         return False
     return sum(bool(channel.marker) for channel in identify_channels(names)) >= max(2, len(names) / 3)
+
+
+def count_feature_names(names: Iterable[str]) -> int:
+    """Return the number of distinct `names` that are gene symbols or known markers."""
+    return sum(is_gene_symbol(name) or get_marker(name) is not None for name in set(names))
 
 
 def may_be_genes(names: Sequence[str]) -> bool:
@@ -137,7 +146,7 @@ def _find_id_column(columns: Sequence[Column], id_column: str | None, sample_col
             raise InputError(f"it has no id column {id_column!r}")
         return names.index(id_column)
     indices = [index for index, column in enumerate(columns) if column.content == "index"][::-1]
-    for index in [*indices, *find_id_columns(names)]:
+    for index in sorted([*indices, *find_id_columns(names)], key=lambda index: columns[index].is_repeated):
         if columns[index].content == "missing":
             continue
         # "label" is a cell's number in a mask, or else its class.
@@ -194,42 +203,83 @@ def _check_panel_size(marker_count: int) -> None:
         )
 
 
-def _find_columns(pattern: str, columns: Sequence[Column], assignments: Sequence[Assignment]) -> list[int]:
+def _reveal_numeric_columns(columns: Sequence[Column], sample_columns: SampleColumns) -> list[Column]:
+    """Return `columns` with those numeric that have numbers after a placeholder, so that no marker is lost silently."""
+    columns = list(columns)
+    indices = [
+        index
+        for index, column in enumerate(columns)
+        if column.content == "text" and not is_annotation_name(column.label)
+    ]
+    for index, values in zip(indices, sample_columns(indices).T if indices else (), strict=True):
+        if len(np.unique(values[np.isfinite(values)])) > _MAX_CODE_COUNT:
+            columns[index] = columns[index]._replace(content="numbers")
+    return columns
+
+
+def describe_unused_markers(columns: Sequence[Column], assignments: Sequence[Assignment], side: Side) -> list[str]:
+    """Return a warning if the rules leave a known marker, or a gene of the built-in table, without any column."""
+    if side == "protein" and len(columns) <= 10 * _MAX_PANEL_SIZE:
+        channels = identify_channels([item.channel for item in parse_header([column.label for column in columns])])
+        markers = [channel.marker for channel in channels]
+    else:
+        markers = [get_marker(column.name) for column in columns]
+    decided_markers = {
+        marker
+        for marker, item in zip(markers, assignments, strict=True)
+        if item.role == "feature" or item.reason in (PANEL_REASON, _DROPPED_REASON)
+    }
+    unused = {
+        marker: f"{column.label!r} ({item.reason})"
+        for marker, column, item in zip(markers, columns, assignments, strict=True)
+        if marker and marker not in decided_markers and not item.reason.startswith("feature type")
+    }
+    if not unused:
+        return []
+    return [f"these columns are named like known markers, but are not used: {', '.join(unused.values())}"]
+
+
+def find_columns(pattern: str, columns: Sequence[Column], assignments: Sequence[Assignment]) -> list[int]:
     names = [{column.name, assignment.name} for column, assignment in zip(columns, assignments, strict=True)]
     indices = [index for index, spellings in enumerate(names) if pattern in spellings]
-    indices = indices or [i for i, spellings in enumerate(names) if any(fnmatchcase(n, pattern) for n in spellings)]
-    if not indices:
-        raise InputError(f"features to drop or keep are not in the file: {pattern!r}")
-    return indices
+    return indices or [i for i, spellings in enumerate(names) if any(fnmatchcase(n, pattern) for n in spellings)]
+
+
+def index_panel_names(keys: Sequence[str]) -> dict[str, int]:
+    """Return the index of each of `keys` by its spelling in a panel file, which keeps no surrounding whitespace."""
+    return {key.strip(): index for index, key in enumerate(keys)} | {key: index for index, key in enumerate(keys)}
 
 
 def _apply_options(columns: Sequence[Column], assignments: list[Assignment], options: SourceOptions) -> None:
-    indices = {name: index for index, name in enumerate(number_duplicates([column.name for column in columns]))}
-    unknown_names = [row.column for row in options.panel if row.column not in indices]
-    if unknown_names:
-        raise InputError(f"the panel has {describe_unknown_names('columns', unknown_names, list(indices))}")
-    stated_roles = {row.role for row in options.panel} & {"id", "x", "y"}
+    """Options for absent columns are skipped, because another file of the source may have them."""
+    indices = index_panel_names(number_duplicates([column.name for column in columns]))
+    panel = [row for row in options.panel if row.column in indices]
+    if len(id_names := [row.column for row in panel if row.role == "id"]) > 1:
+        raise InputError(f"the panel must give the role id to at most one column of a file: {list_names(id_names)}")
+    stated_roles = {row.role for row in panel} & {"id", "x", "y"}
     for index, assignment in enumerate(assignments):
         if assignment.role in stated_roles:
             assignments[index] = assignment._replace(role="annotation")
-    for row in options.panel:
-        assignments[indices[row.column]] = Assignment(row.role, row.marker or row.column, "panel file")
+    for row in panel:
+        assignments[indices[row.column]] = Assignment(row.role, row.marker or row.column, PANEL_REASON)
     for exclusion in options.exclusions:
         if (found := indices.get(exclusion.column)) is not None and assignments[found].role in ("unknown", "ignore"):
             assignments[found] = Assignment("annotation", exclusion.column, "used to exclude cells")
     for pattern in options.keep_features:
-        for index in _find_columns(pattern, columns, assignments):
+        for index in find_columns(pattern, columns, assignments):
             assignments[index] = Assignment("feature", assignments[index].name, KEPT_REASON)
     for pattern in options.drop_features:
-        for index in _find_columns(pattern, columns, assignments):
+        for index in find_columns(pattern, columns, assignments):
             if assignments[index].role in ("feature", "unknown"):
-                assignments[index] = Assignment("ignore", assignments[index].name, "dropped on request")
+                assignments[index] = Assignment("ignore", assignments[index].name, _DROPPED_REASON)
 
 
 def classify_columns(
     columns: Sequence[Column], side: Side | None, options: SourceOptions, is_table: bool, sample_columns: SampleColumns
 ) -> Classification:
     """Assign a role to each of `columns`. If `side` is None, it is inferred."""
+    if is_table:
+        columns = _reveal_numeric_columns(columns, sample_columns)
     column_sides = _find_column_sides(columns)
     side = _select_side(columns, column_sides, side)
     assigned: dict[int, Assignment] = {}

@@ -1,17 +1,23 @@
 """Compensation of fluorescence values with the spillover matrix of an FCS file."""
 
-from collections.abc import Iterable, Mapping, Sequence
+import re
+from collections.abc import Mapping, Sequence
+from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
 
 from fedmatch.arrays import Array
+from fedmatch.datasets.sources.scale import are_logarithms
 from fedmatch.errors import InputError
 from fedmatch.numerics.linear_algebra import multiply_matrices
 
+DECISION_KEY = "spillover matrix"
+APPLIED = "applied"
 _KEYWORDS = ("spillover", "spill")
 _MIN_TESTED_SPILLOVER = 0.05
 _BRIGHT_EVENT_SHARE = 0.02
+_BACKGROUND_EVENT_SHARE = 0.05
 _MIN_BRIGHT_EVENT_COUNT = 5
 
 
@@ -26,13 +32,21 @@ class Compensation(NamedTuple):
         compensated[:, self.column_indices] = multiply_matrices(events[:, self.column_indices], self.inverse)
         return compensated
 
-    def is_applied(self, blocks: Iterable[Array]) -> bool:
-        """Whether the events in `blocks` are compensated already; software often keeps the matrix when it saves them.
+    def decide_use(self, blocks: Sequence[Array]) -> str:
+        """Return `APPLIED` if the events in `blocks` need the compensation, and otherwise why they do not."""
+        events = np.concatenate([block[:, self.column_indices] for block in blocks]).astype(np.float64)
+        # Compensation is linear, so it precedes a transformation and is invalid after one.
+        if are_logarithms(np.nan_to_num(events)):
+            return "not applied to transformed values"
+        return "not applied to compensated values" if self.is_applied(events) else APPLIED
+
+    def is_applied(self, events: Array) -> bool:
+        """Whether `events` are compensated already; software often keeps the matrix when it saves them.
 
         Compensating twice subtracts a dye's spillover from detectors that no longer hold it. Its brightest events then
-        fall below zero by about that amount, whereas a single compensation leaves them at or above zero.
+        fall below the autofluorescence by about that amount, whereas a single compensation leaves them at or above it.
         """
-        events = np.concatenate([np.empty((0, len(self.inverse))), *(b[:, self.column_indices] for b in blocks)])
+        events = events - np.maximum(np.sort(events, axis=0)[int(_BACKGROUND_EVENT_SHARE * len(events))], 0)
         compensated = multiply_matrices(events, self.inverse)
         bright_count = max(_MIN_BRIGHT_EVENT_COUNT, int(_BRIGHT_EVENT_SHARE * len(events)))
         pairs = np.argwhere(self.spillover - np.eye(len(self.inverse)) >= _MIN_TESTED_SPILLOVER)
@@ -60,19 +74,65 @@ def _invert_matrix(matrix: Array) -> Array:
     return rows[:, size:]
 
 
-def read_compensation(keywords: Mapping[str, str], detectors: Sequence[str]) -> Compensation | None:
-    """Return the compensation of the columns `detectors`; None if the file has no spillover between them."""
+def check_decisions(file_choices: Mapping[Path, Mapping[str, str]]) -> None:
+    """Raise InputError unless all files with a spillover matrix seem to be in the same state."""
+    paths = {
+        choices[DECISION_KEY] == APPLIED: path for path, choices in file_choices.items() if DECISION_KEY in choices
+    }
+    if len(paths) > 1:
+        raise InputError(
+            f"the values of {paths[False]} seem compensated already, but those of {paths[True]} do not; export all "
+            "files as compensated values, without a spillover matrix"
+        )
+
+
+def _normalize_name(name: str) -> str:
+    return re.sub(r"[\W_]", "", name).lower()
+
+
+def _find_parameter(name: str, detectors: Sequence[str], stains: Sequence[str] | None) -> int | None:
+    """Return the parameter that the spillover matrix calls `name`. FlowJo and R replace punctuation in $PnN."""
+    # Some instruments list parameter numbers instead of names.
+    indices = {str(index + 1): index for index in range(len(detectors))}
+    indices |= {detector.strip(): index for index, detector in enumerate(detectors)}
+    if name in indices or stains is None or _is_renamed(name, detectors):
+        return indices.get(name)
+    for names in (detectors, stains):
+        matches = [index for index, other in enumerate(names) if _normalize_name(other) == _normalize_name(name)]
+        if len(matches) > 1:
+            raise InputError(f"{name!r} in its spillover matrix denotes several parameters; export compensated values")
+        if matches:
+            return matches[0]
+    return None
+
+
+def _is_renamed(name: str, detectors: Sequence[str]) -> bool:
+    """FlowJo keeps the matrix, but renames the parameters that it has compensated to Comp-NAME or <NAME>."""
+    matches = (re.fullmatch(r"(?i)(?:(?:fj)?comp|<)(.+)", detector.strip()) for detector in detectors)
+    return any(match and _normalize_name(match[1]) == _normalize_name(name) for match in matches)
+
+
+def read_compensation(
+    keywords: Mapping[str, str], detectors: Sequence[str], stains: Sequence[str] | None
+) -> tuple[Compensation | None, list[str]]:
+    """Return the compensation of `detectors`, or None without spillover, and the matrix's names of no parameter.
+
+    If `stains` is None, a name must be a number or equal one of `detectors`.
+    """
     text = next(filter(None, (keywords.get(key, "").strip() for key in _KEYWORDS)), "0")
     size, *fields = (field.strip() for field in text.rstrip(",").split(","))
     if not size.isdecimal() or len(fields) != int(size) * (int(size) + 1):
         raise InputError(f"its spillover matrix has the size {size!r}, but {len(fields)} names and coefficients")
     names, spillover = fields[: int(size)], np.array(fields[int(size) :], float).reshape(int(size), int(size))
-    # Some instruments list parameter numbers instead of names.
-    indices = {str(index + 1): index for index in range(len(detectors))}
-    indices |= {name.strip(): index for index, name in enumerate(detectors)}
-    # FlowJo keeps the matrix, but renames the parameters that it has compensated.
-    kept = [index for index, name in enumerate(names) if name in indices]
-    spillover = spillover[np.ix_(kept, kept)]
-    if np.array_equal(spillover, np.eye(len(kept))):
-        return None
-    return Compensation([indices[names[index]] for index in kept], spillover, _invert_matrix(spillover))
+    found = [_find_parameter(name, detectors, stains) for name in names]
+    indices = {row: index for row, index in enumerate(found) if index is not None}
+    has_spillover = (spillover != np.eye(len(names))).any(axis=1)
+    unknown_names = [
+        name
+        for row, name in enumerate(names)
+        if row not in indices and has_spillover[row] and not _is_renamed(name, detectors)
+    ]
+    spillover = spillover[np.ix_(list(indices), list(indices))]
+    if np.array_equal(spillover, np.eye(len(indices))):
+        return None, unknown_names
+    return Compensation(list(indices.values()), spillover, _invert_matrix(spillover)), unknown_names

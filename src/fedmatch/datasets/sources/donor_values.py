@@ -2,6 +2,7 @@
 
 import re
 import shlex
+import unicodedata
 from collections.abc import Collection, Iterable, Sequence
 
 from fedmatch.datasets.sources.cell_file import list_names
@@ -26,12 +27,12 @@ _CELL_COLUMN = re.compile(
 
 
 def _normalize_spelling(value: object) -> Sequence[object]:
-    text = re.sub(r"\.0+$", "", str(value).casefold())
+    text = re.sub(r"\.0+$", "", unicodedata.normalize("NFKC", str(value)).casefold())
     return tuple(int(word) if word.isdecimal() else word for word in re.findall(r"\d+|[^\W\d_]+|\+|-$", text))
 
 
 def check_spellings(column: str, values: Iterable[object]) -> None:
-    """Raise InputError if distinct `values` differ only in case, punctuation or leading zeros."""
+    """Raise InputError if distinct `values` differ only in case, Unicode form, punctuation or leading zeros."""
     spellings: dict[Sequence[object], object] = {}
     for value in values:
         if (first := spellings.setdefault(_normalize_spelling(value), value)) != value:

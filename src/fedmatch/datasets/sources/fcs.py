@@ -3,6 +3,7 @@
 The DATA segment is decoded by row ranges. FlowIO would load all of it, and ignore $PnDATATYPE and mixed byte orders.
 """
 
+from copy import copy
 from decimal import Decimal
 from functools import cache
 from pathlib import Path
@@ -11,15 +12,16 @@ from typing import NamedTuple
 import numpy as np
 
 from fedmatch.arrays import Array
-from fedmatch.datasets.sources.cell_file import Column, MatrixFile, ReadContext
-from fedmatch.datasets.sources.compensation import Compensation, read_compensation
-from fedmatch.datasets.sources.fcs_keywords import locate_data, read_bytes, read_keywords
+from fedmatch.datasets.sources.cell_file import Column, MatrixFile, ReadContext, list_names
+from fedmatch.datasets.sources.compensation import APPLIED, DECISION_KEY, Compensation, read_compensation
+from fedmatch.datasets.sources.fcs_keywords import check_delimiters, locate_data, read_bytes, read_keywords
 from fedmatch.datasets.sources.matrices import Matrix, densify, sample_blocks
 from fedmatch.errors import InputError
+from fedmatch.links.channels import find_marker
+from fedmatch.links.tags import is_metal
 
 _FLOAT_BITS = {"F": "32", "D": "64"}
 _SAMPLE_BLOCK_SIZE = 1024
-_PRECOMPENSATED = "not applied to compensated values"
 
 
 class _Parameter(NamedTuple):
@@ -63,7 +65,8 @@ def _convert_to_linear(values: Array, parameter: _Parameter) -> Array:
 
 class _EventMatrix:
     def __init__(self, path: Path, keywords: dict[str, str]) -> None:
-        self._path, self.row_count = path, int(keywords["tot"])
+        self._path, self.row_count = path, int(keywords.get("tot", 0))
+        self.dtype: type[np.floating] = np.float32
         self._parameters = [_describe_parameter(n, keywords) for n in range(1, int(keywords["par"]) + 1)]
         self._offsets = np.cumsum([0, *(parameter.byte_count for parameter in self._parameters)]).tolist()
         self._byte_order = [int(position) for position in keywords["byteord"].split(",")]
@@ -73,8 +76,24 @@ class _EventMatrix:
         self.compensation: Compensation | None = None
         self._start, end = locate_data(path, keywords, self.row_count * self._offsets[-1])
         if self._offsets[-1] == 0:
-            text = read_bytes(path, self._start, end - self._start + 1).tobytes()
-            self._delimited_values = np.array(text.replace(b",", b" ").split(), float).reshape(self.row_count, -1)
+            fields = read_bytes(path, self._start, end - self._start + 1).tobytes().replace(b",", b" ").split()
+            self._delimited_values = np.array(fields, float).reshape(self.row_count or -1, len(self._parameters))
+            self._capacity = len(self._delimited_values)
+        else:
+            self._capacity = max(0, min(end + 1, path.stat().st_size) - self._start) // self._offsets[-1]
+        if "tot" not in keywords:  # It is optional in FCS 2.0.
+            self.row_count = self._capacity
+
+    def check_event_count(self) -> None:
+        """Raise InputError if the DATA segment has more than padding after its declared events."""
+        row_size, extra_count = self._offsets[-1], min(self._capacity - self.row_count, _SAMPLE_BLOCK_SIZE)
+        if extra_count > 0:
+            rest = read_bytes(self._path, self._start + self.row_count * row_size, extra_count * row_size)
+            if rest.tobytes().strip(b"\0 ") or not row_size:
+                raise InputError(
+                    f"$TOT declares {self.row_count:,} events, but its DATA segment holds {self._capacity:,}; "
+                    "export the file again"
+                )
 
     def _get_byte_positions(self, byte_count: int) -> list[int]:
         """Return the positions of a value's bytes, from the least significant one."""
@@ -103,8 +122,17 @@ class _EventMatrix:
             columns = list(map(self._decode_values, contents, self._parameters))
         else:
             columns = list(self._delimited_values[start:stop].T)
-        events = np.stack(list(map(_convert_to_linear, columns, self._parameters)), axis=1, dtype=np.float32)
+        events = np.stack(list(map(_convert_to_linear, columns, self._parameters)), axis=1, dtype=self.dtype)
         return self.compensation.compensate_events(events) if self.compensation else events
+
+
+def _select_name_keyword(detectors: list[str], stains: list[str]) -> str:
+    """Return the keyword that names more markers. Some programs exchange $PnN and $PnS."""
+    pairs = [
+        (detector, stain) for detector, stain in zip(detectors, stains, strict=True) if stain and not is_metal(detector)
+    ]
+    surplus = sum(bool(find_marker(detector)) - bool(find_marker(stain)) for detector, stain in pairs)
+    return "$PnN" if surplus > 1 else "$PnS"
 
 
 class FcsFile(MatrixFile):
@@ -112,26 +140,43 @@ class FcsFile(MatrixFile):
 
     def __init__(self, path: Path, context: ReadContext) -> None:
         super().__init__(path, context)
+        if not context.is_legacy:
+            check_delimiters(path)
         keywords = read_keywords(path, includes_supplement=not context.is_version_1)
         if int(keywords.get("nextdata", 0)):
             raise InputError("it holds several data sets; export each to its own file")
         if keywords.get("mode", "L").strip().upper() != "L":
             raise InputError("it holds histograms instead of a list of events")
         self._events = _EventMatrix(path, keywords)
-        detectors = [keywords.get(f"p{number}n", "") for number in range(1, int(keywords["par"]) + 1)]
-        self.columns = []
-        for number, detector in enumerate(detectors, 1):
-            stain = keywords.get(f"p{number}s", "").strip()
-            # FCS 3.2 has a keyword for the target of the antibody.
-            analyte = keywords.get(f"p{number}analyte", "").strip()
-            self.columns.append(Column(stain or detector, alias=analyte, detector=detector))
-        if not context.is_version_1 and (compensation := read_compensation(keywords, detectors)):
-            blocks = map(densify, sample_blocks(self._events, _SAMPLE_BLOCK_SIZE))
-            state = self._choose(
-                "spillover matrix", lambda: _PRECOMPENSATED if compensation.is_applied(blocks) else "applied"
-            )
-            self.details["spillover matrix"] = state
-            self._events.compensation = None if state == _PRECOMPENSATED else compensation
+        if not context.is_legacy:
+            self._events.check_event_count()
+        numbers = range(1, int(keywords["par"]) + 1)
+        detectors = [keywords.get(f"p{number}n", "") for number in numbers]
+        stains = [keywords.get(f"p{number}s", "").strip() for number in numbers]
+        if not context.is_version_1:
+            self._select_compensation(keywords, detectors, stains)
+        if not context.is_legacy and self._choose("names", lambda: _select_name_keyword(detectors, stains)) == "$PnN":
+            detectors, stains = [stain or name for stain, name in zip(stains, detectors, strict=True)], detectors
+            self.details["feature names"] = "$PnN"
+        # FCS 3.2 has a keyword for the target of the antibody.
+        self.columns = [
+            Column(stain or detector, alias=keywords.get(f"p{number}analyte", "").strip(), detector=detector)
+            for number, detector, stain in zip(numbers, detectors, stains, strict=True)
+        ]
 
-    def _open_matrix(self) -> Matrix:
-        return self._events
+    def _select_compensation(self, keywords: dict[str, str], detectors: list[str], stains: list[str]) -> None:
+        compensation, unknown_names = read_compensation(keywords, detectors, None if self.context.is_legacy else stains)
+        if unknown_names:
+            self.warnings.append(
+                f"the spillover matrix names {list_names(unknown_names)}, which are not among the file's parameters, "
+                "so their spillover is not compensated"
+            )
+        if compensation and self._events.row_count:
+            blocks = map(densify, sample_blocks(self._events, _SAMPLE_BLOCK_SIZE))
+            self.details[DECISION_KEY] = self._choose(DECISION_KEY, lambda: compensation.decide_use(list(blocks)))
+            self._events.compensation = compensation if self.details[DECISION_KEY] == APPLIED else None
+
+    def _open_matrix(self, dtype: type[np.floating]) -> Matrix:
+        events = copy(self._events)
+        events.dtype = dtype
+        return events

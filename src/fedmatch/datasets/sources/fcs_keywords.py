@@ -7,9 +7,13 @@ import numpy as np
 
 from fedmatch.arrays import Array
 from fedmatch.errors import InputError
+from fedmatch.links.channels import find_marker
 
 _TEXT_OFFSETS_POSITION = 10
 _DATA_OFFSETS_POSITION = 26
+_NAME_KEYWORD = re.compile(r"\$P\d+[NS]", re.IGNORECASE)
+_VALUE_KEYWORD = re.compile(r"\$(P\d+[BEGNRS]|TOT)|\$?SPILL(OVER)?", re.IGNORECASE)
+"""The keywords on which names and values depend."""
 
 
 def read_bytes(path: Path, start: int, count: int) -> Array:
@@ -27,16 +31,40 @@ def _get_text_offsets(keywords: dict[str, str], segment: str) -> tuple[int, int]
     return int(keywords.get(f"begin{segment}", 0)), int(keywords.get(f"end{segment}", 0))
 
 
-def _read_segment(path: Path, start: int, end: int) -> dict[str, str]:
-    if not 0 < start < end:
-        return {}
-    content = read_bytes(path, start, end - start + 1).tobytes()
+def _read_text(path: Path, start: int, end: int) -> str:
+    content = read_bytes(path, start, end - start + 1).tobytes() if 0 < start < end else b"/"
     try:
-        text = content.decode()
+        return content.decode()
     except UnicodeDecodeError:  # Only FCS 3.1 and later require UTF-8.
-        text = content.decode("latin-1")
-    delimiter, escaped_delimiter = re.escape(text[0]), text[0] * 2
-    fields = re.findall(f"(?:[^{delimiter}]|{delimiter}{delimiter})+", text[1:].replace("$", ""))
+        return content.decode("latin-1")
+
+
+def _read_primary_text(path: Path) -> str:
+    if np.fromfile(path, np.uint8, 3).tobytes() != b"FCS":
+        raise InputError("it does not start with an FCS header")
+    return _read_text(path, *_read_header_offsets(path, _TEXT_OFFSETS_POSITION))
+
+
+def _split_fields(text: str, delimiter: str) -> list[str]:
+    delimiter = re.escape(delimiter)
+    return re.findall(f"(?:[^{delimiter}]|{delimiter}{delimiter})+", text)
+
+
+def check_delimiters(path: Path) -> None:
+    """Raise InputError if an unescaped delimiter, as in CD16/CD56, truncates a name or hides a later keyword."""
+    text = _read_primary_text(path)
+    fields = _split_fields(text[1:], text[0])
+    for key, value, next_key in zip(fields[::2], fields[1::2], [*fields[2::2], ""], strict=False):
+        is_truncated = _NAME_KEYWORD.fullmatch(key) and (next_key.isdecimal() or find_marker(next_key))
+        if is_truncated or _VALUE_KEYWORD.fullmatch(value):
+            raise InputError(
+                f"a value in its TEXT segment contains the delimiter {text[0]!r} without an escape, at or before "
+                f"{text[0].join([key, value, next_key[:40]])!r}; rename it, or export the file again"
+            )
+
+
+def _parse_segment(text: str) -> dict[str, str]:
+    escaped_delimiter, fields = text[0] * 2, _split_fields(text[1:].replace("$", ""), text[0])
     # The standard forbids empty values. Instruments write them anyway, which looks like an escape within a keyword.
     return {
         key.rpartition(escaped_delimiter)[2].lower(): value.replace(escaped_delimiter, text[0])
@@ -47,13 +75,11 @@ def _read_segment(path: Path, start: int, end: int) -> dict[str, str]:
 
 def read_keywords(path: Path, includes_supplement: bool) -> dict[str, str]:
     """Return the keywords that have a value, in lower case and without "$"."""
-    if np.fromfile(path, np.uint8, 3).tobytes() != b"FCS":
-        raise InputError("it does not start with an FCS header")
-    keywords = _read_segment(path, *_read_header_offsets(path, _TEXT_OFFSETS_POSITION))
+    keywords = _parse_segment(_read_primary_text(path))
     if includes_supplement:
-        keywords = _read_segment(path, *_get_text_offsets(keywords, "stext")) | keywords
+        keywords = _parse_segment(_read_text(path, *_get_text_offsets(keywords, "stext"))) | keywords
     numbers = range(1, min(int(keywords.get("par", 0)), len(keywords)) + 1)
-    for key in ("par", "tot", "datatype", "byteord", *(f"p{number}{field}" for number in numbers for field in "br")):
+    for key in ("par", "datatype", "byteord", *(f"p{number}{field}" for number in numbers for field in "br")):
         if key not in keywords:
             raise InputError(f"its TEXT segment lacks the required keyword ${key.upper()}")
     return keywords

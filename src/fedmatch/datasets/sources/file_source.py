@@ -1,10 +1,12 @@
-"""A source that consists of one or more files, whose columns are classified together."""
+"""A source that consists of one or more files."""
 
 import re
 import tempfile
 import zlib
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
+from functools import partial
+from itertools import pairwise
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
@@ -13,10 +15,15 @@ import pandas as pd
 import pyarrow as pa
 import pyarrow.compute as pc
 from anndata.utils import make_index_unique
-from pandas.api.types import union_categoricals
 from scipy.sparse import csr_array
 
 from fedmatch.arrays import Array
+from fedmatch.datasets.sources.annotations import (
+    concatenate_annotations,
+    encode_text,
+    find_categories,
+    find_excluded_codes,
+)
 from fedmatch.datasets.sources.base import (
     CellSource,
     Exclusion,
@@ -28,25 +35,36 @@ from fedmatch.datasets.sources.base import (
 )
 from fedmatch.datasets.sources.cell_file import (
     CellFile,
-    Column,
     ReadContext,
     combine_coordinates,
     list_names,
     number_duplicates,
 )
 from fedmatch.datasets.sources.checks import (
+    check_background_rows,
     check_droplets,
+    check_long_format,
     check_object_types,
     check_orientation,
     compute_row_totals,
     is_object_column,
 )
-from fedmatch.datasets.sources.columns import AXES, KEPT_REASON, Classification, classify_columns
+from fedmatch.datasets.sources.columns import AXES, KEPT_REASON, classify_columns, describe_unused_markers
+from fedmatch.datasets.sources.compensation import check_decisions
+from fedmatch.datasets.sources.hdf5_pool import Hdf5Pool
+from fedmatch.datasets.sources.headers import (
+    Header,
+    check_measurements,
+    check_options,
+    compute_signature,
+    describe_columns,
+    resolve_unknown_roles,
+)
 from fedmatch.datasets.sources.markers import Assignment
 from fedmatch.datasets.sources.matrices import Matrix, RowSubset, StackedMatrix, TemporaryArrays, read_blocks
 from fedmatch.datasets.sources.panel import ColumnReport, PanelRequiredError
 from fedmatch.datasets.sources.samples import SAMPLE_COLUMN
-from fedmatch.datasets.sources.unmeasured import find_unmeasured_markers
+from fedmatch.datasets.sources.unmeasured import find_unmeasured_markers, measure_detection
 from fedmatch.datasets.sources.version_1 import classify_stored_columns
 from fedmatch.datasets.sources.vocabulary import is_field_name
 from fedmatch.errors import InputError, convert_read_error
@@ -62,9 +80,20 @@ OpenFile = Callable[[Path, ReadContext], CellFile]
 def _report_errors(path: Path) -> Iterator[None]:
     try:
         yield
-    except (InputError, OSError, EOFError, KeyError, ValueError, zlib.error, pa.ArrowException) as error:
-        if isinstance(error, InputError) and str(path) in str(error):
-            raise
+    except InputError as error:
+        if str(path) not in str(error):
+            error.args = (f"cannot read {path}: {error}",)
+        raise
+    except (
+        OSError,
+        EOFError,
+        LookupError,
+        TypeError,
+        ValueError,
+        RuntimeError,
+        zlib.error,
+        pa.ArrowException,
+    ) as error:
         raise convert_read_error(error, f"cannot read {path}: {error}") from error
 
 
@@ -72,22 +101,17 @@ def _has_duplicates(names: pa.Array) -> bool:
     return bool(pc.count_distinct(names).as_py() < len(names))
 
 
-def _encode_text(values: pa.Array) -> pd.Categorical:
-    series = pa.chunked_array([values]).dictionary_encode().to_pandas()
-    return series.array.reorder_categories(series.cat.categories.sort_values())
-
-
-def _normalize_value(value: object) -> str:
-    """Return the form in which a value of an annotation is compared with one on the command line."""
-    return re.sub(r"(?<=\d)\.0+$", "", str(value).casefold())
-
-
 class _Part(NamedTuple):
-    """One file, with the source's index of each of its columns."""
+    """One file, with the index in its header of each of its columns."""
 
     file: CellFile
     sample: Sample
-    source_indices: Array
+    header: Header
+    header_indices: Array
+
+    def find_columns(self, role: Role) -> dict[int, Assignment]:
+        assignments = (self.header.assignments[index] for index in self.header_indices.tolist())
+        return {index: assignment for index, assignment in enumerate(assignments) if assignment.role == role}
 
 
 class FileSource(CellSource):
@@ -101,143 +125,156 @@ class FileSource(CellSource):
     ) -> None:
         super().__init__()
         self.path, self._stored = path, stored
+        self._is_legacy = isinstance(stored, StoredNames) or (stored is not None and stored.is_legacy)
         self._rows: Array | None = None
         """The rows that remain after exclusions; None for all."""
+        self._warnings: list[str] = []
         try:
             arrays = TemporaryArrays(self.resources.enter_context(tempfile.TemporaryFile()))  # noqa: SIM115
-            self._open_files(
-                open_file, ReadContext(side, options, isinstance(stored, StoredNames), self.resources, arrays, {})
-            )
-            self._classify(side, options)
+            pool = self.resources.enter_context(closing(Hdf5Pool()))
+            is_version_1 = isinstance(stored, StoredNames)
+            self._open_files(open_file, ReadContext(side, options, is_version_1, self._is_legacy, pool, arrays, {}))
+            if stored is None:
+                self._classify(side, options)
+            else:
+                assert side is not None
+                self._restore_assignments(side, stored)
+            self._collect_names(options)
             self._load_matrices()
             self._exclude_cells(options)
             if stored is None:
-                self._check_object_types(filter(is_object_column, self.column_names))
-                if self.side == "protein":
-                    self._check_unmeasured_markers()
+                self._check_cells()
         except BaseException:
             self.resources.close()
             raise
 
     def _open_files(self, open_file: OpenFile, context: ReadContext) -> None:
         self._parts: list[_Part] = []
-        self._columns: list[Column] = []
-        self._column_indices: dict[str, int] = {}
+        headers: dict[object, Header] = {}
+        stored = self._stored if isinstance(self._stored, Interpretation) else None
         for file_index, sample in enumerate(context.options.samples or (Sample("", ""),)):
-            choices = self._stored.file_choices[file_index] if isinstance(self._stored, Interpretation) else {}
+            choices = dict(stored.file_choices[file_index]) if stored else {}
+            header_key: object = stored.header_indices[file_index] if stored and not stored.is_legacy else 0
             with _report_errors(self.path / sample.path):
-                file = open_file(self.path / sample.path, context._replace(choices=dict(choices)))
-                if not self._parts and self._stored is None and file.columns:
+                file = open_file(self.path / sample.path, context._replace(choices=choices))
+                if not file.columns:
+                    raise InputError("the matrix is empty: it has no marker or gene columns")
+                if self._stored is None and (header_key := compute_signature(file)) not in headers:
                     check_orientation(file)
-            keys = number_duplicates([column.name for column in file.columns])
-            for key, column in zip(keys, file.columns, strict=True):
-                index = self._column_indices.setdefault(key, len(self._columns))
-                if index == len(self._columns):
-                    self._columns.append(column)
-                elif self._columns[index].content == "missing":
-                    self._columns[index] = column
-            self._parts.append(_Part(file, sample, np.array([self._column_indices[key] for key in keys], np.int32)))
+            header = headers.setdefault(header_key, Header(file))
+            self._parts.append(_Part(file, sample, header, header.add_file(file)))
+        self._headers = list(headers.values())
         self.format_name = ", ".join(dict.fromkeys(part.file.format_name for part in self._parts))
-        self._is_table = any(part.file.is_table for part in self._parts)
         self._details = {"files": str(len(self._parts))} if context.options.samples else {}
 
     @property
     def details(self) -> dict[str, str]:
         """How the files were interpreted, for display."""
-        return {key: value for part in self._parts for key, value in part.file.details.items()} | self._details
+        details: dict[str, dict[str, None]] = {}
+        for part in self._parts:
+            for key, value in part.file.details.items():
+                details.setdefault(key, {})[value] = None
+        return {key: "; ".join(values) for key, values in details.items()} | self._details
 
-    def _sample_columns(self, indices: list[int]) -> Array:
-        positions, blocks = np.full(len(self._columns), -1), []
+    @property
+    def warnings(self) -> tuple[str, ...]:
+        """They name no file, because a dataset stores them and a file's name may be that of a withdrawn donor."""
+        return tuple(dict.fromkeys([*self._warnings, *(text for part in self._parts for text in part.file.warnings)]))
+
+    def _sample_columns(self, header: Header, indices: list[int]) -> Array:
+        positions, blocks = np.full(len(header.columns), -1), []
         positions[indices] = np.arange(len(indices))
-        for part in self._parts[:: -(-len(self._parts) // _MAX_SAMPLED_FILE_COUNT)]:
-            file_indices = np.flatnonzero(positions[part.source_indices] >= 0)
+        parts = [part for part in self._parts if part.header is header]
+        for part in parts[:: -(-len(parts) // _MAX_SAMPLED_FILE_COUNT)]:
+            file_indices = np.flatnonzero(positions[part.header_indices] >= 0)
             if len(file_indices):
                 with _report_errors(part.file.path):
                     values = part.file.sample_columns(file_indices.tolist())
                 blocks.append(np.full((len(values), len(indices)), np.nan, np.float32))
-                blocks[-1][:, positions[part.source_indices[file_indices]]] = values
+                blocks[-1][:, positions[part.header_indices[file_indices]]] = values
         return np.concatenate([np.empty((0, len(indices)), np.float32), *blocks])
-
-    @property
-    def _default_role(self) -> Role:
-        return "annotation" if self._is_table else "ignore"
 
     def get_interpretation(self) -> Interpretation:
         """Return what `open_source` needs to read the same features, cells and annotations again."""
-        columns = dict(zip(self._column_indices, self._assignments, strict=True))
+        first, *others = (header.get_roles() for header in self._headers)
         return Interpretation(
-            {key: item.name for key, item in columns.items() if item.role == "feature"},
-            {key: item.role for key, item in columns.items() if item.role not in ("feature", self._default_role)},
-            self._field_columns,
+            first.features,
+            first.roles,
+            first.field_columns,
             tuple(part.file.context.choices for part in self._parts),
+            tuple(self._headers.index(part.header) for part in self._parts),
+            tuple(others),
+            self.warnings,
         )
 
-    def _restore_assignments(self, side: Side, stored: Interpretation | StoredNames) -> list[Assignment]:
-        if isinstance(stored, StoredNames):
-            return classify_stored_columns(self._parts[0].file, side, stored.linkable_features)
-        if missing_names := [key for key in stored.features if key not in self._column_indices]:
-            raise InputError(f"the source differs from the one that was prepared: it lacks {list_names(missing_names)}")
-        return [
-            Assignment("feature", stored.features[key])
-            if key in stored.features
-            else Assignment(stored.roles.get(key, self._default_role), key)
-            for key in self._column_indices
-        ]
+    def _restore_assignments(self, side: Side, stored: Interpretation | StoredNames) -> None:
+        self.side = side
+        with _report_errors(self.path):
+            if isinstance(stored, StoredNames):
+                file = self._parts[0].file
+                self._headers[0].assignments = classify_stored_columns(file, side, stored.linkable_features)
+            else:
+                for part, index in zip(self._parts, stored.header_indices or (0,), strict=False):
+                    if not part.header.assignments:
+                        part.header.restore_roles((stored, *stored.other_headers)[index])
 
     def _classify(self, side: Side | None, options: SourceOptions) -> None:
+        measurements = []
+        for header in self._headers:
+            with _report_errors(header.path):
+                sample_columns = partial(self._sample_columns, header)
+                result = classify_columns(header.columns, side, options, header.is_table, sample_columns)
+                check_long_format(header.columns, result.assignments)
+            self.side = side = result.side
+            header.assignments = result.assignments
+            header.field_columns = tuple(filter(is_field_name, header.keys if header.is_table else ()))
+            measurements.append(result.measurement)
         with _report_errors(self.path):
-            if not self._columns:
-                raise InputError("the matrix is empty: it has no marker or gene columns")
-            if self._stored is None:
-                result = classify_columns(self._columns, side, options, self._is_table, self._sample_columns)
-            else:
-                assert side is not None
-                result = Classification(side, self._restore_assignments(side, self._stored))
-        self.side, self._assignments = result.side, result.assignments
-        if isinstance(self._stored, Interpretation):
-            self._field_columns = self._stored.field_columns
-        else:
-            self._field_columns = tuple(filter(is_field_name, self._column_indices if self._is_table else ()))
-        self.dropped_features = {name: reason for role, name, reason in self._assignments if role == "ignore"}
+            check_options(self._headers, options)
+        resolve_unknown_roles(self._headers)
+        if self.side == "protein":
+            check_measurements(self._headers)
+        check_decisions({part.file.path: part.file.context.choices for part in self._parts})
+        for header in self._headers:
+            self._warnings += describe_unused_markers(header.columns, header.assignments, self.side)
+        if measurement := "; ".join(filter(None, dict.fromkeys(measurements))):
+            self._details["measurement"] = measurement
+        if re.search("mean|median|intensity|sum", measurement) and "transformed" not in measurement:
+            self.declared_scale = "intensities"
+
+    def _collect_names(self, options: SourceOptions) -> None:
+        self.dropped_features = {
+            name: reason for header in self._headers for role, name, reason in header.assignments if role == "ignore"
+        }
         if unknown_names := self._get_column_names("unknown"):
             raise PanelRequiredError(
                 f"cannot tell whether these columns of {self.path} are markers: {list_names(unknown_names)}",
                 self.describe_columns(),
             )
-        if not self._get_column_names("feature"):
-            message = f"cannot read {self.path}: the matrix is empty: it has no marker or gene columns"
-            raise PanelRequiredError(message, self.describe_columns())
+        for header in self._headers:
+            if not header.get_keys("feature"):
+                message = f"cannot read {header.path}: the matrix is empty: it has no marker or gene columns"
+                raise PanelRequiredError(message, self.describe_columns())
         names = [name for name in self._get_column_names("annotation", "id", *AXES) if name]
-        for file, sample, _ in self._parts:
-            names += [*file.annotation_names, *sample.annotations]
+        for part in self._parts:
+            names += [*part.file.annotation_names, *part.sample.annotations]
         self.column_names = tuple(dict.fromkeys([*names, SAMPLE_COLUMN] if options.samples else names))
-        if result.measurement:
-            self._details["measurement"] = result.measurement
-        if re.search("mean|median|intensity|sum", result.measurement) and "transformed" not in result.measurement:
-            self.declared_scale = "intensities"
-        for key, roles in {"cell ids": ("id",), "coordinates": AXES}.items():
-            if role_names := self._get_column_names(*roles):
-                self._details[key] = list_names(role_names)
+        for header in self._headers:
+            role_names = {"cell ids": header.get_keys("id"), "coordinates": header.get_keys(*AXES)}
+            for part in self._parts:
+                if part.header is header:
+                    part.file.details |= {key: list_names(keys) for key, keys in role_names.items() if keys}
 
-    def _get_column_names(self, *roles: str) -> list[str]:
-        return [name for name, index in self._column_indices.items() if self._assignments[index].role in roles]
+    def _get_column_names(self, *roles: Role) -> list[str]:
+        return list(dict.fromkeys(key for header in self._headers for key in header.get_keys(*roles)))
 
     def describe_columns(self) -> list[ColumnReport]:
-        """Return the role of every column, except that of the thousands of genes."""
-        return [
-            ColumnReport(name, *assignment)
-            for name, assignment in zip(self._column_indices, self._assignments, strict=True)
-            if assignment.reason not in ("gene", "feature type Gene Expression")
-        ]
-
-    def _find_columns(self, part: _Part, role: Role) -> dict[int, Assignment]:
-        assignments = (self._assignments[index] for index in part.source_indices.tolist())
-        return {index: assignment for index, assignment in enumerate(assignments) if assignment.role == role}
+        return describe_columns(self._headers)
 
     def _load_matrices(self) -> None:
         self._matrices: list[Matrix] = []
         for part in self._parts:
-            features = self._find_columns(part, "feature")
+            features = part.find_columns("feature")
             indices = dict(zip(number_duplicates([item.name for item in features.values()]), features, strict=True))
             if not self._matrices:
                 self.feature_names = tuple(indices)
@@ -249,8 +286,8 @@ class FileSource(CellSource):
             with _report_errors(part.file.path):
                 matrix = part.file.load_matrix(
                     [indices[name] for name in self.feature_names],
-                    next(iter(self._find_columns(part, "id")), None),
-                    [index for axis in AXES for index in self._find_columns(part, axis)],
+                    next(iter(part.find_columns("id")), None),
+                    [index for axis in AXES for index in part.find_columns(axis)],
                 )
                 if matrix.row_count == 0 and len(self._parts) == 1:
                     raise InputError("the matrix is empty: it has no cells")
@@ -268,14 +305,12 @@ class FileSource(CellSource):
 
     def _match_exclusion(self, exclusion: Exclusion) -> Array:
         column = self.read_column(exclusion.column)
-        categories = [_normalize_value(value) for value in column.categories]
-        unknown_values = [value for value in exclusion.values if _normalize_value(value) not in categories]
-        if unknown_values and not exclusion.is_withdrawal:
-            raise InputError(
-                f"--exclude: column {exclusion.column!r} has no value {list_names(unknown_values)}; "
-                f"its values are {list_names(column.categories.tolist())}"
-            )
-        return np.isin(column.codes, np.flatnonzero(np.isin(categories, list(map(_normalize_value, exclusion.values)))))
+        codes = find_excluded_codes(column, exclusion, self._is_legacy)
+        for value in exclusion.values:
+            if kept_codes := sorted(set(find_categories(column, value, ignores_case=True)) - set(codes)):
+                kept_values = list_names(column.categories[kept_codes])
+                self._warnings.append(f"--exclude {exclusion.column}={value} keeps the cells with {kept_values}")
+        return np.isin(column.codes, codes)
 
     def _exclude_cells(self, options: SourceOptions) -> None:
         is_excluded = np.zeros(self.cell_count, bool)
@@ -293,16 +328,46 @@ class FileSource(CellSource):
             self._details["excluded cells"] = f"{np.count_nonzero(is_excluded):,}"
             self._matrix, self.cell_count = RowSubset(self._matrix, self._rows), len(self._rows)
 
+    def get_file_rows(self) -> dict[str, range]:
+        offsets = np.cumsum([0, *(matrix.row_count for matrix in self._matrices)])
+        bounds = pairwise((offsets if self._rows is None else np.searchsorted(self._rows, offsets)).tolist())
+        return {str(part.file.path): range(*rows) for part, rows in zip(self._parts, bounds, strict=True)}
+
+    def _check_cells(self) -> None:
+        self._check_object_types(filter(is_object_column, self.column_names))
+        start = 0
+        for part, matrix, rows in zip(self._parts, self._matrices, self.get_file_rows().values(), strict=True):
+            for index in part.find_columns("id") if rows and part.header.field_columns else ():
+                kept_rows = np.arange(len(rows)) if self._rows is None else self._rows[rows.start : rows.stop] - start
+                with _report_errors(part.file.path):
+                    ids = part.file.read_text(index).take(kept_rows)
+                    check_background_rows(part.file.columns, index, ids, RowSubset(matrix, kept_rows))
+            start += matrix.row_count
+        if self.side == "protein":
+            self._check_unmeasured_markers()
+
     def _check_object_types(self, column_names: Iterable[str]) -> None:
         with _report_errors(self.path):
             for name in column_names:
                 check_object_types(name, self.read_column(name).remove_unused_categories().categories)
 
     def _check_unmeasured_markers(self) -> None:
-        kept_names = {item.name for item in self._assignments if item.reason == KEPT_REASON}
+        kept_names = {
+            item.name for header in self._headers for item in header.assignments if item.reason == KEPT_REASON
+        }
+
+        def get_names(indices: Iterable[int]) -> list[str]:
+            names = (self.feature_names[index] for index in indices)
+            return [name for name in names if kept_names.isdisjoint({name, re.sub(r" \(\d+\)$", "", name)})]
+
         with _report_errors(self.path):
-            names = [self.feature_names[index] for index in find_unmeasured_markers(self._matrix)]
-            if names := [name for name in names if kept_names.isdisjoint({name, re.sub(r" \(\d+\)$", "", name)})]:
+            detection = measure_detection(self._matrix, self.get_file_rows().values())
+            if names := get_names(detection.find_zero_markers()):
+                self._warnings.append(
+                    f"these markers are zero throughout some files: {list_names(names)}; pass --drop-feature if they "
+                    "were not measured there"
+                )
+            if names := get_names(find_unmeasured_markers(self._matrix, detection)):
                 raise InputError(
                     "these markers are zero throughout a batch of cells, so they seem not measured there: "
                     f"{', '.join(map(repr, names))}. Pass --drop-feature for each, --exclude for the batch, or "
@@ -328,7 +393,7 @@ class FileSource(CellSource):
         for index, column in enumerate(part.file.columns):
             if (
                 index != id_index
-                and (column.content == "index" or column.name in self._field_columns)
+                and (column.content == "index" or column.name in part.header.field_columns)
                 and _has_duplicates(names)
             ):
                 values = part.file.read_text(index).fill_null("")
@@ -339,11 +404,11 @@ class FileSource(CellSource):
         return names
 
     def _read_part_names(self, part: _Part, row_count: int) -> pa.Array:
-        id_index = next(iter(self._find_columns(part, "id")), None)
+        id_index = next(iter(part.find_columns("id")), None)
         names = part.file.read_cell_names() if id_index is None else self._read_ids(part, id_index)
         if names is None:
-            self._details["cell ids"] = "row numbers"
-            names = pa.array(np.arange(row_count)).cast(pa.string())
+            part.file.details["cell ids"] = "row numbers"
+            names = pa.array(part.file.get_row_numbers(row_count)).cast(pa.string())
         return pc.binary_join_element_wise(part.sample.name, names, "_") if len(self._parts) > 1 else names
 
     def read_cell_names(self) -> pa.Array:
@@ -354,8 +419,11 @@ class FileSource(CellSource):
         names = parts[0] if len(parts) == 1 else pa.concat_arrays(parts)
         if _has_duplicates(names):
             if self._stored is None:
-                text_names = {column.name for column in self._columns if column.content == "text"}
-                self._check_object_types(name for name in self.column_names if name in text_names or not self._is_table)
+                text_names = {
+                    item.name for header in self._headers for item in header.columns if item.content == "text"
+                }
+                text_names.update(name for part in self._parts for name in part.file.annotation_names)
+                self._check_object_types(name for name in self.column_names if name in text_names)
             self._details["duplicate cell names"] = "made unique with the suffixes -1, -2, ..."
             names = pa.array(make_index_unique(pd.Index(names.to_pandas())), pa.string())
         return names if self._rows is None else names.take(self._rows)
@@ -366,23 +434,23 @@ class FileSource(CellSource):
             raise InputError(f"{self.path} has no annotation column {name!r}; available columns: {available}")
 
         def read_part(part: _Part, row_count: int) -> pd.Categorical:
-            indices = np.flatnonzero(part.source_indices == self._column_indices.get(name, -1))
+            keys = part.header.keys
+            indices = np.flatnonzero(part.header_indices == (keys.index(name) if name in keys else -1))
             if name not in part.sample.annotations and name in part.file.annotation_names:
                 return part.file.read_annotation(name)
             if name not in part.sample.annotations and len(indices):
-                return _encode_text(part.file.read_text(int(indices[0])))
+                return encode_text(part.file.read_text(int(indices[0])))
             value = part.sample.annotations.get(name, part.sample.name if name == SAMPLE_COLUMN else "")
             return pd.Categorical.from_codes(np.full(row_count, 0 if value else -1, np.int8), [value])
 
         parts = self._read_parts(read_part)
         if len(parts) > 1:
-            parts = [part.set_categories(part.categories.astype(str), ordered=False, rename=True) for part in parts]
-            parts = [union_categoricals(parts, sort_categories=True).remove_unused_categories()]
+            parts = [concatenate_annotations(name, parts, self._is_legacy)]
         return parts[0] if self._rows is None else parts[0][self._rows].remove_unused_categories()
 
     def read_coordinates(self) -> Array | None:
         def read_part(part: _Part, row_count: int) -> tuple[Array | None, int]:
-            axes = [[part.file.read_numbers(index) for index in self._find_columns(part, axis)] for axis in AXES]
+            axes = [[part.file.read_numbers(index) for index in part.find_columns(axis)] for axis in AXES]
             if not all(axes):
                 return part.file.read_coordinates(), row_count
             return combine_coordinates(axes), row_count

@@ -25,8 +25,8 @@ from fedmatch.datasets.sources.vocabulary import (
 )
 from fedmatch.errors import InputError
 from fedmatch.links.channels import MIN_FAMILY_SIZE, Channel, find_marker, identify_channels, names_state
-from fedmatch.links.measurements import COMPARTMENTS, Measurement, parse_header
-from fedmatch.links.table import get_marker, load_markers
+from fedmatch.links.measurements import COMPARTMENTS, Measurement, parse_header, parse_measurement
+from fedmatch.links.table import get_marker, is_gene_symbol, load_markers
 from fedmatch.links.tags import (
     has_barcoding_metal,
     has_control_metal,
@@ -48,9 +48,10 @@ _BARCODE_CARRIERS = frozenset({"PTPRC", "ATP1B3", "B2M", "HLA-A", "ITGB1", "SLC3
 _GATE_NAME = re.compile(r"[^\W_]\s?\+|[^\W_]\s?-$|(?<![a-z])(pos|neg|hi|lo|high|low|gated?)(itive|ative)?\W*$", re.I)
 _PULSE_SHAPE = re.compile(r"[-._ ]([HW]|Height|Width)(?=$|\s*::)")
 _PULSE_SUFFIX = re.compile(r"-[AHW](?=$|\s*::)")
+_NUMBERED_SYMBOL = re.compile(r"([A-Z]{2,6}|[A-Z][a-z]{2,4})-?\d+[A-Za-z]?\d*|[A-Z]{3,6}-[A-Z]")
 # A numbered symbol (ITLN1, Olig2, CENP-A), a phosphoprotein, a histone mark, a receptor, or a protein's suffix.
 _PROTEIN_NAME = re.compile(
-    r"([A-Z]{2,6}|[A-Z][a-z]{2,4})-?\d+[A-Za-z]?\d*|[A-Z]{3,6}-[A-Z]|"
+    rf"{_NUMBERED_SYMBOL.pattern}|"
     r"p[-._]?[A-Z][A-Za-z\d]{1,4}|H\d[A-Z]\d+[a-z]+\d?|[A-Z][A-Z\d-]+[- ]R[abg]?\d?|"
     r"(?i:.*[a-z]{3}(in|ins|ase|gen|kine|can|globulin|receptor|factor)([-._ ]\w{1,4})?)"
 )
@@ -238,7 +239,9 @@ class _Panel:
         has_pulse = self._has_pulses and _PULSE_SUFFIX.search(item.column.label)
         if is_stained or has_pulse or has_reporter(item.column.detector) or has_reporter(item.column.label):
             return "labelled channel"
-        return "modified protein or isotype control" if names_state(item.column.label) else None
+        # "Iso" or "FMO" alone names no antibody, and may as well be a gate's threshold.
+        is_antibody = names_state(item.column.label) and not re.fullmatch(r"[A-Za-z]{,3}", item.column.label)
+        return "modified protein or isotype control" if is_antibody else None
 
     def _is_empty_channel(self, item: _Candidate, name: str) -> bool:
         """Whether `name` is only a detector's, while other channels are named for a marker."""
@@ -303,7 +306,9 @@ class _Panel:
         values = item.values
         if self._is_gate(item):
             return Assignment("annotation", item.column.label, "gate")
-        if find_control_reason(name) == "sample barcode" and not item.column.feature_type:
+        # BC96 is also a clone of CD25.
+        is_carrier = item.channel.marker is not None and not _BARCODE_CARRIERS.isdisjoint(item.channel.marker.genes)
+        if is_carrier and find_control_reason(name) == "sample barcode" and not item.column.feature_type:
             return Assignment("ignore", name, "sample barcode")
         # A serum level or a pathologist's score is named after its protein too.
         if self._is_continuous and values.change_count < values.nonmodal_count / 10:
@@ -389,12 +394,26 @@ class _Panel:
             return Assignment("unknown", name, "negative values, unlike the known markers")
         # Scores are appended to the markers, so outside their range an acronym or a numbered series is no evidence.
         is_protein = _PROTEIN_NAME.fullmatch(name) and _remove_number(name) not in self._series
+        is_protein = is_protein and (is_gene_symbol(name) or not _NUMBERED_SYMBOL.fullmatch(name))
         if is_symbol if is_between else is_protein and self._is_adjacent(position) and self._resembles_markers(values):
             return Assignment("feature", name, "named like a protein")
         is_count_like = values.is_integral and values.distinct_count <= 50
         if is_between and values.maximum <= 3 * self._maximum and not is_count_like:
             return Assignment("feature", name, "between known markers, with similar values")
         return Assignment("unknown", name, "unknown name")
+
+
+def describe_measurement(column: Column) -> dict[str, str]:
+    """Return what the name and the detector of `column` state about the kind of its values."""
+    _, compartment, statistic, transformation = parse_measurement(column.label)
+    pulse = _PULSE_SUFFIX.search(column.detector)
+    fields = {
+        "compartment": compartment,
+        "statistic": None if statistic == "intensity" else statistic,
+        "transformation": transformation,
+        "pulse parameter": pulse[0][1:] if pulse else None,
+    }
+    return {kind: value for kind, value in fields.items() if value}
 
 
 def _rank_measurement(item: _Candidate, unknown_affixes: set[str]) -> tuple[int, ...]:

@@ -2,7 +2,7 @@
 
 import os
 import zlib
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import IO, Any, NamedTuple, Protocol
 
 import h5py
@@ -46,31 +46,31 @@ def _read_slice(dataset: Any, start: int, stop: int) -> Array:
 
 
 class DenseMatrix:
-    """A two-dimensional HDF5, Zarr or numpy array."""
+    """The two-dimensional HDF5, Zarr or numpy array that `open_dataset` returns."""
 
-    def __init__(self, dataset: Any) -> None:
-        self._dataset = dataset
-        self.row_count = dataset.shape[0]
+    def __init__(self, open_dataset: Callable[[], Any], dtype: type[np.floating]) -> None:
+        self._open_dataset, self._dtype = open_dataset, dtype
+        self.row_count = open_dataset().shape[0]
 
     def read_rows(self, start: int, stop: int) -> Array:
-        return self._dataset[start:stop].astype(np.float32, copy=False)
+        return self._open_dataset()[start:stop].astype(self._dtype, copy=False)
 
 
 class CsrMatrix:
-    """The datasets data, indices and indptr of the HDF5 or Zarr `group`."""
+    """The datasets data, indices and indptr of an HDF5 or Zarr group, which `open_dataset` returns by name."""
 
-    def __init__(self, group: Any, column_count: int) -> None:
-        self._values, self._indices = group["data"], group["indices"]
-        self.offsets = group["indptr"][:].astype(np.int64)
+    def __init__(self, open_dataset: Callable[[str], Any], column_count: int, dtype: type[np.floating]) -> None:
+        self._open_dataset, self._dtype = open_dataset, dtype
+        self.offsets = open_dataset("indptr")[:].astype(np.int64)
         self.row_count, self.column_count = len(self.offsets) - 1, column_count
-        entry_count = min(self._values.shape[0], self._indices.shape[0])
+        entry_count = min(open_dataset(name).shape[0] for name in ("data", "indices"))
         if np.any(np.diff(self.offsets, prepend=0, append=entry_count) < 0):
             raise ValueError("indptr of the sparse matrix is corrupt")
 
     def read_rows(self, start: int, stop: int) -> csr_array:
         offsets = self.offsets[start : stop + 1]
-        values = _read_slice(self._values, offsets[0], offsets[-1]).astype(np.float32, copy=False)
-        indices = _read_slice(self._indices, offsets[0], offsets[-1])
+        values = _read_slice(self._open_dataset("data"), offsets[0], offsets[-1]).astype(self._dtype, copy=False)
+        indices = _read_slice(self._open_dataset("indices"), offsets[0], offsets[-1])
         # Neither scipy nor the numba kernels check indices.
         if len(indices) and not 0 <= indices.min() <= indices.max() < self.column_count:
             raise ValueError(f"the sparse matrix has an index outside 0 to {self.column_count - 1}")

@@ -7,7 +7,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from fedmatch.datasets.sources.base import PanelRow, Role
-from fedmatch.delimited import read_records
+from fedmatch.delimited import MISSING_VALUES, read_records
 from fedmatch.errors import InputError
 from fedmatch.links.channels import find_marker
 from fedmatch.links.measurements import parse_measurement
@@ -94,7 +94,7 @@ def _normalize_headers(record: dict[str, str]) -> dict[str, str]:
             fields[key] = record.pop(header)
     absent_keys = [key for key in ("marker", "genes") if key not in fields]
     for header, value in record.items():
-        if value and absent_keys and not _COMMENT_HEADER.fullmatch(header):
+        if value not in MISSING_VALUES and absent_keys and not _COMMENT_HEADER.fullmatch(header):
             raise InputError(f"the header {header!r} is unknown; rename it to {', '.join(absent_keys)} or notes")
     return fields
 
@@ -103,6 +103,7 @@ def _parse_row(record: dict[str, str]) -> PanelRow:
     column, role, marker, genes = (
         record.get(key, "").removeprefix("'") for key in ("column", "role", "marker", "genes")
     )
+    marker, genes = ("" if field in MISSING_VALUES else field for field in (marker, genes))
     if role.lower() not in _ROLES:
         raise InputError(f"the role of column {column!r} is {role!r}; change it to one of {', '.join(_ROLES)}")
     if _ROLES[role.lower()] != "feature":
@@ -129,6 +130,6 @@ def read_panel(path: Path) -> tuple[PanelRow, ...]:
         except InputError as error:
             raise InputError(f"{path}, line {line_number}: {error}") from error
     roles = [row.role for row in rows.values()]
-    if roles.count("id") > 1 or roles.count("x") != roles.count("y"):
-        raise InputError(f"{path} must give the role id to at most one column, and x and y to equally many")
+    if roles.count("x") != roles.count("y"):
+        raise InputError(f"{path} must give the roles x and y to equally many columns")
     return tuple(rows.values())

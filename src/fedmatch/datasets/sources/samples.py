@@ -7,7 +7,7 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from fedmatch.datasets.sources.base import Sample
-from fedmatch.delimited import read_records
+from fedmatch.delimited import MISSING_VALUES, read_records
 from fedmatch.errors import InputError
 
 SAMPLE_COLUMN = "sample"
@@ -57,7 +57,7 @@ def _read_sample_sheet(sheet_path: Path, paths: Sequence[Path]) -> dict[Path, di
     rows: dict[Path, dict[str, str]] = {}
     for line_number, record in read_records(sheet_path, (_FILE_COLUMN,)):
         name = record.pop(next(key for key in record if key.lower() == _FILE_COLUMN)).replace("\\", "/")
-        if not name:
+        if name in MISSING_VALUES:
             raise InputError(f"{sheet_path}, line {line_number}: the {_FILE_COLUMN} field is empty")
         listed = Path(os.path.abspath(sheet_path.parent / name))  # noqa: PTH100
         matches = [path for path in paths if path.as_posix().endswith(f"/{name}")]
@@ -65,7 +65,8 @@ def _read_sample_sheet(sheet_path: Path, paths: Sequence[Path]) -> dict[Path, di
             matches = [listed]
         if len(matches) > 1 or not rows.keys().isdisjoint(matches):
             raise InputError(f"{sheet_path}, line {line_number}: {name!r} is listed twice or denotes several files")
-        rows |= dict.fromkeys(matches, record)
+        for path in matches:
+            rows[path] = {key: "" if value in MISSING_VALUES else value for key, value in record.items()}
     if missing := [path for path in paths if path not in rows]:
         raise InputError(f"{sheet_path} has no row for {missing[0]} ({len(missing)} files are missing in all)")
     return rows

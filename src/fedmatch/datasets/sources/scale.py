@@ -1,14 +1,19 @@
 """Inference of the transformation that the values of a file have already undergone."""
 
-from typing import Any
+import statistics
+from collections.abc import Mapping
+from itertools import combinations
+from typing import Any, NamedTuple
 
 import numpy as np
 
 from fedmatch.arrays import Array
 from fedmatch.datasets.sources.base import CellSource, ValueScale
 from fedmatch.datasets.sources.matrices import densify
+from fedmatch.errors import InputError
+from fedmatch.protocol.spec import Side
 
-__all__ = ["ValueScale", "infer_value_scale"]
+__all__ = ["AmbiguousScaleError", "ValueScale", "are_logarithms", "infer_value_scale"]
 
 _SAMPLE_BLOCK_COUNT = 16
 _MAX_SAMPLE_ENTRIES = 2**22
@@ -17,66 +22,152 @@ _MAX_LOG_VALUE = 20
 _MAX_SCALED_PERCENTILE = 100
 _MIN_SCALED_NEGATIVE_SHARE = 0.25
 _TAIL_QUANTILES = (0.02, 0.97, 0.995)
-_MAX_LOG_TAIL = 0.25
-"""Of public and simulated panels, linear ones measured at least 0.29, and their logarithms at most 0.21."""
+_AMBIGUOUS_TAILS = (0.23, 0.3)
+"""Of public and simulated panels, linear ones measured at least 0.32, and most of their logarithms at most 0.21."""
+_CLIPPING_QUANTILE = 0.994
+_AMBIGUOUS_CLIPPED_TAILS = (0.15, 0.48)
+"""Clipped at the 98th percentile, those panels measured 0.26 to 0.74, and their logarithms 0.06 to 0.45."""
+_MIN_CLIPPED_LEVEL_COUNT = 10
+_MAX_FILE_SAMPLE_ENTRIES = 2**19
+_MIN_SCALE_RATIO = 3
+_ADVICE = "state the scale with --value-scale, or with --{side}-scale in `match`"
 _MIN_TAIL_CELL_COUNT = 100
 _MAX_CHANNEL_VALUE = 4096
 _MIN_MEDIAN_CHANNEL_VALUE = 20
 _MIN_RELATIVE_MEDIAN = 0.3
 
 
-def _sample_blocks(source: CellSource) -> list[Any]:
-    """Return evenly spaced blocks; rows are often sorted by sample or cell type."""
-    block_size = max(1, _MAX_SAMPLE_ENTRIES // (_SAMPLE_BLOCK_COUNT * len(source.feature_names)))
-    starts = range(0, source.cell_count, max(block_size, source.cell_count // _SAMPLE_BLOCK_COUNT))
-    return [source.read_rows(start, min(start + block_size, source.cell_count)) for start in starts]
+class AmbiguousScaleError(InputError):
+    """The values do not show their scale."""
 
 
-def _stack_blocks(blocks: list[Any]) -> Array:
-    return np.nan_to_num(np.vstack(list(map(densify, blocks))))
+def _sample_blocks(source: CellSource, rows: range, entry_count: int) -> list[Any]:
+    """Return evenly spaced blocks of `rows`, which are often sorted by sample or cell type."""
+    block_size = max(1, entry_count // (_SAMPLE_BLOCK_COUNT * len(source.feature_names)))
+    starts = rows[:: max(block_size, len(rows) // _SAMPLE_BLOCK_COUNT)]
+    return [source.read_rows(start, min(start + block_size, rows.stop)) for start in starts]
 
 
-def _measure_tail(blocks: list[Any]) -> float | None:
+def _get_nonzero_values(blocks: list[Any]) -> Array:
+    values = np.concatenate([block.ravel() if isinstance(block, np.ndarray) else block.data for block in blocks])
+    return values[np.isfinite(values) & (values != 0)]
+
+
+def _measure_tail(matrix: Array) -> float | None:
     """Return how far the brightest cells of a common marker exceed its other positive cells, relative to its range.
 
     A logarithm shortens that tail, and no change of unit or offset does. Rare markers have long tails on any scale, so
     the lower quartile of the markers decides.
     """
-    matrix = _stack_blocks(blocks)
     low, high, top = np.quantile(matrix, _TAIL_QUANTILES, axis=0)
     if len(matrix) < _MIN_TAIL_CELL_COUNT or not (high > low).any():
         return None
     return float(np.quantile((top - high)[high > low] / (high - low)[high > low], 0.25))
 
 
-def _are_channel_values(blocks: list[Any]) -> bool:
-    """Whether integers are the bins of a logarithmic axis: bounded, short-tailed and with medians far from zero."""
-    matrix, tail = _stack_blocks(blocks), _measure_tail(blocks)
-    if tail is None or tail > _MAX_LOG_TAIL or matrix.max() > _MAX_CHANNEL_VALUE:
-        return False
+def _measure_clipped_tail(matrix: Array) -> float | None:
+    """If markers are clipped, return the share of their range that the last decile below the limit spans."""
+    shares = []
+    for column in matrix.T[np.quantile(matrix, _CLIPPING_QUANTILE, axis=0) == matrix.max(axis=0)]:
+        values = column[(column > column.min()) & (column < column.max())]
+        if len(np.unique(values)) >= _MIN_CLIPPED_LEVEL_COUNT:
+            low, high, top = np.quantile(values, (0.02, 0.9, 1))
+            shares.append((top - high) / (top - low) if top > low else 0)
+    return float(np.median(shares)) if len(shares) > matrix.shape[1] / 4 else None
+
+
+class _Tail(NamedTuple):
+    is_long: bool
+    is_decisive: bool
+
+
+def _classify_tail(matrix: Array) -> _Tail | None:
+    if (tail := _measure_tail(matrix)) is None:
+        return None
+    lower, upper = _AMBIGUOUS_TAILS
+    if tail < upper and (clipped_tail := _measure_clipped_tail(matrix)) is not None:
+        tail, (lower, upper) = clipped_tail, _AMBIGUOUS_CLIPPED_TAILS
+    return _Tail(tail > (lower + upper) / 2, not lower < tail < upper)
+
+
+def _are_channel_values(matrix: Array) -> bool:
+    """Whether integers with a short tail are the bins of a logarithmic axis: bounded, with medians far from zero."""
     medians, tops = np.quantile(matrix, (0.5, _TAIL_QUANTILES[-1]), axis=0)
-    return bool(np.mean(medians >= np.maximum(_MIN_MEDIAN_CHANNEL_VALUE, _MIN_RELATIVE_MEDIAN * tops)) > 0.5)
+    is_central = medians >= np.maximum(_MIN_MEDIAN_CHANNEL_VALUE, _MIN_RELATIVE_MEDIAN * tops)
+    return bool(matrix.max() <= _MAX_CHANNEL_VALUE and np.mean(is_central) > 0.5)
+
+
+class _Estimate(NamedTuple):
+    scale: ValueScale
+    is_decisive: bool = True
+
+
+def _estimate_scale(blocks: list[Any], side: Side, declared_scale: ValueScale | None) -> _Estimate:
+    if len(values := _get_nonzero_values(blocks)) == 0:
+        return _Estimate("counts")
+    matrix = np.nan_to_num(np.vstack(list(map(densify, blocks)))) if side == "protein" else None
+    tail = None if matrix is None else _classify_tail(matrix)
+    minimum, maximum = values.min(), values.max()
+    if minimum > 0 and np.array_equal(values, np.rint(values)):
+        if matrix is not None and tail and not tail.is_long and declared_scale is None and _are_channel_values(matrix):
+            return _Estimate("log", tail.is_decisive)
+        return _Estimate("counts")
+    # Compensation and background subtraction leave negative values in linear data too.
+    if np.percentile(values, 99) > _MAX_SCALED_PERCENTILE:
+        return _Estimate("intensities")
+    if tail and tail.is_long:
+        return _Estimate("intensities", tail.is_decisive)
+    # Randomised cytometry zeros lie between -1 and 0, before and after arcsinh.
+    is_centered = minimum < -1 or abs(values.mean(dtype=np.float64)) < 0.05 * values.std(dtype=np.float64)
+    if (is_centered and np.mean(values < 0) > _MIN_SCALED_NEGATIVE_SHARE) or (minimum > 0 and maximum == 1):
+        return _Estimate("scaled", not tail or tail.is_decisive)
+    if tail:
+        return _Estimate("log", tail.is_decisive)
+    return _Estimate(declared_scale or ("log" if maximum <= _MAX_LOG_VALUE else "intensities"))
+
+
+def are_logarithms(events: Array) -> bool:
+    """Whether the fluorescence values `events` have been transformed. Linear ones span several decades."""
+    estimate = _estimate_scale([events], "protein", None)
+    return estimate.scale in ("log", "scaled") or bool(np.abs(events).max() <= _MAX_LOG_VALUE)
+
+
+def _check_file_scales(source: CellSource, files: Mapping[str, range]) -> None:
+    """Raise AmbiguousScaleError if `files` have different scales. Counts and intensities are normalised alike."""
+    # For each scale, the 99th percentile, the share of negative values and the path of each file.
+    groups: dict[str, list[tuple[float, float, str]]] = {}
+    for path, rows in files.items():
+        blocks = _sample_blocks(source, rows, _MAX_FILE_SAMPLE_ENTRIES)
+        if len(values := _get_nonzero_values(blocks)):
+            scale = _estimate_scale(blocks, source.side, None).scale
+            summary = float(np.percentile(np.abs(values), 99)), float(np.mean(values < 0)), path
+            groups.setdefault(scale if scale in ("log", "scaled") else "linear", []).append(summary)
+    typical_files = sorted((*statistics.median_low(group), scale) for scale, group in groups.items())
+    for (low, low_share, low_path, low_scale), (high, high_share, high_path, high_scale) in combinations(
+        typical_files, 2
+    ):
+        # The tail of one image varies with its cell types, so the markers' magnitudes or signs must differ too.
+        if (
+            source.side == "rna"
+            or high > _MIN_SCALE_RATIO * low
+            or abs(high_share - low_share) > _MIN_SCALED_NEGATIVE_SHARE
+        ):
+            raise AmbiguousScaleError(
+                f"the files seem to have different value scales: {low_scale} in {low_path}, and {high_scale} in "
+                f"{high_path}. Save all on one scale; if they have one, {_ADVICE.format(side=source.side)}"
+            )
 
 
 def infer_value_scale(source: CellSource) -> ValueScale:
     """Return "counts" or "intensities" for linear values, and "log" or "scaled" for logarithms."""
-    blocks = _sample_blocks(source)
-    values = np.concatenate([block.ravel() if isinstance(block, np.ndarray) else block.data for block in blocks])
-    values = values[np.isfinite(values) & (values != 0)]
-    if len(values) == 0 or (values.min() > 0 and np.array_equal(values, np.rint(values))):
-        may_be_binned = len(values) > 0 and source.side == "protein" and source.declared_scale is None
-        return "log" if may_be_binned and _are_channel_values(blocks) else "counts"
-    minimum, maximum = values.min(), values.max()
-    # Compensation and background subtraction leave negative values in linear data too.
-    if np.percentile(values, 99) > _MAX_SCALED_PERCENTILE:
-        return "intensities"
-    tail = _measure_tail(blocks) if source.side == "protein" else None
-    if tail is not None and tail > _MAX_LOG_TAIL:
-        return "intensities"
-    # Randomised cytometry zeros lie between -1 and 0, before and after arcsinh.
-    is_centered = minimum < -1 or abs(values.mean(dtype=np.float64)) < 0.05 * values.std(dtype=np.float64)
-    if (is_centered and np.mean(values < 0) > _MIN_SCALED_NEGATIVE_SHARE) or (minimum > 0 and maximum == 1):
-        return "scaled"
-    if tail is not None:
-        return "log"
-    return source.declared_scale or ("log" if maximum <= _MAX_LOG_VALUE else "intensities")
+    files = {path: rows for path, rows in source.get_file_rows().items() if rows}
+    if len(files) > 1:
+        _check_file_scales(source, files)
+    blocks = _sample_blocks(source, range(source.cell_count), _MAX_SAMPLE_ENTRIES)
+    scale, is_decisive = _estimate_scale(blocks, source.side, source.declared_scale)
+    if not is_decisive:
+        raise AmbiguousScaleError(
+            "the values do not show whether they are linear (intensities) or logarithms (log, scaled); "
+            + _ADVICE.format(side=source.side)
+        )
+    return scale

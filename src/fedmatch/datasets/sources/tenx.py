@@ -15,27 +15,16 @@ from scipy.io import mminfo, mmread
 from scipy.sparse import coo_array
 
 from fedmatch.datasets.sources import matrices
-from fedmatch.datasets.sources.cell_file import Column, MatrixFile, ReadContext
-from fedmatch.delimited import open_binary, read_rows
+from fedmatch.datasets.sources.cell_file import Column, MatrixFile, ReadContext, number_duplicates
+from fedmatch.datasets.sources.name_lists import NameList, describe_features, has_header, read_list, remove_row_numbers
+from fedmatch.delimited import MISSING_VALUES, open_binary
 from fedmatch.errors import InputError
-from fedmatch.links.table import is_ensembl_id
 
 _ENTRY_BYTES = 12
 """The typical length of a line of a Matrix Market file."""
 # Cell Ranger, STARsolo and CITE-seq-Count; kallisto; Parse Biosciences; alevin.
 _FEATURE_FILES = ("features", "genes.names", "genes", "all_genes", "gene_names", "cols")
 _CELL_FILES = ("barcodes", "cell_metadata", "cells", "rows")
-_HEADER_NAME = re.compile(r"^x$|^(cell|barcode|bc_|gene|feature|symbol|name|id)[a-z_]*$", re.IGNORECASE)
-_FEATURE_HEADERS = (
-    "gene_name",
-    "gene_names",
-    "gene_symbol",
-    "gene_symbols",
-    "symbol",
-    "feature_name",
-    "gene",
-    "gene_id",
-)
 
 
 class TenxHdf5File(MatrixFile):
@@ -43,12 +32,12 @@ class TenxHdf5File(MatrixFile):
 
     def __init__(self, path: Path, context: ReadContext) -> None:
         super().__init__(path, context)
-        file = context.resources.enter_context(h5py.File(path, "r"))
+        file = context.hdf5_pool.open_file(path)
         # Cell Ranger 3 and later write the group "matrix"; version 2 writes one group for each genome.
         groups = [group for group in file.values() if isinstance(group, h5py.Group) and "barcodes" in group]
         if len(groups) != 1:
             raise InputError(f"expected one Cell Ranger feature-barcode matrix, found {len(groups)}")
-        self._group = groups[0]
+        self._group_name = groups[0].name
         if "features" in self._group:
             names, types = (self._group["features"][key].asstr("utf-8")[:] for key in ("name", "feature_type"))
         else:
@@ -56,18 +45,26 @@ class TenxHdf5File(MatrixFile):
             types = ["Gene Expression"] * len(names)
         self.columns = [Column(name, feature_type=value) for name, value in zip(names, types, strict=True)]
 
-    def _open_matrix(self) -> matrices.Matrix:
+    @property
+    def _group(self) -> h5py.Group:
+        return self.context.hdf5_pool.open_file(self.path)[self._group_name]
+
+    def _open_matrix(self, dtype: type[np.floating]) -> matrices.Matrix:
         # A feature-by-cell CSC matrix is a cell-by-feature CSR matrix.
-        return matrices.CsrMatrix(self._group, len(self.columns))
+        return matrices.CsrMatrix(lambda name: self._group[name], len(self.columns), dtype)
 
     def read_cell_names(self) -> pa.Array:
         return pa.array(self._group["barcodes"].asstr("utf-8")[:], pa.string())
 
 
-def _find_matrix(directory: Path) -> Path:
-    paths = sorted(directory.glob("*.mtx")) or sorted(directory.glob("*.mtx.gz"))
+def _find_matrix(directory: Path, is_legacy: bool = False) -> Path:
+    paths = sorted(directory.glob("*.mtx"))
+    if not (paths and is_legacy):
+        paths += [path for path in sorted(directory.glob("*.mtx.gz")) if path.with_suffix("") not in paths]
     if len(paths) > 1:
-        raise InputError("it has several files named *.mtx; give the path of one matrix file")
+        raise InputError("it has several files named *.mtx or *.mtx.gz; give the path of each matrix file to read")
+    if not paths and any(directory.rglob("*.parquet")):
+        raise InputError("it is a directory of Parquet files; pass the files, and their partitions with --name-pattern")
     if not paths:
         raise InputError(f"there is no *.mtx (or .gz) in {directory}")
     return paths[0]
@@ -77,6 +74,8 @@ def _find_list(matrix_path: Path, names: tuple[str, ...]) -> Path:
     """Return the list beside `matrix_path` that has one of `names`, after the same prefix or none."""
     stem = re.sub(r"(?i)\.mtx(\.gz)?$", "", matrix_path.name)
     prefixes = [stem.rpartition("matrix")[0], f"{stem}.", f"{stem}_"]
+    expected_name = f"{prefixes[0]}{names[0]}.tsv"
+    prefixes.sort(key=lambda prefix: not prefix and stem != "matrix")
     # Without its prefix, a list could be that of another sample's matrix.
     if len(list(matrix_path.parent.glob("*.mtx*"))) == 1:
         prefixes.append("")
@@ -87,39 +86,18 @@ def _find_list(matrix_path: Path, names: tuple[str, ...]) -> Path:
             ):
                 if re.fullmatch(r"(tsv|txt|csv)(\.gz)?", path.name.removeprefix(f"{prefix}{name}.")):
                     return path
-    raise InputError(f"there is no {prefixes[0]}{names[0]}.tsv (or .gz) in {matrix_path.parent}")
+    raise InputError(f"there is no {expected_name} (or .gz) in {matrix_path.parent}")
 
 
 def list_matrix_market_files(path: Path) -> list[Path]:
     """Return the matrix that `path` denotes and its lists of features and cells, as far as they exist."""
     paths = []
     with suppress(InputError):
-        paths.append(_find_matrix(path) if path.is_dir() else path)
+        paths.append(_find_matrix(path, is_legacy=True) if path.is_dir() else path)
         for names in (_FEATURE_FILES, _CELL_FILES):
             with suppress(InputError):
                 paths.append(_find_list(paths[0], names))
     return paths
-
-
-def _read_list(path: Path) -> list[list[str]]:
-    return [row.fields for row in read_rows(path, "," if ".csv" in path.suffixes else "\t")]
-
-
-def _is_header(rows: list[list[str]]) -> bool:
-    return bool(rows) and not any(map(re.compile(r"\d").search, rows[0][:1])) and any(map(_HEADER_NAME.search, rows[0]))
-
-
-def _describe_features(rows: list[list[str]], header: list[str] | None) -> list[Column]:
-    if header is not None:
-        names = [name.lower() for name in header]
-        index = next((names.index(name) for name in _FEATURE_HEADERS if name in names), len(names) - 1)
-        return [Column(fields[index] or fields[0]) for fields in rows]
-    has_types = all(len(fields) > 2 for fields in rows)
-    # The symbol follows the id, except in BD Rhapsody's and some GEO files.
-    index = (
-        0 if all(len(fields) > 1 and is_ensembl_id(fields[1]) > is_ensembl_id(fields[0]) for fields in rows[:9]) else -1
-    )
-    return [Column(fields[:2][index], feature_type=fields[2] if has_types else "") for fields in rows]
 
 
 class MatrixMarketFile(MatrixFile):
@@ -127,15 +105,15 @@ class MatrixMarketFile(MatrixFile):
 
     def __init__(self, path: Path, context: ReadContext) -> None:
         super().__init__(path, context)
-        self._matrix_path = _find_matrix(path) if path.is_dir() else path
-        features = _read_list(_find_list(self._matrix_path, _FEATURE_FILES))
-        cells = _read_list(_find_list(self._matrix_path, _CELL_FILES))
+        self._matrix_path = _find_matrix(path, context.is_legacy) if path.is_dir() else path
+        features = read_list(_find_list(self._matrix_path, _FEATURE_FILES))
+        cells = read_list(_find_list(self._matrix_path, _CELL_FILES))
         row_count, column_count, self._entry_count, layout, field, symmetry = mminfo(self._matrix_path)
         if symmetry != "general" or field in ("complex", "pattern"):
             raise InputError(f"expected a general matrix of real numbers, found '{layout} {field} {symmetry}'")
         self._is_dense = layout == "array"
         # The matrix may have either orientation, and either list a header row.
-        header_counts = [int(_is_header(rows)) for rows in (cells, features)]
+        header_counts = [int(has_header(rows)) for rows in (cells, features)]
         if sorted([len(cells), len(features)]) == sorted([row_count, column_count]):
             header_counts = [0, 0]
         self._shape = len(cells) - header_counts[0], len(features) - header_counts[1]
@@ -145,17 +123,23 @@ class MatrixMarketFile(MatrixFile):
                 f"the matrix is {row_count} x {column_count}, but there are {self._shape[1]} features and "
                 f"{self._shape[0]} barcodes"
             )
-        self.columns = _describe_features(features[header_counts[1] :], features[0] if header_counts[1] else None)
-        self._cells = pd.DataFrame(cells[header_counts[0] :], columns=cells[0] if header_counts[0] else None)
-        self.annotation_names = tuple(cells[0][1:]) if header_counts[0] else ()
+        cell_list, feature_list = (
+            NameList(rows[0] if count else None, rows[count:])
+            for rows, count in zip((cells, features), header_counts, strict=True)
+        )
+        if not context.is_legacy:
+            cell_list, feature_list = remove_row_numbers(cell_list), remove_row_numbers(feature_list)
+        self.columns = describe_features(feature_list, context.choices, context.is_legacy)
+        self._cells = pd.DataFrame(cell_list.rows, columns=cell_list.header and number_duplicates(cell_list.header))
+        self.annotation_names = tuple(self._cells.columns[1:]) if cell_list.header else ()
 
-    def _open_matrix(self) -> matrices.Matrix:
+    def _open_matrix(self, dtype: type[np.floating]) -> matrices.Matrix:
         if self._is_dense:
             values = mmread(self._matrix_path)
-            return matrices.DenseMatrix(values.T if self._is_transposed else values)
-        return matrices.TemporarySparseMatrix(self._read_parts(), self._shape, self.context.temporary_arrays)
+            return matrices.DenseMatrix(lambda: values.T if self._is_transposed else values, dtype)
+        return matrices.TemporarySparseMatrix(self._read_parts(dtype), self._shape, self.context.temporary_arrays)
 
-    def _read_parts(self) -> Iterator[coo_array]:
+    def _read_parts(self, dtype: type[np.floating]) -> Iterator[coo_array]:
         """Yield the cell-by-feature entries in parts, each of which scipy parses as a file of its own."""
         shape, read_count = self._shape[:: -1 if self._is_transposed else 1], 0
         with closing(open_binary(self._matrix_path)) as file:
@@ -164,7 +148,7 @@ class MatrixMarketFile(MatrixFile):
                 if text := re.sub(rb"\n\s*\n", b"\n", text + file.readline()).strip():
                     entry_count = text.count(b"\n") + 1
                     header = b"%%%%MatrixMarket matrix coordinate real general\n%d %d %d\n" % (*shape, entry_count)
-                    part = coo_array(mmread(io.BytesIO(header + text + b"\n")), dtype=np.float32)
+                    part = coo_array(mmread(io.BytesIO(header + text + b"\n")), dtype=dtype)
                     yield part.T if self._is_transposed else part
                     read_count += entry_count
         if read_count != self._entry_count:
@@ -174,4 +158,6 @@ class MatrixMarketFile(MatrixFile):
         return pa.array(self._cells.iloc[:, 0] if len(self._cells) else [], pa.string())
 
     def read_annotation(self, name: str) -> pd.Categorical:
-        return pd.Categorical(self._cells[name].replace("", None))
+        return pd.Categorical(
+            self._cells[name].mask(self._cells[name].isin(("",) if self.context.is_legacy else MISSING_VALUES))
+        )

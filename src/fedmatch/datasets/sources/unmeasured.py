@@ -1,58 +1,126 @@
 """Finds markers that were not measured in some cells and were filled with zeros, as an outer join of panels does."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
+from typing import NamedTuple
 
 import numpy as np
 
 from fedmatch.arrays import Array
-from fedmatch.datasets.sources.matrices import Matrix, densify, sample_blocks
+from fedmatch.datasets.sources.matrices import Matrix, RowSubset, densify, sample_blocks
 
 _SAMPLE_BLOCK_SIZE = 512
+_FILE_BLOCK_SIZE = 64
 _MIN_CELL_COUNT = 100
+_MIN_SMALL_BATCH_SIZE = 25
+"""Replaces `_MIN_CELL_COUNT` for a batch that is a file, or a tenth of a small source."""
 _MIN_REPORTED_DETECTION_RATE = 0.1
 _MIN_ZERO_RATE = 0.99
 """Below 1, because a run of zeros may extend beyond its batch by chance."""
 _MIN_COINCIDENCE = 0.7
-# The detection rates that the absent markers must reach in the other cells. A single one may be absent from a tissue.
-_RUN_EVIDENCE = ((2, 0.95), (3, 0.7))
-_JOINT_EVIDENCE = ((3, 0.95),)
 
 
-def _find_zero_runs(is_zero: Array) -> Array:
-    """Return a mask of the rows in runs of at least `_MIN_CELL_COUNT` zeros."""
+class _Evidence(NamedTuple):
+    """What shows that a batch lacks markers. A single one may be absent from a tissue."""
+
+    marker_count: int
+    detection_rate: float
+    """The rate that so many absent markers must reach in the other cells."""
+    similarity: float = 0.5
+    """The ratio of the detection rates in the batch and in the other cells that counts as similar."""
+    similar_share: float = 0.5
+    """The share of the remaining markers that must be similar. Debris and other cell types differ in those too."""
+
+
+_RUN_EVIDENCE = (_Evidence(2, 0.95), _Evidence(3, 0.7), _Evidence(4, 0.2, 0.6, 0.85))
+_JOINT_EVIDENCE = (_Evidence(3, 0.95),)
+
+
+class Detection(NamedTuple):
+    cell_counts: Array
+    """[batch]"""
+    nonzero_counts: Array
+    """[batch, marker]"""
+
+    def compare_batches(self, min_cell_count: int) -> Iterable[tuple[Array, Array]]:
+        """Yield the detection rates in each batch and in all other cells, if both have `min_cell_count` cells."""
+        total_count, nonzero_totals = self.cell_counts.sum(), self.nonzero_counts.sum(axis=0)
+        for count, nonzero_counts in zip(self.cell_counts, self.nonzero_counts, strict=True):
+            if min(count, total_count - count) >= min_cell_count:
+                yield nonzero_counts / count, (nonzero_totals - nonzero_counts) / (total_count - count)
+
+    def find_zero_markers(self) -> list[int]:
+        """Return the markers that a batch lacks although most other cells have them."""
+        is_zero = np.zeros(self.nonzero_counts.shape[1], bool)
+        for member_rates, other_rates in self.compare_batches(_MIN_SMALL_BATCH_SIZE):
+            is_zero |= (member_rates == 0) & (other_rates > 0.5)
+        return np.flatnonzero(is_zero).tolist()
+
+
+def _count_detections(batches: Iterable[Array]) -> Detection:
+    """Each of `batches` is a mask of the zeros in some cells."""
+    counts = [(len(is_zero), np.count_nonzero(~is_zero, axis=0)) for is_zero in batches]
+    return Detection(*map(np.array, zip(*counts, strict=True)))
+
+
+def _sample_zeros(matrix: Matrix, block_size: int) -> Array:
+    is_zero = np.concatenate([densify(block) == 0 for block in sample_blocks(matrix, block_size)])
+    return is_zero[~is_zero.all(axis=1)]
+
+
+def measure_detection(matrix: Matrix, files: Iterable[range]) -> Detection:
+    """Count the nonzero values in a sample of each of `files`, which are rows of `matrix`."""
+    subsets = (RowSubset(matrix, np.arange(rows.start, rows.stop)) for rows in files if rows)
+    return _count_detections(_sample_zeros(subset, _FILE_BLOCK_SIZE) for subset in subsets)
+
+
+def _find_zero_runs(is_zero: Array, min_length: int) -> Array:
+    """Return a mask of the rows in runs of at least `min_length` zeros."""
     runs = np.cumsum(~is_zero)
-    return is_zero & (np.bincount(runs, is_zero)[runs] >= _MIN_CELL_COUNT)
+    return is_zero & (np.bincount(runs, is_zero)[runs] >= min_length)
 
 
-def _find_joint_zeros(is_zero: Array, column: Array) -> Array:
+def _find_joint_zeros(is_zero: Array, column: Array, min_cell_count: int) -> Array:
     """Return a mask of the rows in which `column` of `is_zero` and all columns that mostly equal it are set."""
-    if not _MIN_CELL_COUNT <= np.count_nonzero(column) < len(column):
+    if not min_cell_count <= np.count_nonzero(column) < len(column):
         return column
     coincidences = is_zero[column].mean(axis=0) - is_zero[~column].mean(axis=0)
     return np.asarray(is_zero[:, coincidences >= _MIN_COINCIDENCE].all(axis=1))
 
 
-def _find_absent_markers(is_zero: Array, is_member: Array, evidence: Sequence[tuple[int, float]]) -> list[int]:
-    """Return the markers that only the cells `is_member` lack, if they reach a (count, rate) pair of `evidence`."""
-    member_count = np.count_nonzero(is_member)
-    if min(member_count, len(is_member) - member_count) < _MIN_CELL_COUNT:
-        return []
-    is_absent = is_zero[is_member].mean(axis=0) >= _MIN_ZERO_RATE
-    member_rates, other_rates = (1 - is_zero[rows].mean(axis=0) for rows in (is_member, ~is_member))
-    # Another batch has the remaining markers as often as the other cells do. Debris and other cell types do not.
-    is_similar = np.minimum(member_rates, other_rates) >= np.maximum(member_rates, other_rates) / 2
-    has_evidence = any(np.count_nonzero(other_rates[is_absent] >= rate) >= count for count, rate in evidence)
-    if not has_evidence or is_similar[~is_absent].mean() < 0.5:
-        return []
-    return np.flatnonzero(is_absent & (other_rates >= _MIN_REPORTED_DETECTION_RATE)).tolist()
+def _trim_run(is_zero: Array, is_member: Array) -> Array:
+    """Return `is_member` without the rows by which the run of a sparse marker exceeds those of the other markers."""
+    if not is_member.any():
+        return is_member
+    trimmed = is_member & is_zero[:, is_zero[is_member].mean(axis=0) >= 0.95].all(axis=1)
+    trimmed = _find_zero_runs(trimmed, _MIN_SMALL_BATCH_SIZE)
+    return trimmed if np.count_nonzero(trimmed) >= 0.9 * np.count_nonzero(is_member) else is_member
 
 
-def find_unmeasured_markers(matrix: Matrix) -> list[int]:
-    """Return the columns that are zero throughout a batch: consecutive rows, or rows that lack the same markers."""
-    is_zero = np.concatenate([densify(block) == 0 for block in sample_blocks(matrix, _SAMPLE_BLOCK_SIZE)])
-    is_zero = is_zero[~is_zero.all(axis=1)]
+def _find_absent_markers(detection: Detection, min_cell_count: int, evidence: Sequence[_Evidence]) -> set[int]:
+    """Return the markers that only one batch lacks, if they satisfy an item of `evidence`."""
     markers: set[int] = set()
+    for member_rates, other_rates in detection.compare_batches(min_cell_count):
+        is_absent = member_rates <= 1 - _MIN_ZERO_RATE
+        lower, upper = np.sort([member_rates[~is_absent], other_rates[~is_absent]], axis=0)
+        if any(
+            np.count_nonzero(other_rates[is_absent] >= item.detection_rate) >= item.marker_count
+            and np.count_nonzero(lower >= item.similarity * upper) >= item.similar_share * max(1, len(lower))
+            for item in evidence
+        ):
+            markers.update(np.flatnonzero(is_absent & (other_rates >= _MIN_REPORTED_DETECTION_RATE)).tolist())
+    return markers
+
+
+def find_unmeasured_markers(matrix: Matrix, files: Detection) -> list[int]:
+    """Return the columns that are zero throughout a file, consecutive rows, or rows that lack the same markers."""
+    is_zero = _sample_zeros(matrix, _SAMPLE_BLOCK_SIZE)
+    min_count = min(_MIN_CELL_COUNT, max(_MIN_SMALL_BATCH_SIZE, len(is_zero) // 10))
+    markers = _find_absent_markers(files, _MIN_SMALL_BATCH_SIZE, _RUN_EVIDENCE)
     for column in is_zero.T:
-        markers.update(_find_absent_markers(is_zero, _find_zero_runs(column), _RUN_EVIDENCE))
-        markers.update(_find_absent_markers(is_zero, _find_joint_zeros(is_zero, column), _JOINT_EVIDENCE))
+        for is_member, evidence in (
+            (_trim_run(is_zero, _find_zero_runs(column, min_count)), _RUN_EVIDENCE),
+            (_find_joint_zeros(is_zero, column, min_count), _JOINT_EVIDENCE),
+        ):
+            detection = _count_detections([is_zero[is_member], is_zero[~is_member]])
+            markers |= _find_absent_markers(detection, min_count, evidence)
     return sorted(markers)

@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Sequence
+from itertools import product
 
 from fedmatch.links.tags import remove_tags
 
@@ -213,16 +214,26 @@ def is_acquisition_name(name: str) -> bool:
 
 def find_coordinate_columns(names: Sequence[str]) -> list[list[int]]:
     """Return, for x and for y, the columns whose mean is the coordinate; an empty list if there are none."""
-    indices = {tuple(dict.fromkeys(split_words(name))): index for index, name in reversed(list(enumerate(names)))}
+    spellings: dict[tuple[str, ...], list[int]] = {}
+    for index, name in enumerate(names):
+        spellings.setdefault(tuple(dict.fromkeys(split_words(name))), []).append(index)
+    indices = {words: columns[0] for words, columns in spellings.items()}
+
+    def rank_pair(pair: tuple[int, int]) -> tuple[bool, int]:
+        """R names a column of row numbers X, which is not the partner of y."""
+        x_case, y_case = (list(map(str.isupper, names[index])) for index in pair)
+        return x_case != y_case, abs(pair[0] - pair[1])
+
     candidates = []
-    for words, index in indices.items():
+    for words in indices:
         for axis_rank, (x, y) in enumerate(_AXIS_WORDS):
             if x not in words or (x == "1" and "centroid" not in words):
                 continue
             y_words, others = tuple(y if word == x else word for word in words), set(words) - {x}
             if y_words in indices and others <= _COORDINATE_WORDS.keys():
                 rank = sum(_COORDINATE_WORDS[word] for word in others) + 2 * bool(axis_rank)
-                candidates.append((rank, [[index], [indices[y_words]]]))
+                x_index, y_index = min(product(spellings[words], spellings[y_words]), key=rank_pair)
+                candidates.append((rank, [[x_index], [y_index]]))
             elif "min" in others:
                 corners = [w for axis in (words, y_words) for w in (axis, tuple(v.replace("min", "max") for v in axis))]
                 if all(corner in indices for corner in corners):

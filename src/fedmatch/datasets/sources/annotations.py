@@ -1,0 +1,91 @@
+"""The values of annotation columns: their spellings in several files, and their comparison with exclusions."""
+
+import re
+from collections.abc import Sequence
+from decimal import Decimal
+
+import numpy as np
+import pandas as pd
+import pyarrow as pa
+
+from fedmatch.datasets.sources.base import Exclusion
+from fedmatch.datasets.sources.cell_file import list_names
+from fedmatch.errors import InputError
+
+_INTEGER = re.compile(r"-?\d+")
+_FLOAT = re.compile(r"-?\d+(\.\d+|(\.\d+)?e[-+]\d\d?)")
+_BOOLEANS = {"true": "True", "false": "False"}
+
+
+def encode_text(values: pa.Array) -> pd.Categorical:
+    series = pa.chunked_array([values]).dictionary_encode().to_pandas()
+    return series.array.reorder_categories(series.cat.categories.sort_values())
+
+
+def _format_float(text: str) -> str:
+    """Return `text` as an integer if it has no fractional part."""
+    return str(int(number)) if (number := Decimal(text)) == int(number) else text
+
+
+def _unify_spellings(files: list[list[str]]) -> list[list[str]]:
+    """Return the values of each of `files` without the differences that only the column's data type causes.
+
+    One missing value turns a column of integers into floats, and each program spells booleans in its own way.
+    """
+    values = {value for file in files for value in file}
+    if all(value.lower() in _BOOLEANS for value in values):
+        is_uniform = any(all(map(test, values)) for test in (str.isupper, str.islower))
+        return files if is_uniform else [[_BOOLEANS[value.lower()] for value in file] for file in files]
+    if not any(map(_INTEGER.fullmatch, values)):
+        return files
+    return [list(map(_format_float, file)) if all(map(_FLOAT.fullmatch, file)) else file for file in files]
+
+
+def concatenate_annotations(name: str, parts: Sequence[pd.Categorical], is_legacy: bool) -> pd.Categorical:
+    """Return the column `name` of several files as sorted text. With `is_legacy`, no value is respelled."""
+    parts = [part.remove_unused_categories() for part in parts]
+    originals = [list(part.categories.astype(str)) for part in parts]
+    spellings = _unify_spellings(originals)
+    if is_legacy:
+        if len(set().union(*spellings)) < len(set().union(*originals)):
+            raise InputError(
+                f"the files spell the values of column {name!r} differently, as 1 and 1.0, and the version that "
+                "prepared the dataset took those for different values; prepare it again"
+            )
+        spellings = originals
+    categories = pd.Index(sorted(set().union(*spellings)), dtype=object)
+    codes = [
+        np.append(categories.get_indexer(values), -1).astype(np.int32)[part.codes]
+        for part, values in zip(parts, spellings, strict=True)
+    ]
+    return pd.Categorical.from_codes(np.concatenate(codes), categories)
+
+
+def _normalize_number(value: object) -> str:
+    return re.sub(r"(?<=\d)\.0+$", "", str(value))
+
+
+def find_categories(column: pd.Categorical, value: str, *, ignores_case: bool) -> list[int]:
+    """Return the codes of the categories of `column` that equal `value`, as 1.0 equals 1."""
+    normalize = str.casefold if ignores_case else str
+    expected = normalize(_normalize_number(value))
+    return [code for code, item in enumerate(column.categories) if normalize(_normalize_number(item)) == expected]
+
+
+def find_excluded_codes(column: pd.Categorical, exclusion: Exclusion, is_legacy: bool) -> list[int]:
+    """Return the codes of `exclusion.values`. Letter case is ignored only if no category has the given one."""
+    codes, unknown_values = [], []
+    for value in exclusion.values:
+        matches = find_categories(column, value, ignores_case=is_legacy or exclusion.is_withdrawal)
+        matches = matches or find_categories(column, value, ignores_case=True)
+        if not matches and value.casefold() in ("nan", "<na>") and column.isna().any():
+            matches = [-1]
+        if not matches and not exclusion.is_withdrawal:
+            unknown_values.append(value)
+        codes += matches
+    if unknown_values:
+        raise InputError(
+            f"--exclude: column {exclusion.column!r} has no value {list_names(unknown_values)}; "
+            f"its values are {list_names(column.categories.tolist())}"
+        )
+    return codes

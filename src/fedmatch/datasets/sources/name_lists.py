@@ -1,0 +1,88 @@
+"""The lists of features and cells beside a Matrix Market file, as aligners, pandas and R write them."""
+
+import re
+from pathlib import Path
+from typing import NamedTuple
+
+from fedmatch.datasets.sources.cell_file import Column
+from fedmatch.datasets.sources.columns import count_feature_names, get_feature_side
+from fedmatch.delimited import MISSING_VALUES, read_rows
+from fedmatch.errors import InputError
+from fedmatch.links.table import is_ensembl_id
+
+_HEADER_NAME = re.compile(r"^x$|^(cell|barcode|bc_|gene|feature|symbol|name|id)[a-z_]*$", re.IGNORECASE)
+_FEATURE_HEADERS = ("gene_name", "gene_names", "gene_symbol", "gene_symbols", "symbol", "feature_name", "gene")
+_TYPE_HEADER = re.compile(r"(feature[\W_]?)?types?|modality|assay")
+
+
+class NameList(NamedTuple):
+    header: list[str] | None
+    rows: list[list[str]]
+
+    def get_column(self, index: int) -> list[str]:
+        return [fields[index] for fields in self.rows]
+
+
+def read_list(path: Path) -> list[list[str]]:
+    rows = [row.fields for row in read_rows(path, "," if ".csv" in path.suffixes else "\t")]
+    # R's write.table separates fields by spaces, which the name of an antibody may contain too.
+    if rows[1:] and all(len(row) == 1 and re.match(r"(\d+|ENS[\w.]+) ", row[0]) for row in rows[1:]):
+        return [row.fields for row in read_rows(path, " ")]
+    return rows
+
+
+def has_header(rows: list[list[str]]) -> bool:
+    """An empty field heads the index of a data frame, and 0 or V1 a column without a name."""
+    if not rows:
+        return False
+    return rows[0][0] in ("", "0", "V1") or (
+        not re.search(r"\d", rows[0][0]) and any(map(_HEADER_NAME.search, rows[0]))
+    )
+
+
+def remove_row_numbers(names: NameList) -> NameList:
+    """Return `names` without a first column of consecutive numbers, if the second one can hold the names."""
+    header, rows = names
+    if len(widths := set(map(len, rows))) != 1 or (width := widths.pop()) == 1:
+        return names
+    if header is not None and len(header) == width - 1:  # R's write.table gives the row names no header.
+        header = ["", *header]
+    is_numbered = any(names.get_column(0) == list(map(str, range(start, start + len(rows)))) for start in (0, 1))
+    second = names.get_column(1)
+    if is_numbered and len(set(second)) > len(rows) / 2 and any(re.search("[A-DF-Za-df-z]", name) for name in second):
+        return NameList(header and header[1:], [fields[1:] for fields in rows])
+    return NameList(header, rows)
+
+
+def _select_name_column(features: NameList, headers: list[str]) -> int:
+    if listed := [headers.index(name) for name in _FEATURE_HEADERS if name in headers]:
+        return listed[0]
+    return max(range(len(headers)), key=lambda index: count_feature_names(features.get_column(index)))
+
+
+def describe_features(features: NameList, choices: dict[str, str], is_legacy: bool) -> list[Column]:
+    """`choices` records the column of the names, or prescribes it."""
+    header, rows = features
+    if header is None:
+        has_types = all(len(fields) > 2 for fields in rows)
+        # The symbol follows the id, except in BD Rhapsody's and some GEO files.
+        is_first = all(len(fields) > 1 and is_ensembl_id(fields[1]) > is_ensembl_id(fields[0]) for fields in rows[:9])
+        return [Column(row[:2][0 if is_first else -1], feature_type=row[2] if has_types else "") for row in rows]
+    headers = [name.lower() for name in header]
+    if is_legacy:
+        index = next(
+            (headers.index(name) for name in (*_FEATURE_HEADERS, "gene_id") if name in headers), len(headers) - 1
+        )
+        return [Column(fields[index] or fields[0]) for fields in rows]
+    if any(len(fields) != len(header) for fields in rows):
+        raise InputError(f"a row of its list of features does not have the {len(header)} fields of the header")
+    index = int(choices.setdefault("names", str(_select_name_column(features, headers))))
+    types = [""] * len(rows)
+    for position, name in enumerate(headers):
+        values = features.get_column(position)
+        if any(map(get_feature_side, values)) and (_TYPE_HEADER.fullmatch(name) or "Antibody Capture" in values):
+            types = values
+    return [
+        Column(fields[0] if fields[index] in MISSING_VALUES else fields[index], feature_type=feature_type)
+        for fields, feature_type in zip(rows, types, strict=True)
+    ]

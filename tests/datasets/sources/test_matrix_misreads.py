@@ -1,0 +1,173 @@
+"""AnnData and Matrix Market files, in the forms that were once misread or refused without a cause."""
+
+import gzip
+
+import anndata
+import h5py
+import numpy as np
+import pandas as pd
+import pytest
+import zarr
+from anndata.io import write_elem
+from scipy.sparse import csr_matrix
+
+from fedmatch.datasets.inspection import read_source_names
+from fedmatch.datasets.options import PrepareOptions
+from fedmatch.datasets.sources.base import Exclusion
+from fedmatch.errors import InputError
+from fedmatch.links.table import get_linkable_genes
+from tests.datasets.sources.reading import open_files, read_contents
+from tests.datasets.sources.writing import MARKERS, create_anndata, draw_intensities, write_h5ad, write_matrix_market
+
+pytestmark = pytest.mark.filterwarnings("ignore:Writing zarr v2", "ignore:.* names are not unique")
+GENES = sorted(get_linkable_genes())[::8]
+COUNTS = draw_intensities(GENES).round()
+SMALL_COUNTS = [[1, 2], [3, 4], [5, 6]]
+
+
+def test_imputed_genes_are_never_inferred_as_the_proteins(tmp_path):
+    data = create_anndata(COUNTS)
+    data.obsm["match_imputed"] = draw_intensities(["CD3E", "MS4A1", "CD14"]).set_axis(data.obs_names)
+    with open_files([write_h5ad(tmp_path, data)]) as source:
+        assert source.details["matrix"] == "X"
+
+
+@pytest.mark.parametrize("layer", ["raw", "X"])
+def test_layer_hides_no_matrix_of_its_name(tmp_path, layer):
+    data = create_anndata(COUNTS)
+    data.layers[layer] = 2 * data.X
+    assert read_contents(write_h5ad(tmp_path, data), "rna")["values"] == data.X.tolist()
+    data.raw = data
+    path = write_h5ad(tmp_path, data[:, :20].copy())
+    assert read_contents(path, "rna")["features"] == read_contents(path, "rna", layer="raw/X")["features"] == GENES
+    assert read_contents(path, "rna", layer=f"layers/{layer}")["values"] == (2 * data.X[:, :20]).tolist()
+
+
+@pytest.mark.parametrize("columns", [{"features": GENES}, {"vst": 1, "Anything": GENES}, {}])
+def test_numbered_raw_genes_are_named_by_content_or_not_used(tmp_path, columns):
+    data = create_anndata(COUNTS)
+    data.raw = anndata.AnnData(data.X, var=pd.DataFrame(columns, list(map(str, range(len(GENES))))))
+    assert read_contents(write_h5ad(tmp_path, data[:, :20].copy()), "rna")["features"] == (
+        GENES if columns else GENES[:20]
+    )
+
+
+def test_antibodies_in_raw_are_no_genes(tmp_path):
+    data = create_anndata(pd.concat([draw_intensities(["CD3", "CD20"]).round(), COUNTS], axis=1))
+    data.raw = data
+    data = data[:, :20].copy()
+    data.var["feature_types"] = ["Antibody Capture"] * 2 + ["Gene Expression"] * 18
+    assert read_contents(write_h5ad(tmp_path, data), "rna")["features"] == GENES
+
+
+def test_global_annotations_of_mudata_with_repeated_names(tmp_path):
+    with h5py.File(tmp_path / "cells.h5mu", "w") as file:
+        write_elem(file, "obs", pd.DataFrame({"donor": [1, 2, 3, 4]}, ["a", "c", "b", "a"]))
+        write_elem(file.create_group("mod"), "rna", create_anndata(COUNTS[:3].set_axis(["a", "a", "b"])))
+        write_elem(file, "obsmap", {"rna": np.array([2, 0, 3, 1], np.uint32)})
+    with open_files([tmp_path / "cells.h5mu"], "rna") as source:
+        assert source.read_cell_names().to_pylist() == ["a", "a-1", "b"]
+        assert list(source.read_column("donor")) == [4, 1, 3]
+
+
+@pytest.mark.parametrize("key", ["X", "X/data", "X/indices", "obs/_index"])
+def test_zarr_store_without_a_chunk_is_refused(tmp_path, key):
+    data, path = create_anndata(COUNTS), tmp_path / "cells.zarr"
+    data.X = data.X if key == "X" else csr_matrix(data.X)
+    data.write_zarr(path)
+    assert read_contents(path, "rna")["values"] == COUNTS.to_numpy().tolist()
+    min(file for file in (path / key).rglob("[0-9]*") if file.is_file()).unlink()
+    with pytest.raises(InputError, match=f"lacks the chunk {key}/"):
+        read_contents(path, "rna")
+
+
+def test_zarr_columns_may_differ_in_letter_case(tmp_path):
+    create_anndata(COUNTS, donor="a", Donor="b").write_zarr(tmp_path / "cells.zarr")
+    zarr.consolidate_metadata(str(tmp_path / "cells.zarr"))
+    with open_files([tmp_path / "cells.zarr"], "rna") as source:
+        assert [source.read_column(name)[0] for name in ("donor", "Donor")] == ["a", "b"]
+
+
+@pytest.mark.parametrize("convert", [csr_matrix, lambda values: values.astype(str)])
+def test_coordinates_of_other_types(tmp_path, convert):
+    data = create_anndata(COUNTS[:3])
+    data.obsm["spatial"] = convert(np.array(SMALL_COUNTS))
+    assert read_contents(write_h5ad(tmp_path, data), "rna")["coordinates"] == SMALL_COUNTS
+
+
+def test_text_nan_is_a_missing_label(tmp_path):
+    path = write_h5ad(tmp_path, create_anndata(COUNTS[:3], label=["nan", "T", "z"]))
+    with open_files([path], "rna") as source:
+        assert source.read_column("label").codes.tolist() == [-1, 0, 1]
+    assert read_contents(path, "rna", exclusions=(Exclusion("label", ("nan",)),))["names"] == ["1", "2"]
+
+
+def test_long_ids_in_a_matrix_column_are_exact(tmp_path):
+    donors = 20240101 + np.arange(400) % 8
+    with open_files([write_h5ad(tmp_path, create_anndata(draw_intensities(MARKERS).assign(donor=donors)))]) as source:
+        assert list(source.read_column("donor")) == list(map(str, donors))
+
+
+def write_antibodies(directory, means):
+    counts = np.random.default_rng(0).poisson(np.outer(means, np.ones(len(MARKERS))))
+    data = create_anndata(pd.DataFrame(counts, columns=MARKERS))
+    data.var["feature_types"] = "Antibody Capture"
+    return write_h5ad(directory, data)
+
+
+def test_aggregates_do_not_make_cells_empty_droplets(tmp_path):
+    assert len(read_contents(write_antibodies(tmp_path, [20] * 2997 + [80_000] * 3), "protein")["names"]) == 3000
+
+
+def test_match_advises_no_option_that_skips_the_protein_file(tmp_path):
+    with pytest.raises(InputError, match=r"empty droplets.* Use the filtered matrix$"):
+        read_source_names(write_antibodies(tmp_path, [1] * 900 + [500] * 300), PrepareOptions("protein"), ())
+
+
+@pytest.mark.parametrize(
+    "features",
+    [
+        "gene_id,gene_name,feature_type\nENSG1,CD3E,Gene Expression\nab1,CD4,Antibody Capture\n",
+        "id,name,kind\nENSG1,CD3E,Gene Expression\nab1,CD4,Antibody Capture\n",
+        ",gene_ids,feature_types,genome\nCD3E,ENSG1,Gene Expression,hg\nCD4,ab1,Antibody Capture,\n",
+    ],
+)
+def test_feature_types_below_a_header(tmp_path, features):
+    write_matrix_market(tmp_path, SMALL_COUNTS, {"features.csv": features, "barcodes.tsv": "a\nb\nc\n"})
+    assert [read_contents(tmp_path, side)["features"] for side in ("rna", "protein")] == [["CD3E"], ["CD4"]]
+
+
+@pytest.mark.parametrize(
+    ("suffix", "header", "row", "start"),
+    [
+        ("csv", '"","x"\n', '"{}","{}"\n', 1),
+        ("txt", '"x"\n', '"{}" "{}"\n', 1),
+        ("tsv", "x\n", "{}\t{}\n", 1),
+        ("csv", ",0\n", "{},{}\n", 0),
+        ("tsv", "", "{}\t{}\n", 1),
+    ],
+)
+def test_row_numbers_in_lists_are_no_names(tmp_path, suffix, header, row, start):
+    names = {"genes": ["CD3E", "CD4"], "barcodes": ["AAC-1", "ACC-1", "CCC-1"]}
+    lists = {
+        f"{key}.{suffix}": header + "".join(row.format(*item) for item in enumerate(names[key], start)) for key in names
+    }
+    contents = read_contents(write_matrix_market(tmp_path, SMALL_COUNTS, lists), "rna")
+    assert [contents["features"], contents["names"]] == list(names.values())
+
+
+def test_obs_as_the_list_of_cells(tmp_path):
+    lists = {"genes.tsv": "CD3E\nCD4\n", "cells.csv": ",donor\na,P1\nb,NA\nc,P2\n"}
+    with open_files([write_matrix_market(tmp_path, SMALL_COUNTS, lists)], "rna") as source:
+        assert source.read_cell_names().to_pylist() == ["a", "b", "c"]
+        assert source.read_column("donor").codes.tolist() == [0, -1, 1]
+
+
+def test_matrix_takes_its_own_lists_and_hides_no_gzipped_one(tmp_path):
+    lists = {"b_genes.tsv": "CD3E\nCD4\n", "b_barcodes.tsv": "b1\nb2\nb3\n", "barcodes.tsv": "a1\na2\na3\n"}
+    write_matrix_market(tmp_path, SMALL_COUNTS, lists, "b.mtx")
+    (tmp_path / "b.mtx.gz").write_bytes(gzip.compress((tmp_path / "b.mtx").read_bytes()))
+    assert read_contents(tmp_path, "rna")["names"] == ["b1", "b2", "b3"]
+    (tmp_path / "b.mtx.gz").rename(tmp_path / "matrix.mtx.gz")
+    with pytest.raises(InputError, match="several files"):
+        read_contents(tmp_path, "rna")
