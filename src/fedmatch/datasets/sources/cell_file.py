@@ -32,7 +32,7 @@ _MAX_FLOAT32_INTEGER = 2**24
 
 class Column(NamedTuple):
     name: str
-    content: Literal["numbers", "text", "keys", "index", "missing"] = "numbers"
+    content: Literal["numbers", "text", "keys", "index", "missing", "binary"] = "numbers"
     """"keys" is text without repeated values, and "index" the row index of a data frame."""
     alias: str = ""
     """The name to classify instead, if the file's metadata gives a better one."""

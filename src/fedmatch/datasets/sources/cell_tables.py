@@ -198,7 +198,7 @@ class ParquetTable(CellTable):
         # pandas stores an index as a column, or describes it as a range.
         index_columns = (schema.pandas_metadata or {}).get("index_columns", [])
         self._index_range = next((item for item in index_columns if isinstance(item, dict)), None)
-        self._names, self.columns = schema.names, [Column(name, "text") for name in schema.names]
+        self._names, self.columns = schema.names, [Column(name, "binary") for name in schema.names]
         scalars = [index for index, field in enumerate(schema) if not _is_nested_or_binary(field.type)]
         head = self._read_head(dict.fromkeys(scalars, pa.string()), 200) if scalars else {}
         sample = [

@@ -334,7 +334,10 @@ class FileSource(CellSource):
         return {str(part.file.path): range(*rows) for part, rows in zip(self._parts, bounds, strict=True)}
 
     def _check_cells(self) -> None:
-        self._check_object_types(filter(is_object_column, self.column_names))
+        binary_names = {item.name for header in self._headers for item in header.columns if item.content == "binary"}
+        self._check_object_types(
+            name for name in self.column_names if is_object_column(name) and name not in binary_names
+        )
         start = 0
         for part, matrix, rows in zip(self._parts, self._matrices, self.get_file_rows().values(), strict=True):
             for index in part.find_columns("id") if rows and part.header.field_columns else ():
