@@ -113,6 +113,16 @@ def test_pulse_areas_are_read_in_any_order_and_never_mixed_with_heights(tmp_path
         open_files([tmp_path / "a.fcs", write_pulses(tmp_path, "b.fcs", "H")])
 
 
+def test_two_antibodies_of_one_marker_keep_their_detectors(tmp_path):
+    events, stains = draw_intensities(["Nd142Di", "Nd143Di", "Nd144Di"]).astype(np.float32), ["CD3", "CD4", "CD3"]
+    paths = [
+        write_fcs(tmp_path, events.iloc[:, ::step], stains=stains, name=name)
+        for name, step in (("a.fcs", 1), ("b.fcs", -1))
+    ]
+    with open_files(paths) as source:
+        np.testing.assert_array_equal(read_dense(source, 300), pd.concat([events, events]))
+
+
 def test_different_compartments_are_refused(tmp_path):
     paths = [
         write_table(tmp_path, VALUES.add_suffix(f": {name}: Mean"), name=f"{name}.csv") for name in ("Cell", "Nucleus")

@@ -9,7 +9,7 @@ from fedmatch.datasets.sources.base import SourceOptions
 from fedmatch.datasets.sources.scale import infer_value_scale
 from fedmatch.errors import InputError
 from tests.datasets.sources.reading import open_files
-from tests.datasets.sources.test_scale import COUNTS, INTENSITIES, NORMALIZED
+from tests.datasets.sources.test_scale import COUNTS, INTENSITIES, ION_COUNTS, NORMALIZED
 from tests.datasets.sources.writing import create_anndata, write_h5ad
 
 
@@ -25,8 +25,15 @@ def test_clipped_linear_values_are_not_exponentiated(tmp_path, quantile):
         assert infer_value_scale(source) == "intensities"
 
 
-def test_ambiguous_scale_must_be_stated(tmp_path):
-    values = np.sqrt(np.minimum(INTENSITIES / np.quantile(INTENSITIES, 0.95, axis=0), 1))
+@pytest.mark.parametrize(
+    "values",
+    [
+        np.sqrt(np.minimum(INTENSITIES / np.quantile(INTENSITIES, 0.95, axis=0), 1)),
+        np.rint(150 * np.arcsinh(np.maximum(ION_COUNTS, 0) / 5)),
+    ],
+    ids=["clipped square roots", "binned arcsinh"],
+)
+def test_ambiguous_scale_must_be_stated(tmp_path, values):
     (path,) = write_matrices(tmp_path, values)
     with open_files([path]) as source, pytest.raises(InputError, match="--value-scale, or with --protein-scale"):
         infer_value_scale(source)

@@ -273,8 +273,17 @@ class FileSource(CellSource):
 
     def _load_matrices(self) -> None:
         self._matrices: list[Matrix] = []
+        first = self._parts[0]
+        detector_ranks = {column.detector: index for index, column in enumerate(first.file.columns) if column.detector}
+        name_ranks = {column.label: index for index, column in enumerate(first.file.columns)}
         for part in self._parts:
             features = part.find_columns("feature")
+            if part is not first and not self._is_legacy and part.file.columns != first.file.columns:
+                # Two antibodies against one marker are numbered in the first file's order.
+                ranks = [
+                    (detector_ranks.get(item.detector, 0), name_ranks.get(item.label, 0)) for item in part.file.columns
+                ]
+                features = {index: features[index] for index in sorted(features, key=ranks.__getitem__)}
             indices = dict(zip(number_duplicates([item.name for item in features.values()]), features, strict=True))
             if not self._matrices:
                 self.feature_names = tuple(indices)

@@ -38,7 +38,10 @@ def compute_signature(file: CellFile) -> str:
         for index, column in enumerate(file.columns)
         if column.content == "index" or (index == 0 and (column.content == "keys" or not column.name))
     ]
-    return compute_digest(msgspec.json.encode([file.is_table, id_candidates, sorted(_identify_columns(file.columns))]))
+    # With the keys, any of the files can be the first one of a header without changing what they denote.
+    keys = number_duplicates([column.name for column in file.columns])
+    columns = sorted(zip(keys, _identify_columns(file.columns), strict=True))
+    return compute_digest(msgspec.json.encode([file.is_table, id_candidates, columns]))
 
 
 class Header:

@@ -32,6 +32,7 @@ _MAX_FILE_SAMPLE_ENTRIES = 2**19
 _MIN_SCALE_RATIO = 3
 _ADVICE = "state the scale with --value-scale, or with --{side}-scale in `match`"
 _MIN_TAIL_CELL_COUNT = 100
+_MIN_CHANNEL_RANGE = 255
 _MAX_CHANNEL_VALUE = 4096
 _MIN_MEDIAN_CHANNEL_VALUE = 20
 _MIN_RELATIVE_MEDIAN = 0.3
@@ -91,10 +92,10 @@ def _classify_tail(matrix: Array) -> _Tail | None:
 
 
 def _are_channel_values(matrix: Array) -> bool:
-    """Whether integers with a short tail are the bins of a logarithmic axis: bounded, with medians far from zero."""
+    """Whether integers with a short tail are the bins of a logarithmic axis, with medians far from zero."""
     medians, tops = np.quantile(matrix, (0.5, _TAIL_QUANTILES[-1]), axis=0)
     is_central = medians >= np.maximum(_MIN_MEDIAN_CHANNEL_VALUE, _MIN_RELATIVE_MEDIAN * tops)
-    return bool(matrix.max() <= _MAX_CHANNEL_VALUE and np.mean(is_central) > 0.5)
+    return bool(np.mean(is_central) > 0.5)
 
 
 class _Estimate(NamedTuple):
@@ -109,9 +110,11 @@ def _estimate_scale(blocks: list[Any], side: Side, declared_scale: ValueScale | 
     tail = None if matrix is None else _classify_tail(matrix)
     minimum, maximum = values.min(), values.max()
     if minimum > 0 and np.array_equal(values, np.rint(values)):
-        if matrix is not None and tail and not tail.is_long and declared_scale is None and _are_channel_values(matrix):
+        if matrix is None or not tail or tail.is_long or declared_scale or maximum > _MAX_CHANNEL_VALUE:
+            return _Estimate("counts")
+        if _are_channel_values(matrix):
             return _Estimate("log", tail.is_decisive)
-        return _Estimate("counts")
+        return _Estimate("counts", not tail.is_decisive or maximum < _MIN_CHANNEL_RANGE)
     # Compensation and background subtraction leave negative values in linear data too.
     if np.percentile(values, 99) > _MAX_SCALED_PERCENTILE:
         return _Estimate("intensities")
