@@ -260,6 +260,14 @@ it would compensate such files twice, and refusing every file with a matrix woul
 decide: a second compensation makes a dye's brightest events negative in the detectors that it spills into. The thresholds
 were checked only on simulated events, because none of the public files here has a matrix.
 
+## Sources that an earlier release misread
+
+A release must come from the cells and values that were prepared, even if they were misread. An interpretation without
+`header_indices` therefore selects the earlier rules wherever names or values depend on them, and skips the new checks.
+Refusing all such sources would also have ended the releases of datasets that were read correctly. Labels are not covered by the
+source's hash, so a column that was split (`1`, `1.0`) or rounded is refused with that cause.
+`tests/datasets/sources/test_earlier_interpretations.py` has the cases.
+
 ## Rereading a source
 
 Releases reread the source. With the installed rules, a new name in the marker table could change the features and so break

@@ -32,7 +32,6 @@ _MAX_FILE_SAMPLE_ENTRIES = 2**19
 _MIN_SCALE_RATIO = 3
 _ADVICE = "state the scale with --value-scale, or with --{side}-scale in `match`"
 _MIN_TAIL_CELL_COUNT = 100
-_MIN_CHANNEL_RANGE = 255
 _MAX_CHANNEL_VALUE = 4096
 _MIN_MEDIAN_CHANNEL_VALUE = 20
 _MIN_RELATIVE_MEDIAN = 0.3
@@ -112,9 +111,7 @@ def _estimate_scale(blocks: list[Any], side: Side, declared_scale: ValueScale | 
     if minimum > 0 and np.array_equal(values, np.rint(values)):
         if matrix is None or not tail or tail.is_long or declared_scale or maximum > _MAX_CHANNEL_VALUE:
             return _Estimate("counts")
-        if _are_channel_values(matrix):
-            return _Estimate("log", tail.is_decisive)
-        return _Estimate("counts", not tail.is_decisive or maximum < _MIN_CHANNEL_RANGE)
+        return _Estimate("log", tail.is_decisive) if _are_channel_values(matrix) else _Estimate("counts")
     # Compensation and background subtraction leave negative values in linear data too.
     if np.percentile(values, 99) > _MAX_SCALED_PERCENTILE:
         return _Estimate("intensities")

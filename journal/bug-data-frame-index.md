@@ -1,0 +1,10 @@
+# A data frame's index gave wrong cell names
+
+Found by an independent test of the readers. An unnamed two-level index gave `im0`, `im0-1`, and an index of donors was
+preferred to `CellID`.
+
+**Cause.** Only named levels formed an index, and any index won.
+
+**Fix.** All levels name a cell, and an index that repeats comes last.
+
+**Test.** `tests/datasets/sources/test_table_misreads.py::test_all_levels_of_an_unnamed_index_name_the_cells`
