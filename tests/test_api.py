@@ -160,3 +160,21 @@ def test_a_donor_column_changes_the_matching_and_must_exist(objects, default_ver
     assert fedmatch.match(*objects, **{f"{side}_donor_column": "donor"}).version != default_version
     with pytest.raises(InputError, match=f"{side} input.*patient"):
         fedmatch.match(*objects, **{f"{side}_donor_column": "patient"})
+
+
+def test_backed_view_is_refused_before_either_object_changes(directory, objects):
+    rna = anndata.read_h5ad(directory / "rna.h5ad", backed="r")
+    with pytest.raises(InputError, match=r"rna\.to_memory"):
+        fedmatch.match(objects[0], rna[:2500])
+    rna.file.close()
+    assert "match_pair" not in objects[0].obs
+
+
+@pytest.mark.filterwarnings("ignore:Transforming to str index")
+def test_integer_index_mixed_categories_and_an_index_in_uns_are_accepted(objects):
+    protein, rna = objects
+    rna.obs.index = np.arange(rna.n_obs)
+    rna.obs["plate"] = pd.Categorical([1, "1", None] * (rna.n_obs // 3))
+    protein.uns["protein_names"] = protein.var_names
+    fedmatch.match(protein, rna)
+    assert all((data.obs["match_pair"] >= 0).mean() > 0.9 for data in objects)

@@ -2,7 +2,6 @@
 
 import os
 import re
-import tempfile
 import warnings
 from collections.abc import Iterable
 from functools import partial
@@ -21,8 +20,9 @@ from fedmatch.lineages.declarations import parse_lineages
 from fedmatch.links.resolve import read_links, split_genes
 from fedmatch.protocol.releases import MAX_GENE_COUNT
 from fedmatch.protocol.spec import DEFAULT_SAMPLE_SIZE, SIDES, Side
-from fedmatch.results.annotate import check_cell_names, copy_fields, read_export
+from fedmatch.results.annotate import check_target, copy_fields, read_export
 from fedmatch.site.export import find_restore_warning, load_result
+from fedmatch.storage.temporary import create_temporary_directory
 
 if TYPE_CHECKING:
     from fedmatch.deploy.in_process import MatchSummary
@@ -167,15 +167,15 @@ def match(
             source={"layer": rna_layer},
         ),
     }
-    with tempfile.TemporaryDirectory(prefix="fedmatch-") as scratch_directory:
-        paths = {side: Path(scratch_directory) / f"{side}.h5ad" for side in SIDES}
+    with create_temporary_directory() as scratch_directory:
+        paths = {side: scratch_directory / f"{side}.h5ad" for side in SIDES}
         for side in SIDES:
             write_input(objects[side], paths[side], options[side].source.layer)
         try:
             summary, results = match_in_process(
                 paths,
                 options,
-                Path(scratch_directory),
+                scratch_directory,
                 links=requested,
                 label_columns=_list_names(transfer_labels),
                 imputed_genes=genes,
@@ -236,7 +236,7 @@ def _check_objects(objects: dict[Side, anndata.AnnData]) -> None:
     for side, data in objects.items():
         if not isinstance(data, anndata.AnnData):
             raise InputError(f"{side} must be an AnnData object, got {type(data).__name__}")
-        check_cell_names(data, side)
+        check_target(data, side)
     if objects["protein"] is objects["rna"]:
         raise InputError("protein and rna must be different objects, because each gets its own result; pass a copy")
 

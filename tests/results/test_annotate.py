@@ -57,3 +57,10 @@ def test_imputation_averages_within_a_population_and_keeps_missing_values():
     ((_, imputed),) = impute_genes(pair_values, pairs, np.repeat(np.arange(4), 2), embedding)
     np.testing.assert_allclose(imputed[:, 0], [1.75, 1.75, 2.25, 2.25, 8, 8, 8, np.nan])
     np.testing.assert_allclose(imputed[:, 1], [*[np.nan] * 4, 5, 5, 5, np.nan])
+
+
+def test_earlier_fields_are_dropped_without_their_list_in_uns(result_path):
+    columns = ("match_label_type", "match_label_type_score", "match_reason", "match_label_curated")
+    data = anndata.AnnData(obs=pd.DataFrame({name: [1] for name in columns}, index=["b"]))
+    fedmatch.annotate(data, result_path)
+    assert data.obs.columns.tolist() == ["match_label_curated", "match_pair"]

@@ -1,6 +1,9 @@
 """The writers, on fields that arrive in several tiles and leave in several batches."""
 
+import subprocess
+import sys
 import tracemalloc
+from pathlib import Path
 from types import SimpleNamespace
 
 import anndata
@@ -86,3 +89,40 @@ def test_csv_keeps_cell_names_and_labels_as_text(tmp_path):
     assert table["cell"].tolist() == ["'=A1", "'+1", "'-1", "'@x", "'\tx", "' =x", 'a,"b"', "a-1"]
     assert table["match_label_type"].iloc[1] == "'=T"
     assert table["y"].iloc[0] == -1
+
+
+FULL_DISK_SCRIPT = """
+import errno, resource, sys
+from pathlib import Path
+from tests.results.test_export import create_fields, name_cells, write_result
+
+def limit_file_size(byte_count):
+    resource.setrlimit(resource.RLIMIT_FSIZE, (byte_count, resource.RLIM_INFINITY))
+
+fields, path = create_fields(name_cells(3000), 40, (3000, 4)), Path(sys.argv[1])
+write_result(fields, path, ".h5ad")
+byte_count, generate_tiles = path.stat().st_size, fields.generate_imputed_tiles
+
+def generate_tiles_and_free_space():
+    for tile in generate_tiles():
+        if sys.argv[2] == "brief" and path.stat().st_size >= limit:
+            limit_file_size(resource.RLIM_INFINITY)
+        yield tile
+
+fields.generate_imputed_tiles = generate_tiles_and_free_space
+for limit in range(1001, byte_count, byte_count // 20 * 2):
+    limit_file_size(limit)
+    try:
+        write_result(fields, path, ".h5ad")
+    except OSError as error:
+        assert error.errno == errno.EFBIG
+    else:
+        sys.exit(f"no error with a limit of {limit} bytes")
+"""
+
+
+@pytest.mark.parametrize("duration", ["brief", "permanent"])
+def test_h5ad_writer_raises_the_error_of_a_full_disk(tmp_path, duration):
+    command = [sys.executable, "-c", FULL_DISK_SCRIPT, tmp_path / "result", duration]
+    result = subprocess.run(command, cwd=Path(__file__).parents[2], capture_output=True, text=True, check=False)
+    assert (result.returncode, result.stderr) == (0, "")

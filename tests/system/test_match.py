@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -73,9 +74,11 @@ def test_result_is_independent_of_cpu_features_and_shard_count(data_directory, o
         "NUMBA_CPU_NAME": "generic",
         "NPY_DISABLE_CPU_FEATURES": "X86_V3 X86_V4 AVX512_ICL AVX512_SPR",
     }
+    shutil.copytree(output_directory, tmp_path, dirs_exist_ok=True)  # Earlier outputs are replaced.
     run_match(data_directory, tmp_path, "--shards", 2, environment=environment)
     for side in ("protein", "rna"):
         expected, actual = (anndata.read_h5ad(path / f"{side}.h5ad") for path in (output_directory, tmp_path))
+        assert actual.uns["match"]["run_id"] != expected.uns["match"]["run_id"]
         assert actual.uns["match"]["version"] == expected.uns["match"]["version"]
         pd.testing.assert_frame_equal(actual.obs, expected.obs, check_exact=True)
         np.testing.assert_array_equal(actual.obsm["X_match"], expected.obsm["X_match"])
@@ -127,6 +130,15 @@ def test_output_never_overwrites_the_input(data_directory):
     assert (data_directory / "protein.h5ad").read_bytes() == content
 
 
+@pytest.mark.parametrize("name", ["rna.h5ad", "run.json"])
+def test_only_earlier_outputs_are_replaced(data_directory, output_directory, tmp_path, name):
+    directory = shutil.copytree(output_directory, tmp_path / "output")
+    content = b'{"run_id": 7}' if name == "run.json" else (data_directory / name).read_bytes()
+    (directory / name).write_bytes(content)
+    assert f"would overwrite {directory / name}" in run_match(data_directory, directory, expected_code=2).stderr
+    assert (directory / name).read_bytes() == content
+
+
 def is_running(process):
     try:
         return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
@@ -143,7 +155,7 @@ def test_interrupted_command_leaves_no_process(data_directory, tmp_path, signal_
         env=os.environ | {"TMPDIR": str(tmp_path)},
         preexec_fn=lambda: signal.signal(signal.SIGHUP, signal.SIG_DFL),  # The tests may run under nohup.
     ) as process:
-        wait_until(lambda: len(list(tmp_path.glob(f"*/nodes/*/{LOCK_FILE_NAME}"))) == 4)
+        wait_until(lambda: len(list(tmp_path.glob(f"*/*/nodes/*/{LOCK_FILE_NAME}"))) == 4)
         nodes = psutil.Process(process.pid).children()
         process.send_signal(signal_number)
     assert len(nodes) == 4
@@ -151,6 +163,7 @@ def test_interrupted_command_leaves_no_process(data_directory, tmp_path, signal_
     assert not (tmp_path / "output").exists()
     if signal_number == signal.SIGHUP:
         assert not list(tmp_path.iterdir())
+    wait_until(lambda: not list(tmp_path.iterdir()))
 
 
 def test_swallowed_signal_ends_the_work_at_its_next_progress_report():

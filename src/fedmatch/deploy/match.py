@@ -1,8 +1,7 @@
 """One run from files to files, for a custodian who holds both datasets."""
 
-import tempfile
 from collections.abc import Callable, Mapping
-from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
 from typing import Literal
@@ -21,7 +20,8 @@ from fedmatch.protocol.spec import SIDES, CellFilter, Side
 from fedmatch.site.storage.catalog import PrepareOptions, ReportProgress
 from fedmatch.site.storage.datasets import open_dataset
 from fedmatch.site.storage.layout import load_layout
-from fedmatch.storage.files import create_directory, replace_file, write_file
+from fedmatch.storage.files import create_directory, is_any_of, write_file
+from fedmatch.storage.temporary import create_temporary_directory, replace_private_file
 from fedmatch.transport.config import NodeConfig
 
 _POLL_SECONDS = 0.25
@@ -55,8 +55,8 @@ def match_files(
     }
     _check_output_directory(output_directory, paths)
     requested = None if links_path is None else read_links(links_path)
-    with tempfile.TemporaryDirectory(prefix="fedmatch-") as scratch_directory:
-        cluster = LocalCluster.create(Path(scratch_directory), SIDES, 1, shard_count, NodeConfig(worker_count=0))
+    with create_temporary_directory() as scratch_directory:
+        cluster = LocalCluster.create(scratch_directory, SIDES, 1, shard_count, NodeConfig(worker_count=0))
         try:
             # These start while the files are prepared. Further shards start later, from numba's cache.
             cluster.start_processes(["server-1", "shard-1", *SIDES])
@@ -93,6 +93,7 @@ def match_files(
                 client.impute_genes(plan.run_id, imputed_genes, on_progress=partial(report_progress, "Imputing genes"))
         finally:
             cluster.stop_processes()
+        _check_output_directory(output_directory, paths)  # A file may have appeared during the run.
         _export_results(cluster, status, output_directory, report_warning)
     return plan, status, {side: (registrations[side].value_scale, lineage_counts[side]) for side in SIDES}
 
@@ -101,32 +102,44 @@ def _get_output_path(output_directory: Path, side: Side) -> Path:
     return output_directory / f"{side}.h5ad"
 
 
+def _is_earlier_output(path: Path) -> bool:
+    """An AnnData that `annotate` has extended is the user's, and has a matrix."""
+    import h5py
+
+    try:
+        if path.suffix == ".json":
+            return {"run_id", "protein_site", "rna_site"} <= msgspec.json.decode(path.read_bytes(), type=dict).keys()
+        with h5py.File(path) as file:
+            return (
+                "uns/match/run_id" in file
+                and "X" not in file
+                and "raw/X" not in file
+                and not len(file.get("layers", ()))
+            )
+    except (OSError, msgspec.DecodeError):
+        return False
+
+
 def _check_output_directory(output_directory: Path, paths: Mapping[Side, Path]) -> None:
     if output_directory.exists() and not output_directory.is_dir():
         raise InputError(f"the output {output_directory} is not a directory")
-    is_previous_output = (output_directory / "run.json").exists()
-    inputs = {path.resolve() for path in paths.values()}
-    for side in SIDES:
-        path = _get_output_path(output_directory, side)
-        if path.resolve() in inputs or (path.exists() and not is_previous_output):
+    for path in (*(_get_output_path(output_directory, side) for side in SIDES), output_directory / "run.json"):
+        if is_any_of(path, paths.values()) or (path.exists() and not _is_earlier_output(path)):
             raise InputError(f"the output would overwrite {path}; choose another output directory")
 
 
 def _export_results(
     cluster: LocalCluster, status: RunStatus, output_directory: Path, report_warning: Callable[[str], None]
 ) -> None:
-    from fedmatch.site.export import load_result
+    from fedmatch.results.export import write_result
+    from fedmatch.site.export import open_fields
 
-    with ThreadPoolExecutor() as executor:
-        directories = [get_node_directory(cluster.directory, side) for side in SIDES]
-        protein, rna = executor.map(load_result, directories, [status.run_id] * len(SIDES))
-    for warning in filter(None, (result.uns["match"].get("filter_warning") for result in (protein, rna))):
-        report_warning(warning)
     create_directory(output_directory.absolute())
-    with (
-        replace_file(_get_output_path(output_directory, "protein")) as protein_path,
-        replace_file(_get_output_path(output_directory, "rna")) as rna_path,
-    ):
-        protein.write_h5ad(protein_path)
-        rna.write_h5ad(rna_path)
+    with ExitStack() as outputs:  # Neither file is replaced before both are written.
+        for side in SIDES:
+            path = outputs.enter_context(replace_private_file(_get_output_path(output_directory, side)))
+            with open_fields(get_node_directory(cluster.directory, side), status.run_id) as fields:
+                write_result(fields, path, path.suffix)
+                if warning := fields.description.get("filter_warning"):
+                    report_warning(warning)
     write_file(output_directory / "run.json", msgspec.json.format(msgspec.json.encode(status)), b"\n", mode=0o666)

@@ -5,7 +5,12 @@ from pathlib import Path
 import anndata
 import pandas as pd
 
-from fedmatch.errors import InputError
+from fedmatch.errors import InputError, convert_read_error
+
+_OPTIONAL_COLUMNS = (
+    *("match_label", "match_label_score", "match_population"),
+    *("match_lineage", "match_local", "match_reason"),
+)
 
 
 def read_export(path: Path) -> anndata.AnnData:
@@ -14,14 +19,17 @@ def read_export(path: Path) -> anndata.AnnData:
     try:
         result = anndata.read_h5ad(path)
     except OSError as error:
-        raise InputError(f"cannot read {path} as an h5ad file: {error}") from error
+        raise convert_read_error(error, f"cannot read {path} as an h5ad file: {error}") from error
     if "match" not in result.uns or "X_match" not in result.obsm:
         raise InputError(f"{path} is not an output of `fedmatch match` or `fedmatch site export`")
     return result
 
 
-def check_cell_names(data: anndata.AnnData, name: str = "data") -> None:
-    if not data.obs_names.is_unique:
+def check_target(data: anndata.AnnData, name: str = "data") -> None:
+    """Raise `InputError` if `copy_fields` cannot write any result to `data`."""
+    if data.is_view and data.isbacked:
+        raise InputError(f"{name} is a view of a backed AnnData, which cannot be annotated; pass {name}.to_memory()")
+    if not data.obs_names.astype(str).is_unique:
         raise InputError(f"{name} has repeated cell names; call obs_names_make_unique() before taking a subset")
 
 
@@ -31,13 +39,22 @@ def _fill_labels(labels: pd.Categorical, missing_label: str) -> pd.Categorical:
     return (labels.fillna(missing_label) if labels.isna().any() else labels).remove_unused_categories()
 
 
+def _list_result_columns(data: anndata.AnnData) -> list[str]:
+    """An export and a concatenation have no list in `uns`. A transferred column comes with its score."""
+    columns = [*_OPTIONAL_COLUMNS, *data.uns.get("match", {}).get("columns", ())]
+    for name in map(str, data.obs):
+        if name.startswith("match_label_") and f"{name}_score" in data.obs:
+            columns += [name, f"{name}_score"]
+    return columns
+
+
 def copy_fields(result: anndata.AnnData, data: anndata.AnnData, missing_label: str | None = None) -> None:
     """Replace the fields of any earlier result in `data` by those of `result`, by cell name.
 
     With `missing_label`, the label columns have that value instead of NaN, and no category without a cell.
     """
-    check_cell_names(data)
-    indices = result.obs_names.get_indexer(data.obs_names)
+    check_target(data)
+    indices = result.obs_names.get_indexer(data.obs_names.astype(str))
     if len(unknown_names := data.obs_names[indices < 0]):
         raise InputError(
             f"{len(unknown_names)} of the {data.n_obs} cells are not in the result, such as {unknown_names[0]!r}; "
@@ -47,7 +64,7 @@ def copy_fields(result: anndata.AnnData, data: anndata.AnnData, missing_label: s
     for name, values in columns.items():
         if missing_label is not None and name.startswith("match_label") and isinstance(values, pd.Categorical):
             columns[name] = _fill_labels(values, missing_label)
-    earlier_columns = ["match_label", "match_label_score", *data.uns.get("match", {}).get("columns", ())]
+    earlier_columns = _list_result_columns(data)
     data.obs = data.obs.drop(columns=earlier_columns, errors="ignore").assign(**columns)
     for name in earlier_columns:  # scanpy and squidpy cache a colour for each category.
         data.uns.pop(f"{name}_colors", None)

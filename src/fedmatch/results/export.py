@@ -8,6 +8,7 @@ import tempfile
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from functools import partial
 from itertools import groupby
 from pathlib import Path
 from typing import Any
@@ -24,6 +25,7 @@ import pyarrow.parquet
 from fedmatch.arrays import Arrays
 from fedmatch.errors import InputError
 from fedmatch.results.fields import ResultFields
+from fedmatch.storage.hdf5 import write_hdf5_file
 
 _FORMULA_PATTERN = r"^(\s*[=+\-@]|[\t\r])"
 _NO_FEATURES = pd.DataFrame(index=pd.Index([], dtype=object))
@@ -86,9 +88,13 @@ def _write_imputed_values(result: ResultFields, file: h5py.File) -> None:
 
 
 def _write_h5ad(result: ResultFields, path: Path) -> None:
-    """Write the elements directly: an AnnData would hold millions of names as Python strings, and hash them."""
     # Before HDF5 1.8, the attribute that lists a data frame's columns could hold only 4,000 names.
-    with h5py.File(path, "w", libver=("v108", "v108")) as file, ThreadPoolExecutor(1) as executor:
+    write_hdf5_file(path, partial(_write_elements, result), libver=("v108", "v108"))
+
+
+def _write_elements(result: ResultFields, file: h5py.File) -> None:
+    """Write the elements directly: an AnnData would hold millions of names as Python strings, and hash them."""
+    with ThreadPoolExecutor(1) as executor:
         matrices = executor.submit(_collect_matrices, result)
         _write_columns(result, _set_encoding(file, "anndata", "0.1.0"))
         anndata.io.write_elem(file, "var", _NO_FEATURES)

@@ -13,11 +13,12 @@ from fedmatch.results.fields import ResultFields
 from fedmatch.site.storage.catalog import list_all_registrations
 from fedmatch.site.storage.dataset_loss import explain_dataset_loss
 from fedmatch.site.storage.deliveries import describe_lost_releases, is_superseded
-from fedmatch.site.storage.layout import load_layout
+from fedmatch.site.storage.layout import SiteLayout, load_layout
 from fedmatch.site.storage.releases import find_releases
 from fedmatch.site.storage.results import load_stored_result
 from fedmatch.site.storage.scratch import replace_output_file
 from fedmatch.storage.continuity import has_anchor, has_valid_stamp
+from fedmatch.storage.files import is_any_of
 
 
 def find_restore_warning(directory: Path) -> str | None:
@@ -31,8 +32,8 @@ def find_restore_warning(directory: Path) -> str | None:
 
 
 @contextmanager
-def _open_fields(
-    directory: Path, run_id: str, label_column: str | None, accept_lost_releases: bool
+def open_fields(
+    directory: Path, run_id: str, label_column: str | None = None, accept_lost_releases: bool = False
 ) -> Iterator[ResultFields]:
     result = load_stored_result(directory, run_id)
     record, side = result.record, result.dataset.side
@@ -56,8 +57,19 @@ def load_result(
     directory: Path, run_id: str, label_column: str | None = None, *, accept_lost_releases: bool = False
 ) -> anndata.AnnData:
     """Return the result of the site in `directory`, in input order and with the input's cell names."""
-    with _open_fields(directory, run_id, label_column, accept_lost_releases) as fields:
+    with open_fields(directory, run_id, label_column, accept_lost_releases) as fields:
         return build_anndata(fields)
+
+
+def _check_sources_are_kept(layout: SiteLayout, output_path: Path) -> None:
+    if not output_path.exists():
+        return
+    from fedmatch.datasets.sources.formats import list_source_files  # Only this needs the readers.
+
+    for registration in list_all_registrations(layout):
+        source, options = registration.source, registration.options.source
+        if isinstance(source, str) and is_any_of(output_path, list_source_files(Path(source), options)):
+            raise InputError(f"the output would overwrite the source of dataset {registration.info.name}")
 
 
 def export_result(
@@ -71,11 +83,9 @@ def export_result(
     """Write the result of `load_result` in the format of the suffix of `output_path`. Return its warnings."""
     check_output_path(output_path)
     layout, restore_warning = load_layout(directory), find_restore_warning(directory)
-    for registration in list_all_registrations(layout):
-        if isinstance(registration.source, str) and Path(registration.source).resolve() == output_path.resolve():
-            raise InputError(f"the output would overwrite the source of dataset {registration.info.name}")
+    _check_sources_are_kept(layout, output_path)
     with (
-        _open_fields(directory, run_id, label_column, accept_lost_releases) as fields,
+        open_fields(directory, run_id, label_column, accept_lost_releases) as fields,
         replace_output_file(layout, output_path) as temporary_path,
     ):
         write_result(fields, temporary_path, output_path.suffix)

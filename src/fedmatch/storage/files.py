@@ -5,7 +5,7 @@ import os
 import shutil
 import time
 import uuid
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
 from functools import partial
 from pathlib import Path
@@ -81,6 +81,16 @@ def copy_file(source: Path, target: Path) -> None:
     """Replace `target` with a copy of `source` atomically and durably."""
     with replace_file(target) as temporary_path:
         shutil.copyfile(source, temporary_path)
+
+
+def is_any_of(path: Path, other_paths: Iterable[Path]) -> bool:
+    """Return whether `path` names one of `other_paths`, also through a link, a bind mount or another letter case."""
+    resolved_path = path.resolve()
+    for other_path in other_paths:
+        with suppress(OSError):  # One of the two is missing or inaccessible.
+            if other_path.resolve() == resolved_path or other_path.samefile(path):
+                return True
+    return False
 
 
 def delete_path(path: Path) -> None:

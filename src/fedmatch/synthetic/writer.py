@@ -14,8 +14,9 @@ import numpy as np
 import pandas as pd
 
 from fedmatch.arrays import Array
-from fedmatch.errors import InputError
+from fedmatch.errors import InputError, is_transient_error
 from fedmatch.storage.files import replace_file
+from fedmatch.storage.hdf5 import write_hdf5_file
 from fedmatch.synthetic.biology import Biology, generate_biology
 from fedmatch.synthetic.cohort import DONOR_COUNT, Cells, Cohort
 from fedmatch.synthetic.measurement import measure_markers, measure_transcripts
@@ -34,8 +35,8 @@ def write_site(
     site: SyntheticSite, path: Path, *, thread_count: int, report_progress: ProgressCallback | None = None
 ) -> None:
     """Write `site` to `path` atomically. `obs` has the columns `donor`, `label` and, for imaged tissue, `image`."""
-    with replace_file(path) as temporary_path, h5py.File(temporary_path, "w") as file:
-        _write_content(file, site, thread_count, report_progress)
+    with replace_file(path) as temporary_path:
+        write_hdf5_file(temporary_path, lambda file: _write_content(file, site, thread_count, report_progress))
 
 
 def simulate_pair(
@@ -64,6 +65,8 @@ def simulate_pair(
             for name in _PAIR_FILE_NAMES:
                 (directory / name).replace(output_directory / name)
     except OSError as error:
+        if is_transient_error(error):
+            raise
         raise InputError(f"cannot write to {output_directory}: {error.strerror or error}") from error
 
 

@@ -1,5 +1,6 @@
 """Writes an AnnData object for `AnnDataFile`, so that it is read by exactly the rules of its h5ad file."""
 
+from functools import partial
 from pathlib import Path
 
 import anndata
@@ -11,6 +12,7 @@ from anndata.io import write_elem
 from fedmatch.datasets.sources.anndata_files import is_input_key
 from fedmatch.datasets.sources.cell_file import number_duplicates
 from fedmatch.datasets.sources.columns import are_markers
+from fedmatch.storage.hdf5 import write_hdf5_file
 
 
 def _convert_frame(frame: pd.DataFrame) -> pd.DataFrame:
@@ -27,7 +29,8 @@ def _convert_frame(frame: pd.DataFrame) -> pd.DataFrame:
         column = pd.Categorical(values)
         if column.categories.dtype.kind in "biuf":
             return column
-        return column.rename_categories(pd.Index(map(str, column.categories), dtype=object))
+        codes, texts = pd.factorize(pd.Index(map(str, column.categories), dtype=object))  # 1 and "1" have one text.
+        return pd.Categorical.from_codes(np.append(codes, -1)[column.codes], pd.Index(texts, dtype=object))
 
     names = number_duplicates(["index" if name in ("_index", "") else str(name).replace("/", "_") for name in frame])
     columns = {name: convert_column(frame.iloc[:, index]) for index, name in enumerate(names)}
@@ -36,24 +39,29 @@ def _convert_frame(frame: pd.DataFrame) -> pd.DataFrame:
 
 def write_input(data: anndata.AnnData, path: Path, layer: str | None) -> None:
     """Write what the reader may use of `data`, which stays unchanged. A known `layer` is the only one written."""
+    write_hdf5_file(path, partial(_write_elements, data, layer))
+
+
+def _write_elements(data: anndata.AnnData, layer: str | None, file: h5py.File) -> None:
     matrices = {name: data.layers[name] for name in data.layers if name is not None}
-    with h5py.File(path, "w") as file:
-        write_elem(file, "obs", _convert_frame(data.obs))
-        write_elem(file, "var", _convert_frame(data.var))
-        if layer in matrices:
-            matrices = {layer: matrices[layer]}
-        elif data.X is not None:
-            write_elem(file, "X", data.X)
-        if "X" not in file or layer not in (None, "X", "raw"):  # The error about a missing matrix lists the layers.
-            write_elem(file, "layers", matrices)
-        if data.raw is not None and layer in (None, "raw"):
-            write_elem(file, "raw", {"X": data.raw.X, "var": _convert_frame(data.raw.var)})
-        tables = {
-            key: _convert_frame(value) if isinstance(value, pd.DataFrame) else value
-            for key, value in data.obsm.items()
-            if is_input_key(key)
-            or layer in (key, f"obsm/{key}")
-            or are_markers(list(map(str, getattr(value, "columns", ()))))
-        }
-        write_elem(file, "obsm", tables)
-        write_elem(file, "uns", {key: value for key, value in data.uns.items() if is_input_key(key) and "name" in key})
+    write_elem(file, "obs", _convert_frame(data.obs))
+    write_elem(file, "var", _convert_frame(data.var))
+    if layer in matrices and layer != "X":
+        matrices = {layer: matrices[layer]}
+    elif data.X is not None:
+        write_elem(file, "X", data.X)
+    if "X" not in file or layer not in (None, "X", "raw", "raw/X"):  # An error lists the layers.
+        write_elem(file, "layers", matrices)
+    if data.raw is not None and layer in (None, "raw", "raw/X"):
+        write_elem(file, "raw", {"X": data.raw.X, "var": _convert_frame(data.raw.var)})
+    tables = {
+        key: _convert_frame(value) if isinstance(value, pd.DataFrame) else value
+        for key, value in data.obsm.items()
+        if is_input_key(key)
+        or layer in (key, f"obsm/{key}")
+        or are_markers(list(map(str, getattr(value, "columns", ()))))
+    }
+    write_elem(file, "obsm", tables)
+    names = {key: value for key, value in data.uns.items() if is_input_key(key) and "name" in key}
+    lists = {key: value.tolist() for key, value in names.items() if isinstance(value, pd.Index | pd.Series)}
+    write_elem(file, "uns", names | lists)

@@ -19,9 +19,15 @@ class ReleaseHeader(msgspec.Struct, frozen=True):
     request: ReleaseRequest
     received_at: float
     """It rises whenever the content of the request changes, even if the clock does not."""
+    delivered_at: float = 0.0
+    """It rises with every delivery of labels, also of unchanged ones. Releases up to 0.3.0 did not store it."""
+
+    @property
+    def last_delivery_time(self) -> float:
+        return max(self.received_at, self.delivered_at)
 
 
-class StoredRelease(ReleaseHeader, frozen=True):
+class StoredRelease(ReleaseHeader, frozen=True, kw_only=True):
     content: ReleaseContent
 
 
@@ -32,7 +38,7 @@ def create_release_store(layout: SiteLayout) -> MirroredStore[ReleaseHeader]:
         "releases",
         ReleaseHeader,
         pattern=f"{HEX_NAME_PATTERN}/{HEX_NAME_PATTERN}",
-        merge_copies=lambda first, last: first if first.received_at > last.received_at else last,
+        merge_copies=lambda first, last: max(last, first, key=lambda copy: (copy.received_at, copy.delivered_at)),
     )
 
 
@@ -48,8 +54,12 @@ def write_release(
         stored = read_content(path, StoredRelease)
         if stored is not None and stored.content == content:  # A repetition must not outdate the backups.
             received_at = stored.received_at
-    store.write_file(name, StoredRelease(request, received_at, content))
-    return ReleaseHeader(request, received_at)
+    delivered_at = 0.0
+    if request.kind == "labels":  # The last column becomes `match_label`.
+        times = [header.last_delivery_time for header in find_releases(layout, request.run_id, request.version)]
+        delivered_at = math.nextafter(max([received_at, *times]), math.inf)
+    store.write_file(name, StoredRelease(request, received_at, delivered_at, content=content))
+    return ReleaseHeader(request, received_at, delivered_at)
 
 
 def _read_release_content(path: Path) -> ReleaseContent:
@@ -65,7 +75,7 @@ def find_releases(layout: SiteLayout, run_id: str, version: str) -> dict[Release
         header, path = status.content, store.find_intact_path(status)
         if header and path and header.request.version == version:
             releases[header] = ReceivedRelease(header.request, partial(_read_release_content, path))
-    return dict(sorted(releases.items(), key=lambda item: -item[0].received_at))
+    return dict(sorted(releases.items(), key=lambda item: -item[0].last_delivery_time))
 
 
 def read_releases(layout: SiteLayout, run_id: str, version: str) -> list[ReceivedRelease]:

@@ -1,0 +1,52 @@
+"""Writes HDF5 files without losing a write error.
+
+HDF5 writes part of a dataset when it is closed. h5py does that in a destructor, which ignores the error and leaves the
+library in a state that crashes the process at its exit. So HDF5 never sees an error; it is raised after the close.
+"""
+
+import io
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+import h5py
+
+
+class _DeferredErrorFile(io.FileIO):
+    """Discards all writes after the first that fails."""
+
+    error: OSError | None = None
+
+    def write(self, data: Any, /) -> int:
+        remaining = content = memoryview(data).cast("B")
+        try:
+            while remaining and self.error is None:
+                remaining = remaining[super().write(remaining) :]
+        except OSError as error:
+            self.error = error.with_traceback(None)  # The frame refers to a buffer of HDF5.
+        return len(content)
+
+    def truncate(self, size: int | None = None, /) -> int:
+        try:
+            return super().truncate(size)
+        except OSError as error:
+            self.error = self.error or error
+            return 0
+
+
+def write_hdf5_file(path: Path, write_content: Callable[[h5py.File], None], **options: Any) -> None:
+    """Create `path` with the `options` of `h5py.File`, and let `write_content` fill it."""
+
+    def write_file() -> None:
+        with _DeferredErrorFile(path, "w+") as raw_file:
+            try:
+                with h5py.File(raw_file, "w", **options) as file:
+                    write_content(file)
+            finally:
+                if raw_file.error is not None:
+                    raise raw_file.error
+
+    # In the main thread, a signal handler could raise its exception inside a write.
+    with ThreadPoolExecutor(1) as executor:
+        executor.submit(write_file).result()

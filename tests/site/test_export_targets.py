@@ -1,0 +1,43 @@
+"""An export replaces no file of a source."""
+
+import numpy as np
+import pandas as pd
+import pytest
+import scipy.io
+import scipy.sparse
+
+from fedmatch.datasets.options import PrepareOptions
+from fedmatch.datasets.sources.base import Sample, SourceOptions
+from fedmatch.errors import InputError
+from fedmatch.site.export import export_result
+from fedmatch.site.storage.catalog import register_dataset
+from tests.site.sites import create_site
+
+GENES = [f"GENE{index}" for index in range(300)]
+COUNTS = pd.DataFrame(np.random.default_rng(0).poisson(5, (600, 300)), [f"c{row}" for row in range(600)], GENES)
+
+
+def write_batches(directory):
+    for index in range(2):
+        COUNTS[index::2].to_csv(directory / f"{index}.csv", index_label="cell")
+    return directory / "1.csv", SourceOptions(samples=(Sample("0.csv", "a"), Sample("1.csv", "b")))
+
+
+def write_matrix_market(directory):
+    scipy.io.mmwrite(directory / "count_matrix.mtx", scipy.sparse.coo_matrix(COUNTS))
+    pd.DataFrame({"gene_id": GENES, "gene_name": GENES}).to_csv(directory / "all_genes.csv", index=False)
+    pd.DataFrame({"bc_wells": COUNTS.index, "sample": "a"}).to_csv(directory / "cell_metadata.csv", index=False)
+    return directory / "cell_metadata.csv", SourceOptions()
+
+
+@pytest.mark.parametrize("write_source", [write_batches, write_matrix_market])
+def test_file_of_a_source_is_not_an_output(tmp_path, write_source):
+    layout, directory = create_site(tmp_path), tmp_path / "source"
+    directory.mkdir()
+    path, source_options = write_source(directory)
+    options = PrepareOptions("rna", source=source_options, min_metacell_donors=1)
+    register_dataset(layout, "blood", str(directory), options, thread_count=1)
+    (tmp_path / "link").symlink_to(directory)
+    for output_path in (path, tmp_path / "link" / path.name):
+        with pytest.raises(InputError, match="would overwrite the source of dataset blood"):
+            export_result(layout.directory, "0" * 24, output_path)
