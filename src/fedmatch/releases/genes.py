@@ -26,6 +26,10 @@ from fedmatch.releases.interfaces import (
 
 _MAX_VALUE = float(np.finfo(np.float16).max)
 _MAX_SMALL_GENE_COUNT = 10
+_METACELLS_PER_NEIGHBOR = 40
+"""Keeps the neighbourhoods of a small dataset smaller than its lineages."""
+_RESERVED_COLUMN_NAMES = (".", "_index")
+"""In an h5ad data frame, they denote the group itself and the cell names."""
 
 
 def find_gene_indices(feature_names: Sequence[str], genes: Sequence[str]) -> list[int]:
@@ -37,6 +41,16 @@ def find_gene_indices(feature_names: Sequence[str], genes: Sequence[str]) -> lis
     return [indices[features[gene][0]] for gene in genes]
 
 
+def get_stored_means(dataset: PreparedDataset, genes: Sequence[str]) -> Array | None:
+    """Return what `pool_features` computes for `genes`, or None if that needs the source."""
+    if dataset.feature_backgrounds is None or not set(genes) <= set(dataset.linkable_features):
+        return None
+    rows = np.array([dataset.linkable_features.index(gene) for gene in genes])
+    means = dataset.linkable_values[rows][:, : dataset.shared_metacell_count]
+    backgrounds = dataset.feature_backgrounds[:][[dataset.feature_names.index(gene) for gene in genes], None]
+    return None if ((means == backgrounds) & (backgrounds != 0)).any() else means
+
+
 def authorize_release(request: ReleaseRequest, permissions: Permissions, dataset: PreparedDataset) -> None:
     for gene in request.names:
         permissions.check_gene(gene)
@@ -46,15 +60,23 @@ def is_large(request: ReleaseRequest) -> bool:
     return len(request.names) > _MAX_SMALL_GENE_COUNT
 
 
+def _average_mutual_neighbors(means: Array, neighbors: Array, metacells: Array) -> Array:
+    """The neighbours of a rare type include other types, but those do not list it in return."""
+    neighbors = neighbors[:, : len(means) // _METACELLS_PER_NEIGHBOR]
+    sums, counts = means[metacells], np.ones((len(metacells), 1), np.float32)
+    for column in neighbors[metacells].T:
+        is_mutual = (neighbors[column] == metacells[:, None]).any(axis=1, keepdims=True)
+        sums += means[column] * is_mutual
+        counts += is_mutual
+    return sums / counts
+
+
 def compute_release(
     request: ReleaseRequest, sender: Sender, dataset: PreparedDataset, pair_metacells: Array
 ) -> ReleaseContent:
     """Average each meta-cell with its neighbours. That reads only pool means, so it reveals nothing beyond them."""
-    means, neighbors = np.ascontiguousarray(sender.pool_genes(request.names).T), dataset.neighbors[:][pair_metacells]
-    sums = means[pair_metacells]
-    for column in neighbors.T:
-        sums += means[column]
-    values = (sums / np.float32(1 + neighbors.shape[1])).clip(-_MAX_VALUE, _MAX_VALUE)
+    means = np.ascontiguousarray(sender.pool_genes(request.names).T)
+    values = _average_mutual_neighbors(means, dataset.neighbors[:], pair_metacells).clip(-_MAX_VALUE, _MAX_VALUE)
     return ReleaseContent(encode_arrays({"values": values.astype(np.float16)}))
 
 
@@ -78,12 +100,22 @@ def _generate_tiles(origins: Sequence[tuple[ReceivedRelease, int]], cells: Recei
             yield Tile(rows, columns, values)
 
 
+def _choose_column_names(genes: Sequence[str]) -> list[str]:
+    """Return distinct HDF5 names. A slash would nest groups; a gene whose name is valid always keeps it."""
+    taken_names, names = {*genes, *_RESERVED_COLUMN_NAMES}, []
+    for gene in genes:
+        name = gene.replace("/", "_").replace("\0", "_")
+        while name in taken_names and (name != gene or name in _RESERVED_COLUMN_NAMES):
+            name += "_"
+        taken_names.add(name)
+        names.append(name)
+    return names
+
+
 def apply_releases(releases: Sequence[ReceivedRelease], cells: ReceiverCells, fields: ReleasedFields) -> None:
-    """List each gene where it first arrived, with its newest values. A slash would nest groups in an h5ad file."""
+    """List each gene where it first arrived, with its newest values."""
     origins = {
-        name.replace("/", "_"): (release, index)
-        for release in reversed(releases)
-        for index, name in enumerate(release.request.names)
+        name: (release, index) for release in reversed(releases) for index, name in enumerate(release.request.names)
     }
-    fields.imputed_names = list(origins)
+    fields.imputed_names = _choose_column_names(list(origins))
     fields.generate_imputed_tiles = partial(_generate_tiles, list(origins.values()), cells)

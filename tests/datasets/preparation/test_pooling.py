@@ -84,7 +84,10 @@ def test_any_selection_of_features_gets_the_linkable_values(tmp_path, monkeypatc
     monkeypatch.setattr("fedmatch.datasets.preparation.pooling._MAX_TOTALS_BYTES", 30_000)
     with open_source(dataset.source_path, "rna") as source:
         actual = pool_features(dataset, source, np.array([3, 77, 0]), thread_count=2)
-    np.testing.assert_array_equal(actual[[0, 2]], dataset.linkable_values[[3, 0], : dataset.shared_metacell_count])
+    actual, expected = actual[[0, 2]], dataset.linkable_values[[3, 0], : dataset.shared_metacell_count]
+    is_pooled = expected != dataset.feature_backgrounds[[3, 0], None]
+    np.testing.assert_array_equal(actual[is_pooled], expected[is_pooled])
+    assert (actual <= expected).all()
 
 
 def test_extra_genes_change_no_other_value(tmp_path):

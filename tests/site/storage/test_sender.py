@@ -69,8 +69,9 @@ def site(tmp_path):
 
 def test_released_gene_is_a_function_of_the_linked_one(site):
     from_source = site.sender.pool_genes([*GENES, "background0"])[:-1]
-    site.path.unlink()
     np.testing.assert_array_equal(site.sender.pool_genes(GENES), from_source)
+    site.path.unlink()  # Only the first gene has a nonzero background, whose deficits are not stored.
+    np.testing.assert_array_equal(site.sender.pool_genes(GENES[1:]), from_source[1:])
 
 
 def test_genes_below_the_floors_release_nothing_and_the_others_do_not_depend_on_the_request(site):

@@ -14,7 +14,14 @@ import numpy as np
 
 from fedmatch.arrays import Array
 from fedmatch.datasets.floors import MIN_CONTRIBUTOR_COUNT
-from fedmatch.datasets.preparation.blocks import Block, compute_offsets, concatenate_blocks, split_range
+from fedmatch.datasets.preparation.blocks import (
+    Block,
+    compress_matrix,
+    compute_offsets,
+    concatenate_blocks,
+    expand_block,
+    split_range,
+)
 from fedmatch.datasets.preparation.noise import DonorNoise, compute_noise, create_strata, sum_strata
 from fedmatch.datasets.preparation.normalization import (
     Normalization,
@@ -279,6 +286,23 @@ def average_features(
     return FeatureMeans(values, shifts, deviations)
 
 
+def _average_deficits(
+    read_blocks: Callable[..., Iterator[tuple[slice, Block]]],
+    feature_indices: Array,
+    backgrounds: Array,
+    membership: Membership,
+    workers: Workers,
+) -> Array:
+    """Return the pooled means of `max(background - value, 0)`, with the floors, caps and noise of any feature."""
+
+    def read_deficits(indices: Array, **options: str) -> Iterator[tuple[slice, Block]]:
+        for rows, block in read_blocks(indices, **options):
+            yield rows, compress_matrix(np.maximum(backgrounds[indices] - expand_block(block, len(indices)), 0))
+
+    membership = membership._replace(is_capped=True)
+    return average_features(read_deficits, feature_indices, np.zeros_like(backgrounds), membership, workers).values
+
+
 def pool_features(
     dataset: PreparedDataset,
     source: CellSource,
@@ -290,6 +314,7 @@ def pool_features(
 ) -> Array:
     """Return float32[feature, shared meta-cell]: for any distinct features, what `linkable_values` would hold.
 
+    Where that is a nonzero background, the pooled deficit is subtracted: a rare lineage can lack a ubiquitous gene.
     `donors` has the donor of each input row, for a dataset of format version 1, which does not store them.
     """
     workers = Workers(thread_count, report_progress)
@@ -312,7 +337,13 @@ def pool_features(
     if dataset.feature_backgrounds is not None:
         backgrounds[:] = dataset.feature_backgrounds
     read_blocks = partial(read_normalized_blocks, source, normalization, workers=workers)
-    return average_features(read_blocks, np.asarray(feature_indices), backgrounds, membership, workers).values
+    values = average_features(read_blocks, feature_indices, backgrounds, membership, workers).values
+    is_suppressed = values == backgrounds[feature_indices, None]
+    if len(rows := np.flatnonzero(is_suppressed.any(axis=1) & (backgrounds[feature_indices] != 0))):
+        deficits = _average_deficits(read_blocks, feature_indices[rows], backgrounds, membership, workers)
+        minima = -np.inf if dataset.value_scale == "scaled" else np.minimum(values[rows], 0)  # Noise can overshoot.
+        values[rows] = np.maximum(values[rows] - deficits * is_suppressed[rows], minima)
+    return values
 
 
 def fit_backgrounds(sample: list[Block], normalization: Normalization) -> Array:

@@ -17,7 +17,7 @@ from fedmatch.errors import InputError, PolicyError, UnavailableError
 from fedmatch.protocol.spec import CellFilter
 from fedmatch.releases.columns import label_metacells
 from fedmatch.releases.filters import select_cells
-from fedmatch.releases.genes import find_gene_indices
+from fedmatch.releases.genes import find_gene_indices, get_stored_means
 from fedmatch.releases.interfaces import LabelledColumn, ReleaseError, describe_refusal
 from fedmatch.site.storage.catalog import list_all_registrations
 from fedmatch.site.storage.columns import ColumnStore
@@ -91,11 +91,8 @@ class DatasetSender:
         return donors
 
     def pool_genes(self, genes: Sequence[str]) -> Array:
-        dataset = self._dataset
-        if dataset.format_version > 1 and set(genes) <= set(dataset.linkable_features):
-            rows = np.array([dataset.linkable_features.index(gene) for gene in genes])
-            return dataset.linkable_values[rows][:, : dataset.shared_metacell_count]
-        return self._pool_source_genes(genes)
+        means = get_stored_means(self._dataset, genes)
+        return self._pool_source_genes(genes) if means is None else means
 
     def _pool_source_genes(self, genes: Sequence[str]) -> Array:
         from fedmatch.datasets.preparation.pooling import pool_features

@@ -1,0 +1,90 @@
+"""Released genes of rare types and small datasets, and the names of their columns."""
+
+import anndata
+import h5py
+import numpy as np
+import pytest
+
+from fedmatch.arrays import decode_arrays
+from fedmatch.datasets.options import PrepareOptions
+from fedmatch.protocol.releases import ReleaseRequest
+from fedmatch.releases.genes import apply_releases, compute_release
+from fedmatch.releases.interfaces import ReceivedRelease, ReleasedFields
+from fedmatch.site.storage.catalog import register_dataset
+from fedmatch.site.storage.datasets import open_dataset
+from fedmatch.site.storage.sender import DatasetSender
+from tests.site.sites import create_site
+
+GENES = ("only_in_type", "absent_in_type", "absent_in_two_cells", "absent_in_donor")
+EXPRESSED_VALUE = 4
+
+
+def create_request(*genes):
+    return ReleaseRequest("0" * 24, "0" * 64, "rna", "genes", genes)
+
+
+class Site:
+    """Three types and 30 donors. The genes refer to type 0, which has the share `type_share` of the cells."""
+
+    def __init__(self, directory, cell_count, type_share, absent_value=0):
+        generator, rows = np.random.default_rng(0), np.arange(cell_count)
+        types, donors = np.where(rows < type_share * cell_count, 0, 1 + rows % 2), generator.integers(0, 30, cell_count)
+        profiles = 4 * generator.random((3, 60))[types] + generator.random((cell_count, 60))
+        is_expressed = np.column_stack([types == 0, types != 0, rows >= 2, donors != 0])
+        values = np.hstack([profiles, np.where(is_expressed, EXPRESSED_VALUE, absent_value)])
+        cells = anndata.AnnData(values.astype(np.float32))
+        cells.var_names, cells.obs["donor"] = [*(f"gene{index}" for index in range(60)), *GENES], donors.astype(str)
+        cells.write_h5ad(directory / "rna.h5ad")
+        layout, value_scale = create_site(directory), "scaled" if absent_value else "log"
+        options = PrepareOptions(
+            "rna", min_metacell_donors=3, donor_column="donor", value_scale=value_scale, extra_genes=GENES
+        )
+        digest = register_dataset(layout, "cells", str(directory / "rna.h5ad"), options, thread_count=1).info.digest
+        self.dataset = dataset = open_dataset(layout, digest)
+        self.sender, offsets = DatasetSender(layout, dataset), dataset.metacell_offsets[:]
+        shares = np.add.reduceat(1.0 * (types == 0)[dataset.cell_order[:]], offsets[:-1]) / np.diff(offsets)
+        self.type_shares = shares[: dataset.shared_metacell_count]
+
+    def release_genes(self, *genes):
+        metacells = np.arange(self.dataset.shared_metacell_count)
+        content = compute_release(create_request(*genes), self.sender, self.dataset, metacells)
+        return decode_arrays(content.arrays)["values"].T.astype(float)
+
+
+@pytest.fixture(scope="module", params=[0, -3])
+def absent_value(request):
+    return request.param
+
+
+@pytest.fixture(scope="module")
+def site(tmp_path_factory, absent_value):
+    return Site(tmp_path_factory.mktemp("site"), 10_000, 0.025, absent_value)
+
+
+def test_a_ubiquitous_gene_is_absent_in_a_rare_type_that_lacks_it(site, absent_value):
+    (values,) = site.release_genes("absent_in_type")
+    assert values[site.type_shares == 1].mean() == pytest.approx(absent_value, abs=0.2)
+    assert values[site.type_shares == 0].mean() == pytest.approx(EXPRESSED_VALUE, abs=0.1)
+    np.testing.assert_array_equal(site.release_genes("gene0", "absent_in_type")[1], values)
+
+
+def test_an_absence_below_the_floors_is_not_released(site):
+    np.testing.assert_array_equal(site.release_genes("absent_in_two_cells", "absent_in_donor"), EXPRESSED_VALUE)
+
+
+@pytest.mark.parametrize(("cell_count", "type_share"), [(300, 0.2), (6000, 0.01)])
+def test_a_type_of_few_metacells_keeps_its_gene(tmp_path, cell_count, type_share):
+    site = Site(tmp_path, cell_count, type_share)
+    (values,) = site.release_genes("only_in_type")
+    assert values[site.type_shares == 1].mean() > 0.85 * EXPRESSED_VALUE
+    assert values[site.type_shares == 0].mean() < 0.05 * EXPRESSED_VALUE
+
+
+def test_every_gene_gets_its_own_valid_column(tmp_path):
+    requests, fields = [("A_B", ".", "_index"), ("A/B", "C/D", "/index")], ReleasedFields()
+    apply_releases([ReceivedRelease(create_request(*genes), None) for genes in requests], None, fields)
+    assert fields.imputed_names == ["A_B_", "C_D", "_index_", "A_B", "._", "_index__"]
+    with h5py.File(tmp_path / "frame.h5", "w") as file:
+        for name in ("_index", *fields.imputed_names):
+            file[name] = [0]
+        assert set(file) == {"_index", *fields.imputed_names}
