@@ -21,7 +21,7 @@ from fedmatch.links.resolve import read_links, split_genes
 from fedmatch.protocol.releases import MAX_GENE_COUNT
 from fedmatch.protocol.spec import DEFAULT_SAMPLE_SIZE, SIDES, Side
 from fedmatch.results.annotate import check_target, copy_fields, read_export
-from fedmatch.site.export import find_restore_warning, load_result
+from fedmatch.site.export import load_result
 from fedmatch.storage.temporary import create_temporary_directory
 
 if TYPE_CHECKING:
@@ -206,7 +206,7 @@ def annotate(
     """Add a stored result to `data` in place, by cell name.
 
     The fields of an earlier result are replaced; an existing ``obsm["spatial"]`` is kept. A result whose quality check
-    was inconclusive causes a warning, as does a restored site that has not caught up with its servers.
+    was inconclusive causes a warning.
 
     Parameters
     ----------
@@ -223,9 +223,9 @@ def annotate(
     ------
     InputError
         If a cell name is repeated or unknown. `data` is then unchanged.
+    UnavailableError
+        If the site was restored or copied, and has not caught up with its servers.
     """
-    if run_id is not None and (warning := find_restore_warning(Path(result_path))):
-        warnings.warn(warning, stacklevel=2)
     result = read_export(Path(result_path)) if run_id is None else load_result(Path(result_path), run_id)
     for warning in filter(None, map(result.uns["match"].get, ("warning", "filter_warning"))):
         warnings.warn(warning, stacklevel=2)

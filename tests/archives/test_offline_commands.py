@@ -31,6 +31,7 @@ def test_results_export_the_same_values(archive, tmp_path):
 def test_backups_restore_the_same_values(archive, tmp_path):
     for site in SIDES:
         run_command("restore", archive.directory / "expected" / f"backup-{site}.zip", "--directory", tmp_path / site)
+        run_command("site", "confirm-withdrawals", "--directory", tmp_path / site, "--yes")
     for run_name, site in archive.list_results():
         assert_same_export(load_result(tmp_path / site, archive.run_ids[run_name]), archive.read_export(run_name, site))
 

@@ -21,7 +21,7 @@ from tests.system.commands import run_command, wait_until
 TIMEOUT_SECONDS = 120
 
 
-@pytest.fixture(scope="module", params=RELEASES[:2])
+@pytest.fixture(scope="module", params=RELEASES)
 def archive(request, tmp_path_factory):
     archive = extract_archive(tmp_path_factory.mktemp("archive"), request.param)
     cluster = archive.get_cluster()

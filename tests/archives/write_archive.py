@@ -200,6 +200,7 @@ def write_outputs(root, run_ids):
     with tempfile.TemporaryDirectory() as copies:
         for side in SIDES:
             options = ("--directory", shutil.copytree(root / "nodes" / side, Path(copies, side)))
+            run_command("site", "confirm-withdrawals", *options, "--yes")
             exports = [(name, "h5ad") for name in ("released", "succeeded", "filtered", "withdrawn")]
             exports += [("removed_by_steward", "h5ad")] if side == "rna" else []
             exports += [("released", "csv"), ("released", "parquet")] if side == "protein" else []

@@ -12,6 +12,7 @@ import pytest
 from msgspec.structs import replace
 
 from fedmatch.cli.governance import remove_site_runs
+from fedmatch.cli.withdraw import confirm_site_withdrawals
 from fedmatch.deploy.backup import restore_backup, write_backup
 from fedmatch.errors import InputError, UnavailableError
 from fedmatch.site.export import load_result
@@ -36,6 +37,7 @@ def backup_path(directory, tmp_path):
 
 
 def assert_exports_are_restored(archive, directory):
+    confirm_site_withdrawals(directory, is_confirmed=True)
     assert_same_export(load_result(directory, archive.run_ids["released"]), archive.read_export("released", "protein"))
 
 

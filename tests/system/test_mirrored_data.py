@@ -9,7 +9,7 @@ from fedmatch.deploy.consortium import start_cluster
 from fedmatch.deploy.nodes import get_node_directory
 from fedmatch.errors import FedmatchError, InputError
 from fedmatch.protocol.spec import SIDES
-from fedmatch.site.export import find_restore_warning, load_result
+from fedmatch.site.export import load_result
 from tests.system.commands import run_command, run_json_command, wait_until
 from tests.system.test_custody import TIMEOUT_SECONDS, client, cluster, first_run, layout, sources
 
@@ -93,10 +93,9 @@ def test_old_backup_does_not_export_corrected_labels(cluster, client, layout, so
     shutil.rmtree(layout.directory)
     restore_backup(tmp_path / "site.zip", layout.directory)
     export_command = "site", "export", first_run.run_id, "--directory", layout.directory, "--output", tmp_path / "a.csv"
-    assert "has not caught up" in run_command(*export_command).stderr
+    assert "has not caught up" in run_command(*export_command, expected_code=3).stderr
     start_cluster(cluster)
     assert "outdated" in wait_until(lambda: get_export_error(layout, first_run.run_id), REPAIR_TIMEOUT_SECONDS)
-    wait_until(lambda: find_restore_warning(layout.directory) is None, REPAIR_TIMEOUT_SECONDS)
     remainder = load_result(layout.directory, first_run.run_id, accept_lost_releases=True)
     assert remainder.obs.filter(like="match_label").empty
     client.transfer_labels(first_run.run_id, "label", sender="rna")

@@ -52,4 +52,4 @@ def restore_node(
         sources = {item.source for item in list_all_registrations(load_layout(directory))}
         for source in sorted(source for source in sources if isinstance(source, str) and not Path(source).exists()):
             print(f"Releases need the source {source}, which is not on this machine.")
-        print("Start the site before you export: it learns of later runs, removals and withdrawals from the servers.")
+        print("Start the site before you export or prepare: the servers tell it of later runs and erasures.")

@@ -84,7 +84,8 @@ def check_node(
     for finding in diagnose_node(directory, awaited_sites or (), timeout_seconds):
         findings.append(finding)
         if not as_json:
-            print(f"{'ok' if finding.is_ok else 'FAILED':<7}{finding.subject}: {finding.detail}", flush=True)
+            verdict = "WARN" if finding.is_warning else "ok" if finding.is_ok else "FAILED"
+            print(f"{verdict:<7}{finding.subject}: {finding.detail}", flush=True)
     if as_json:
         print_json(findings)
     if not all(finding.is_ok for finding in findings):

@@ -96,11 +96,10 @@ def _load_cells(directory: Path, run_id: str, label_column: str | None, field_co
     from fedmatch.datasets.sources.vocabulary import is_acquisition_name
     from fedmatch.pki.signatures import read_identity
     from fedmatch.report.cells import SiteCells
-    from fedmatch.site.export import find_restore_warning, load_result
+    from fedmatch.site.export import load_result
     from fedmatch.site.storage.results import load_stored_result
     from fedmatch.site.storage.sources import read_source_columns
 
-    print_warning(find_restore_warning(directory))
     result = load_result(directory, run_id, accept_lost_releases=True)
     print_warning(result.uns["match"].get("lost_releases"))
     label_columns = [] if label_column is None else [label_column]

@@ -8,7 +8,6 @@ import filecmp
 import os
 import shutil
 import sqlite3
-import tempfile
 import zipfile
 from collections.abc import Iterator
 from contextlib import ExitStack, closing, suppress
@@ -32,18 +31,22 @@ from fedmatch.deploy.backup_losses import list_new_losses, repair_node
 from fedmatch.errors import InputError, UnavailableError
 from fedmatch.pki.identity import Identity, Role
 from fedmatch.pki.signatures import read_identity
+from fedmatch.protocol.versions import compute_digest
 from fedmatch.site.governance.erasure import complete_erasures
 from fedmatch.site.storage.datasets import lock_datasets
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.scratch import SCRATCH_PREFIX, replace_output_file
+from fedmatch.site.storage.secret import create_secret_store
 from fedmatch.site.storage.tombstones import DIRECTORY_NAMES
 from fedmatch.storage.continuity import invalidate_stamp
 from fedmatch.storage.files import create_directory, replace_file, sync_path, write_file
 from fedmatch.storage.ledger import LEDGER_FILE_NAME
 from fedmatch.storage.ledger_format import CorruptionError, read_format_version, verify_database
+from fedmatch.storage.temporary import create_temporary_directory, replace_private_file
 from fedmatch.transport.config import CONFIG_FILE, load_node_config, write_node_config
 
 _MARKER_NAME = "restore.incomplete"
+_FINGERPRINT_MEMBER = "node/catalog/secret.sha256"
 _BUFFER_BYTES = 1 << 20
 
 
@@ -77,8 +80,8 @@ def _add_file(archive: zipfile.ZipFile, member: str, path: Path) -> bool:
 def _add_ledger(archive: zipfile.ZipFile, path: Path, scratch_directory: Path) -> int:
     """Add a verified snapshot of the ledger, and return its number of runs."""
     try:
-        with tempfile.TemporaryDirectory(prefix=".ledger-", dir=scratch_directory) as directory:
-            snapshot_path = Path(directory, LEDGER_FILE_NAME)
+        with create_temporary_directory(scratch_directory) as directory:
+            snapshot_path = directory / LEDGER_FILE_NAME
             with closing(sqlite3.connect(path)) as ledger, closing(sqlite3.connect(snapshot_path)) as snapshot:
                 snapshot.execute("PRAGMA synchronous = OFF")
                 ledger.backup(snapshot)
@@ -141,7 +144,9 @@ def write_backup(directory: Path, output_path: Path) -> Manifest:
     with ExitStack() as stack:
         if is_site:
             stack.enter_context(lock_datasets(layout))
-        path = stack.enter_context(replace_output_file(layout, output_path) if is_site else replace_file(output_path))
+        path = stack.enter_context(
+            replace_output_file(layout, output_path) if is_site else replace_private_file(output_path)
+        )
         archive = stack.enter_context(zipfile.ZipFile(path, "w"))
         for file in sorted((*directory.glob("*.pem"), *directory.glob("*.toml"))):
             if file.name != CONFIG_FILE:
@@ -153,7 +158,7 @@ def write_backup(directory: Path, output_path: Path) -> Manifest:
         manifest = Manifest(
             FORMAT_VERSION, *identity, time, layout.config, mirrored_paths, get_checksums(archive), run_count, losses
         )
-        if previous and (new_losses := list_new_losses(layout, previous, manifest)):
+        if previous and (new_losses := list_new_losses(layout, output_path, previous, manifest)):
             raise InputError(
                 f"{output_path} was not replaced, because the node is damaged: it has no intact copy of "
                 f"{format_names(new_losses)}. Repair or restore the node, or choose another output"
@@ -209,7 +214,7 @@ def restore_backup(
         layout, marker = SiteLayout(directory, config), msgspec.json.encode([manifest.name, manifest.time, config])
         targets = _list_targets(archive, manifest, layout)
         if not (marker_path.exists() and marker_path.read_bytes() == marker):
-            _check_directories(layout, manifest, [path for _, path in targets])
+            _check_directories(archive, layout, manifest)
         verify_members(archive, manifest)
         create_directory(directory)
         write_file(marker_path, marker)
@@ -218,20 +223,31 @@ def restore_backup(
         for member, path in targets:
             _extract_member(archive, member, path)
     invalidate_stamp(directory)
-    # Without node.toml, no command accepts the directory.
-    write_node_config(directory, config)
+    try:
+        if manifest.role == "site":
+            complete_erasures(layout)
+    finally:  # Without node.toml, no command accepts the directory. The site retries a failed erasure.
+        write_node_config(directory, config)
     marker_path.unlink()
     sync_path(directory)
-    if manifest.role == "site":
-        complete_erasures(layout)
     return manifest
 
 
-def _check_directories(layout: SiteLayout, manifest: Manifest, paths: list[Path]) -> None:
+def _is_own_mirror(archive: zipfile.ZipFile, layout: SiteLayout) -> bool:
+    """Most names occur at the partners too. Without a secret to compare, an audit segment or a dataset decides."""
+    store, mirror = create_secret_store(layout), layout.mirror_directory
+    secret = store.read_copy(mirror / store.kind / store.pattern)
+    if secret is not None and _FINGERPRINT_MEMBER in archive.NameToInfo:
+        return archive.read(_FINGERPRINT_MEMBER) == compute_digest(secret.key).encode()
+    names = (member.partition("/")[2] for member in archive.namelist())
+    return any((mirror / name).exists() for name in names if name.startswith(("audit/", "datasets/")))
+
+
+def _check_directories(archive: zipfile.ZipFile, layout: SiteLayout, manifest: Manifest) -> None:
     for directory in (layout.directory, layout.data_directory):
         if not _is_empty(directory):
             raise InputError(f"{directory} is not empty; restore into a new directory")
-    if manifest.role == "site" and not _is_empty(layout.mirror_directory) and not any(map(Path.exists, paths)):
+    if manifest.role == "site" and not _is_empty(layout.mirror_directory) and not _is_own_mirror(archive, layout):
         raise InputError(f"{layout.mirror_directory} is neither empty nor the mirror of site {manifest.name}")
 
 

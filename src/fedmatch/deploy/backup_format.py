@@ -6,7 +6,7 @@ from pathlib import Path
 
 import msgspec
 
-from fedmatch.errors import InputError
+from fedmatch.errors import InputError, is_transient_error
 from fedmatch.pki.identity import CA_FILE, CERTIFICATE_FILE, CRL_FILE, KEY_FILE, Role
 from fedmatch.transport.config import NodeConfig
 
@@ -47,6 +47,8 @@ def open_archive(path: Path, advice: str = "") -> zipfile.ZipFile:
     try:
         archive = zipfile.ZipFile(path)
     except (OSError, zipfile.BadZipFile) as error:
+        if is_transient_error(error):
+            raise
         raise InputError(f"{path} is not a complete backup: {error}{advice}") from error
     if MANIFEST_NAME not in archive.namelist():
         archive.close()

@@ -2,22 +2,35 @@
 
 from collections.abc import Iterator
 from contextlib import closing
+from pathlib import Path, PurePosixPath
 
-from fedmatch.deploy.backup_format import Manifest
-from fedmatch.errors import InputError, PolicyError
+from fedmatch.deploy.backup_format import Manifest, get_checksums, open_archive
+from fedmatch.deploy.lost_results import list_incomplete_runs
+from fedmatch.errors import FedmatchError, InputError, PolicyError
 from fedmatch.pki.identity import Role
 from fedmatch.pki.tls import create_client_context
 from fedmatch.site.governance.policy import load_policy
+from fedmatch.site.storage.catalog import list_all_registrations
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.records import SiteLedger
 from fedmatch.site.storage.secret import load_site_secret
+from fedmatch.site.storage.segments import create_audit_store
 from fedmatch.site.storage.stores import repair_site_files
+from fedmatch.site.storage.tombstones import DatasetRemoval, list_withdrawals, read_tombstones
+from fedmatch.storage.temporary import create_temporary_directory
 
 _PERMANENT_PREFIXES = ("audit/", "records/", "secrets/", "tombstones/", "policy.toml")
 
 
 def repair_node(layout: SiteLayout, role: Role) -> Iterator[str]:
     """Verify and repair the node's files other than the ledger, and yield those that have no intact copy."""
+    try:
+        yield from _repair_files(layout, role)
+    except (FedmatchError, OSError) as error:  # A node with a full or failing disk needs its backup most.
+        yield f"some files, perhaps: their verification failed ({error})"
+
+
+def _repair_files(layout: SiteLayout, role: Role) -> Iterator[str]:
     try:
         create_client_context(layout.directory)
     except InputError:
@@ -34,27 +47,53 @@ def repair_node(layout: SiteLayout, role: Role) -> Iterator[str]:
     except InputError:
         yield "its secret"
     yield from (f"{damage.kind}/{damage.name}" for damage in repair_site_files(layout) if damage.is_lost)
+    yield from (f"the result or a release of run {run_id}" for run_id in list_incomplete_runs(layout))
 
 
 def _list_deleted_files(layout: SiteLayout, previous: Manifest, current: Manifest) -> Iterator[str]:
     """Yield the files of `previous` that `current` lacks, unless the site deletes such a file itself."""
     previous_names, names = ({member.partition("/")[2] for member in item.checksums} for item in (previous, current))
-    has_new_removal = any(name.startswith("removed-datasets/") for name in names - previous_names)
+    removed_names = {
+        key.name
+        for name, removal in read_tombstones(layout, DatasetRemoval).items()
+        if not any(previous_name.startswith(f"removed-datasets/{name}") for previous_name in previous_names)
+        for key in removal.registrations
+    }
+    kept_digests = {item.info.digest for item in list_all_registrations(layout) if item.info.name not in removed_names}
+    kept_digests -= {item.digest for item in list_withdrawals(layout)}
     with closing(SiteLedger(layout, is_owner=False)) as ledger:
         for name in sorted(previous_names - names):
             if name.startswith(("results/", "releases/")):
                 record = ledger.store.read_file(run_id := name.split("/")[1])
                 if record is not None and record.has_result and not layout.is_run_removed(run_id):
                     yield name
-            elif name.startswith(_PERMANENT_PREFIXES) or (name.startswith("catalog/") and not has_new_removal):
+            elif name.startswith("columns/"):
+                if name.split("/")[1] in kept_digests and PurePosixPath(name).name.startswith("masks-"):
+                    yield name
+            elif name.startswith("catalog/"):
+                if PurePosixPath(name).stem not in removed_names:
+                    yield name
+            elif name.startswith(_PERMANENT_PREFIXES):
                 yield name
 
 
-def list_new_losses(layout: SiteLayout, previous: Manifest, current: Manifest) -> list[str]:
+def _list_shortened_segments(layout: SiteLayout, previous_path: Path, current: Manifest) -> Iterator[str]:
+    """An audit segment keeps its name while it grows, so a rollback or a truncation shows only in its entries."""
+    store = create_audit_store(layout)
+    with open_archive(previous_path) as archive, create_temporary_directory(previous_path.parent) as directory:
+        for member, checksum in get_checksums(archive).items():
+            if PurePosixPath(member).match("*/audit/*") and current.checksums.get(member, checksum) != checksum:
+                path = Path(archive.extract(member, directory))
+                if set(store.read_copy(path) or ()).difference(store.read_file(path.name) or ()):
+                    yield f"some entries of audit/{path.name}"
+
+
+def list_new_losses(layout: SiteLayout, previous_path: Path, previous: Manifest, current: Manifest) -> list[str]:
     """Return what the node has lost between the backups `previous` and `current`."""
     losses = sorted(set(current.losses) - set(previous.losses))
     if current.role == "site":
         losses += _list_deleted_files(layout, previous, current)
+        losses += _list_shortened_segments(layout, previous_path, current)
     elif current.run_count < previous.run_count:
         losses.append(f"{previous.run_count - current.run_count:,} run records")
     return losses

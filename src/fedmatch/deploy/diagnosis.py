@@ -11,6 +11,7 @@ from tempfile import TemporaryFile
 import msgspec
 
 from fedmatch.client import Client
+from fedmatch.deploy.lost_results import list_incomplete_runs
 from fedmatch.errors import FedmatchError, InputError, PolicyError, UnavailableError
 from fedmatch.pki.authority import get_certificate_status
 from fedmatch.pki.certificates import get_identity, is_issued_by, read_certificate, read_crl
@@ -23,10 +24,7 @@ from fedmatch.site.governance.inventory import list_dataset_statuses
 from fedmatch.site.governance.policy import Policy, load_policy
 from fedmatch.site.governance.removal import list_runs
 from fedmatch.site.storage.catalog import list_registrations
-from fedmatch.site.storage.deliveries import describe_lost_releases
 from fedmatch.site.storage.layout import load_layout
-from fedmatch.site.storage.releases import find_releases
-from fedmatch.site.storage.runs import RunStorage
 from fedmatch.site.storage.stores import repair_stored_files
 from fedmatch.storage.files import create_directory
 from fedmatch.transport.config import NodeConfig, ServerAddress, load_node_config
@@ -42,6 +40,8 @@ class Finding(msgspec.Struct, frozen=True):
     subject: str
     is_ok: bool
     detail: str
+    is_warning: bool = False
+    """The node works, but a single fault would lose data."""
 
 
 def _run_check(subject: str, check: Callable[[], str]) -> Finding:
@@ -72,7 +72,8 @@ def _check_policy(directory: Path) -> str:
         policy = load_policy(layout.policy_path)
     except PolicyError as error:
         raise PolicyError(f"{error}: {error.__cause__}") from error
-    sides = {item.info.name: item.info.side for item in list_registrations(layout)}
+    infos = {item.info.name: item.info for item in list_registrations(layout)}
+    sides = {name: info.side for name, info in infos.items()}
     names = [name for name in sides if policy.is_published(name)]
     if not names:
         raise PolicyError("it publishes no prepared dataset; see `fedmatch site datasets`")
@@ -81,6 +82,11 @@ def _check_policy(directory: Path) -> str:
         if empty_fields := [field for field in required_fields if not getattr(rules, field)]:
             raise PolicyError(
                 f"every run of {name} is refused, because these lists are empty: {', '.join(empty_fields)}"
+            )
+        if not rules.select_linkable_features(sides[name], infos[name].linkable_features):
+            raise PolicyError(
+                f"every run of {name} is refused, because linkable_features allows none of its features"
+                + ('; "*" stands for the released_genes, so add "built-in"' if sides[name] == "rna" else "")
             )
     return "; ".join([f"publishes {', '.join(names)}", *policy.list_notices(sides)])
 
@@ -91,8 +97,18 @@ def _check_storage(directory: Path) -> str:
     for path in directories:
         create_directory(path)
         TemporaryFile(dir=path).close()
-    is_shared = len({path.stat().st_dev for path in directories}) == 1
-    return "writable" + (", but the mirror is on the same file system as the data" if is_shared else "")
+    return "writable"
+
+
+def _check_mirror_location(directory: Path) -> Iterator[Finding]:
+    layout = load_layout(directory)
+    if layout.data_directory.stat().st_dev == layout.mirror_directory.stat().st_dev:
+        detail = (
+            "one disk holds both copies, because the mirror is on the same file system as the data. Its failure would "
+            "lose results, releases and the audit log; move the mirror to another disk and set mirror_directory in "
+            "node.toml"
+        )
+        yield Finding("mirror", True, detail, is_warning=True)
 
 
 def _check_datasets(directory: Path) -> Iterator[Finding]:
@@ -127,20 +143,14 @@ def _check_copies(directory: Path) -> str:
 
 
 def _check_results(directory: Path) -> str:
-    """Compare the files with the run records, because a store does not list a file whose copies are all deleted."""
-    layout, site, run_ids = load_layout(directory), read_identity(directory).name, []
-    storage, records = RunStorage(layout), [record for record in list_runs(layout) if record.has_result]
-    for record in records:
-        releases, side = find_releases(layout, record.run_id, record.commits[-1].version), record.request.get_side(site)
-        if not storage.has_result(record.run_id) or describe_lost_releases(record, side, releases):
-            run_ids.append(record.run_id)
-    # A run may have been removed since the first listing.
-    if run_ids and (run_ids := [record.run_id for record in list_runs(layout) if record.run_id in run_ids]):
+    layout = load_layout(directory)
+    if run_ids := list_incomplete_runs(layout):
         raise InputError(
             f"{len(run_ids)} run(s), such as {run_ids[0]}, have lost their result or a received release; "
             "`fedmatch site export` names the remedy, and `fedmatch site remove-run` discards a run"
         )
-    return f"{len(records)} succeeded run(s), each with its result and all received releases"
+    run_count = sum(record.has_result for record in list_runs(layout))
+    return f"{run_count} succeeded run(s), each with its result and all received releases"
 
 
 def _check_server(directory: Path, config: NodeConfig, server: ServerAddress) -> str:
@@ -184,7 +194,9 @@ def diagnose_node(directory: Path, awaited_sites: Sequence[str], timeout_seconds
         yield _run_check("sites", partial(_wait_for_sites, directory, awaited_sites, timeout_seconds))
     if role == "site":
         yield _run_check("policy", partial(_check_policy, directory))
-        yield _run_check("storage", partial(_check_storage, directory))
+        yield (storage := _run_check("storage", partial(_check_storage, directory)))
+        if storage.is_ok:
+            yield from _check_mirror_location(directory)
         yield from _check_datasets(directory)
         yield _run_check("copies", partial(_check_copies, directory))
         yield _run_check("results", partial(_check_results, directory))

@@ -10,6 +10,7 @@ from fedmatch.errors import InputError
 from fedmatch.protocol.spec import PARTNER_SIDES
 from fedmatch.results.export import build_anndata, check_output_path, write_result
 from fedmatch.results.fields import ResultFields
+from fedmatch.site.governance.staleness import check_site_is_current
 from fedmatch.site.storage.catalog import list_all_registrations
 from fedmatch.site.storage.dataset_loss import explain_dataset_loss
 from fedmatch.site.storage.deliveries import describe_lost_releases, is_superseded
@@ -17,24 +18,14 @@ from fedmatch.site.storage.layout import SiteLayout, load_layout
 from fedmatch.site.storage.releases import find_releases
 from fedmatch.site.storage.results import load_stored_result
 from fedmatch.site.storage.scratch import replace_output_file
-from fedmatch.storage.continuity import has_anchor, has_valid_stamp
 from fedmatch.storage.files import is_any_of
-
-
-def find_restore_warning(directory: Path) -> str | None:
-    """Return a warning if the site in `directory` was restored from a backup and has not caught up since."""
-    if not has_anchor(directory) or has_valid_stamp(load_layout(directory).data_directory):
-        return None
-    return (
-        "this site was restored from a backup and has not caught up with its servers, so the result may have outdated "
-        "labels or a withdrawn donor's cells; run `fedmatch site serve`, then repeat this"
-    )
 
 
 @contextmanager
 def open_fields(
     directory: Path, run_id: str, label_column: str | None = None, accept_lost_releases: bool = False
 ) -> Iterator[ResultFields]:
+    check_site_is_current(load_layout(directory))
     result = load_stored_result(directory, run_id)
     record, side = result.record, result.dataset.side
     stored_releases = find_releases(load_layout(directory), run_id, record.commits[-1].version)
@@ -82,11 +73,11 @@ def export_result(
 ) -> list[str]:
     """Write the result of `load_result` in the format of the suffix of `output_path`. Return its warnings."""
     check_output_path(output_path)
-    layout, restore_warning = load_layout(directory), find_restore_warning(directory)
+    layout = load_layout(directory)
     _check_sources_are_kept(layout, output_path)
     with (
         open_fields(directory, run_id, label_column, accept_lost_releases) as fields,
         replace_output_file(layout, output_path) as temporary_path,
     ):
         write_result(fields, temporary_path, output_path.suffix)
-    return list(filter(None, (restore_warning, fields.warning, fields.description.get("filter_warning"))))
+    return list(filter(None, (fields.warning, fields.description.get("filter_warning"))))

@@ -1,0 +1,19 @@
+"""Compares a site's files with its run records, because a store does not list a file whose copies are all deleted."""
+
+from fedmatch.pki.signatures import read_identity
+from fedmatch.site.governance.removal import list_runs
+from fedmatch.site.storage.deliveries import describe_lost_releases
+from fedmatch.site.storage.layout import SiteLayout
+from fedmatch.site.storage.releases import find_releases
+from fedmatch.site.storage.runs import RunStorage
+
+
+def list_incomplete_runs(layout: SiteLayout) -> list[str]:
+    """Return the succeeded runs that have lost their result or a received release."""
+    site, storage, run_ids = read_identity(layout.directory).name, RunStorage(layout), set()
+    for record in (record for record in list_runs(layout) if record.has_result):
+        releases, side = find_releases(layout, record.run_id, record.commits[-1].version), record.request.get_side(site)
+        if not storage.has_result(record.run_id) or describe_lost_releases(record, side, releases):
+            run_ids.add(record.run_id)
+    # A run may have been removed since the first listing.
+    return [record.run_id for record in list_runs(layout) if record.run_id in run_ids] if run_ids else []

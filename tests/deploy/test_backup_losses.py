@@ -1,0 +1,133 @@
+"""Losses that a backup has to notice, and restores that must not harm or answer."""
+
+import errno
+import shutil
+import zipfile
+
+import anndata
+import pytest
+
+import fedmatch
+from fedmatch.deploy import backup
+from fedmatch.deploy.backup import restore_backup, write_backup
+from fedmatch.deploy.diagnosis import diagnose_node
+from fedmatch.errors import InputError, UnavailableError
+from fedmatch.site.export import load_result
+from tests.archives.archive import extract_archive
+from tests.system.commands import run_command
+
+
+@pytest.fixture
+def archive(tmp_path):
+    return extract_archive(tmp_path / "archive", "0.3.0")
+
+
+@pytest.fixture
+def directory(archive):
+    return archive.get_node_directory("rna")
+
+
+@pytest.fixture
+def backup_path(directory, tmp_path):
+    assert write_backup(directory, tmp_path / "rna.zip").losses == []
+    return tmp_path / "rna.zip"
+
+
+def delete_files(directory, pattern):
+    paths = list(directory.glob(pattern))
+    assert paths
+    for path in paths:
+        path.unlink()
+
+
+def test_shortened_audit_segment_replaces_nothing(directory, backup_path):
+    name = max(directory.glob("data/audit/*"), key=lambda path: path.stat().st_size).name
+    for path in directory.glob(f"*/audit/{name}"):
+        path.write_bytes(b"".join(path.read_bytes().splitlines(keepends=True)[:-1]))
+    with pytest.raises(InputError, match=f"not replaced.*entries of audit/{name}"):
+        write_backup(directory, backup_path)
+
+
+def test_deleted_filter_replaces_nothing(directory, backup_path):
+    delete_files(directory, "*/columns/*/masks-*")
+    with pytest.raises(InputError, match=r"not replaced.*masks-"):
+        write_backup(directory, backup_path)
+
+
+def test_removal_of_one_dataset_does_not_excuse_the_loss_of_another(archive, tmp_path):
+    directory = archive.get_node_directory("protein")
+    write_backup(directory, tmp_path / "site.zip")
+    run_command("site", "remove-dataset", "table", "--directory", directory)
+    delete_files(directory, "**/catalog/cells.json")
+    with pytest.raises(InputError, match=r"not replaced.*catalog/cells"):
+        write_backup(directory, tmp_path / "site.zip")
+
+
+@pytest.mark.parametrize("pattern", ["*/results/{}", "*/releases/{}/*"])
+def test_new_backup_names_a_deleted_result_or_release(archive, directory, tmp_path, pattern):
+    run_id = archive.run_ids["released"]
+    delete_files(directory, pattern.format(run_id))
+    (loss,) = write_backup(directory, tmp_path / "new.zip").losses
+    assert run_id in loss
+
+
+def test_site_that_cannot_repair_its_mirror_is_backed_up(archive, directory, tmp_path, monkeypatch):
+    def fail_copy(*_):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    name = next(directory.glob("data/releases/*/*")).relative_to(directory / "data")
+    (directory / "mirror" / name).unlink()
+    monkeypatch.setattr(shutil, "copyfile", fail_copy)
+    (loss,) = write_backup(directory, tmp_path / "new.zip").losses
+    assert "No space left" in loss
+    with zipfile.ZipFile(tmp_path / "new.zip") as file:
+        assert file.read(f"data/{name}") == (directory / "data" / name).read_bytes()
+
+
+@pytest.mark.parametrize("has_secret", [True, False])
+def test_restore_accepts_only_the_sites_own_mirror(archive, directory, backup_path, tmp_path, has_secret):
+    if not has_secret:
+        delete_files(archive.directory, "nodes/*/mirror/secrets/site")
+    with pytest.raises(InputError, match="nor the mirror of site rna"):
+        restore_backup(backup_path, tmp_path / "site", mirror_directory=directory.with_name("protein") / "mirror")
+    restore_backup(backup_path, tmp_path / "site", mirror_directory=directory / "mirror")
+
+
+def test_restore_that_is_interrupted_in_its_erasures_can_be_repeated(backup_path, tmp_path, monkeypatch):
+    def interrupt_erasures(_):
+        raise KeyboardInterrupt
+
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr(backup, "complete_erasures", interrupt_erasures)
+        restore_backup(backup_path, tmp_path / "site")
+    assert restore_backup(backup_path, tmp_path / "site").name == "rna"
+
+
+@pytest.mark.parametrize("is_copied", [False, True], ids=["restored", "copied"])
+def test_restored_site_reads_no_result_until_its_steward_confirms(archive, directory, backup_path, tmp_path, is_copied):
+    site, run_id = tmp_path / "site", archive.run_ids["released"]
+    shutil.copytree(directory, site) if is_copied else restore_backup(backup_path, site)
+    run_command("site", "export", run_id, "--directory", site, "--output", tmp_path / "a.csv", expected_code=3)
+    run_command("run", "report", run_id, "--site-directory", site, "--output", tmp_path / "a.html", expected_code=3)
+    with pytest.raises(UnavailableError, match="has not caught up"):
+        fedmatch.annotate(anndata.read_h5ad(archive.directory / "sources" / "rna.h5ad"), site, run_id)
+    run_command("site", "confirm-withdrawals", "--directory", site, "--yes")
+    assert load_result(site, run_id).n_obs == archive.read_export("released", "rna").n_obs
+
+
+def find_subject(directory, subject):
+    return next(finding for finding in diagnose_node(directory, (), 0) if finding.subject == subject)
+
+
+def test_check_says_that_one_disk_holds_both_copies(directory):
+    finding = find_subject(directory, "mirror")
+    assert finding.is_warning
+    assert "one disk holds both copies" in finding.detail
+
+
+def test_check_fails_a_policy_that_allows_no_link(directory):
+    policy = (directory / "policy.toml").read_text()
+    assert find_subject(directory, "policy").is_ok
+    (directory / "policy.toml").write_text(policy.replace(', "built-in"', "").replace('released_genes = ["*"]', ""))
+    finding = find_subject(directory, "policy")
+    assert (finding.is_ok, "allows none of its features" in finding.detail) == (False, True)
