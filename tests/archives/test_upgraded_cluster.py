@@ -14,6 +14,8 @@ from fedmatch.errors import InputError, UnavailableError
 from fedmatch.protocol.records import RunRequest
 from fedmatch.protocol.spec import SIDES
 from fedmatch.site.export import load_result
+from fedmatch.site.storage.catalog import find_registration
+from fedmatch.site.storage.layout import load_layout
 from tests.archives.archive import RELEASES, extract_archive
 from tests.archives.exports import assert_same_export
 from tests.system.commands import run_command, wait_until
@@ -68,8 +70,7 @@ def test_old_run_accepts_new_releases(archive, client):
     assert result.obsm["match_imputed"].columns.tolist() == genes
 
 
-def test_datasets_prepared_again_serve_new_runs_and_leave_the_old_results(archive, client):
-    outdated_plan = client.plan_run(*SIDES)
+def prepare_datasets(archive):
     for side in SIDES:
         options = ("--directory", archive.get_node_directory(side), "--side", side, "--name", "cells")
         run_command(
@@ -83,15 +84,24 @@ def test_datasets_prepared_again_serve_new_runs_and_leave_the_old_results(archiv
             "T,NK,B,myeloid",
         )
 
+
+def test_datasets_prepared_again_serve_new_runs_and_leave_the_old_results(archive, client):
+    outdated_plan = client.plan_run(*SIDES)
+    is_outdated = not find_registration(load_layout(archive.get_node_directory("rna")), "cells").is_reproducible
+    prepare_datasets(archive)
+
     def is_published(side):
         specs = (decode_spec(plan) for plan in (outdated_plan, client.plan_run(*SIDES)))
-        return len({spec.get_dataset(side) for spec in specs}) == 2
+        return len({spec.get_dataset(side) for spec in specs}) == 1 + is_outdated
 
     wait_until(lambda: all(map(is_published, SIDES)))
     status = client.wait_for_run(client.submit_run(*SIDES).run_id, timeout_seconds=TIMEOUT_SECONDS)
     assert status.state == "succeeded", status.reason
     status = client.wait_for_run(client.submit_plan(outdated_plan).run_id, timeout_seconds=TIMEOUT_SECONDS)
-    assert (status.state, "submit the run again" in status.reason) == ("refused", True)
+    if is_outdated:
+        assert (status.state, "submit the run again" in status.reason) == ("refused", True)
+    else:
+        assert status.state == "succeeded", status.reason
     for run_name, site in archive.list_results():
         actual = load_result(archive.get_node_directory(site), archive.run_ids[run_name])
         assert_same_export(actual, archive.read_export(run_name, site))

@@ -155,7 +155,7 @@ def test_interrupted_command_leaves_no_process(data_directory, tmp_path, signal_
         env=os.environ | {"TMPDIR": str(tmp_path)},
         preexec_fn=lambda: signal.signal(signal.SIGHUP, signal.SIG_DFL),  # The tests may run under nohup.
     ) as process:
-        wait_until(lambda: len(list(tmp_path.glob(f"*/*/nodes/*/{LOCK_FILE_NAME}"))) == 4)
+        wait_until(lambda: len(list(tmp_path.glob(f"*/content/nodes/*/{LOCK_FILE_NAME}"))) == 4)
         nodes = psutil.Process(process.pid).children()
         process.send_signal(signal_number)
     assert len(nodes) == 4

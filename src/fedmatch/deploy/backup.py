@@ -39,13 +39,14 @@ from fedmatch.site.storage.scratch import SCRATCH_PREFIX, replace_output_file
 from fedmatch.site.storage.secret import create_secret_store
 from fedmatch.site.storage.tombstones import DIRECTORY_NAMES
 from fedmatch.storage.continuity import invalidate_stamp
-from fedmatch.storage.files import create_directory, replace_file, sync_path, write_file
+from fedmatch.storage.files import LOCK_FILE_NAME, create_directory, replace_file, sync_path, write_file
 from fedmatch.storage.ledger import LEDGER_FILE_NAME
 from fedmatch.storage.ledger_format import CorruptionError, read_format_version, verify_database
 from fedmatch.storage.temporary import create_temporary_directory, replace_private_file
 from fedmatch.transport.config import CONFIG_FILE, load_node_config, write_node_config
 
 _MARKER_NAME = "restore.incomplete"
+_COMPLETION_NAME = ".restored"
 _FINGERPRINT_MEMBER = "node/catalog/secret.sha256"
 _BUFFER_BYTES = 1 << 20
 
@@ -213,7 +214,7 @@ def restore_backup(
             config = replace(config, mirror_directory=mirror)
         layout, marker = SiteLayout(directory, config), msgspec.json.encode([manifest.name, manifest.time, config])
         targets = _list_targets(archive, manifest, layout)
-        if not (marker_path.exists() and marker_path.read_bytes() == marker):
+        if not _is_repetition(directory, marker):
             _check_directories(archive, layout, manifest)
         verify_members(archive, manifest)
         create_directory(directory)
@@ -228,9 +229,15 @@ def restore_backup(
             complete_erasures(layout)
     finally:  # Without node.toml, no command accepts the directory. The site retries a failed erasure.
         write_node_config(directory, config)
-    marker_path.unlink()
+    marker_path.replace(directory / _COMPLETION_NAME)
     sync_path(directory)
     return manifest
+
+
+def _is_repetition(directory: Path, marker: bytes) -> bool:
+    """A kill can follow the last step, so a complete restore can be repeated too, until the node has served."""
+    names = () if (directory / LOCK_FILE_NAME).exists() else (_MARKER_NAME, _COMPLETION_NAME)
+    return any((directory / name).exists() and (directory / name).read_bytes() == marker for name in names)
 
 
 def _is_own_mirror(archive: zipfile.ZipFile, layout: SiteLayout) -> bool:

@@ -20,7 +20,7 @@ class ReleaseHeader(msgspec.Struct, frozen=True):
     received_at: float
     """It rises whenever the content of the request changes, even if the clock does not."""
     delivered_at: float = 0.0
-    """It rises with every delivery of labels, also of unchanged ones. Releases up to 0.3.0 did not store it."""
+    """It orders a run's deliveries of labels, also of unchanged ones. Releases up to 0.3.0 did not store it."""
 
     @property
     def last_delivery_time(self) -> float:
@@ -56,7 +56,8 @@ def write_release(
             received_at = stored.received_at
     delivered_at = 0.0
     if request.kind == "labels":  # The last column becomes `match_label`.
-        times = [header.last_delivery_time for header in find_releases(layout, request.run_id, request.version)]
+        headers = find_releases(layout, request.run_id, request.version)
+        times = [header.last_delivery_time for header in headers if header.request != request]
         delivered_at = math.nextafter(max([received_at, *times]), math.inf)
     store.write_file(name, StoredRelease(request, received_at, delivered_at, content=content))
     return ReleaseHeader(request, received_at, delivered_at)
