@@ -71,6 +71,22 @@ def test_new_backup_names_a_deleted_result_or_release(archive, directory, tmp_pa
     assert run_id in loss
 
 
+def test_deleted_dataset_of_a_run_replaces_nothing_even_if_it_is_unregistered(directory, tmp_path):
+    delete_files(directory, "**/catalog/*.json")
+    write_backup(directory, tmp_path / "site.zip")
+    for path in list(directory.glob("*/datasets")):
+        shutil.rmtree(path)
+    with pytest.raises(InputError, match=r"not replaced.*datasets/"):
+        write_backup(directory, tmp_path / "site.zip")
+
+
+def test_replaced_secret_replaces_nothing(archive, directory, backup_path):
+    for path in (*directory.glob("**/secrets/site"), directory / "catalog" / "secret.sha256"):
+        shutil.copy(archive.get_node_directory("protein") / path.relative_to(directory), path)
+    with pytest.raises(InputError, match=r"not replaced.*earlier secret"):
+        write_backup(directory, backup_path)
+
+
 def test_site_that_cannot_repair_its_mirror_is_backed_up(archive, directory, tmp_path, monkeypatch):
     def fail_copy(*_):
         raise OSError(errno.ENOSPC, "No space left on device")
@@ -131,3 +147,10 @@ def test_check_fails_a_policy_that_allows_no_link(directory):
     (directory / "policy.toml").write_text(policy.replace(', "built-in"', "").replace('released_genes = ["*"]', ""))
     finding = find_subject(directory, "policy")
     assert (finding.is_ok, "allows none of its features" in finding.detail) == (False, True)
+
+
+@pytest.mark.parametrize(("pattern", "name"), [("**/secrets/site", "the secret"), ("*/audit/*", "the audit log")])
+def test_check_names_a_store_without_any_copy(directory, pattern, name):
+    delete_files(directory, pattern)
+    finding = find_subject(directory, "copies")
+    assert (finding.is_ok, f"every copy of {name} is deleted" in finding.detail) == (False, True)

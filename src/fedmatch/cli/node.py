@@ -42,6 +42,7 @@ def create_node(
     """Create a node's directory: node.toml, a private key, a signing request and, for a site, a closed policy."""
     from fedmatch.site.governance.policy import POLICY_TEMPLATE
     from fedmatch.site.storage.layout import SiteLayout
+    from fedmatch.site.storage.ownership import claim_mirror
 
     validate_name(name)
     if (directory / CONFIG_FILE).exists():
@@ -61,6 +62,8 @@ def create_node(
     )
     layout = SiteLayout(directory, config)
     create_directory(layout.mirror_directory if role == "site" else directory)
+    if role == "site":
+        claim_mirror(layout, name)
     request_certificate(directory, name, role)
     if role == "site" and not layout.policy_path.exists():
         write_file(layout.policy_path, POLICY_TEMPLATE.encode())

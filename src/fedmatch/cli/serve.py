@@ -16,6 +16,11 @@ def _run_node(directory: Path, role: str, serve: Callable[[Path], Coroutine[Any,
 
     if (identity := read_identity(directory)).role != role:
         raise InputError(f"the certificate in {directory} is that of {identity}, expected a {role}")
+    if role == "site":
+        from fedmatch.site.storage.layout import load_layout
+        from fedmatch.site.storage.ownership import claim_mirror
+
+        claim_mirror(load_layout(directory), identity.name)
     lock_directory(directory)
     configure_allocator()
     run_service(directory, serve(directory))

@@ -9,8 +9,11 @@ from fedmatch.deploy.lost_results import list_incomplete_runs
 from fedmatch.errors import FedmatchError, InputError, PolicyError
 from fedmatch.pki.identity import Role
 from fedmatch.pki.tls import create_client_context
+from fedmatch.protocol.spec import SIDES
 from fedmatch.site.governance.policy import load_policy
+from fedmatch.site.governance.removal import list_runs
 from fedmatch.site.storage.catalog import list_all_registrations
+from fedmatch.site.storage.datasets import list_stored_directories
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.records import SiteLedger
 from fedmatch.site.storage.secret import load_site_secret
@@ -19,6 +22,7 @@ from fedmatch.site.storage.stores import repair_site_files
 from fedmatch.site.storage.tombstones import DatasetRemoval, list_withdrawals, read_tombstones
 from fedmatch.storage.temporary import create_temporary_directory
 
+_SECRET_MEMBER = "data/secrets/site"
 _PERMANENT_PREFIXES = ("audit/", "records/", "secrets/", "tombstones/", "policy.toml")
 
 
@@ -61,11 +65,18 @@ def _list_deleted_files(layout: SiteLayout, previous: Manifest, current: Manifes
     }
     kept_digests = {item.info.digest for item in list_all_registrations(layout) if item.info.name not in removed_names}
     kept_digests -= {item.digest for item in list_withdrawals(layout)}
+    run_digests = {item.request.spec.get_dataset(side) for item in list_runs(layout) if item.commits for side in SIDES}
+    lost_dataset_prefixes = tuple(
+        f"datasets/{digest}" for digest in run_digests - list_stored_directories(layout).keys()
+    )
     with closing(SiteLedger(layout, is_owner=False)) as ledger:
         for name in sorted(previous_names - names):
             if name.startswith(("results/", "releases/")):
                 record = ledger.store.read_file(run_id := name.split("/")[1])
                 if record is not None and record.has_result and not layout.is_run_removed(run_id):
+                    yield name
+            elif name.startswith("datasets/"):
+                if name.startswith(lost_dataset_prefixes):
                     yield name
             elif name.startswith("columns/"):
                 if name.split("/")[1] in kept_digests and PurePosixPath(name).name.startswith("masks-"):
@@ -93,6 +104,11 @@ def list_new_losses(layout: SiteLayout, previous_path: Path, previous: Manifest,
     losses = sorted(set(current.losses) - set(previous.losses))
     if current.role == "site":
         losses += _list_deleted_files(layout, previous, current)
+        if (
+            len({item.checksums[_SECRET_MEMBER] for item in (previous, current) if _SECRET_MEMBER in item.checksums})
+            > 1
+        ):
+            losses.append("its earlier secret")
         losses += _list_shortened_segments(layout, previous_path, current)
     elif current.run_count < previous.run_count:
         losses.append(f"{previous.run_count - current.run_count:,} run records")

@@ -76,9 +76,10 @@ def prepare_sites(
 def start_cluster(cluster: LocalCluster) -> None:
     """Start the nodes that are not running and wait until all are ready; on failure, stop them."""
     warm_up_kernels()
+    stopped_names = [name for name in cluster.processes if cluster.find_process(name) is None]
     try:
         cluster.start_processes()
         cluster.wait_until_ready()
     except BaseException:
-        cluster.stop_processes()
+        cluster.stop_processes(stopped_names)
         raise

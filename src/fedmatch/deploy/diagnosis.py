@@ -11,7 +11,7 @@ from tempfile import TemporaryFile
 import msgspec
 
 from fedmatch.client import Client
-from fedmatch.deploy.lost_results import list_incomplete_runs
+from fedmatch.deploy.lost_results import list_deleted_stores, list_incomplete_runs
 from fedmatch.errors import FedmatchError, InputError, PolicyError, UnavailableError
 from fedmatch.pki.authority import get_certificate_status
 from fedmatch.pki.certificates import get_identity, is_issued_by, read_certificate, read_crl
@@ -25,6 +25,7 @@ from fedmatch.site.governance.policy import Policy, load_policy
 from fedmatch.site.governance.removal import list_runs
 from fedmatch.site.storage.catalog import list_registrations
 from fedmatch.site.storage.layout import load_layout
+from fedmatch.site.storage.ownership import check_mirror_owner
 from fedmatch.site.storage.stores import repair_stored_files
 from fedmatch.storage.files import create_directory
 from fedmatch.transport.config import NodeConfig, ServerAddress, load_node_config
@@ -97,6 +98,7 @@ def _check_storage(directory: Path) -> str:
     for path in directories:
         create_directory(path)
         TemporaryFile(dir=path).close()
+    check_mirror_owner(layout, read_identity(directory).name)
     return "writable"
 
 
@@ -132,11 +134,13 @@ def _check_datasets(directory: Path) -> Iterator[Finding]:
 
 def _check_copies(directory: Path) -> str:
     """Verify and repair the mirrored files other than datasets. A repair is a problem too: a disk may be failing."""
-    damages, details = list(repair_stored_files(load_layout(directory))), []
+    layout = load_layout(directory)
+    damages, details = list(repair_stored_files(layout)), []
     if paths := [damage.paths[0] for damage in damages if damage.is_lost]:
         details.append(f"{len(paths)} file(s), such as {paths[0]}, have no intact copy; restore them from a backup")
     if paths := [path for damage in damages if not damage.is_lost for path in damage.paths]:
         details.append(f"{len(paths)} file(s), such as {paths[0]}, were missing or damaged and have been repaired")
+    details += (f"every copy of {name} is deleted; restore it from a backup" for name in list_deleted_stores(layout))
     if details:
         raise InputError("; ".join(details))
     return "every copy of the run records, results, releases, columns, secret, tombstones and audit log is intact"

@@ -25,9 +25,10 @@ from fedmatch.deploy.nodes import (
 )
 from fedmatch.errors import InputError, UnavailableError
 from fedmatch.pki.authority import issue_node
-from fedmatch.site.storage.catalog import list_registrations
+from fedmatch.protocol.api import SiteInfo
+from fedmatch.site.storage.catalog import list_registrations, list_removed_keys
 from fedmatch.site.storage.layout import load_layout
-from fedmatch.storage.files import LOCK_FILE_NAME, write_file
+from fedmatch.storage.files import LOCK_FILE_NAME, is_any_of, write_file
 from fedmatch.transport.config import NodeConfig, ServerAddress, load_node_config, write_node_config
 from fedmatch.transport.membership import read_server_names
 
@@ -69,7 +70,7 @@ def _find_free_ports(count: int) -> list[int]:
 def _create_process(directory: Path, name: str, role: ProcessRole) -> Process:
     node_directory = get_node_directory(directory, name)
     data_directory = node_directory / load_node_config(node_directory).data_directory
-    data_directory.mkdir(mode=0o700)
+    data_directory.mkdir(mode=0o700, exist_ok=True)
     command = [sys.executable, "-m", "fedmatch", *get_start_arguments(role, node_directory)]
     return Process(name, role, None, command, str(data_directory), str(node_directory))
 
@@ -84,6 +85,10 @@ class LocalCluster:
         except (OSError, msgspec.DecodeError) as error:
             raise InputError(f"{directory} is not a local cluster: {error}") from error
         self.processes = {process.name: process for process in manifest.processes}
+        for name, process in self.processes.items():
+            # The manifest of a copied or moved cluster has the paths of the original.
+            if not is_any_of(get_node_directory(self.directory, name), [Path(process.node_directory)]):
+                self.processes[name] = _create_process(self.directory, name, process.role)
         self._children: dict[str, subprocess.Popen[bytes]] = {}
 
     @classmethod
@@ -119,7 +124,9 @@ class LocalCluster:
 
     def list_unprepared_sites(self) -> set[str]:
         layouts = {name: load_layout(get_node_directory(self.directory, name)) for name in self.list_names("site")}
-        return {name for name, layout in layouts.items() if not list_registrations(layout)}
+        return {
+            name for name, layout in layouts.items() if not (list_registrations(layout) or list_removed_keys(layout))
+        }
 
     def find_process(self, name: str) -> psutil.Process | None:
         """Return the node's running process, also if something else has restarted it."""
@@ -156,7 +163,7 @@ class LocalCluster:
                 raise UnavailableError(f"{name} exited with code {child.returncode}: {''.join(lines[-1:])}")
 
     def wait_until_ready(self) -> None:
-        """Wait until every shard is attached and every site has caught up and published a dataset on every server."""
+        """Wait until every shard is attached and every site has caught up and published its data on every server."""
         client, start_time, warning_count = Client(self.directory), time.monotonic(), 0
         while pending := ", ".join(sorted(self._list_pending_nodes(client))):
             self.check_processes()
@@ -167,6 +174,12 @@ class LocalCluster:
                 warning_count += 1
             time.sleep(0.05)
 
+    def _is_site_ready(self, site: SiteInfo) -> bool:
+        """A site whose steward has removed its datasets has none to publish."""
+        if site.is_connected and site.catch_up_reason is None and not site.datasets and site.name in self.processes:
+            return not list_registrations(load_layout(get_node_directory(self.directory, site.name)))
+        return site.is_ready
+
     def _list_pending_nodes(self, client: Client) -> set[str]:
         try:
             overviews = client.get_overviews()
@@ -175,7 +188,7 @@ class LocalCluster:
         ready = {overview.server for overview in overviews}
         ready |= set(self.list_names("server")).difference(read_server_names(self.directory))  # Removed servers.
         ready |= {shard.name for overview in overviews for shard in overview.shards}
-        site_sets = [{s.name for s in overview.sites if s.is_ready} for overview in overviews]
+        site_sets = [{s.name for s in overview.sites if self._is_site_ready(s)} for overview in overviews]
         pending = self.processes.keys() - ready - (set.intersection(*site_sets) if site_sets else set())
         reasons = {s.name: s.catch_up_reason for overview in overviews for s in overview.sites if s.catch_up_reason}
         return {f"{name} ({reasons[name]})" if name in reasons else name for name in pending}

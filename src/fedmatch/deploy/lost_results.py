@@ -1,11 +1,15 @@
 """Compares a site's files with its run records, because a store does not list a file whose copies are all deleted."""
 
+from collections.abc import Iterator
+
 from fedmatch.pki.signatures import read_identity
 from fedmatch.site.governance.removal import list_runs
 from fedmatch.site.storage.deliveries import describe_lost_releases
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.releases import find_releases
 from fedmatch.site.storage.runs import RunStorage
+from fedmatch.site.storage.secret import create_secret_store
+from fedmatch.site.storage.segments import create_audit_store
 
 
 def list_incomplete_runs(layout: SiteLayout) -> list[str]:
@@ -17,3 +21,11 @@ def list_incomplete_runs(layout: SiteLayout) -> list[str]:
             run_ids.add(record.run_id)
     # A run may have been removed since the first listing.
     return [record.run_id for record in list_runs(layout) if record.run_id in run_ids] if run_ids else []
+
+
+def list_deleted_stores(layout: SiteLayout) -> Iterator[str]:
+    """A fingerprint proves that the site had a secret, and a committed round that it had audit entries."""
+    if (layout.catalog_directory / "secret.sha256").exists() and not create_secret_store(layout).list_names():
+        yield "the secret"
+    if any(record.commits for record in list_runs(layout)) and not create_audit_store(layout).list_names():
+        yield "the audit log"

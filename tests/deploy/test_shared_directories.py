@@ -1,0 +1,55 @@
+"""No command acts on the directories or processes of a node that it was not given."""
+
+import shutil
+import socket
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from fedmatch.cli.node import create_node
+from fedmatch.deploy.consortium import start_cluster
+from fedmatch.deploy.local import LocalCluster
+from fedmatch.errors import InputError, UnavailableError
+from fedmatch.transport.config import NodeConfig, load_node_config, write_node_config
+from tests.site.sites import create_site
+from tests.system.commands import run_command
+
+
+def test_second_site_cannot_use_a_mirror(tmp_path):
+    servers, mirror = ["hub=https://127.0.0.1:8443"], tmp_path / "second-disk"
+    create_node("site", tmp_path / "south", "south", servers, mirror)
+    with pytest.raises(InputError, match="is the mirror of site south"):
+        create_node("site", tmp_path / "west", "west", servers, mirror)
+    layout = create_site(tmp_path)
+    write_node_config(layout.directory, replace(layout.config, mirror_directory=str(mirror), servers=()))
+    assert (
+        "mirror of site south" in run_command("site", "serve", "--directory", layout.directory, expected_code=2).stderr
+    )
+
+
+def test_copy_of_a_cluster_has_its_own_nodes(tmp_path):
+    LocalCluster.create(tmp_path / "original", ["north"], 1, 1, NodeConfig())
+    cluster = LocalCluster(shutil.copytree(tmp_path / "original", tmp_path / "copy"))
+    for process in cluster.processes.values():
+        for path in (process.command[-1], process.node_directory, process.data_directory):
+            assert Path(path).is_relative_to(tmp_path / "copy")
+
+
+def test_site_whose_dataset_was_removed_is_not_prepared_again(archive):
+    options = "--directory", archive.get_node_directory("rna")
+    run_command("site", "remove-run", *archive.run_ids.values(), *options)
+    run_command("site", "remove-dataset", "cells", *options)
+    assert archive.get_cluster().list_unprepared_sites() == set()
+
+
+def test_failed_start_leaves_the_running_nodes_alone(tmp_path):
+    cluster = LocalCluster.create(tmp_path, [], 2, 0, NodeConfig())
+    port = load_node_config(Path(cluster.processes["server-2"].node_directory)).listen_port
+    cluster.start_processes(["server-1"])
+    try:
+        with socket.create_server(("127.0.0.1", port)), pytest.raises(UnavailableError, match="server-2 exited"):
+            start_cluster(LocalCluster(tmp_path))
+        assert cluster.find_process("server-1") is not None
+    finally:
+        cluster.stop_processes()
