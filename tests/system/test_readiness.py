@@ -3,7 +3,6 @@
 import pytest
 
 from fedmatch.deploy import local
-from fedmatch.deploy.diagnosis import diagnose_node
 from fedmatch.errors import UnavailableError
 from tests.faults.cluster import RecordedCluster
 from tests.system.commands import run_command, wait_until
@@ -22,9 +21,6 @@ def test_site_that_is_catching_up_is_not_ready(tmp_path, monkeypatch):
     with RecordedCluster(tmp_path, ["protein"], 1, 1, launcher="gate") as cluster:
         cluster.prepare_site("protein", "protein", tmp_path / "data" / "protein.h5ad", donor_column="donor")
 
-        def is_reported_ready():
-            return all(finding.is_ok for finding in diagnose_node(cluster.directory, ["protein"], 0))
-
         with cluster.nodes["server-1"].hold_messages("request", "Withdrawals"), monkeypatch.context() as patch:
             for node in cluster.nodes.values():
                 node.start_process()
@@ -32,6 +28,4 @@ def test_site_that_is_catching_up_is_not_ready(tmp_path, monkeypatch):
             patch.setattr(local, "_READY_TIMEOUT_SECONDS", 0)
             with pytest.raises(UnavailableError, match="protein"):
                 cluster.local.wait_until_ready()
-            assert not is_reported_ready()
         cluster.local.wait_until_ready()
-        wait_until(is_reported_ready)

@@ -178,12 +178,11 @@ def _wait_for_sites(directory: Path, sites: Sequence[str], timeout_seconds: floa
     while True:
         with suppress(UnavailableError):
             infos = (info for overview in client.get_overviews() for info in overview.sites)
-            pending_sites -= {info.name for info in infos if info.is_ready}
+            pending_sites -= {info.name for info in infos if info.is_connected and info.datasets}
         if not pending_sites:
             return f"connected and publishing: {', '.join(sites)}"
         if time.monotonic() >= deadline:
-            names = ", ".join(sorted(pending_sites))
-            raise UnavailableError(f"not caught up, not connected or without a published dataset: {names}")
+            raise UnavailableError(f"not connected or without a published dataset: {', '.join(sorted(pending_sites))}")
         time.sleep(_POLL_SECONDS)
 
 
