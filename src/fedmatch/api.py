@@ -21,7 +21,7 @@ from fedmatch.links.resolve import read_links, split_genes
 from fedmatch.protocol.releases import MAX_GENE_COUNT
 from fedmatch.protocol.spec import DEFAULT_SAMPLE_SIZE, SIDES, Side
 from fedmatch.results.annotate import check_target, copy_fields, read_export
-from fedmatch.site.export import load_result
+from fedmatch.site.export import WARNING_KEYS, load_result
 from fedmatch.storage.temporary import create_temporary_directory
 
 if TYPE_CHECKING:
@@ -227,7 +227,7 @@ def annotate(
         If the site was restored or copied, and has not caught up with its servers.
     """
     result = read_export(Path(result_path)) if run_id is None else load_result(Path(result_path), run_id)
-    for warning in filter(None, map(result.uns["match"].get, ("warning", "filter_warning"))):
+    for warning in filter(None, map(result.uns["match"].get, WARNING_KEYS)):
         warnings.warn(warning, stacklevel=2)
     copy_fields(result, data, missing_label)
 

@@ -53,3 +53,14 @@ def test_failed_start_leaves_the_running_nodes_alone(tmp_path):
         assert cluster.find_process("server-1") is not None
     finally:
         cluster.stop_processes()
+
+
+def test_backup_adds_no_secret_to_the_directory_that_is_copied_to_a_site(tmp_path):
+    (tmp_path / "inventory.toml").write_text(
+        '[[nodes]]\nname = "hub"\nrole = "server"\nhost = "127.0.0.1"\nport = 8443\n'
+        '[[nodes]]\nname = "solver"\nrole = "shard"\nhost = "127.0.0.1"\n'
+        '[[nodes]]\nname = "north"\nrole = "site"\nhost = "127.0.0.1"\n'
+    )
+    run_command("cluster", "deploy", "--inventory", tmp_path / "inventory.toml", "--directory", tmp_path / "output")
+    run_command("backup", "--directory", tmp_path / "output/nodes/north", "--output", tmp_path / "north.zip")
+    assert not list(tmp_path.rglob("secret*"))

@@ -1,4 +1,4 @@
-"""An export replaces no file of a source."""
+"""An export replaces no file of a source, and omits no notice."""
 
 import numpy as np
 import pandas as pd
@@ -11,6 +11,7 @@ from fedmatch.datasets.sources.base import Sample, SourceOptions
 from fedmatch.errors import InputError
 from fedmatch.site.export import export_result
 from fedmatch.site.storage.catalog import register_dataset
+from tests.archives.archive import extract_archive
 from tests.site.sites import create_site
 
 GENES = [f"GENE{index}" for index in range(300)]
@@ -41,3 +42,9 @@ def test_file_of_a_source_is_not_an_output(tmp_path, write_source):
     for output_path in (path, tmp_path / "link" / path.name):
         with pytest.raises(InputError, match="would overwrite the source of dataset blood"):
             export_result(layout.directory, "0" * 24, output_path)
+
+
+def test_csv_export_prints_the_notice_of_a_withdrawal(tmp_path):
+    archive = extract_archive(tmp_path, "0.3.0")
+    warnings = export_result(archive.get_node_directory("protein"), archive.run_ids["withdrawn"], tmp_path / "a.csv")
+    assert any("withdr" in warning for warning in warnings)

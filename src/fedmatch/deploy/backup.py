@@ -46,7 +46,7 @@ from fedmatch.storage.temporary import create_temporary_directory, replace_priva
 from fedmatch.transport.config import CONFIG_FILE, load_node_config, write_node_config
 
 _MARKER_NAME = "restore.incomplete"
-_COMPLETION_NAME = ".restored"
+_COMPLETION_NAME = "restore.complete"
 _FINGERPRINT_MEMBER = "node/catalog/secret.sha256"
 _BUFFER_BYTES = 1 << 20
 

@@ -34,6 +34,11 @@ def repair_node(layout: SiteLayout, role: Role) -> Iterator[str]:
         yield f"some files, perhaps: their verification failed ({error})"
 
 
+def _is_deployment_template(layout: SiteLayout) -> bool:
+    """Return whether this is an unused output of `cluster deploy`, whose files the operator copies over the site's."""
+    return (layout.directory / "../../generated.json").exists() and not layout.data_directory.exists()
+
+
 def _repair_files(layout: SiteLayout, role: Role) -> Iterator[str]:
     try:
         create_client_context(layout.directory)
@@ -47,7 +52,8 @@ def _repair_files(layout: SiteLayout, role: Role) -> Iterator[str]:
     except PolicyError:
         yield layout.policy_path.name
     try:
-        load_site_secret(layout)  # This creates it, so that a site restored from the backup cannot create a second one.
+        if not _is_deployment_template(layout):
+            load_site_secret(layout)  # This creates it, so that a restored site cannot create a second one.
     except InputError:
         yield "its secret"
     yield from (f"{damage.kind}/{damage.name}" for damage in repair_site_files(layout) if damage.is_lost)

@@ -20,6 +20,9 @@ from fedmatch.site.storage.results import load_stored_result
 from fedmatch.site.storage.scratch import replace_output_file
 from fedmatch.storage.files import is_any_of
 
+WARNING_KEYS = "warning", "filter_warning", "notice"
+"""The entries of `uns["match"]` that a user is shown, because a CSV file has no such metadata."""
+
 
 @contextmanager
 def open_fields(
@@ -80,4 +83,4 @@ def export_result(
         replace_output_file(layout, output_path) as temporary_path,
     ):
         write_result(fields, temporary_path, output_path.suffix)
-    return list(filter(None, (fields.warning, fields.description.get("filter_warning"))))
+    return list(filter(None, map(fields.description.get, WARNING_KEYS)))
