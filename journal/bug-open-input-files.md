@@ -7,4 +7,8 @@ Found by an independent test of the readers. The 1,020th file exceeded the descr
 
 **Fix.** A pool keeps eight files open, readers hold only paths, and files with one header share its columns.
 
+**Cost.** 300 gzipped files of 660 cells and 36,601 genes took 214 s and 1.6 GiB, against 135 s and 4.4 GiB (one run each, three
+threads on shared cores). With `prlimit --data` at 4 GiB and 1,024 descriptors, 500 such files needed 1.8 GiB, and 1,100 protein
+files 0.65 GiB.
+
 **Test.** `tests/datasets/sources/test_several_files.py::test_few_hdf5_files_are_open_at_a_time`

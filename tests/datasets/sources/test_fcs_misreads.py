@@ -45,7 +45,7 @@ def test_autofluorescence_does_not_hide_a_compensation(tmp_path, autofluorescenc
 
 
 def test_transformed_values_are_not_compensated(tmp_path):
-    expected = np.arcsinh(SIGNALS / 150)
+    expected = np.arcsinh((SIGNALS + 500) / 150)
     np.testing.assert_allclose(read_contents(write_events(tmp_path, expected))["values"], expected, atol=1e-5)
 
 

@@ -171,3 +171,12 @@ def test_matrix_takes_its_own_lists_and_hides_no_gzipped_one(tmp_path):
     (tmp_path / "b.mtx.gz").rename(tmp_path / "matrix.mtx.gz")
     with pytest.raises(InputError, match="several files"):
         read_contents(tmp_path, "rna")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Zarr omits a chunk of the first category too.")
+def test_zarr_column_without_a_chunk_is_refused(tmp_path):
+    path = tmp_path / "cells.zarr"
+    create_anndata(COUNTS, donor=pd.Categorical(["a", "b"] * 200)).write_zarr(path)
+    min(file for file in (path / "obs/donor/codes").rglob("[0-9]*") if file.is_file()).unlink()
+    with pytest.raises(InputError, match="lacks the chunk"), open_files([path], "rna") as source:
+        source.read_column("donor")

@@ -142,6 +142,7 @@ class AnnDataFile(MatrixFile):
     def __init__(self, path: Path, context: ReadContext) -> None:
         super().__init__(path, context)
         self._store: Any = None
+        self.is_reopened = path.is_dir()
         if path.is_dir():
             # Consolidated metadata can be outdated, and fails for columns whose names differ only in letter case.
             settings: dict[str, Any] = {} if zarr.__version__.startswith("2.") else {"use_consolidated": False}

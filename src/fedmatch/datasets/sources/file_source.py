@@ -51,6 +51,7 @@ from fedmatch.datasets.sources.checks import (
 )
 from fedmatch.datasets.sources.columns import AXES, KEPT_REASON, classify_columns, describe_unused_markers
 from fedmatch.datasets.sources.compensation import check_decisions
+from fedmatch.datasets.sources.file_states import FileStates
 from fedmatch.datasets.sources.hdf5_pool import Hdf5Pool
 from fedmatch.datasets.sources.headers import (
     Header,
@@ -129,6 +130,7 @@ class FileSource(CellSource):
         self._rows: Array | None = None
         """The rows that remain after exclusions; None for all."""
         self._warnings: list[str] = []
+        self._states = FileStates()
         try:
             arrays = TemporaryArrays(self.resources.enter_context(tempfile.TemporaryFile()))  # noqa: SIM115
             pool = self.resources.enter_context(closing(Hdf5Pool()))
@@ -157,6 +159,8 @@ class FileSource(CellSource):
             header_key: object = stored.header_indices[file_index] if stored and not stored.is_legacy else 0
             with _report_errors(self.path / sample.path):
                 file = open_file(self.path / sample.path, context._replace(choices=choices))
+                if file.is_reopened:
+                    self._states.check_unchanged(file.path)
                 if not file.columns:
                     raise InputError("the matrix is empty: it has no marker or gene columns")
                 if self._stored is None and (header_key := compute_signature(file)) not in headers:
@@ -195,7 +199,14 @@ class FileSource(CellSource):
         return np.concatenate([np.empty((0, len(indices)), np.float32), *blocks])
 
     def get_interpretation(self) -> Interpretation:
-        """Return what `open_source` needs to read the same features, cells and annotations again."""
+        """Return what `open_source` needs to read the same features, cells and annotations again.
+
+        Raises UnavailableError if a file has changed since it was opened, because no interpretation then gives those.
+        """
+        for part in self._parts:
+            if part.file.is_reopened:
+                with _report_errors(part.file.path):
+                    self._states.check_unchanged(part.file.path)
         first, *others = (header.get_roles() for header in self._headers)
         return Interpretation(
             first.features,

@@ -7,6 +7,8 @@ from weakref import WeakValueDictionary
 
 import h5py
 
+from fedmatch.datasets.sources.file_states import FileStates
+
 _MAX_OPEN_FILE_COUNT = 8
 
 
@@ -15,12 +17,18 @@ class Hdf5Pool:
 
     def __init__(self) -> None:
         self._lock = threading.Lock()
-        self._open_cached = lru_cache(_MAX_OPEN_FILE_COUNT)(h5py.File)
+        self._open_cached = lru_cache(_MAX_OPEN_FILE_COUNT)(self._open_unchanged)
+        self._states = FileStates()
         self._files: WeakValueDictionary[Path, h5py.File] = WeakValueDictionary()
+
+    def _open_unchanged(self, path: Path) -> h5py.File:
+        file = h5py.File(path, "r")
+        self._states.check_unchanged(path)
+        return file
 
     def open_file(self, path: Path) -> h5py.File:
         with self._lock:
-            file = self._files[path] = self._open_cached(path, "r")
+            file = self._files[path] = self._open_cached(path)
         return file
 
     def close(self) -> None:

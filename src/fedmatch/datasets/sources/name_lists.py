@@ -23,10 +23,10 @@ class NameList(NamedTuple):
         return [fields[index] for fields in self.rows]
 
 
-def read_list(path: Path) -> list[list[str]]:
+def read_list(path: Path, is_legacy: bool) -> list[list[str]]:
     rows = [row.fields for row in read_rows(path, "," if ".csv" in path.suffixes else "\t")]
     # R's write.table separates fields by spaces, which the name of an antibody may contain too.
-    if rows[1:] and all(len(row) == 1 and re.match(r"(\d+|ENS[\w.]+) ", row[0]) for row in rows[1:]):
+    if rows[1:] and not is_legacy and all(len(row) == 1 and re.match(r"(\d+|ENS[\w.]+) ", row[0]) for row in rows[1:]):
         return [row.fields for row in read_rows(path, " ")]
     return rows
 

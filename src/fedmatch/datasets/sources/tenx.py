@@ -29,6 +29,7 @@ _CELL_FILES = ("barcodes", "cell_metadata", "cells", "rows")
 
 class TenxHdf5File(MatrixFile):
     format_name = "10x HDF5"
+    is_reopened = False
 
     def __init__(self, path: Path, context: ReadContext) -> None:
         super().__init__(path, context)
@@ -102,12 +103,13 @@ def list_matrix_market_files(path: Path) -> list[Path]:
 
 class MatrixMarketFile(MatrixFile):
     format_name = "Matrix Market"
+    is_reopened = False
 
     def __init__(self, path: Path, context: ReadContext) -> None:
         super().__init__(path, context)
         self._matrix_path = _find_matrix(path, context.is_legacy) if path.is_dir() else path
-        features = read_list(_find_list(self._matrix_path, _FEATURE_FILES))
-        cells = read_list(_find_list(self._matrix_path, _CELL_FILES))
+        features = read_list(_find_list(self._matrix_path, _FEATURE_FILES), context.is_legacy)
+        cells = read_list(_find_list(self._matrix_path, _CELL_FILES), context.is_legacy)
         row_count, column_count, self._entry_count, layout, field, symmetry = mminfo(self._matrix_path)
         if symmetry != "general" or field in ("complex", "pattern"):
             raise InputError(f"expected a general matrix of real numbers, found '{layout} {field} {symmetry}'")
