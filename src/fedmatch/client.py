@@ -1,9 +1,11 @@
 """The researcher's client. The `fedmatch run` commands are thin wrappers around it."""
 
+import logging
 import os
 import re
 import secrets
 import time
+from collections import defaultdict
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from numbers import Integral
@@ -28,7 +30,7 @@ from fedmatch.protocol.spec import (
     Side,
     Spec,
 )
-from fedmatch.transport.quorum_client import IncompleteListError, QuorumClient
+from fedmatch.transport.quorum_client import IncompleteListError, QuorumClient, select_newest_site
 from fedmatch.transport.servers import combine_errors
 
 if TYPE_CHECKING:
@@ -41,6 +43,8 @@ _LONG_POLL_SECONDS = 1.5
 _MIN_POLL_SECONDS = 0.05
 _RELAY_SECONDS = 60.0
 _RETRY_SECONDS = 0.2
+_WARNING_INTERVAL_SECONDS = 15.0
+_LOGGER = logging.getLogger(__name__)
 
 
 class RunPlan(msgspec.Struct, frozen=True):
@@ -69,17 +73,19 @@ class Client:
         try:
             status = merge_statuses(self._servers.read_statuses(request, _validate_run_id(request.run_id)))
         except (NotFoundError, UnavailableError) as error:
-            return self._repeat_requests(request.run_id, error)
+            self._repeat_requests(request.run_id, error)
+            status = merge_statuses(self._servers.read_statuses(request, request.run_id))
         if status.is_terminal:
             self._confirmed_requests.pop(request.run_id, None)
         return status
 
-    def _repeat_requests(self, run_id: str, error: NotFoundError | UnavailableError) -> api.RunStatus:
+    def _repeat_requests(self, run_id: str, error: NotFoundError | UnavailableError) -> None:
         """Restore a run that is unknown to the servers that answered; otherwise, or without a copy, raise `error`."""
         requests = self._confirmed_requests.get(run_id)
         if requests is None or not isinstance(error.__cause__, NotFoundError):
             raise error
-        return [self._servers.write_request(request, run_id) for request in requests][-1]
+        for request in requests:
+            self._servers.write_request(request, run_id)
 
     def _sign_statement(self, statement: RunRequest | RunCommand | ReleaseRequest) -> Signed:
         from fedmatch.pki.signatures import sign_message  # Slow to import, and `run status` does not need it.
@@ -123,7 +129,7 @@ class Client:
         protein_filter, rna_filter = create_filter(protein_where, "protein"), create_filter(rna_where, "rna")
         if protein_site == rna_site:
             raise InputError(f"protein_site and rna_site must differ, but both are {protein_site}")
-        server, sites = self._servers.query_server(api.GetSites((protein_site, rna_site)), list[api.SiteInfo])
+        server, sites = self._servers.read_sites((protein_site, rna_site))
         protein, rna = (
             _select_dataset(sites[0], "protein", protein_dataset),
             _select_dataset(sites[1], "rna", rna_dataset),
@@ -146,7 +152,7 @@ class Client:
         return RunPlan(compute_run_id(signed_request.body), signed_request, resolved)
 
     def submit_plan(self, plan: RunPlan) -> api.RunStatus:
-        """Return once a majority of the run's sites and servers has stored the request durably."""
+        """Return once a server and both sites, or all the run's servers and one site, have stored the request."""
         request = api.SubmitRun(plan.signed_request)
         try:
             status = self._servers.write_request(request, plan.run_id)
@@ -174,16 +180,20 @@ class Client:
         Outages of the servers are waited out. `on_progress` gets the status after each round and every few seconds.
         """
         deadline = time.monotonic() + (float("inf") if timeout_seconds is None else timeout_seconds)
-        status, interval_seconds = None, _MIN_POLL_SECONDS
+        status, interval_seconds, report_time = None, _MIN_POLL_SECONDS, time.monotonic()
         while True:
             start_time, previous = time.monotonic(), status
             wait_seconds = min(max(deadline - start_time, 0.0), _LONG_POLL_SECONDS)
             known_rounds = None if on_progress is None else status.rounds if status else 0
             try:
                 status = self._query_status(api.GetStatus(run_id, wait_seconds, known_rounds, allow_partial=True))
+                report_time = start_time
             except (UnavailableError, NotFoundError) as error:
                 if status is None and (time.monotonic() >= deadline or isinstance(error, NotFoundError)):
                     raise
+                if start_time - report_time > _WARNING_INTERVAL_SECONDS:
+                    _LOGGER.warning("still waiting: %s", error)
+                    report_time = start_time
             if status is not None:
                 if on_progress is not None:
                     on_progress(status)
@@ -198,29 +208,20 @@ class Client:
     def cancel_run(self, run_id: str) -> api.RunStatus:
         """Stop the run's work. Unless the run has ended before, its state becomes `cancelled`.
 
-        That takes the agreement of both sites or, if one is unreachable, of all the run's servers. After an
-        `UnavailableError` the run may still succeed.
+        That takes a server and both sites, or all the run's servers and one site. After an `UnavailableError` the run
+        may still succeed.
         """
         command = api.CommandRun(self._sign_statement(RunCommand("cancel", _validate_run_id(run_id))))
         try:
-            status = self._send_command(command, run_id)
+            status = self._send_command(command, run_id, self._servers.cancel_run)
         except UnavailableError as error:
-            if stored_status := self._cancel_without_sites(command, run_id):
-                return stored_status
             raise UnavailableError(
                 f"the cancellation is not confirmed, so run {run_id} may still succeed; repeat it: {error}"
             ) from error
-        if status.waiting_for:
-            status = self._cancel_without_sites(command, run_id) or status
         with suppress(UnavailableError):  # The run's owner may have committed a round that no site has heard of.
             status = (
                 status if status.is_terminal else merge_statuses({"write": status, "read": self.get_status(run_id)})
             )
-        return status
-
-    def _cancel_without_sites(self, command: api.CommandRun, run_id: str) -> api.RunStatus | None:
-        if status := self._servers.cancel_without_sites(command.signed_command, run_id):
-            self._confirmed_requests.get(run_id, []).append(command)
         return status
 
     def remove_run(self, run_id: str) -> api.RunStatus:
@@ -233,12 +234,18 @@ class Client:
                 raise InputError(str(error)) from None
             raise
 
-    def _send_command(self, request: api.CommandRun, run_id: str) -> api.RunStatus:
+    def _send_command(
+        self,
+        request: api.CommandRun,
+        run_id: str,
+        write_request: Callable[[api.CommandRun, str], api.RunStatus] | None = None,
+    ) -> api.RunStatus:
+        write_request = write_request or self._servers.write_request
         try:
-            status = self._servers.write_request(request, run_id)
+            status = write_request(request, run_id)
         except (NotFoundError, UnavailableError) as error:
             self._repeat_requests(run_id, error)
-            status = self._servers.write_request(request, run_id)
+            status = write_request(request, run_id)
         self._confirmed_requests.get(run_id, []).append(request)
         return status
 
@@ -314,7 +321,22 @@ class Client:
         overviews, errors = self._servers.broadcast_request(self._servers.names, api.GetOverview(), api.Overview)
         if not overviews:
             raise combine_errors(errors)
-        return sorted(overviews.values(), key=lambda overview: overview.server)
+        views = defaultdict[str, list[api.SiteInfo]](list)
+        for site in (site for overview in overviews.values() for site in overview.sites):
+            views[site.name].append(site)
+
+        def update_site(site: api.SiteInfo) -> api.SiteInfo:
+            """A server that `site` does not reach may have an old catalog."""
+            if site.is_connected:
+                return site
+            return msgspec.structs.replace(
+                select_newest_site(views[site.name]), is_connected=False, catch_up_reason=None
+            )
+
+        return [
+            msgspec.structs.replace(overview, sites=tuple(map(update_site, overview.sites)))
+            for _, overview in sorted(overviews.items())
+        ]
 
 
 def create_parameters(seed: int, sample_size: int | Literal["all"], accept_inconclusive: bool = False) -> Parameters:

@@ -35,6 +35,8 @@ SERVER_LINK = LinkOptions(messages.SiteToServer, messages.MAX_MESSAGE_BYTES, tim
 def cluster(tmp_path_factory):
     with RecordedCluster(tmp_path_factory.mktemp("access"), list_site_names(3), 1, 1, launcher="gate") as cluster:
         cluster.prepare_synthetic_sites(4000)
+        directory = cluster.nodes["server-1"].directory
+        write_node_config(directory, replace(load_node_config(directory), retired_sites=("other-site",)))
         cluster.start_processes()
         yield cluster
 

@@ -1,15 +1,18 @@
+from msgspec.structs import replace
+
 from fedmatch.protocol.api import RunList
 from fedmatch.protocol.replies import describe_list_gap
 
 SERVERS = frozenset({"server-1", "server-2", "server-3"})
 
 
-def test_list_needs_a_server_that_has_the_runs_of_an_absent_site():
+def test_list_without_a_site_needs_all_servers_at_level_1_or_a_site_and_a_server_at_level_2():
     """The partner may have missed or lost a request, of which the absent site then has the only copy."""
     sites, present = frozenset({"protein", "rna"}), frozenset({"rna"})
-    fields = {"expected_sites": sites, "current_sites": present, "reported_sites": present}
+    fields = {"expected_sites": sites, "current_sites": present, "covered_partners": {}}
     run_lists = dict.fromkeys(SERVERS, RunList([], known_sites=present, caught_up_sites=present, **fields))
-    assert describe_list_gap(run_lists, [SERVERS]) == "these sites have not reported their runs: protein"
-    for caught_up_sites in (None, sites):
-        informed = RunList([], known_sites=sites, caught_up_sites=caught_up_sites, **fields)
-        assert describe_list_gap(run_lists | {"server-1": informed}, [SERVERS]) is None
+    informed = RunList([], known_sites=sites, caught_up_sites=sites, **fields)
+    for replies in (run_lists, run_lists | {"server-1": informed}, {"server-1": informed, "server-2": informed}):
+        assert describe_list_gap(replies, [SERVERS]).startswith("these sites have not reported their runs: protein;")
+    assert describe_list_gap(dict.fromkeys(SERVERS, informed), [SERVERS]) is None
+    assert describe_list_gap({"server-1": replace(informed, covered_partners={"rna": sites})}, [SERVERS]) is None

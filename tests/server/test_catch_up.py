@@ -11,7 +11,7 @@ from fedmatch.errors import UnavailableError
 from fedmatch.protocol.spec import SIDES
 from fedmatch.site.governance.audit import read_audit_entries
 from fedmatch.site.storage.layout import load_layout
-from fedmatch.storage.continuity import delete_anchor, write_stamp
+from fedmatch.storage.continuity import write_stamp
 from fedmatch.synthetic.writer import simulate_pair
 from tests.faults.cluster import RecordedCluster
 from tests.system.commands import run_command, wait_until
@@ -78,37 +78,46 @@ def complete_run(cluster):
     return cluster.wait_for_end(cluster.client.submit_run(*SIDES).run_id)
 
 
-def test_starting_site_needs_two_servers_and_a_serving_one_needs_one(cluster):
+def test_runs_go_on_with_one_server_down_until_both_sites_restart(cluster):
     complete_run(cluster)
-    kill_nodes(cluster, *SERVERS, *SIDES)
-    start_nodes(cluster, *SERVERS[1:], *SIDES)
+    kill_nodes(cluster, "server-1", "rna")
+    start_nodes(cluster, "rna")
     wait_for_sites(cluster, SERVERS[1:], SIDES)
     assert complete_run(cluster).state == "succeeded"
-    kill_nodes(cluster, *SERVERS[1:])
-    start_nodes(cluster, "server-3")
-    wait_for_sites(cluster, ["server-3"], SIDES)
+    kill_nodes(cluster, "protein")
+    start_nodes(cluster, "protein")
+    wait_for_sites(cluster, SERVERS[1:], SIDES)
+    run_id = cluster.client.submit_run(*SIDES).run_id
+    with pytest.raises(UnavailableError, match=r"rna has not caught up with server-1.*change-servers"):
+        cluster.client.get_status(run_id)
+    cluster.start_processes()
+    assert cluster.wait_for_end(run_id).state == "succeeded"
+    kill_nodes(cluster, "server-1", "server-2")
     assert complete_run(cluster).state == "succeeded"
-    assert len(cluster.client.list_runs()) == 3
+    assert len(cluster.client.list_runs()) == 4
 
 
 def test_cancellation_is_confirmed_only_if_no_server_can_complete_the_run(cluster):
     kill_nodes(cluster, "rna")
     run_id = cluster.client.submit_run(*SIDES).run_id
     wait_until(lambda: any(event["run"] == run_id for event in cluster.read_events("server-3", "store-request")))
-    kill_nodes(cluster, "protein", "server-3")
+    kill_nodes(cluster, "server-3")
     output = run_command("run", "cancel", run_id, "--cluster", cluster.directory, expected_code=3)
     assert "not confirmed" in output.stderr
     start_nodes(cluster, "server-3")
+    wait_for_sites(cluster, SERVERS, ["protein"])
     assert call_until_available(lambda: cluster.client.cancel_run(run_id)).state == "cancelled"
-    kill_nodes(cluster, "server-1", "server-2")
-    start_nodes(cluster, *SIDES)
-    wait_for_sites(cluster, ["server-3"], SIDES)
+    kill_nodes(cluster, *SERVERS)
+    for server in SERVERS:
+        shutil.rmtree(cluster.nodes[server].data_directory)
+    cluster.start_processes()
+    cluster.client = Client(cluster.directory)
     assert call_until_available(lambda: cluster.client.get_status(run_id)).state == "cancelled"
 
 
-def test_submit_needs_three_of_the_five_holders(cluster):
+def test_submit_with_one_site_needs_all_servers(cluster):
     plan = cluster.client.plan_run(*SIDES)
-    kill_nodes(cluster, "rna", "server-1", "server-2")
+    kill_nodes(cluster, "rna", "server-2")
     with pytest.raises(UnavailableError, match="not confirmed"):
         cluster.client.submit_plan(plan)
     start_nodes(cluster, "server-2")
@@ -117,7 +126,7 @@ def test_submit_needs_three_of_the_five_holders(cluster):
     assert cluster.client.list_runs(1)[0].run_id == plan.run_id
 
 
-@pytest.mark.parametrize("absent_sites", [("rna",), SIDES])
+@pytest.mark.parametrize("absent_sites", [("rna",), ("protein",)])
 def test_cancel_reply_has_the_committed_rounds(cluster, absent_sites):
     with cluster.nodes["rna"].hold_messages("request", "Accept", 2) as list_held_runs:
         run_ids = [cluster.client.submit_run(*SIDES).run_id for _ in SERVERS]
@@ -130,12 +139,12 @@ def test_cancel_reply_has_the_committed_rounds(cluster, absent_sites):
 def test_emptied_server_shortens_no_list(cluster):
     complete_run(cluster)
     expected = [status.run_id for status in cluster.client.list_runs()]
-    kill_nodes(cluster, "server-3", *SIDES)
+    kill_nodes(cluster, "server-3", "rna")
     shutil.rmtree(cluster.nodes["server-3"].data_directory)
     start_nodes(cluster, "server-3")
-    wait_for_sites(cluster, SERVERS, ())
+    wait_for_sites(cluster, SERVERS, ["protein"])
     assert all([s.run_id for s in Client(cluster.directory).list_runs()] == expected for _ in range(15))
-    kill_nodes(cluster, "server-1", "server-2")
+    kill_nodes(cluster, "server-1", "server-2", "protein")
     with pytest.raises(UnavailableError, match="have not reported their runs: protein, rna"):
         cluster.client.list_runs()
 
@@ -164,14 +173,14 @@ def test_restored_server_hides_no_removal(cluster, tmp_path):
     kill_nodes(cluster, "server-3")
     wait_until(lambda: all(cluster.client.get_status(run_id).notice for run_id in run_ids))
     wait_until(lambda: cluster.client.list_runs(1)[0].run_id != removed_id)
-    kill_nodes(cluster, *SIDES)
+    kill_nodes(cluster, "rna")
     restore_node(cluster, "server-3", tmp_path / "server.zip")
     start_nodes(cluster, "server-3")
-    wait_for_sites(cluster, SERVERS, ())
+    wait_for_sites(cluster, SERVERS, ["protein"])
     client = Client(cluster.directory)
     assert all(client.get_status(run_id).notice and client.get_record(run_id).notices for run_id in run_ids)
     assert [status.run_id for status in client.list_runs(3) if status.notice] == run_ids[::-1]
-    kill_nodes(cluster, "server-1", "server-2")
+    kill_nodes(cluster, "server-1", "server-2", "protein")
     with pytest.raises(UnavailableError, match="have not caught up: protein, rna"):
         client.get_status(run_ids[0])
 
@@ -200,7 +209,6 @@ def test_restored_site_needs_its_steward_if_two_servers_were_replaced_too(cluste
     for name in ("protein", "server-1"):
         restore_node(cluster, name, tmp_path / name)
     shutil.rmtree(cluster.nodes["server-2"].data_directory)
-    delete_anchor(cluster.nodes["server-2"].directory)  # As on a new machine.
     start_nodes(cluster, "protein", "server-1", "server-2")
     wait_for_sites(cluster, SERVERS, SIDES)
     run_id = cluster.client.submit_run(*SIDES).run_id
@@ -209,7 +217,7 @@ def test_restored_site_needs_its_steward_if_two_servers_were_replaced_too(cluste
     assert cluster.wait_for_end(run_id).state == "succeeded"
 
 
-def test_restored_servers_that_have_caught_up_vouch_for_withdrawals_without_their_ledgers(cluster, tmp_path):
+def test_restored_servers_that_have_caught_up_vouch_for_withdrawals(cluster, tmp_path):
     complete_run(cluster)
     for name in ("protein", *SERVERS):
         write_backup(cluster.nodes[name].directory, tmp_path / name)
@@ -218,10 +226,8 @@ def test_restored_servers_that_have_caught_up_vouch_for_withdrawals_without_thei
         restore_node(cluster, name, tmp_path / name)
     cluster.start_processes()
     complete_run(cluster)
-    kill_nodes(cluster, "protein", *SERVERS)
+    kill_nodes(cluster, "protein")
     restore_node(cluster, "protein", tmp_path / "protein")
-    for name in SERVERS:
-        shutil.rmtree(cluster.nodes[name].data_directory)
     cluster.start_processes()
     complete_run(cluster)
 
@@ -231,19 +237,22 @@ def test_restored_site_sends_nothing_of_a_donor_whose_withdrawal_its_only_server
     donor = anndata.read_h5ad(sources / "protein.h5ad").obs["donor"].iloc[0]
     write_backup(directory, tmp_path / "site.zip")
     plan = cluster.client.plan_run(*SIDES)
-    kill_nodes(cluster, "server-3", "protein")
-    output = run_command("site", "withdraw", "--directory", directory, "--dataset", "cells", "--donor", donor)
+    kill_nodes(cluster, "protein")
+    with cluster.network.block_directions([("protein", "server-3")]):
+        output = run_command("site", "withdraw", "--directory", directory, "--dataset", "cells", "--donor", donor)
     assert "too few servers" not in output.stderr
     restore_node(cluster, "protein", tmp_path / "site.zip")
     write_stamp(cluster.nodes["protein"].data_directory)  # As after the rollback of a snapshot.
     kill_nodes(cluster, "server-1", "server-2")  # The shard moves to server-3.
-    start_nodes(cluster, "server-3", "protein")
+    start_nodes(cluster, "protein")
     wait_for_sites(cluster, ["server-3"], SIDES)
     cluster.client.submit_plan(plan)
     status = wait_until(lambda: (s := cluster.client.get_status(plan.run_id)).state != "queued" and s)
     assert (status.state, "has not caught up" in status.reason) == ("paused", True)
     shutil.rmtree(cluster.nodes["server-2"].data_directory)  # Its node directory has the withdrawal too.
-    start_nodes(cluster, "server-2")
+    shutil.rmtree(cluster.nodes["server-1"].data_directory)
+    shutil.rmtree(cluster.nodes["server-1"].directory / "withdrawals")
+    start_nodes(cluster, "server-1", "server-2")
     status = cluster.wait_for_end(plan.run_id)
     assert (status.state, "withdrawn" in status.reason) == ("failed", True)
     assert not [entry for entry in read_audit_entries(load_layout(directory)) if entry.run_id == plan.run_id]

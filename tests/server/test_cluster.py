@@ -87,9 +87,14 @@ def test_site_whose_volume_is_frozen_is_named_also_after_a_reconnect(cluster, re
         for server in SERVERS:
             cluster.nodes[server].kill_process()
             cluster.nodes[server].start_process()
-        wait_until(
-            lambda: "disk of site rna-1" in (cluster.client.wait_for_run(run_id, timeout_seconds=5).reason or "")
-        )
+
+        def read_refusal():
+            """No restarted server can pull the site, which may hold a request that they have lost."""
+            with pytest.raises(UnavailableError) as refusal:
+                cluster.client.get_status(run_id)
+            return str(refusal.value)
+
+        wait_until(lambda: "disk of site rna-1" in read_refusal())
     assert cluster.wait_for_end(run_id).version == reference.version
 
 
@@ -136,6 +141,12 @@ def test_cancellation_holds_and_shows_while_sites_are_down(cluster, absent_sites
     wait_until(lambda: all([s.run_id for s in cluster.client.list_runs(1)] == [run_id] for _ in range(16)))
     for site in absent_sites:
         cluster.nodes[site].kill_process()
+    if absent_sites == SITES:
+        with pytest.raises(UnavailableError, match="neither site protein-1 nor site rna-1"):
+            cluster.client.cancel_run(run_id)
+        assert not cluster.client.get_status(run_id).is_terminal
+        cluster.nodes["protein-1"].start_process()
+        wait_until(lambda: all(overview.sites[0].is_ready for overview in cluster.client.get_overviews()))
     assert cluster.client.cancel_run(run_id).state == "cancelled"
     assert all(cluster.client.list_runs(1)[0].state == "cancelled" for _ in range(8))
     cluster.start_processes()

@@ -188,18 +188,23 @@ def test_records_and_cancellations_move_to_a_new_server_while_the_sites_are_down
     client = Client(cluster.directory)
     cluster.stop_processes(["rna-1"])
     first_id, second_id = (client.submit_run(*SITES).run_id for _ in range(2))
-    wait_until(lambda: client.cancel_run(first_id).state == "cancelled")
+    wait_until(lambda: {client.cancel_run(run_id).state for run_id in (first_id, second_id)} == {"cancelled"})
     cluster.stop_processes(["protein-1"])
-    expected = list_states(cluster.directory) | {second_id: "cancelled"}
+    expected = list_states(cluster.directory)
     removed = ["server-3", "server-4", "server-5"]
     change_servers(cluster, [start_server(cluster, "server-7")], removed)
     cluster.stop_processes(removed)
-    assert client.cancel_run(second_id).state == "cancelled"
     assert not list_missing_copies(cluster, expected)
-    assert list_states(cluster.directory) == expected
+    with pytest.raises(UnavailableError, match="have not reported their runs: protein-1, rna-1"):
+        client.list_runs()
 
+    for site in SITES:  # Only the copies at the servers remain.
+        for path in Path(cluster.processes[site].node_directory).glob("data/ledger.sqlite*"):
+            path.unlink()
+        shutil.rmtree(Path(cluster.processes[site].node_directory, "mirror", "records"))
     cluster.start_processes(SITES)
     cluster.wait_until_ready()
+    assert list_states(cluster.directory) == expected
     cluster.stop_processes(["server-6"])
     status = complete_run(client)
     assert list_states(cluster.directory) == expected | {status.run_id: "succeeded"}

@@ -17,12 +17,20 @@ MAX_REQUEST_BYTES = 1 << 18
 MAX_LIST_COUNT = 10_000
 HIDDEN_STATUS_CODE = 451
 """The HTTP status of a request for something that a site's policy hides from the researcher."""
+UNCONFIRMED_ABSENCE_STATUS_CODE = 504
+"""The HTTP status for a run that the server does not know, but that other nodes may hold."""
+SERVERS_PARAMETER = "servers"
+"""The query parameter with the `Placement.digest` of the sender."""
 
 RunState = Literal["queued", "running", "paused"] | TerminalState
 
 
 def describe_unfinished_removal(run_id: str) -> str:
     return f"run {run_id} has not ended; cancel it before you remove it"
+
+
+def describe_other_servers(servers: frozenset[str]) -> str:
+    return f"node.toml must list exactly the servers that the sites use: {', '.join(sorted(servers))}"
 
 
 class SubmitRun(Message, frozen=True):
@@ -44,7 +52,7 @@ class CommandRun(Message, frozen=True):
 
 
 class CancelWithoutSites(Message, frozen=True):
-    """Store a cancellation at this server alone. The client sends it to every server, and then again to settle it."""
+    """Cancel a run with only one of its sites. The client sends this to every server, and then again to settle it."""
 
     signed_command: Signed
     confirming_servers: tuple[Name, ...] = ()
@@ -82,6 +90,8 @@ class ListRuns(Message, frozen=True):
     """Whether to add the older runs that have not ended."""
     allow_partial: bool = False
     """As in `GetStatus`. The reply is then a `RunList`."""
+    needs_sites: bool = True
+    """Whether the server first pulls its sites. That is unnecessary if all servers answer and have caught up."""
 
 
 class GetSites(Message, frozen=True):
@@ -131,10 +141,22 @@ class StatusReply(RunStatus, frozen=True):
 
     witnesses: frozenset[str] | None = None
     """The nodes that have stored the request, or whose records the status includes; see `quorum.py`."""
-    past_witnesses: frozenset[str] = frozenset()
-    """The run's sites that have reported to this process at some time. They count once all its servers answer."""
     is_current: bool = True
-    """Whether both sites are connected to this server, so that no other server knows of further additions."""
+    """Whether both sites are among them, so that no other server knows of further additions."""
+    levels: dict[str, int] | None = None
+    """The level of each witness that counts for a read. Release 0.3.0 sends none."""
+    missing_pulls: dict[str, tuple[str, ...]] = {}
+    """For each witness at level 0, the peers that it has not pulled."""
+    holders: frozenset[str] = frozenset()
+    """The run's servers. A client's node.toml may lack some."""
+    epoch: str = ""
+    """Changes whenever the server may have lost a write."""
+
+
+class CatalogView(msgspec.Struct, frozen=True):
+    version: int
+    dataset_keys: frozenset[str]
+    """The datasets on which the researcher may see the runs of others."""
 
 
 class RunList(msgspec.Struct, frozen=True):
@@ -144,15 +166,22 @@ class RunList(msgspec.Struct, frozen=True):
     removed_run_ids: frozenset[str] = frozenset()
     known_sites: frozenset[str] = frozenset()
     expected_sites: frozenset[str] = frozenset()
+    """Further known sites, from release 0.3.0."""
     current_sites: frozenset[str] = frozenset()
-    reported_sites: frozenset[str] = frozenset()
-    """As `StatusReply.past_witnesses`."""
+    """The sites at level 1 that the server has pulled for this request."""
     caught_up_sites: frozenset[str] | None = None
-    """The sites that have reported since the server's ledger was replaced; None if it never was."""
+    """The sites that the server has pulled since its start. None, from an earlier release, stands for all."""
+    covered_partners: dict[str, frozenset[str]] | None = None
+    """For each current site, the other sites for whose runs it and the server are at level 2. None stands for all."""
+    servers: frozenset[str] = frozenset()
+    """Those of the server's placement. A client's node.toml may have others."""
+    catalogs: dict[str, CatalogView] = {}
+    dataset_keys: dict[str, tuple[str, ...]] = {}
+    """By run id, the datasets of each listed run of another researcher."""
 
 
 class CancellationStored(msgspec.Struct, frozen=True):
-    status: RunStatus
+    status: StatusReply
     is_success_excluded: bool
 
 
@@ -172,6 +201,7 @@ class SiteInfo(msgspec.Struct, frozen=True):
     is_researcher_listed: bool = True
     catch_up_reason: str | None = None
     """Why the connected site would refuse the steps of some runs."""
+    catalog_version: int = 0
 
     @property
     def is_ready(self) -> bool:

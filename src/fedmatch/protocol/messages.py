@@ -31,7 +31,7 @@ class NodeVersion(msgspec.Struct, frozen=True, order=True):
     algorithm: int
 
 
-NODE_VERSION = NodeVersion(3, ALGORITHM_VERSION)
+NODE_VERSION = NodeVersion(4, ALGORITHM_VERSION)
 ALL_RESEARCHERS = "*"
 
 
@@ -90,6 +90,8 @@ class Opened(Message, frozen=True):
     checkpoint_versions: tuple[Digest, ...]
     rejection: Rejected | None = msgspec.field(name="objection")
     """Why the site cannot compute for this run now. It can still take part in settling the outcome."""
+    link_levels: dict[Name, int] | None = None
+    """As in `Merged`."""
 
 
 class Close(Message, frozen=True):
@@ -150,6 +152,8 @@ class Merge(Message, frozen=True):
 
 class Merged(Message, frozen=True):
     record: RunRecord
+    link_levels: dict[Name, int] | None = None
+    """How far the site had caught up with each of the run's servers; see `quorum.py`. Release 0.3.0 sends none."""
 
 
 # Releases: a server calls the receiving site, the sending site, and the receiving site again.
@@ -206,11 +210,21 @@ class Page(Message, frozen=True):
     cursor: Cursor
     is_last: bool
     is_caught_up: bool = True
-    """Whether the sender counts towards a read quorum; see `quorum.py`."""
+    """For release 0.3.0: whether the sender counts towards its quorums."""
     membership_version: int | None = None
-    """From a site: the membership by which it has selected the server's records. None stands for all records."""
+    """The sender's membership, by which a site selects the server's records. None stands for all records."""
     has_withdrawals: bool = True
     """Whether the sender has lost none of the site's withdrawals, and the receiver has been sent them."""
+    pulled_peers: frozenset[str] | None = None
+    """The nodes that the sender had pulled before it read the page; see `quorum.py`. Release 0.3.0 sends none."""
+    known_sites: frozenset[str] = frozenset()
+    """Every site of which the sender has heard."""
+    partners: frozenset[str] | None = None
+    """From a site: those for whose runs it is at level 2. Release 0.3.0 sends none."""
+    has_all_records: bool = True
+    """False from a site that has yet to offer the records which a change of servers has moved."""
+    catalog_version: int = 0
+    """From a server: that of the site's catalog which it holds."""
 
 
 class Membership(Message, frozen=True):
@@ -239,6 +253,8 @@ class Withdrawals(Message, frozen=True):
     """A site's withdrawals. The server stores them, and replies with all that it holds for the site."""
 
     keys: Annotated[frozenset[WithdrawalKey], msgspec.Meta(max_length=MAX_WITHDRAWAL_COUNT)]
+    is_complete: bool | None = None
+    """From a server: whether it can tell that it has lost none. Release 0.3.0 says so only in its pages."""
 
 
 class RecordsChanged(Message, frozen=True):
@@ -269,6 +285,8 @@ class Catalog(Message, frozen=True):
     """Who may see each dataset and its runs. None, as stored by release 0.1.0, stands for `researchers`."""
     retired_digests: dict[Name, tuple[Digest, ...]] = {}
     """For each published name, its superseded and withdrawn datasets. Their runs stay visible; none can start."""
+    version: int = 0
+    """Rises with every change, so that a client can tell which server has the newest catalog of an absent site."""
 
     def list_names(self, digest: str) -> list[str]:
         """Return the published names that have or had the dataset `digest`."""

@@ -54,25 +54,33 @@ _get_ring = lru_cache(maxsize=8)(_Ring)
 class Placement:
     """During a change of servers, a key has a group among `servers` and one among `previous_servers`."""
 
-    def __init__(self, servers: Iterable[str], previous_servers: Iterable[str] = ()) -> None:
+    def __init__(
+        self, servers: Iterable[str], previous_servers: Iterable[str] = (), lost_servers: Iterable[str] = ()
+    ) -> None:
         self.servers, self.previous_servers = frozenset(servers), frozenset(previous_servers)
         self.all_servers = self.servers | self.previous_servers
+        self.live_servers = self.all_servers.difference(lost_servers)
+        """All but those that leave without answering."""
         self._rings = [_get_ring(names) for names in (self.servers, self.previous_servers) if names]
 
     @property
     def is_partitioned(self) -> bool:
         return len(self.all_servers) > COPY_COUNT
 
+    @cached_property
+    def digest(self) -> str:
+        return compute_digest(" ".join(sorted(self.servers)).encode())[:16]
+
     def get_groups(self, key: str) -> tuple[Group, ...]:
-        """Return the groups in each of which a write or an answer needs a quorum."""
+        """Return the new group and, during a change, the old one."""
         return tuple(ring.get_group(key) for ring in self._rings)
 
-    def get_holders(self, key: str) -> Group:
-        return frozenset.union(*self.get_groups(key))
+    def get_quorum_groups(self, key: str) -> list[Group]:
+        """Return the groups in each of which a write needs a quorum."""
+        return [servers for group in self.get_groups(key) if (servers := group & self.live_servers)]
 
-    def get_drivers(self, run_id: str) -> Group:
-        """Return the servers that may drive the run. Each holds every cancellation that all of a group confirmed."""
-        return frozenset.intersection(*self.get_groups(run_id))
+    def get_holders(self, key: str) -> Group:
+        return frozenset.union(*self.get_groups(key)) & self.live_servers
 
     @cached_property
     def distinct_groups(self) -> frozenset[tuple[Group, ...]]:

@@ -1,34 +1,83 @@
-"""The catch-up rule: which nodes confirm a write, and which a node must hear from before it answers or sends.
+"""The catch-up rule: which nodes confirm a write, and which together know every confirmed write.
 
-The holders of a run's record are its two sites and its servers; those of a withdrawal are the servers of its
-site. A write quorum is a majority of the holders, or all the servers. A read quorum is at least half of the holders,
-or all the servers. Both include a server, so every read quorum intersects every write quorum.
-
-A holder whose disk is empty or restored is no member of a read quorum until it has caught up. While the servers
-change, a quorum is needed in both the old and the new group; see `placement.py`.
+No disk can show that it is current, so only what a process has pulled since its start counts. For a run, a node has
+level 1 once it has pulled all its peers: a site the run's servers, and a server both sites. It has level 2 once it has
+pulled them after they had reached level 1. docs/replication.md has the argument.
 """
 
-from collections.abc import Collection, Iterable, Set
+from collections.abc import Collection, Iterable, Mapping, Set
 
-from fedmatch.protocol.records import OutcomeStage, RunRecord
-
-
-def _is_quorum(nodes: Set[str], sites: Collection[str], servers: Collection[str], min_count: int) -> bool:
-    server_count, site_count = (sum(name in nodes for name in names) for names in (servers, sites))
-    return server_count > 0 and (server_count == len(servers) or server_count + site_count >= min_count)
+from fedmatch.protocol.messages import Page
 
 
-def is_write_quorum(nodes: Set[str], sites: Collection[str], groups: Iterable[Collection[str]]) -> bool:
-    """Return whether a write that `nodes` have stored is confirmed, if its holders are `sites` and `groups`."""
-    return all(_is_quorum(nodes, sites, group, (len(sites) + len(group)) // 2 + 1) for group in groups)
+def is_write_quorum(nodes: Set[str], sites: Collection[str], groups: Iterable[Set[str]]) -> bool:
+    """Return whether `nodes` include, for each of `groups`, a server and both `sites`, or all servers and one site."""
+    site_count = sum(site in nodes for site in sites)
+    return site_count > 0 and all(nodes & group if site_count == len(sites) else nodes >= group for group in groups)
 
 
-def is_read_quorum(nodes: Set[str], sites: Collection[str], groups: Iterable[Collection[str]]) -> bool:
-    """Return whether `nodes` together know every confirmed write whose holders are `sites` and `groups`."""
-    return all(_is_quorum(nodes, sites, group, (len(sites) + len(group) + 1) // 2) for group in groups)
+def is_read_quorum(levels: Mapping[str, int], sites: Collection[str], servers: Collection[str]) -> bool:
+    """Return whether nodes with `levels`, which have all replied after the request, know every confirmed write."""
+    sides = [[levels.get(name, 0) for name in names] for names in (sites, servers)]
+    return any(min(side) >= 1 for side in sides) or all(max(side) >= 2 for side in sides)
 
 
-def list_informed_sites(record: RunRecord, has_protein_site: bool) -> tuple[str, ...]:
-    """Return the sites that can count for `record`. The RNA site is not told when its copied outcome is settled."""
-    is_uncertain = record.outcome_stage == OutcomeStage.COPIED and not has_protein_site
-    return (record.request.protein_site,) if is_uncertain else record.request.sites
+def has_majority(nodes: Set[str], group: Set[str]) -> bool:
+    """Return whether `nodes` can confirm a withdrawal whose holders are `group`."""
+    return 2 * len(nodes & group) > len(group)
+
+
+def intersects_majorities(nodes: Set[str], group: Set[str]) -> bool:
+    return not has_majority(group - nodes, group)
+
+
+def describe_missing_pulls(missing_pulls: Mapping[str, Iterable[str]]) -> str:
+    """Return the cause of a missing quorum and its remedy, given the peers that each node has not pulled."""
+    lists = {node: ", ".join(sorted(peers)) for node, peers in sorted(missing_pulls.items())}
+    causes = [f"{node} has not caught up with {peers}" for node, peers in lists.items() if peers]
+    return "; ".join(
+        [*causes, "start the absent nodes, or remove a lost server with `fedmatch cluster change-servers`"]
+    )
+
+
+class PullHistory:
+    """The peers that a process has pulled, and the nodes that each of them had pulled by then."""
+
+    def __init__(self) -> None:
+        self.peers: frozenset[str] = frozenset()
+        self._trusted_peers: set[str] = set()
+        self._peer_sets: dict[str, set[frozenset[str]]] = {}
+        """A peer's sets are not united, because they may come from different processes."""
+
+    def add_trusted_peer(self, peer: str) -> None:
+        """Count `peer` as pulled at level 1 for every run."""
+        self.peers |= {peer}
+        self._trusted_peers.add(peer)
+
+    def add_pull(self, peer: str, last_page: Page) -> None:
+        if last_page.pulled_peers is None and last_page.is_caught_up:  # Release 0.3.0 trusts its disk.
+            self.add_trusted_peer(peer)
+        pulled, earlier_sets = last_page.pulled_peers or frozenset(), self._peer_sets.get(peer, set())
+        if not any(pulled <= earlier for earlier in earlier_sets):
+            self._peer_sets[peer] = {pulled, *(earlier for earlier in earlier_sets if not earlier <= pulled)}
+            self.peers |= {peer}
+
+    def remove_peer(self, peer: str) -> None:
+        self.peers -= {peer}
+        self._trusted_peers.discard(peer)
+        self._peer_sets.pop(peer, None)
+
+    def get_link_level(self, peer: str, siblings: Collection[str]) -> int:
+        """Return this node's level if `peer` were its only peer. `siblings` are the run's holders of its own role."""
+        if peer in self._trusted_peers or any(pulled.issuperset(siblings) for pulled in self._peer_sets.get(peer, ())):
+            return 2
+        return int(peer in self.peers)
+
+    def get_level(self, peers: Iterable[str], siblings: Collection[str]) -> int:
+        return min(self.get_link_level(peer, siblings) for peer in peers)
+
+    def select_partners(self, site: str, servers: Set[str], candidates: frozenset[str]) -> frozenset[str]:
+        """Return the `candidates` for whose runs `site`, which has this history, is at level 2."""
+        for server in servers - self._trusted_peers:
+            candidates &= frozenset[str]().union(*(sites for sites in self._peer_sets.get(server, ()) if site in sites))
+        return candidates

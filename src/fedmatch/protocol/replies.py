@@ -1,17 +1,12 @@
 """Merges the replies of several servers into the answer that a client returns."""
 
-import itertools
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
-from operator import attrgetter
 
 from msgspec.structs import replace
 
-from fedmatch.protocol.api import RunList, RunStatus
+from fedmatch.protocol.api import CatalogView, RunList, RunStatus
 from fedmatch.protocol.placement import Group, Placement
-from fedmatch.protocol.quorum import is_read_quorum
-
-_get_site_sets = attrgetter("known_sites", "expected_sites", "current_sites", "reported_sites", "caught_up_sites")
 
 
 def merge_statuses(statuses: Mapping[str, RunStatus]) -> RunStatus:
@@ -22,7 +17,7 @@ def merge_statuses(statuses: Mapping[str, RunStatus]) -> RunStatus:
         status = statuses[server]
         if status.is_terminal:
             return 1, -status.run_seconds
-        return 0, status.server == server, status.rounds, -len(status.waiting_for)
+        return 0, status.server == server, status.rounds, -len(status.waiting_for), status.state == "paused"
 
     best = statuses[max(statuses, key=rank_server)]
     longest = max(best, *statuses.values(), key=lambda status: status.rounds)
@@ -36,15 +31,31 @@ def merge_statuses(statuses: Mapping[str, RunStatus]) -> RunStatus:
     )
 
 
+def _list_hidden_run_ids(run_lists: Mapping[str, RunList]) -> set[str]:
+    """Return the runs that a server has listed only because it has missed an edit of a site's policy."""
+    views = (item for run_list in run_lists.values() for item in run_list.catalogs.items())
+    newest: dict[str, CatalogView] = dict(sorted(views, key=lambda item: item[1].version))
+    return {
+        status.run_id
+        for run_list in run_lists.values()
+        for status in run_list.statuses
+        for site, key in zip(
+            (status.protein_site, status.rna_site), run_list.dataset_keys.get(status.run_id, ()), strict=False
+        )
+        if site in newest and key not in newest[site].dataset_keys
+    }
+
+
 def merge_run_lists(
     run_lists: Mapping[str, RunList], placement: Placement, count: int, include_unfinished: bool
 ) -> list[RunStatus]:
     """Return the `count` newest runs of the servers' `run_lists`, newest first."""
     removed_run_ids = {run_id for run_list in run_lists.values() for run_id in run_list.removed_run_ids}
+    excluded_run_ids = removed_run_ids | _list_hidden_run_ids(run_lists)
     copies = defaultdict[str, dict[str, RunStatus]](dict)
     for server, run_list in run_lists.items():
         for status in run_list.statuses:
-            if status.run_id not in removed_run_ids and server in placement.get_holders(status.run_id):
+            if status.run_id not in excluded_run_ids and server in placement.get_holders(status.run_id):
                 copies[status.run_id][server] = status
     statuses = sorted(map(merge_statuses, copies.values()), key=lambda status: -status.submitted_at)
     return statuses[:count] + [status for status in statuses[count:] if include_unfinished and not status.is_terminal]
@@ -64,44 +75,36 @@ def has_newest_runs(
 
 def describe_list_gap(run_lists: Mapping[str, RunList], groups: Iterable[Group]) -> str | None:
     """Return why `run_lists` may omit a confirmed run, or None if they are a read quorum in each of `groups`."""
-    # Most servers vouch for the same sites, so few groups differ.
-    indices: dict[object, int] = {}
-    kinds = {
-        server: indices.setdefault(_get_site_sets(run_list), len(indices)) for server, run_list in run_lists.items()
-    }
-    distinct_groups = {tuple(sorted(kinds.get(server, -1) for server in group)): group for group in groups}
-    return next(filter(None, (_describe_group_gap(run_lists, group) for group in distinct_groups.values())), None)
+    sites = frozenset[str]().union(*(reply.known_sites | reply.expected_sites for reply in run_lists.values()))
+    return next(filter(None, (_describe_group_gap(run_lists, sites, group) for group in groups)), None)
 
 
-def _describe_group_gap(run_lists: Mapping[str, RunList], servers: Group) -> str | None:
-    replies = {server: run_lists[server] for server in servers if server in run_lists}
+def _describe_group_gap(run_lists: Mapping[str, RunList], sites: frozenset[str], servers: Group) -> str | None:
+    """Apply `is_read_quorum` to every pair of `sites`."""
+    replies = [run_lists[server] for server in servers if server in run_lists]
+    absent_servers = ", ".join(sorted(servers - run_lists.keys()))
     if not replies:
-        return f"none of {', '.join(sorted(servers))} has answered"
-    sites = set[str]().union(*(reply.known_sites for reply in replies.values()))
-    if all(reply.caught_up_sites is not None for reply in replies.values()):
-        sites.update(*(reply.expected_sites for reply in replies.values()))  # A lost ledger may have known them.
-        if not sites:
-            return "no site has reported its runs since the ledger was replaced"
-    has_all_servers = len(replies) == len(servers)
-    reported_sites = set[str]().union(
-        *(r.reported_sites if has_all_servers else r.current_sites for r in replies.values())
-    )
-    witnesses = _list_site_witnesses(replies, sites, reported_sites)
-    # Servers that have all lost a site's runs may regain only some of them from its partners.
-    if all(witnesses.values()) and all(
-        is_read_quorum(witnesses[first] | witnesses[second], (first, second), [servers])
-        for first, second in itertools.combinations(witnesses, 2)
-    ):
+        return f"none of {absent_servers} has answered"
+    if not sites and (absent_servers or all(reply.caught_up_sites is not None for reply in replies)):
+        return "no site has reported its runs since the servers started"
+    pulled_sets = (reply.caught_up_sites for reply in replies if reply.caught_up_sites is not None)
+    pulled_sites = frozenset() if absent_servers else sites.intersection(*pulled_sets)
+    if pulled_sites == sites:
         return None
-    return f"these sites have not reported their runs: {', '.join(sorted(sites - reported_sites))}"
+    current_sites = frozenset[str]().union(*(reply.current_sites for reply in replies))
 
+    def is_covered(site: str, absent_site: str) -> bool:
+        return {site, absent_site} <= pulled_sites or any(
+            reply.covered_partners is None or absent_site in reply.covered_partners.get(site, ())
+            for reply in replies
+            if site in reply.current_sites
+        )
 
-def _list_site_witnesses(
-    replies: Mapping[str, RunList], sites: set[str], reported_sites: set[str]
-) -> dict[str, frozenset[str]]:
-    """Sites with equal witnesses are interchangeable, so two of each kind stand for all pairs."""
-    kinds = defaultdict[tuple[bool, frozenset[str]], list[str]](list)
-    for site in sites:
-        servers = (s for s, reply in replies.items() if reply.caught_up_sites is None or site in reply.caught_up_sites)
-        kinds[site in reported_sites, frozenset(servers)].append(site)
-    return {site: names | ({site} & reported_sites) for (_, names), kind in kinds.items() for site in kind[:2]}
+    # Only a site at level 1 has passed on the names of the sites that an absent server knows.
+    if current_sites and all(is_covered(site, absent) for absent in sites - current_sites for site in sites - {absent}):
+        return None
+    names = sites - current_sites - pulled_sites or sites - (current_sites & pulled_sites)
+    reason = f"these sites have not reported their runs: {', '.join(sorted(names))}"
+    if absent_servers:
+        return f"{reason}; start {absent_servers}, or remove it with `fedmatch cluster change-servers`"
+    return f"{reason}; if one has left for good, add it to retired_sites in each server's node.toml"

@@ -12,15 +12,19 @@ from msgspec.structs import asdict, replace
 
 from fedmatch.errors import FedmatchError, InputError, NotFoundError, PolicyError, UnavailableError
 from fedmatch.protocol import api, messages
-from fedmatch.protocol.quorum import is_read_quorum
-from fedmatch.protocol.records import RunCommand, RunRecord, Signed, settle_cancellation
+from fedmatch.protocol.quorum import describe_missing_pulls
+from fedmatch.protocol.records import OutcomeStage, RunCommand, RunRecord, Signed, settle_cancellation
 from fedmatch.protocol.releases import decode_release_request
 from fedmatch.protocol.replies import describe_list_gap
+from fedmatch.protocol.spec import SIDES
+from fedmatch.server.exchanges import Exchange, RecordExchanger
 from fedmatch.server.releases import relay_release
 from fedmatch.server.scheduler import Scheduler
 from fedmatch.server.status import get_run_status
 from fedmatch.server.visibility import (
+    create_catalog_view,
     find_hiding_site,
+    get_dataset_key,
     group_visible_datasets,
     is_status_visible,
     list_visible_datasets,
@@ -30,11 +34,10 @@ from fedmatch.transport.endpoints import get_request_identity
 
 _CATCH_UP_SECONDS = 2.5
 """How long a request waits for sites to report their records. Running sites redial within about 2 s."""
-_SITE_WRITE_SECONDS = 3.0
-"""Below a client's timeout, so that the client learns which sites have not stored its request."""
-_SECOND_SITE_SECONDS = 1.0
-"""How long a write waits for its second site. Without it, the client has a second server store the request."""
-_PROBE_SECONDS = 1.0
+_SITE_REPLY_SECONDS = 3.0
+"""From the start of a request. Below a client's timeout, so that the client learns which sites have not replied."""
+_PULL_SECONDS = 1.0
+_RELEASE_SECONDS = 30.0
 _POLL_SECONDS = 0.02
 _LIST_PAGE_COUNT = 100
 _REQUESTS_PER_ITERATION = 16
@@ -46,12 +49,18 @@ _RESERVED_UNFINISHED_COUNT = 100
 _DECODER = msgspec.msgpack.Decoder(api.Request)
 
 
+class _UnconfirmedAbsenceError(UnavailableError):
+    """This server does not know a run, but a site that it has not pulled may."""
+
+
 async def create_response(get_reply: Callable[[], Awaitable[object]]) -> web.Response:
     """Return the encoded result of `get_reply`, or its error with the matching status."""
     try:
         reply = await get_reply()
     except NotFoundError as error:
         return web.Response(status=404, text=str(error))
+    except _UnconfirmedAbsenceError as error:
+        return web.Response(status=api.UNCONFIRMED_ABSENCE_STATUS_CODE, text=str(error))
     except PolicyError as error:
         return web.Response(status=api.HIDDEN_STATUS_CODE, text=str(error))
     except UnavailableError as error:
@@ -62,11 +71,10 @@ async def create_response(get_reply: Callable[[], Awaitable[object]]) -> web.Res
 
 
 class ResearcherApi:
-    def __init__(self, scheduler: Scheduler, verifier: RecordVerifier, expected_sites: tuple[str, ...]) -> None:
+    def __init__(self, scheduler: Scheduler, verifier: RecordVerifier) -> None:
         self._scheduler, self._runs, self._sites = scheduler, scheduler.runs, scheduler.sites
-        self._verifier, self._expected_sites = verifier, expected_sites
+        self._verifier, self._exchanger = verifier, RecordExchanger(scheduler, verifier)
         self._catch_up, self._members = scheduler.sites.catch_up, scheduler.members
-        self._site_calls: set[asyncio.Task[bool]] = set()
         self._request_starts = asyncio.Semaphore(_REQUESTS_PER_ITERATION)
         self._list_pages = asyncio.Lock()
 
@@ -75,30 +83,38 @@ class ResearcherApi:
         body = await request.read()
         async with self._request_starts:
             await asyncio.sleep(0)
-        return await create_response(lambda: self._dispatch_request(researcher.name, _DECODER.decode(body)))
+        response = await create_response(lambda: self._dispatch_request(researcher.name, _DECODER.decode(body)))
+        placement = self._members.placement
+        has_other_servers = request.query.get(api.SERVERS_PARAMETER, placement.digest) != placement.digest
+        if response.status == 404 and has_other_servers and self._members.list_configured_servers():
+            text = f"{response.text}; {api.describe_other_servers(placement.servers)}"
+            return web.Response(status=api.UNCONFIRMED_ABSENCE_STATUS_CODE, text=text)
+        return response
 
     async def _dispatch_request(self, researcher: str, request: api.Request) -> api.Reply:
+        deadline = time.monotonic() + _SITE_REPLY_SECONDS
         match request:
             case api.SubmitRun():
-                return await self._submit_run(researcher, request)
+                return await self._submit_run(researcher, request, deadline)
             case api.GetLoad():
                 return self._scheduler.balancer.count_owned_runs()[self._scheduler.name]
             case api.CommandRun():
-                return await self._command_run(researcher, request.signed_command)
+                return await self._command_run(researcher, request.signed_command, deadline)
             case api.CancelWithoutSites():
-                return await self._cancel_without_sites(researcher, request)
+                return await self._cancel_without_sites(researcher, request, deadline)
             case api.ResumeRun():
                 record = await self._find_record(researcher, request.run_id)
                 if run := self._runs.active.get(request.run_id):
                     run.retry_time, run.failure_count = 0.0, 0
-                return self._get_status(record)
+                return self._get_status(await self._read_record(record, deadline))
             case api.RequestRelease():
                 return await self._request_release(researcher, request.signed_release)
             case api.GetStatus():
-                status = await self._wait_for_status(researcher, request)
+                record = await self._wait_for_progress(researcher, request)
+                exchange = await self._read_record(record, deadline + request.wait_seconds)
                 if not request.allow_partial:
-                    self._check_read_quorum(status)
-                return status
+                    self._check_read_quorum(exchange)
+                return self._get_status(exchange)
             case api.GetRecord():
                 record = await self._find_record(researcher, request.run_id)
                 if record.commits:
@@ -112,56 +128,101 @@ class ResearcherApi:
                 shards = self._scheduler.shards.shards.values()
                 return api.Overview(
                     self._scheduler.name,
-                    tuple(self._get_site(researcher, name) for name in sorted(self._list_known_sites())),
+                    tuple(self._get_site(researcher, name) for name in sorted(self._list_active_sites())),
                     tuple(api.ShardInfo(shard.address.name, shard.is_busy) for shard in shards),
                 )
 
-    def _get_status(self, record: RunRecord) -> api.StatusReply:
+    def _get_status(self, exchange: Exchange) -> api.StatusReply:
+        record = exchange.record
         return api.StatusReply(
             **asdict(get_run_status(record, self._scheduler)),
-            witnesses=self._sites.list_witnesses(record),
-            past_witnesses=frozenset(self._catch_up.reported_sites.intersection(record.request.sites)),
-            is_current=all(map(self._sites.is_current, record.request.sites))
-            and not self._runs.describe_ledger_fault(),
+            witnesses=frozenset(name for name, level in exchange.levels.items() if level),
+            is_current=exchange.witnesses.issuperset(record.request.sites) and not self._runs.describe_ledger_fault(),
+            levels=exchange.levels,
+            missing_pulls=exchange.missing_pulls,
+            holders=self._members.placement.get_holders(record.run_id),
+            epoch=self._catch_up.epoch,
         )
 
-    def _check_read_quorum(self, status: api.StatusReply) -> None:
-        sites, witnesses = (status.protein_site, status.rna_site), status.past_witnesses.union(status.witnesses or ())
-        groups = self._members.placement.get_groups(status.run_id)
-        if witnesses.isdisjoint(sites) or not is_read_quorum(witnesses, sites, groups):
-            absent_sites = ", ".join(site for site in sites if site not in witnesses)
-            raise UnavailableError(f"these sites have not reported on run {status.run_id}: {absent_sites}")
+    def _get_confirmation(self, exchange: Exchange) -> api.StatusReply:
+        return replace(self._get_status(exchange), witnesses=exchange.witnesses)
+
+    def _check_read_quorum(self, exchange: Exchange) -> None:
+        if not self._exchanger.has_read_quorum(exchange):
+            record = exchange.record
+            causes = [f"site {site} has not replied" for site in record.request.sites if site not in exchange.witnesses]
+            cause = "; ".join([*causes, describe_missing_pulls(exchange.missing_pulls)])
+            raise UnavailableError(f"the state of run {record.run_id} is not confirmed: {cause}")
+
+    async def _read_record(self, record: RunRecord, deadline: float) -> Exchange:
+        """Merge the sites' records. Nodes that have just connected get a moment to reach their levels."""
+        exchanger = self._exchanger
+        while True:
+            exchange = await exchanger.exchange_record(record, exchanger.has_read_quorum, deadline)
+            links = filter(None, map(self._sites.links.get, record.request.sites))
+            start_time = max([self._sites.catch_up_time, *(link.start_time for link in links)])
+            end_time = min(start_time + _CATCH_UP_SECONDS, deadline - _PULL_SECONDS)
+            if exchanger.has_read_quorum(exchange) or time.monotonic() >= end_time:
+                return exchange
+            await asyncio.sleep(5 * _POLL_SECONDS)
+
+    async def _pull_sites(self, sites: Collection[str], timeout_seconds: float) -> dict[str, messages.Page | None]:
+        """Return `SiteLink.last_page` for each of `sites` that completes a new pull in time."""
+        links = {site: self._sites.links[site] for site in sites if self._sites.is_responsive(site)}
+        numbers = {site: link.puller.request_pull() for site, link in links.items()}
+
+        def is_pulled(site: str) -> bool:
+            return links[site].puller.completed_number >= numbers[site]
+
+        await _wait_until(lambda: all(is_pulled(s) or links[s].connection.is_closed for s in links), timeout_seconds)
+        return {site: links[site].last_page for site in filter(is_pulled, links)}
+
+    def _list_covered_partners(
+        self, pages: dict[str, messages.Page], sites: frozenset[str]
+    ) -> dict[str, frozenset[str]]:
+        """Return `RunList.covered_partners` among `sites`, given the new `pages` of the current sites."""
+        history, servers = self._catch_up.history, self._members.placement.live_servers
+        records = (run.record for run in self._runs.active.values() if self._members.is_holder(run.record.run_id))
+        # An absent server and an absent site may have settled these.
+        ending = (record for record in records if record.cancellation or record.outcome_stage == OutcomeStage.COPIED)
+        uncertain = {site for record in ending if not record.is_settled for site in record.request.sites}
+        absent = frozenset(s for s in sites.difference(pages, uncertain) if history.get_link_level(s, servers) == 2)
+        return {site: absent if page.partners is None else absent & page.partners for site, page in pages.items()}
 
     async def _list_runs(self, researcher: str, request: api.ListRuns) -> api.RunList | list[api.RunStatus]:
+        deadline = time.monotonic() + _CATCH_UP_SECONDS
         await _wait_until(self._is_caught_up)
-        await _wait_until(lambda: self._sites.probe_sites(self._sites.links), _PROBE_SECONDS)
+        timeout_seconds, epoch = max(deadline - time.monotonic(), _PULL_SECONDS), self._catch_up.epoch
+        pulls = await self._pull_sites(self._sites.links if request.needs_sites else (), timeout_seconds)
         # Taken first: a site that reports while the ledger is read may have runs that the list lacks.
-        reported_sites, caught_up_sites = frozenset(self._catch_up.reported_sites), self._catch_up.caught_up_sites
-        current_sites = frozenset(filter(self._sites.is_current, reported_sites))
-        statuses, name = await self._list_statuses(researcher, request), self._scheduler.name
+        catalogs, placement = dict(self._sites.received_catalogs), self._members.placement
+        pulled_sites = self._catch_up.history.peers & self._catch_up.retired_sites.union(catalogs)
+        pages = {site: page for site, page in pulls.items() if page and page.is_caught_up and site in pulled_sites}
+        covered_partners = self._list_covered_partners(pages, pulled_sites) if pages else {}
+        statuses, dataset_keys = await self._list_statuses(researcher, request)
         is_truncated = len(statuses) >= request.count and not request.include_unfinished
         removed_run_ids = await self._runs.worker.call(
             self._runs.ledger.list_removed_run_ids,
             statuses[-1].submitted_at if is_truncated else 0.0,
             api.MAX_LIST_COUNT,
         )
-        known_sites = {
-            site for site in self._sites.catalogs if site in self._expected_sites or not self._expected_sites
-        }
+        self._catch_up.check_epoch(epoch)
         run_list = api.RunList(
             statuses,
             removed_run_ids,
-            known_sites=frozenset(known_sites | self._sites.links.keys()),
-            expected_sites=frozenset(self._expected_sites),
-            current_sites=current_sites,
-            reported_sites=reported_sites,
-            caught_up_sites=caught_up_sites,
+            known_sites=self._catch_up.known_sites,
+            current_sites=frozenset(pages),
+            caught_up_sites=pulled_sites,
+            covered_partners=covered_partners,
+            servers=placement.servers if self._members.list_configured_servers() else frozenset(),
+            catalogs={site: create_catalog_view(catalog, researcher) for site, catalog in self._sites.catalogs.items()},
+            dataset_keys=dataset_keys,
         )
         if request.allow_partial:
             return run_list
-        if self._members.placement.is_partitioned:
+        if placement.is_partitioned:
             raise UnavailableError(f"no server holds every run: {messages.describe_upgrade('the client')}")
-        if gap := describe_list_gap({name: run_list}, self._members.placement.get_groups("")):
+        if gap := describe_list_gap({self._scheduler.name: run_list}, [placement.get_holders("")]):
             raise UnavailableError(gap)
         return run_list.statuses
 
@@ -170,12 +231,17 @@ class ResearcherApi:
             name = f"site {site}" if researcher == record.request.researcher else "one of its sites"
             raise PolicyError(f"run {record.run_id} is hidden: the policy of {name} does not list {researcher} for it")
 
-    async def _list_statuses(self, researcher: str, request: api.ListRuns) -> list[api.RunStatus]:
-        """The records are read in pages, so that a long list delays neither commits nor heartbeats."""
+    async def _list_statuses(
+        self, researcher: str, request: api.ListRuns
+    ) -> tuple[list[api.RunStatus], dict[str, tuple[str, ...]]]:
+        """Return the statuses and `RunList.dataset_keys`.
+
+        The records are read in pages, so that a long list delays neither commits nor heartbeats.
+        """
 
         def is_visible(record: RunRecord) -> bool:
             is_held = self._members.is_holder(record.run_id)
-            return is_held and is_status_visible(self._sites.catalogs, researcher, record.request)
+            return is_held and is_status_visible(self._sites.received_catalogs, researcher, record.request)
 
         if len(self._members.placement.servers) > 1 and (fault := self._runs.describe_ledger_fault()):
             raise UnavailableError(fault)  # The other servers know of newer runs.
@@ -184,18 +250,21 @@ class ResearcherApi:
         if request.include_unfinished:
             unfinished = (run_id for run_id, run in self._runs.active.items() if not run.record.is_settled)
             run_ids = list(dict.fromkeys((*run_ids, *unfinished)))
-        statuses = []
+        statuses, dataset_keys = [], {}
         for start in range(0, len(run_ids), _LIST_PAGE_COUNT):
             async with self._list_pages:
                 page = run_ids[start : start + _LIST_PAGE_COUNT]
                 records = await self._runs.worker.call(self._runs.ledger.read_records, page)
-                statuses += [get_run_status(record, self._scheduler) for record in records if is_visible(record)]
-        return sorted(statuses, key=lambda status: -status.submitted_at)
+                for record in filter(is_visible, records):
+                    statuses.append(get_run_status(record, self._scheduler))
+                    if record.request.researcher != researcher:
+                        dataset_keys[record.run_id] = tuple(get_dataset_key(record.request, side) for side in SIDES)
+        return sorted(statuses, key=lambda status: -status.submitted_at), dataset_keys
 
     async def _list_held_run_ids(self, researcher: str, count: int) -> list[str]:
         """After a change of servers, the ledger also has runs that this server no longer holds."""
         runs, scanned_count = self._runs, count
-        datasets = group_visible_datasets(self._sites.catalogs, researcher)
+        datasets = group_visible_datasets(self._sites.received_catalogs, researcher)
         while self._scheduler.name in self._members.placement.all_servers:
             scanned = await runs.worker.call(runs.ledger.list_newest_run_ids, researcher, datasets, scanned_count)
             run_ids = list(filter(self._members.is_holder, scanned))
@@ -204,81 +273,82 @@ class ResearcherApi:
             scanned_count *= 4
         return []
 
-    def _list_known_sites(self) -> set[str]:
-        return {*self._expected_sites, *self._sites.catalogs, *self._sites.links}
+    def _list_active_sites(self) -> frozenset[str]:
+        return (self._catch_up.known_sites - self._catch_up.retired_sites).union(self._sites.links)
 
     def _is_caught_up(self, sites: Collection[str] | None = None) -> bool:
-        """Whether each of `sites`, by default all, that can be expected to report its records has done so."""
-        if time.monotonic() - self._sites.catch_up_time > _CATCH_UP_SECONDS:
-            links = filter(None, map(self._sites.links.get, sites or self._sites.links))
-            return all(
-                (link.has_reported and link.status) or time.monotonic() - link.start_time > _CATCH_UP_SECONDS
-                for link in links
-            )
-        return bool(sites or self._expected_sites) and all(
-            map(self._sites.is_current, sites or self._list_known_sites())
-        )
+        """Whether none of `sites`, by default all, is worth waiting for. This decides no quorum."""
+
+        def is_awaited(site: str) -> bool:
+            link = self._sites.links.get(site)
+            start_time = max(self._sites.catch_up_time, link.start_time if link else 0.0)
+            return time.monotonic() - start_time <= _CATCH_UP_SECONDS and not (link and link.last_page and link.status)
+
+        self._catch_up.follow_placement()
+        return not any(map(is_awaited, sites or self._list_active_sites() or [""]))
 
     def _get_site(self, researcher: str, name: str) -> api.SiteInfo:
         catalog = self._sites.catalogs.get(name, messages.Catalog(()))
         datasets, status = list_visible_datasets(catalog, researcher), self._sites.get_status(name)
-        reason = status.catch_up_reason if status else None
-        return api.SiteInfo(name, status is not None, datasets, catalog.is_listed(researcher), reason)
+        reason = self._sites.describe_catch_up(name)
+        return api.SiteInfo(name, status is not None, datasets, catalog.is_listed(researcher), reason, catalog.version)
 
     async def _find_sites(self, researcher: str, names: tuple[str, ...]) -> list[api.SiteInfo]:
         await _wait_until(lambda: all(map(self._sites.get_status, names)) or self._is_caught_up())
+        replying_sites = await self._pull_sites(names, _PULL_SECONDS)  # A silent link has an old catalog.
         for name in names:
             if name not in self._sites.catalogs:
                 known_sites = sorted(self._sites.catalogs)
                 examples = ", ".join(known_sites[:20]) + (", ..." if len(known_sites) > 20 else "")
                 raise NotFoundError(f"site {name} has not connected to this server; it knows: {examples or 'none'}")
-        return [self._get_site(researcher, name) for name in names]
+        return [replace(self._get_site(researcher, name), is_connected=name in replying_sites) for name in names]
 
     async def _find_record(self, researcher: str, run_id: str) -> RunRecord:
         """Return the run's record if `researcher` may see it, after a short wait for sites that have not reported."""
         record = await self._runs.read_record(run_id)
-        if record and not self._sites.probe_sites(sites := record.request.sites):
-            await _wait_until(lambda: self._sites.probe_sites(sites), _PROBE_SECONDS)
-            record = await self._runs.read_record(run_id)
-        if record is None or not all(map(self._sites.is_current, record.request.sites)):
+        if record is None or not self._is_caught_up(record.request.sites):
             await _wait_until(lambda: self._is_caught_up(record.request.sites if record else None))
             record = await self._runs.read_record(run_id)
         if record is None:
             if fault := self._runs.describe_ledger_fault():
                 raise UnavailableError(fault)
-            absent_sites = ", ".join(sorted(self._list_known_sites() - self._catch_up.reported_sites))
-            suffix = f"; these sites have not reported their runs: {absent_sites}" if absent_sites else ""
-            raise NotFoundError(f"run {run_id} is unknown{suffix}")
+            pulled_sites = self._catch_up.history.peers
+            if (absent_sites := self._catch_up.known_sites - pulled_sites) or not pulled_sites:
+                names = ", ".join(sorted(absent_sites)) or "all"
+                raise _UnconfirmedAbsenceError(
+                    f"run {run_id} is unknown; these sites have not reported their runs: {names}"
+                )
+            raise NotFoundError(f"run {run_id} is unknown")
         if researcher != record.request.researcher:
-            if not self._sites.catalogs.keys() >= set(record.request.sites):
+            if not self._sites.received_catalogs.keys() >= set(record.request.sites):
                 raise UnavailableError(f"a site of run {run_id} has not sent its catalog to this server")
             self._check_listed(researcher, record)
         return record
 
-    async def _wait_for_status(self, researcher: str, request: api.GetStatus) -> api.StatusReply:
+    async def _wait_for_progress(self, researcher: str, request: api.GetStatus) -> RunRecord:
         record = await self._find_record(researcher, request.run_id)
         run = self._runs.active.get(request.run_id)
         if run is None or self._sites.select_owner(record) != self._scheduler.name:
-            return self._get_status(record)
+            return record
         with suppress(TimeoutError):
             async with asyncio.timeout(request.wait_seconds):
                 while not run.record.is_settled:
                     if request.known_rounds is not None and len(run.record.commits) > request.known_rounds:
                         break
                     await (run.is_settled if request.known_rounds is None else run.progress).wait()
-        return self._get_status(run.record)
+        return run.record
 
-    async def _submit_run(self, researcher: str, request: api.SubmitRun) -> api.RunStatus:
+    async def _submit_run(self, researcher: str, request: api.SubmitRun, deadline: float) -> api.RunStatus:
         record = RunRecord(request.signed_request, submitted_at=time.time())
         if record.request.researcher != researcher:
             raise InputError(
                 f"the request names researcher {record.request.researcher}, but researcher {researcher} sent it"
             )
         if request.is_assigned or await self._runs.read_record(record.run_id):
-            return await self._store_durably(record)
+            return self._get_confirmation(await self._store_durably(record, deadline))
         self._check_capacity(researcher)
         with self._scheduler.balancer.assign_run(record, request.loads) as assigned:
-            return await self._store_durably(assigned)
+            return self._get_confirmation(await self._store_durably(assigned, deadline))
 
     def _check_capacity(self, researcher: str) -> None:
         if len(runs := self._runs.active.values()) < _MAX_UNFINISHED_COUNT:
@@ -289,82 +359,75 @@ class ResearcherApi:
                 f"server {self._scheduler.name} has {len(runs)} unfinished runs; wait for some, or cancel them"
             )
 
-    async def _command_run(self, researcher: str, signed_command: Signed) -> api.RunStatus:
+    async def _command_run(self, researcher: str, signed_command: Signed, deadline: float) -> api.RunStatus:
         command = msgspec.msgpack.decode(signed_command.body, type=RunCommand)
         record = await self._find_record(researcher, command.run_id)
         if command.action == "remove":
             if not record.is_settled:
-                # Even the run's owner is behind if it has just taken over, so the client asks every server.
-                raise UnavailableError(api.describe_unfinished_removal(command.run_id))
-            return await self._store_durably(replace(record, tombstone=signed_command))
-        if record.is_settled:
-            return self._get_status(record)
-        return await self._store_durably(replace(record, cancellation=signed_command))
+                exchange = await self._read_record(record, deadline)
+                if not (record := exchange.record).is_settled:
+                    self._check_read_quorum(exchange)
+                    raise UnavailableError(api.describe_unfinished_removal(command.run_id))
+            record = replace(record, tombstone=signed_command)
+        elif record.is_settled:
+            return self._get_status(await self._read_record(record, deadline))
+        else:
+            record = replace(record, cancellation=signed_command)
+        return self._get_confirmation(await self._store_durably(record, deadline))
 
     async def _request_release(self, researcher: str, signed_release: Signed) -> api.ReleaseStatus:
-        """Confirm a delivery once this server and both sites list it, so that the receiver can notice any loss."""
+        """Both sites first merge a read quorum. A delivery is confirmed once this server and both sites list it."""
         record = await self._find_record(researcher, decode_release_request(signed_release).run_id)
+        exchange = await self._exchange_with_both_sites(record)
+        if not self._exchanger.has_read_quorum(exchange):
+            self._check_read_quorum(await self._read_record(record, time.monotonic() + _SITE_REPLY_SECONDS))
+            exchange = await self._exchange_with_both_sites(record)
+        if exchange.record != record:  # An exchange does not report the failure of its write-back.
+            await self._exchange_with_both_sites(record)
         status = await relay_release(self._sites, record, signed_release)
-        for site in (status.receiver, status.sender) if status.state == "delivered" else ():
-            if not await self._store_at_site(site, await self._runs.read_record(record.run_id) or record):
-                raise UnavailableError(f"site {site} has not confirmed the delivery in the record of the run")
+        if status.state == "delivered":
+            await self._exchange_with_both_sites((await self._exchange_with_both_sites(record)).record)
         return status
 
-    async def _cancel_without_sites(self, researcher: str, request: api.CancelWithoutSites) -> api.CancellationStored:
-        """See "Cancellation" in docs/architecture.md for why the confirmation of the run's servers suffices."""
+    async def _exchange_with_both_sites(self, record: RunRecord) -> Exchange:
+        exchange = await self._exchanger.exchange_record(record, lambda _: False, time.monotonic() + _RELEASE_SECONDS)
+        for site in record.request.sites:
+            if self._sites.get_status(site) is None:
+                raise UnavailableError(f"site {site} is not connected to this server")
+            if site not in exchange.witnesses:
+                raise UnavailableError(f"site {site} could not write run {record.run_id} to its disk")
+        return exchange
+
+    async def _cancel_without_sites(
+        self, researcher: str, request: api.CancelWithoutSites, deadline: float
+    ) -> api.CancellationStored:
+        """See "Cancellation" in docs/architecture.md for why the run's servers and one site suffice."""
         command = msgspec.msgpack.decode(request.signed_command.body, type=RunCommand)
         record = await self._find_record(researcher, command.run_id)
         if researcher != record.request.researcher:
             raise InputError(f"only researcher {record.request.researcher} can cancel run {record.run_id}")
         if not record.is_settled:
             record = replace(record, cancellation=request.signed_command)
-            self._verifier.verify_record(record)
             if self._members.placement.get_holders(record.run_id).issubset(request.confirming_servers):
                 record = settle_cancellation(record, request.run_seconds)
-            record = await self._runs.store_record(record)
-            self._start_site_writes(record)
-        return api.CancellationStored(self._get_status(record), record.is_success_excluded)
+        exchange = await self._store_durably(record, deadline)
+        return api.CancellationStored(self._get_confirmation(exchange), exchange.record.is_success_excluded)
 
-    def _start_site_writes(self, record: RunRecord) -> list[asyncio.Task[bool]]:
-        calls = [asyncio.create_task(self._store_at_site(site, record)) for site in record.request.sites]
-        for call in calls:
-            self._site_calls.add(call)
-            call.add_done_callback(self._site_calls.discard)
-        return calls
-
-    async def _store_durably(self, record: RunRecord) -> api.RunStatus:
-        """Store `record` here and at one or both of its sites. The reply's `witnesses` name the nodes that have it."""
+    async def _store_durably(self, record: RunRecord, deadline: float) -> Exchange:
+        """Store `record` here, and then at one or both of its sites."""
         self._verifier.verify_record(record)
-        sites = record.request.sites
-        await _wait_until(lambda: any(map(self._sites.get_status, sites)) or self._is_caught_up())
+        sites, epoch = record.request.sites, self._catch_up.epoch
+        await _wait_until(lambda: all(map(self._sites.get_status, sites)) or self._is_caught_up(sites))
         if not any(map(self._sites.get_status, sites)):
             raise UnavailableError(f"neither site {sites[0]} nor site {sites[1]} is connected to this server")
         record = await self._runs.store_record(record)
-        calls, deadline = self._start_site_writes(record), time.monotonic() + _SITE_WRITE_SECONDS
-        with suppress(TimeoutError):
-            for is_stored in asyncio.as_completed(calls, timeout=_SITE_WRITE_SECONDS):
-                if await is_stored:
-                    await asyncio.wait(calls, timeout=min(_SECOND_SITE_SECONDS, deadline - time.monotonic()))
-                    break
-        if not (
-            stored_sites := {site for site, call in zip(sites, calls, strict=True) if call.done() and call.result()}
-        ):
+        exchange = await self._exchanger.exchange_record(record, self._exchanger.has_write_quorum, deadline)
+        self._catch_up.check_epoch(epoch)
+        if exchange.witnesses.isdisjoint(sites):
             raise UnavailableError(
                 f"neither site {sites[0]} nor site {sites[1]} could write run {record.run_id} to its disk"
             )
-        status = self._get_status(await self._runs.read_record(record.run_id) or record)
-        return replace(status, witnesses=frozenset({self._scheduler.name, *stored_sites}), past_witnesses=frozenset())
-
-    async def _store_at_site(self, site: str, record: RunRecord) -> bool:
-        """Return whether `site` has stored `record`. The site's own copy, which may have more rounds, is merged."""
-        with suppress(FedmatchError):
-            link = self._sites.links.get(site)
-            if link and isinstance(reply := await link.connection.call(messages.Merge(record)), messages.Merged):
-                if reply.record != record:
-                    self._verifier.verify_record(reply.record, site)
-                    await self._runs.store_record(reply.record)
-                return True
-        return False
+        return exchange
 
 
 async def _wait_until(condition: Callable[[], bool], timeout_seconds: float = _CATCH_UP_SECONDS) -> None:

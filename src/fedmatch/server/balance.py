@@ -48,7 +48,7 @@ class Balancer:
     def assign_run(self, record: RunRecord, reported_loads: Mapping[str, int]) -> Iterator[RunRecord]:
         """Yield `record` with the least loaded of its ready servers as the preferred one. This server wins a tie."""
         statuses = list(filter(None, map(self._sites.get_status, record.request.sites)))
-        drivers = rank_servers(record.run_id, self._members.placement.get_drivers(record.run_id))
+        drivers = rank_servers(record.run_id, self._members.placement.get_holders(record.run_id))
         counts = self.count_owned_runs() if len(drivers) > 1 else Counter()
         # The other servers see the same counts, and make the same choices before they hear of this one's.
         pending = () if self._members.placement.is_partitioned else self._pending.values()

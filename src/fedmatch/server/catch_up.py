@@ -1,93 +1,84 @@
-"""What a server can vouch for, by the rule of `fedmatch.protocol.quorum`."""
+"""What a server can vouch for, by the rule of `fedmatch.protocol.quorum`. None of it is stored."""
 
-from collections.abc import Iterable
-from pathlib import Path
+import uuid
+from collections.abc import Callable
 
-from fedmatch.storage.continuity import has_anchor, has_valid_stamp, invalidate_stamp, write_stamp
-from fedmatch.storage.files import create_directory, write_file
-from fedmatch.storage.ledger import Ledger, LedgerError
-
-_SITES_SETTING, _FIRST_LEDGER_SETTING = "caught_up_sites", "is_first_ledger"
-_WITHDRAWAL_SITES_PATH = Path("withdrawal-sites", "names")
-
-
-def detect_replaced_ledger(directory: Path, data_directory: Path, ledger: Ledger) -> None:
-    """At a start, reset what `ledger` has caught up with, unless it is the one that the previous process wrote."""
-    ledger.read_setting(_FIRST_LEDGER_SETTING, bool)  # Opening a corrupt or missing ledger invalidates the stamp.
-    try:
-        if not has_valid_stamp(data_directory):
-            ledger.store_setting(_FIRST_LEDGER_SETTING, not has_anchor(directory))
-            ledger.store_setting(_SITES_SETTING, ())
-            write_stamp(data_directory)
-        if not has_anchor(directory):
-            write_stamp(directory)
-    except OSError as error:
-        raise LedgerError(f"the ledger is unavailable: {error.strerror}") from error
-
-
-def _read_withdrawal_sites(directory: Path) -> frozenset[str]:
-    path = directory / _WITHDRAWAL_SITES_PATH
-    return frozenset(path.read_text(errors="replace").split() if has_valid_stamp(path.parent) and path.exists() else ())
-
-
-def _write_withdrawal_sites(directory: Path, sites: frozenset[str]) -> None:
-    path = directory / _WITHDRAWAL_SITES_PATH
-    create_directory(path.parent)
-    write_file(path, "\n".join(sorted(sites)).encode())
-    if not has_valid_stamp(path.parent):
-        write_stamp(path.parent)
+from fedmatch.errors import UnavailableError
+from fedmatch.protocol.messages import Merged, Opened, Page
+from fedmatch.protocol.placement import get_site_key
+from fedmatch.protocol.quorum import PullHistory
+from fedmatch.protocol.records import RunRecord
+from fedmatch.server.members import Members
+from fedmatch.transport.config import NodeConfig
 
 
 class CatchUp:
-    def __init__(self, directory: Path, ledger: Ledger) -> None:
-        self.directory, self._ledger = directory, ledger
-        self._has_all_withdrawals = has_valid_stamp(directory)
-        """Whether the node directory has every withdrawal that this server was ever to hold."""
-        self._withdrawal_sites = _read_withdrawal_sites(directory)
-        """Otherwise, the sites whose withdrawals it has regained. Like those, the set survives the ledger's loss."""
-        self.reported_sites: set[str] = set()
-        """The sites whose records this process has merged after they had caught up themselves."""
-        self.caught_up_sites: frozenset[str] | None = None
-        """The sites that have reported since the ledger was replaced; None if it never was."""
-        if not ledger.read_setting(_FIRST_LEDGER_SETTING, bool):
-            self.caught_up_sites = ledger.read_setting(_SITES_SETTING, frozenset[str]) or frozenset()
+    def __init__(self, server: str, members: Members, config: NodeConfig, on_reset: Callable[[], None]) -> None:
+        self._server, self._members, self._on_reset = server, members, on_reset
+        self.retired_sites = frozenset(config.retired_sites or ())
+        self.known_sites = self.retired_sites.union(config.sites)
+        """Every site that may have a run, as far as this server or its sites have heard."""
+        self.epoch = uuid.uuid4().hex
+        """Changes whenever this server may have lost a write."""
+        self._withdrawal_sites: set[str] = set()
+        self._placement, self._history = members.placement, self._create_history()
 
-    def reset_sites(self) -> None:
-        self.reported_sites, self.caught_up_sites = set(), frozenset()
+    def _create_history(self) -> PullHistory:
+        history = PullHistory()
+        for site in self.retired_sites:
+            history.add_trusted_peer(site)
+        return history
 
-    def reset_withdrawals(self, retained_sites: Iterable[str]) -> None:
-        self._has_all_withdrawals, self._withdrawal_sites = False, frozenset(retained_sites)
+    def reset_records(self) -> None:
+        """Start again after the ledger has been replaced. The withdrawals have a copy outside it."""
+        self.epoch, self._history = uuid.uuid4().hex, self._create_history()
+        self._on_reset()
 
-    def add_withdrawal_sites(self, sites: Iterable[str]) -> bool:
-        """Record that the withdrawals of `sites` have been copied, and return whether `store_sites` is due."""
-        new_sites = {site for site in sites if not self.has_withdrawals(site)}
-        self._withdrawal_sites |= new_sites
-        return bool(new_sites)
+    def check_epoch(self, epoch: str) -> None:
+        if epoch != self.epoch:
+            raise UnavailableError(f"server {self._server} has replaced its corrupt ledger during the request")
 
-    def list_withdrawal_sites(self, known_sites: Iterable[str]) -> frozenset[str]:
-        return self._withdrawal_sites.union(filter(self.has_withdrawals, known_sites))
+    def follow_placement(self) -> None:
+        """Discard the pulls of an earlier placement, which lack the records that this server has gained since."""
+        if self._placement is not (placement := self._members.placement):
+            self._placement, self._history = placement, self._create_history()
+            self._withdrawal_sites = {
+                site
+                for site in self._withdrawal_sites
+                if self._server not in placement.get_copy_targets(get_site_key(site))
+            }
+            self._on_reset()
 
-    def has_withdrawals(self, site: str) -> bool:
-        return self._has_all_withdrawals or site in self._withdrawal_sites or self.has_caught_up_with([site])
+    @property
+    def history(self) -> PullHistory:
+        self.follow_placement()
+        return self._history
 
-    def add_site(self, site: str, has_withdrawals: bool) -> bool:
-        """Record that `site` has reported, and return whether `store_sites` is due."""
-        self.reported_sites.add(site)
-        if not has_withdrawals or self.caught_up_sites is None or site in self.caught_up_sites:
+    @property
+    def withdrawal_sites(self) -> set[str]:
+        """The sites of which this process has received every confirmed withdrawal, and so has lost none."""
+        self.follow_placement()
+        return self._withdrawal_sites
+
+    def add_pull(self, site: str, last_page: Page) -> bool:
+        """Return whether the pull counts. It does not if the site has selected the records by another placement."""
+        self.known_sites |= last_page.known_sites | {site}
+        has_same_version = last_page.membership_version in (None, self._members.membership.version)
+        if not (has_same_version and last_page.has_all_records) or self._members.describe_conflict(site):
             return False
-        self.caught_up_sites |= {site}
-        self._withdrawal_sites |= {site}
+        self.history.add_pull(site, last_page)
+        if last_page.has_withdrawals:
+            self.withdrawal_sites.add(site)
         return True
 
-    def store_sites(self) -> None:
-        try:
-            if not self._has_all_withdrawals and has_valid_stamp(self.directory):
-                invalidate_stamp(self.directory)
-            _write_withdrawal_sites(self.directory, self._withdrawal_sites)
-        except OSError as error:
-            raise LedgerError(f"the catch-up state cannot be stored: {error.strerror}") from error
-        self._ledger.store_setting(_FIRST_LEDGER_SETTING, False)
-        self._ledger.store_setting(_SITES_SETTING, self.caught_up_sites)
+    def get_level(self, record: RunRecord) -> int:
+        servers = self._members.placement.get_holders(record.run_id)
+        return self.history.get_level(record.request.sites, servers) if self._server in servers else 0
 
-    def has_caught_up_with(self, sites: Iterable[str]) -> bool:
-        return self.caught_up_sites is None or (bool(self.caught_up_sites) and self.caught_up_sites.issuperset(sites))
+    def get_link_levels(self, site: str, reply: Opened | Merged) -> dict[str, int]:
+        """Return, for each of the run's servers, how far `site` had caught up with it before `reply`."""
+        servers = self._members.placement.get_holders(reply.record.run_id)
+        if reply.link_levels is None:  # Release 0.3.0 says in its pages whether it has caught up.
+            return dict.fromkeys(servers, 2 if self.history.get_link_level(site, servers) == 2 else 0)
+        levels = {} if self._members.describe_conflict(site) else reply.link_levels
+        return {server: levels.get(server, 0) for server in servers}

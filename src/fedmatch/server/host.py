@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Mapping
 from typing import Any
 
 from prometheus_client import Counter
@@ -29,9 +29,12 @@ class DriverHost:
         runs: RunTable,
         verifier: RecordVerifier,
         solve_round: Callable[[messages.Solve], Awaitable[messages.Solved]],
+        check_quorum: Callable[[Mapping[str, messages.Opened]], None],
     ) -> None:
-        self._run, self._connections = run, connections
+        self._run, self._connections, self._check_quorum = run, connections, check_quorum
         self._runs, self._verifier, self._solve_round = runs, verifier, solve_round
+        self._opened: dict[str, messages.Opened] = {}
+        self._received_round_count = 0
 
     async def drive_run(self) -> None:
         procedure, result = drive_run(self._run.record, is_blocking=self._run.is_open_blocking), None
@@ -59,17 +62,29 @@ class DriverHost:
             case instructions.CallSites(requests):
                 calls = {side: self._call_site(side, request) for side, request in requests.items()}
                 try:
-                    return {side: await self._receive_reply(side, call) for side, call in calls.items()}
+                    replies = {side: await self._receive_reply(side, call) for side, call in calls.items()}
                 finally:
                     for call in calls.values():
                         call.cancel()
+                self._note_opened_sites(replies)
+                return replies
             case instructions.CallShard(message):
                 return await self._solve_round(message)
             case instructions.StoreRecord(record):
+                if len(record.commits) > max(len(self._run.record.commits), self._received_round_count):
+                    self._run.uncopied_round_count = len(record.commits)
                 return await self._runs.store_record(record)
             case instructions.ReadClock():
                 return time.time()
         raise TypeError(f"a server cannot execute {type(instruction).__name__}")
+
+    def _note_opened_sites(self, replies: Mapping[Side, messages.RunReply]) -> None:
+        """The driver computes and decides from the merge of both `Opened` records, so they must be a read quorum."""
+        for side, reply in replies.items():
+            if isinstance(reply, messages.Opened):
+                self._opened[self._connections[side].peer.name] = reply
+                if len(self._opened) == len(self._connections):
+                    self._check_quorum(self._opened)
 
     def _call_site(self, side: Side, request: messages.RunMessage) -> asyncio.Future[messages.RunReply]:
         connection = self._connections[side]
@@ -82,6 +97,8 @@ class DriverHost:
             match reply := await call:
                 case messages.Opened(record=record) | messages.Merged(record=record):
                     self._verifier.verify_record(record, self._connections[side].peer.name)
+                    self._received_round_count = max(self._received_round_count, len(record.commits))
+                    self._run.note_site_copy(record)
                 case messages.StepOutput(arrays=arrays) | messages.Accepted(next_output=messages.StepOutput(_, arrays)):
                     self._run.is_computing = True
                     _SITE_BYTES.inc(len(arrays))

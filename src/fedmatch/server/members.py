@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import Counter
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable
 
 from fedmatch.errors import UnavailableError
 from fedmatch.protocol.messages import Membership
@@ -11,16 +11,14 @@ from fedmatch.transport.membership import MembershipStore
 
 
 class Members:
-    """Until the operator has signed a list, the servers are those that the sites have in their node.toml."""
+    """Until the operator has signed a list, the servers are those that most sites have in their node.toml."""
 
     def __init__(self, server: str, store: MembershipStore) -> None:
         self._server, self._store, self.directory = server, store, store.directory
-        self._site_lists: dict[str, tuple[str, ...]] = {}
-        self._list_counts = Counter[tuple[str, ...]]()
+        self._site_lists: dict[str, frozenset[str]] = {}
+        self._configured_servers: frozenset[str] = frozenset()
         self._configured_placement = Placement([server])
         self._lock = asyncio.Lock()
-        self.on_lost_source: Callable[[Membership], Awaitable[None]] = lambda membership: asyncio.sleep(0)
-        """Called before a membership applies in which this server gains the records of an unreachable one."""
         self.on_change: Callable[[], None] = lambda: None
 
     @property
@@ -35,23 +33,31 @@ class Members:
         return self._server in self.placement.get_holders(run_id)
 
     def list_configured_servers(self) -> frozenset[str]:
-        return frozenset(server for servers in +self._list_counts for server in servers)
+        return self._configured_servers
 
-    def set_configured_servers(self, site: str, servers: tuple[str, ...]) -> None:
-        if servers != (previous := self._site_lists.get(site, ())):
-            self._site_lists[site] = servers
-            self._list_counts.update({servers: 1, previous: -1})
-            self._configured_placement = Placement({self._server, *self.list_configured_servers()})
+    def set_configured_servers(self, site: str, names: tuple[str, ...]) -> None:
+        if names and frozenset(names) != self._site_lists.get(site):
+            self._site_lists[site] = frozenset(names)
+            counts = Counter(self._site_lists.values())
+            ((servers, count),) = counts.most_common(1)
+            if count > counts[self._configured_servers]:
+                self._configured_servers, self._configured_placement = servers, Placement(servers)
+
+    def describe_conflict(self, site: str) -> str | None:
+        """Return why `site` counts for no quorum, if it places runs on other servers than the other sites do."""
+        servers = self._site_lists.get(site, self._configured_servers)
+        if self.membership.version or servers == self._configured_servers:
+            return None
+        return (
+            f"the node.toml of site {site} lists the servers {', '.join(sorted(servers))}, but other sites list "
+            f"{', '.join(sorted(self._configured_servers))}; make them equal, or run `fedmatch cluster change-servers`"
+        )
 
     async def adopt_membership(self, membership: Membership) -> Membership:
         """Store `membership` if it is newer, and return the newest."""
         if membership.version < self.membership.version:
             return self.membership
         async with self._lock:
-            if self._store.is_newer(membership) and membership.lost_servers:
-                sources = Placement(membership.servers, membership.previous_servers).sources
-                if not sources.get(self._server, set()).isdisjoint(membership.lost_servers):
-                    await self.on_lost_source(membership)
             try:
                 await asyncio.to_thread(self._store.adopt_membership, membership)
             except OSError as error:

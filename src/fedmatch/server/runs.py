@@ -48,6 +48,10 @@ class ActiveRun:
     decline_end: float = 0.0
     """Until when this server asks the others to drive the run, because its own shards have failed."""
     decline_count: int = 0
+    has_missed_quorum: bool = False
+    """Whether attempts have failed for lack of a read quorum, which a server at level 2 may have."""
+    uncopied_round_count: int | None = None
+    """The length of the commits after this server's last one, until a site has stored that."""
     solve_context: SolveContext = field(init=False)
     progress: asyncio.Event = field(default_factory=asyncio.Event)
     """Set, and replaced, when the record changes."""
@@ -55,6 +59,10 @@ class ActiveRun:
 
     def __post_init__(self) -> None:
         self.solve_context = SolveContext(self.record.request.researcher)
+
+    def note_site_copy(self, record: RunRecord) -> None:
+        if len(record.commits) >= (self.uncopied_round_count or 0):
+            self.uncopied_round_count = None
 
     def update_record(self, record: RunRecord) -> None:
         merged = merge_records(self.record, record)

@@ -5,6 +5,7 @@ import logging
 import random
 import time
 from collections import Counter
+from collections.abc import Mapping
 from contextlib import suppress
 from functools import partial
 
@@ -12,6 +13,7 @@ from prometheus_client import Gauge
 
 from fedmatch.protocol import messages
 from fedmatch.protocol.instructions import RejectionError
+from fedmatch.protocol.quorum import describe_missing_pulls, is_read_quorum
 from fedmatch.protocol.spec import SIDES
 from fedmatch.server.admission import Admission
 from fedmatch.server.balance import Balancer
@@ -23,6 +25,7 @@ from fedmatch.server.shards import ShardPool, SolveError
 from fedmatch.server.sites import SiteRegistry
 from fedmatch.storage.ledger import Ledger, LedgerError
 from fedmatch.storage.replication import RecordVerifier
+from fedmatch.transport.config import NodeConfig
 from fedmatch.transport.connection import ConnectionClosedError
 from fedmatch.transport.events import wait_for_event
 
@@ -41,14 +44,14 @@ class Scheduler:
     """Level-triggered: every pass derives what to start and stop from the current records and connections."""
 
     def __init__(
-        self, name: str, ledger: Ledger, members: Members, verifier: RecordVerifier, deadline_seconds: float
+        self, name: str, ledger: Ledger, members: Members, verifier: RecordVerifier, config: NodeConfig
     ) -> None:
-        self.name, self.deadline_seconds = name, deadline_seconds
+        self.name, self.deadline_seconds = name, config.round_deadline_seconds
         self._is_changed = asyncio.Event()
         self._verifier = verifier
         self.runs = RunTable(name, ledger, self._is_changed.set)
-        self.sites = SiteRegistry(name, members, self.runs, verifier, self._is_changed.set)
-        self.shards = ShardPool(name, deadline_seconds, self._is_changed.set)
+        self.sites = SiteRegistry(name, config, members, self.runs, verifier, self._is_changed.set)
+        self.shards = ShardPool(name, self.deadline_seconds, self._is_changed.set)
         self.members, members.on_change = members, self._is_changed.set
         self.balancer = Balancer(name, members, self.runs, self.sites, self.shards)
         self._admission = Admission(name)
@@ -76,7 +79,11 @@ class Scheduler:
 
     def _announce_status(self) -> None:
         is_ledger_available, now = self.runs.describe_ledger_fault() is None, time.monotonic()
-        declined_records = [run.record for run in self.runs.active.values() if now < run.decline_end]
+        declined_records = [
+            run.record
+            for run in self.runs.active.values()
+            if now < run.decline_end or (run.has_missed_quorum and self.sites.catch_up.get_level(run.record) < 2)
+        ]
         self.sites.announce_status(self.shards.is_ready and is_ledger_available, is_ledger_available, declined_records)
         self.shards.announce_status(is_ledger_available, self.members.membership.version)
 
@@ -134,12 +141,21 @@ class Scheduler:
     def _start_driver(self, run: ActiveRun) -> None:
         request = run.record.request
         connections = {side: self.sites.links[request.get_site(side)].connection for side in SIDES}
-        host = DriverHost(run, connections, self.runs, self._verifier, partial(self._solve_round, run))
+        check_quorum = partial(self._check_quorum, run, self.sites.catch_up.get_level(run.record))
+        host = DriverHost(run, connections, self.runs, self._verifier, partial(self._solve_round, run), check_quorum)
         if run.record.is_stopped:
             self._stopped_run_ids.add(run.record.run_id)
         self._admission.add_run(run)
         run.driver = asyncio.create_task(host.drive_run())
         run.driver.add_done_callback(partial(self._end_driver, run))
+
+    def _check_quorum(self, run: ActiveRun, own_level: int, replies: Mapping[str, messages.Opened]) -> None:
+        links = {site: self.sites.catch_up.get_link_levels(site, reply) for site, reply in replies.items()}
+        levels = {self.name: own_level} | {site: min(links[site].values()) for site in links}
+        if not is_read_quorum(levels, links, self.members.placement.get_holders(run.record.run_id)):
+            run.has_missed_quorum |= run.failure_count > 1  # Nodes that have just started catch up within a retry.
+            missing = {site: [server for server in links[site] if not links[site][server]] for site in links}
+            raise RejectionError("out_of_sync", describe_missing_pulls(missing))
 
     async def _solve_round(self, run: ActiveRun, message: messages.Solve) -> messages.Solved:
         return await self.shards.solve_round(message, run.solve_context, self._admission.driver_count)

@@ -11,7 +11,6 @@ from aiohttp.typedefs import Handler
 from fedmatch.pki.signatures import read_identity
 from fedmatch.protocol import api, messages
 from fedmatch.server.api import ResearcherApi, create_response
-from fedmatch.server.catch_up import detect_replaced_ledger
 from fedmatch.server.members import Members
 from fedmatch.server.scheduler import Scheduler
 from fedmatch.server.transfers import MembershipApi
@@ -42,10 +41,7 @@ async def serve_server(directory: Path) -> None:
     name = read_identity(directory).name
     store = MembershipStore(directory, config)
     members = Members(name, store)
-    await ledger.retry_until_available(lambda: detect_replaced_ledger(directory, data_directory, ledger))
-    scheduler = await ledger.retry_until_available(
-        lambda: Scheduler(name, ledger, members, verifier, config.round_deadline_seconds)
-    )
+    scheduler = await ledger.retry_until_available(lambda: Scheduler(name, ledger, members, verifier, config))
 
     async def accept_site(request: web.Request) -> web.StreamResponse:
         connection = await accept(request, _SITE_LINK, "site")
@@ -72,7 +68,7 @@ async def serve_server(directory: Path) -> None:
                 return response
         return web.Response(status=api.OUTDATED_MEMBERSHIP_STATUS_CODE, body=msgspec.msgpack.encode(members.membership))
 
-    researcher_api = ResearcherApi(scheduler, verifier, config.sites)
+    researcher_api = ResearcherApi(scheduler, verifier)
     application = web.Application(client_max_size=api.MAX_REQUEST_BYTES, middlewares=[check_membership])
     application.router.add_get(messages.SITE_PATH, accept_site)
     application.router.add_get(messages.SHARD_PATH, accept_shard)

@@ -25,13 +25,16 @@ def get_run_status(record: RunRecord, scheduler: Scheduler) -> RunStatus:
     else:
         owner, run_seconds = scheduler.sites.select_owner(record), max(time.time() - record.submitted_at, 0.0)
         state, reason, waiting_for = _get_unsettled_state(record, scheduler, owner)
-    overlap = read_overlap(record.commits[0].report.metrics) if record.commits else None
+    commits, run = record.commits, scheduler.runs.active.get(record.run_id)
+    if run and record.outcome is None and run.uncopied_round_count == len(commits):
+        commits = commits[:-1]  # After the loss of this server, the next status would lack the last one.
+    overlap = read_overlap(commits[0].report.metrics) if commits else None
     removal_notice = f"researcher {request.researcher} has removed the run" if record.tombstone else None
     return RunStatus(
         run_id=record.run_id,
         state=state,
-        rounds=len(record.commits),
-        version=record.commits[-1].version if record.commits else None,
+        rounds=len(commits),
+        version=commits[-1].version if commits else None,
         run_seconds=round(run_seconds, 3),
         reason=reason,
         waiting_for=waiting_for,
@@ -59,6 +62,8 @@ def _list_site_delays(record: RunRecord, scheduler: Scheduler) -> list[_Delay]:
             seconds = sites.get_absence_seconds(site)
             reason = f"site {site} has been unreachable for {seconds:.0f} s"
             delays.append(_Delay(reason, seconds >= scheduler.deadline_seconds, site))
+        elif conflict := scheduler.members.describe_conflict(site):
+            delays.append(_Delay(conflict, True, site))
         elif status.is_disk_blocked:
             delays.append(_Delay(f"a disk of site {site} does not respond", status.is_stalled, site))
         elif status.is_stalled or record.run_id in status.slow_runs:

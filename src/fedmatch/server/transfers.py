@@ -11,7 +11,7 @@ from fedmatch.errors import InputError
 from fedmatch.protocol import api
 from fedmatch.protocol.messages import Page, Withdrawals
 from fedmatch.protocol.placement import get_site_key
-from fedmatch.protocol.quorum import is_read_quorum
+from fedmatch.protocol.quorum import intersects_majorities
 from fedmatch.server.api import create_response
 from fedmatch.server.scheduler import Scheduler
 from fedmatch.server.withdrawals import read_withdrawals
@@ -56,7 +56,7 @@ class MembershipApi:
     async def _read_records(self, target: str, request: api.ReadMovedRecords) -> api.MovedRecords:
         self._check_change(request.version)
         placement, ledger = self._members.placement, self._runs.ledger
-        is_caught_up = self._sites.catch_up.has_caught_up_with(self._sites.catalogs)
+        is_caught_up = self._sites.catch_up.history.peers >= self._sites.catch_up.known_sites
         page = await self._runs.worker.call(
             ledger.read_page, request.cursor, None, lambda run_id: target in placement.get_copy_targets(run_id)
         )
@@ -64,26 +64,22 @@ class MembershipApi:
         if not page.is_last:
             return moved
         catalogs = {site: catalog for site, catalog in self._sites.catalogs.items() if site not in request.known_sites}
-        withdrawal_sites = self._sites.catch_up.list_withdrawal_sites(self._sites.catalogs)
+        withdrawal_sites = frozenset(self._sites.catch_up.withdrawal_sites)
         withdrawals = await self._runs.worker.call(read_withdrawals, self._directory, ledger)
         return replace(moved, catalogs=catalogs, withdrawals=withdrawals, withdrawal_sites=withdrawal_sites)
 
     async def _copy_records(self, request: api.CopyRecords) -> Page:
         """Store one page of the records that this server gains from `request.source`; return it without them."""
         self._check_change(request.version)
-        membership = self._members.membership
-        moved = await asyncio.to_thread(self._fetch_records, request, frozenset(self._sites.catalogs))
+        moved = await asyncio.to_thread(self._fetch_records, request, frozenset(self._sites.links))
         await self._runs.store_records(moved.page.records)
         for site, keys in moved.withdrawals.items():
             await self._sites.merge_withdrawals(site, Withdrawals(keys))
         for site, catalog in moved.catalogs.items():
-            if site not in self._sites.catalogs:
+            if site not in self._sites.catalogs or catalog.version > self._sites.catalogs[site].version:
                 await self._sites.store_catalog(site, catalog)
-        if not moved.page.is_caught_up:
-            await self._sites.require_reports(membership)
         self._check_change(request.version)
-        if self._sites.catch_up.add_withdrawal_sites(self._count_source(request, moved.withdrawal_sites)):
-            await self._runs.worker.call(self._sites.catch_up.store_sites)
+        self._sites.catch_up.withdrawal_sites.update(self._count_source(request, moved.withdrawal_sites))
         return replace(moved.page, records=())
 
     def _count_source(self, request: api.CopyRecords, sites: frozenset[str]) -> list[str]:
@@ -93,7 +89,7 @@ class MembershipApi:
 
         def has_quorum(site: str) -> bool:
             sources = {source for (_, source), names in copied.items() if site in names}
-            return is_read_quorum(sources, (), self._members.placement.get_groups(get_site_key(site))[-1:])
+            return intersects_majorities(sources, self._members.placement.get_groups(get_site_key(site))[-1])
 
         return list(filter(has_quorum, sites))
 

@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping
 
+from fedmatch.protocol.api import CatalogView
 from fedmatch.protocol.messages import Catalog, DatasetInfo
 from fedmatch.protocol.records import RunRequest
 from fedmatch.protocol.spec import SIDES, Side
@@ -22,6 +23,21 @@ def group_visible_datasets(catalogs: Mapping[str, Catalog], researcher: str) -> 
             for side in SIDES if catalog.is_listed(researcher, name) else ():
                 datasets[side] += [(site, digest) for digest in digests]
     return datasets
+
+
+def create_catalog_view(catalog: Catalog, researcher: str) -> CatalogView:
+    versions = [(info.name, info.digest) for info in catalog.datasets]
+    versions += [(name, digest) for name, digests in catalog.retired_digests.items() for digest in digests]
+    listed = [(name, digest) for name, digest in versions if catalog.is_listed(researcher, name)]
+    return CatalogView(
+        catalog.version, frozenset(key for name, digest in listed for key in (digest, f"{name}/{digest}"))
+    )
+
+
+def get_dataset_key(request: RunRequest, side: Side) -> str:
+    """Return what a `CatalogView` must have for the run to be visible."""
+    digest = request.spec.get_dataset(side)
+    return f"{request.get_dataset_name(side)}/{digest}" if request.dataset_names else digest
 
 
 def _is_listed(catalog: Catalog | None, researcher: str, request: RunRequest, side: Side) -> bool:

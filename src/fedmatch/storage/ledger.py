@@ -249,9 +249,10 @@ class Ledger:
         with self._open_transaction() as database:
             _replace_setting(database, name, value)
 
-    def has_epoch(self, epoch: str) -> bool:
+    def list_sites(self) -> frozenset[str]:
+        query = "SELECT DISTINCT protein_site FROM runs UNION SELECT DISTINCT rna_site FROM runs"
         with self._open_transaction() as database:
-            return database.execute("SELECT 1 FROM epochs WHERE epoch = ?", (epoch,)).fetchone() is not None
+            return frozenset(site for (site,) in database.execute(query))
 
     def list_withdrawal_sites(self) -> list[str]:
         with self._open_transaction() as database:

@@ -63,11 +63,13 @@ class RecordPuller:
         self._connection, self._site = connection, site
         self._ledger, self._verifier, self._store_records = ledger, verifier, store_records
         self._is_requested = asyncio.Event()
-        self.has_failed = False
-        """Whether a record of the peer could not be stored since the last complete pull."""
+        self._started_number = self.completed_number = 0
+        """The pulls are numbered in the order of their starts."""
 
-    def request_pull(self) -> None:
+    def request_pull(self) -> int:
+        """Return the value that `completed_number` reaches with the first pull that starts after this call."""
         self._is_requested.set()
+        return self._started_number + 1
 
     async def pull_continuously(self, on_pulled: Callable[[Page], None], count_servers: Callable[[], int]) -> None:
         """Pull now, on request and periodically, until cancelled. `on_pulled` gets the last page of each pull.
@@ -77,14 +79,14 @@ class RecordPuller:
         """
         while True:
             self._is_requested.clear()
+            self._started_number += 1
             try:
                 page = await self._pull_pages()
             except (UnavailableError, OSError) as error:
                 _LOGGER.warning("cannot catch up with %s: %s", self._connection.peer, error)
-                self.has_failed = True
                 await asyncio.sleep(_RETRY_SECONDS)
                 continue
-            self.has_failed &= self._is_requested.is_set()
+            self.completed_number = self._started_number
             on_pulled(page)
             del page  # An idle link must not retain its records.
             max_seconds = _PULL_INTERVAL_SECONDS * max(count_servers() / COPY_COUNT, 1)

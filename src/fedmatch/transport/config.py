@@ -42,7 +42,9 @@ class NodeConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     servers: tuple[ServerAddress, ...] = ()
     sites: tuple[str, ...] = ()
-    """On a server: the consortium's sites, so that it can name those that have not reported after a disk loss."""
+    """On a server: the consortium's sites, so that its lists omit no site's runs, even after a disk loss."""
+    retired_sites: tuple[str, ...] | None = None
+    """On a server: the sites that have left for good. No answer waits for their records."""
     listen_host: str = "127.0.0.1"
     listen_port: _Port = 0
     advertise_host: str | None = None

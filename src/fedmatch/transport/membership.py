@@ -44,7 +44,8 @@ class MembershipStore:
     def _set_membership(self, membership: Membership) -> None:
         urls = membership.previous_servers | membership.servers
         self.addresses = {name: self._configured.get(name) or ServerAddress(name, url) for name, url in urls.items()}
-        self.placement, self.membership = Placement(membership.servers, membership.previous_servers), membership
+        placement = Placement(membership.servers, membership.previous_servers, membership.lost_servers)
+        self.placement, self.membership = placement, membership
 
     def is_newer(self, membership: Membership) -> bool:
         """Return whether `membership` replaces the current one. Raise `SignatureError` unless the CA has signed it."""

@@ -2,26 +2,26 @@
 
 import functools
 import random
-from collections.abc import Callable, Collection, Iterable, Mapping, Sequence, Set
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
+from operator import attrgetter
 from pathlib import Path
 from typing import Concatenate, ParamSpec, TypeVar, cast
 
 from msgspec.structs import replace
 
-from fedmatch.errors import FedmatchError, NotFoundError, UnavailableError
+from fedmatch.errors import FedmatchError, NotFoundError, PolicyError, UnavailableError
 from fedmatch.protocol import api
 from fedmatch.protocol.messages import describe_upgrade
 from fedmatch.protocol.ownership import rank_servers
 from fedmatch.protocol.placement import COPY_COUNT, Group
-from fedmatch.protocol.quorum import is_read_quorum, is_write_quorum
+from fedmatch.protocol.quorum import describe_missing_pulls, is_read_quorum, is_write_quorum
 from fedmatch.protocol.records import RunRecord, Signed, merge_records
 from fedmatch.protocol.replies import describe_list_gap, has_newest_runs, merge_run_lists, merge_statuses
 from fedmatch.transport.servers import ServerPool, combine_errors
 
 _Reply = TypeVar("_Reply")
 _Parameters = ParamSpec("_Parameters")
-_QuorumRule = Callable[[Set[str], Collection[str], Iterable[Group]], bool]
 _ListReply = api.RunList | list[api.RunStatus]
 """A server of protocol version 2 sends the plain list."""
 _PROBE_SECONDS = 1.0
@@ -78,22 +78,45 @@ class QuorumClient(ServerPool):
     def _probe_loads(self, servers: Iterable[str]) -> dict[str, int]:
         return self.broadcast_request(servers, api.GetLoad(), int, timeout_seconds=_PROBE_SECONDS)[0]
 
-    def _has_quorum(self, replies: Mapping[str, api.StatusReply], is_quorum: _QuorumRule) -> bool:
+    def _list_holders(self, run_id: str, replies: Mapping[str, api.StatusReply]) -> Group:
+        return self.members.placement.get_holders(run_id).union(*(reply.holders for reply in replies.values()))
+
+    def _has_read_quorum(self, replies: Mapping[str, api.StatusReply]) -> bool:
         if not replies or any(reply.witnesses is None for reply in replies.values()):
             return bool(replies)
-        status, witnesses, placement = next(iter(replies.values())), _list_witnesses(replies), self.members.placement
-        if placement.get_holders(status.run_id) <= replies.keys():
-            witnesses.update(*(reply.past_witnesses for reply in replies.values()))
-        return is_quorum(witnesses, (status.protein_site, status.rna_site), placement.get_groups(status.run_id))
+        status = merge_statuses(replies)
+        holders, is_ending = (
+            self._list_holders(status.run_id, replies),
+            status.is_cancel_requested and not status.is_terminal,
+        )
+        if is_ending and not (replies.keys() >= holders or any(reply.is_current for reply in replies.values())):
+            return False  # Any one server may have settled the cancellation.
+        return is_read_quorum(_merge_levels(replies), _get_sites(status), holders)
+
+    def _has_write_quorum(self, replies: Mapping[str, api.StatusReply]) -> bool:
+        if not replies or any(reply.witnesses is None for reply in replies.values()):
+            return bool(replies)
+        status, placement = next(iter(replies.values())), self.members.placement
+        groups = placement.get_quorum_groups(status.run_id)
+        if not self.members.membership.version:
+            groups = [self._list_holders(status.run_id, replies)]
+        return is_write_quorum(_list_witnesses(replies), _get_sites(status), groups)
 
     def _create_quorum_error(
         self, run_id: str, replies: Mapping[str, api.StatusReply], errors: list[FedmatchError]
     ) -> FedmatchError:
-        holders = self.members.placement.get_holders(run_id)
-        if status := next(iter(replies.values()), None):
-            names = ", ".join(sorted({status.protein_site, status.rna_site, *holders} - _list_witnesses(replies)))
-            reason = f"too many nodes that hold run {run_id} are unreachable or have not caught up: {names}"
-            return combine_errors([UnavailableError(reason), *errors])
+        holders = self._list_holders(run_id, replies)
+        if replies:
+            status = merge_statuses(replies)
+            missing_pulls = {node: peers for reply in replies.values() for node, peers in reply.missing_pulls.items()}
+            absent_nodes = holders.union(_get_sites(status)) - _list_witnesses(replies)
+            names = ", ".join(sorted(absent_nodes.union(missing_pulls)))
+            causes = (
+                f"too many nodes that hold run {run_id} are unreachable or have not caught up: {names}",
+                status.reason if status.waiting_for else None,
+                describe_missing_pulls(missing_pulls),
+            )
+            return combine_errors([*(UnavailableError(cause) for cause in causes if cause), *errors])
         if all(map(self.is_avoided, holders)):  # If they have all been removed, any other server says so.
             self._probe_loads([name for name in self._shuffle_servers() if name not in holders][:COPY_COUNT])
         return combine_errors(errors)
@@ -115,6 +138,23 @@ class QuorumClient(ServerPool):
         raise combine_errors(errors)
 
     @_repeat_for_new_servers
+    def read_sites(self, names: tuple[str, ...]) -> tuple[str, list[api.SiteInfo]]:
+        """Return a server that has answered, and each site as a server that it reaches sees it, or else its newest."""
+        replies, errors, sites = dict[str, list[api.SiteInfo]](), list[FedmatchError](), list[api.SiteInfo]()
+        for server in self._shuffle_servers():
+            try:
+                replies[server] = self.post_request(server, api.GetSites(names), list[api.SiteInfo])
+            except (UnavailableError, NotFoundError) as error:
+                errors.append(error)
+                continue
+            sites = list(map(select_newest_site, zip(*replies.values(), strict=True)))
+            if all(site.is_connected for site in sites) or len(replies) >= COPY_COUNT:
+                break
+        if not replies:
+            raise combine_errors(errors)
+        return list(replies)[-1], sites
+
+    @_repeat_for_new_servers
     def read_statuses(self, request: api.GetStatus | api.ResumeRun, run_id: str) -> dict[str, api.StatusReply]:
         """Return the replies of a read quorum. Unless one server is current, all that respond are asked."""
         wait_seconds = request.wait_seconds if isinstance(request, api.GetStatus) else 0.0
@@ -122,20 +162,33 @@ class QuorumClient(ServerPool):
         while servers:
             owners = {reply.server for reply in replies.values()}
             servers.remove(server := max(servers, key=owners.__contains__))
-            if self.is_avoided(server) and server not in owners and self._has_quorum(replies, is_read_quorum):
+            if self.is_avoided(server) and server not in owners and self._has_read_quorum(replies):
                 continue
             try:
                 reply = replies[server] = self.post_request(server, request, api.StatusReply, wait_seconds)
-            except (UnavailableError, NotFoundError) as error:
+            except (UnavailableError, NotFoundError, PolicyError) as error:
                 errors.append(error)
                 continue
             self._note_owner(reply)
             is_final = reply.is_current and (reply.is_terminal or reply.server == server)
-            if is_final and self._has_quorum(replies, is_read_quorum):
+            if is_final and self._has_read_quorum(replies):
                 break
-        if not self._has_quorum(replies, is_read_quorum):
+        # Only a server that both sites reach is sure to have their current policies.
+        if not any(reply.is_current for reply in replies.values()):
+            for refusal in (error for error in errors if isinstance(error, PolicyError)):
+                raise refusal
+        if not self._has_read_quorum(replies):
             raise self._create_quorum_error(run_id, replies, errors)
+        self._update_outdated_servers(replies)
         return replies | self._query_outdated_owner(request, replies, wait_seconds)
+
+    def _update_outdated_servers(self, replies: Mapping[str, api.StatusReply]) -> None:
+        """With one site, an answer lasts only if all servers have it. Each gets it from that site when it is asked."""
+        merged = merge_statuses(replies)
+        if not any(reply.is_current for reply in replies.values()):
+            get_progress = attrgetter("rounds", "is_terminal", "is_cancel_requested", "notice")
+            servers = [server for server, reply in replies.items() if get_progress(reply) != get_progress(merged)]
+            self.broadcast_request(servers, api.GetStatus(merged.run_id, allow_partial=True), api.StatusReply)
 
     def _query_outdated_owner(
         self, request: api.GetStatus | api.ResumeRun, replies: Mapping[str, api.StatusReply], wait_seconds: float
@@ -162,6 +215,14 @@ class QuorumClient(ServerPool):
     @_repeat_for_new_servers
     def write_request(self, request: api.SubmitRun | api.CommandRun, run_id: str) -> api.RunStatus:
         """Return the run's status once a write quorum has stored `request`."""
+        return merge_statuses(self._collect_confirmations(request, run_id, self._has_write_quorum))
+
+    def _collect_confirmations(
+        self,
+        request: api.SubmitRun | api.CommandRun,
+        run_id: str,
+        is_confirmed: Callable[[Mapping[str, api.StatusReply]], bool],
+    ) -> dict[str, api.StatusReply]:
         replies, errors, servers = dict[str, api.StatusReply](), list[FedmatchError](), self._rank_holders(run_id)
         if isinstance(request, api.SubmitRun) and self.members.placement.is_partitioned:
             loads = self._probe_loads([server for server in servers if not self.is_avoided(server)])
@@ -174,25 +235,42 @@ class QuorumClient(ServerPool):
                 errors.append(error)
                 continue
             self._note_owner(replies[server])
-            if self._has_quorum(replies, is_write_quorum):
-                return merge_statuses(replies)
             if isinstance(request, api.SubmitRun):
                 request = replace(request, is_assigned=True)
-        raise self._create_quorum_error(run_id, replies, errors)
+            if is_confirmed(replies):
+                break
+        if len(replies) > 1 and is_confirmed(replies) and not _has_both_sites(replies):
+            # All servers must hold the request at one time, but the first may have lost it before the last stored it.
+            repeated, errors = self.broadcast_request(replies, request, api.StatusReply)
+            replies = {server: reply for server, reply in repeated.items() if reply.epoch == replies[server].epoch}
+            errors += [UnavailableError(f"server {name} has restarted") for name in sorted(repeated.keys() - replies)]
+        if not is_confirmed(replies):
+            raise self._create_quorum_error(run_id, replies, errors)
+        return replies
 
     @_repeat_for_new_servers
-    def cancel_without_sites(self, signed_command: Signed, run_id: str) -> api.RunStatus | None:
-        """Return the run's status if all of its servers have stored the cancellation."""
+    def cancel_run(self, request: api.CommandRun, run_id: str) -> api.RunStatus:
+        """Return the status of a read quorum, once the run has ended or a write quorum has stored the cancellation."""
+
+        def is_confirmed(replies: Mapping[str, api.StatusReply]) -> bool:
+            has_ended = any(reply.is_terminal for reply in replies.values())
+            return self._has_read_quorum(replies) and (has_ended or self._has_write_quorum(replies))
+
+        replies = self._collect_confirmations(request, run_id, is_confirmed)
+        if not (_has_both_sites(replies) or merge_statuses(replies).is_terminal):
+            replies |= self._settle_cancellation(request.signed_command, run_id)
+        return merge_statuses(replies)
+
+    def _settle_cancellation(self, signed_command: Signed, run_id: str) -> dict[str, api.StatusReply]:
+        """End the run without its second site, if all its servers confirm that it cannot succeed."""
         servers = tuple(self._rank_holders(run_id))
         replies, errors = self.broadcast_request(
             servers, api.CancelWithoutSites(signed_command), api.CancellationStored
         )
-        if errors:
-            return None
-        if all(reply.is_success_excluded for reply in replies.values()):
+        if not errors and all(reply.is_success_excluded for reply in replies.values()):
             request = api.CancelWithoutSites(signed_command, servers, replies[servers[0]].status.run_seconds)
             replies |= self.broadcast_request(servers, request, api.CancellationStored)[0]
-        return merge_statuses({server: reply.status for server, reply in replies.items()})
+        return {server: reply.status for server, reply in replies.items()}
 
     @_repeat_for_new_servers
     def list_runs(self, count: int, include_unfinished: bool, key: str | None = None) -> list[api.RunStatus]:
@@ -206,19 +284,28 @@ class QuorumClient(ServerPool):
             requested_count = min(2 * requested_count, api.MAX_LIST_COUNT)
 
     def _read_run_lists(self, count: int, include_unfinished: bool, key: str | None) -> dict[str, api.RunList]:
-        placement, request = self.members.placement, api.ListRuns(count, include_unfinished, allow_partial=True)
-        groups = {
-            group for groups in ([placement.get_groups(key)] if key else placement.distinct_groups) for group in groups
-        }
+        placement = self.members.placement
+        group_pairs = [placement.get_groups(key)] if key else placement.distinct_groups
+        groups = {frozenset.union(*pair) & placement.live_servers for pair in group_pairs}
         names = frozenset.union(*groups)
         run_lists, errors = dict[str, api.RunList](), list[FedmatchError]()
-        avoided_servers = frozenset(filter(self.is_avoided, names))
-        for servers in (names - avoided_servers, avoided_servers):
+
+        def query_servers(servers: Iterable[str], *, needs_sites: bool) -> str | None:
+            request = api.ListRuns(count, include_unfinished, allow_partial=True, needs_sites=needs_sites)
             replies, new_errors = self.broadcast_request(sorted(servers), request, cast(type[_ListReply], _ListReply))
-            run_lists |= {name: api.RunList(r) if isinstance(r, list) else r for name, r in replies.items()}
-            errors += new_errors
-            if not (gap := describe_list_gap(run_lists, groups)):
-                return run_lists
+            run_lists.update({name: api.RunList(r) if isinstance(r, list) else r for name, r in replies.items()})
+            errors.extend(new_errors)
+            for other_servers in {reply.servers for reply in run_lists.values()} - {frozenset(), placement.servers}:
+                if not self.members.membership.version:
+                    return api.describe_other_servers(other_servers)
+            # A server that has not learned of the change yet lists and vouches by the earlier placement.
+            current = {name: r for name, r in run_lists.items() if r.servers in (frozenset(), placement.servers)}
+            return describe_list_gap(current, groups)
+
+        avoided_servers = frozenset(filter(self.is_avoided, names))
+        gap = query_servers(names - avoided_servers, needs_sites=bool(avoided_servers))
+        if not (gap := gap and query_servers(avoided_servers or run_lists, needs_sites=True)):
+            return run_lists
         error = combine_errors([UnavailableError(f"the list of runs may be incomplete: {gap}"), *errors])
         if not isinstance(error, UnavailableError):
             raise error
@@ -227,3 +314,21 @@ class QuorumClient(ServerPool):
 
 def _list_witnesses(replies: Mapping[str, api.StatusReply]) -> set[str]:
     return {name for reply in replies.values() for name in reply.witnesses or ()}
+
+
+def _merge_levels(replies: Mapping[str, api.StatusReply]) -> dict[str, int]:
+    """A server of release 0.3.0 names only witnesses that have caught up."""
+    levels = (dict.fromkeys(r.witnesses or (), 2) if r.levels is None else r.levels for r in replies.values())
+    return dict(sorted(item for reply_levels in levels for item in reply_levels.items()))
+
+
+def _get_sites(status: api.RunStatus) -> tuple[str, str]:
+    return status.protein_site, status.rna_site
+
+
+def _has_both_sites(replies: Mapping[str, api.StatusReply]) -> bool:
+    return _list_witnesses(replies).issuperset(_get_sites(next(iter(replies.values()))))
+
+
+def select_newest_site(views: Iterable[api.SiteInfo]) -> api.SiteInfo:
+    return max(views, key=lambda site: (site.is_connected, site.catalog_version))

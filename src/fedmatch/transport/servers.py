@@ -68,7 +68,8 @@ class ServerPool:
             raise UnavailableError(f"{server} is not a server of the consortium")
         try:
             status, data = self._get_endpoint(address).post_request(
-                f"{path}?{api.MEMBERSHIP_PARAMETER}={self.members.membership.version}",
+                f"{path}?{api.MEMBERSHIP_PARAMETER}={self.members.membership.version}"
+                f"&{api.SERVERS_PARAMETER}={self.members.placement.digest}",
                 msgspec.msgpack.encode(request),
                 timeout_seconds=timeout_seconds,
             )
@@ -79,6 +80,8 @@ class ServerPool:
             with suppress(OSError):  # A client with a read-only directory learns it again.
                 self.members.adopt_membership(msgspec.msgpack.decode(data, type=Membership))
             raise UnavailableError("the consortium's servers have changed")
+        if status == api.UNCONFIRMED_ABSENCE_STATUS_CODE:
+            raise UnavailableError(text := data.decode(errors="replace")) from NotFoundError(text)
         if status != 200:
             error_type = _ERROR_TYPES.get(status, UnavailableError if status >= 500 else InputError)
             raise error_type(data.decode(errors="replace"))
@@ -109,11 +112,12 @@ class ServerPool:
 
 
 def combine_errors(errors: Collection[FedmatchError]) -> FedmatchError:
-    """Return one error for those of several servers. Its cause is a `NotFoundError`, if any of them is one."""
+    """Return one error for those of several servers. Its cause is a `NotFoundError`, if any of them is or has one."""
     if final_error := next((e for e in errors if not isinstance(e, UnavailableError | NotFoundError)), None):
         return final_error
     missing = [error for error in errors if isinstance(error, NotFoundError)]
     error_type = NotFoundError if len(missing) == len(errors) else UnavailableError
     combined = error_type("; ".join(dict.fromkeys(map(str, errors))))
-    combined.__cause__ = next(iter(missing), None)
+    causes = (error.__cause__ for error in errors if isinstance(error.__cause__, NotFoundError))
+    combined.__cause__ = next(iter((*missing, *causes)), None)
     return combined

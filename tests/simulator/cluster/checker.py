@@ -3,19 +3,14 @@
 import math
 import time
 from collections import Counter
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from fedmatch.client import Client
 from fedmatch.errors import FedmatchError, InputError, NotFoundError, UnavailableError
 from fedmatch.protocol import messages
 from fedmatch.protocol.placement import Placement
-from fedmatch.storage.ledger import LEDGER_FILE_NAME
 from fedmatch.transport.membership import read_server_names
-from tests.simulator.cluster.consortium import SITES
 from tests.simulator.method import compute_reference, require
-
-_LAG_SECONDS = 4.0
-"""A server takes a site for connected until the link's timeout, so an answer may lack a write for this long."""
 
 
 @dataclass
@@ -29,7 +24,7 @@ class _Run:
     state: str | None = None
     is_removal_requested: bool = False
     is_cancelled_in_time: bool = False
-    is_cancelled_by_sole_server: bool = False
+    round_times: dict[int, float] = field(default_factory=dict)
 
 
 class HistoryChecker:
@@ -42,27 +37,16 @@ class HistoryChecker:
         if isinstance(message, messages.Finish):
             self._finishing_run_ids.add(message.record.run_id)
 
-    def note_disk_loss(self):
-        """While its sites are absent, a sole server confirms a cancellation with one copy, which it can lose."""
-        consortium = self._consortium
-        for run_id, run in self.runs.items():
-            if run.is_cancelled_by_sole_server:
-                names = (name for name in SITES if (consortium.get_data_directory(name) / LEDGER_FILE_NAME).exists())
-                records = filter(None, (consortium.read_record(name, run_id) for name in names))
-                if not any(record.is_settled for record in records):
-                    self.runs[run_id] = _Run(run.submit_time, is_removal_requested=run.is_removal_requested)
-
     def _call_client(self, method, argument, run_id=""):
         """Return the reply, and the time before which every confirmed write must show in it."""
-        due_time, description = time.monotonic() - _LAG_SECONDS, f"{method.__name__} {run_id[:8]}"
+        due_time, description = time.monotonic(), f"{method.__name__} {run_id[:8]}"
         try:
             reply = method(argument)
         except FedmatchError as error:
             self._consortium.log_event(f"{description}: {error!r}")
             self.totals["errors"] += 1
-            if isinstance(error, NotFoundError):
-                require("have not reported" in str(error), "the confirmed run %s is unknown", run_id)
-            is_temporary = not isinstance(error, InputError) or isinstance(error, NotFoundError)
+            require(not isinstance(error, NotFoundError), "the confirmed run %s is unknown", run_id)
+            is_temporary = not isinstance(error, InputError)
             require(is_temporary or "has not ended" in str(error), "%s failed: %s", description, error)
             raise UnavailableError(str(error)) from error
         self._consortium.log_event(
@@ -74,12 +58,17 @@ class HistoryChecker:
     def _check_status(self, status, due_time):
         if not (run := self.runs.get(run_id := status.run_id)):
             return
+        round_count = max((count for count, end_time in run.round_times.items() if end_time <= due_time), default=0)
+        # Across a partition, only one of the sites may have heard of the last commit.
+        require(
+            status.rounds >= round_count - 1, "run %s had %s rounds, and has %s", run_id, round_count, status.rounds
+        )
+        run.round_times.setdefault(status.rounds, time.monotonic())
         if status.is_terminal:
             require(run.state in (None, status.state), "run %s was %s, and is %s", run_id, run.state, status.state)
             run.state, run.end_time = status.state, min(run.end_time, time.monotonic())
         else:
-            is_explained = run.end_time > due_time or "the run has ended" in (status.reason or "")
-            require(is_explained, "stale answer: run %s has ended, but is %s", run_id, status.state)
+            require(run.end_time > due_time, "stale answer: run %s has ended, but is %s", run_id, status.state)
             require(run.cancel_time > due_time or status.is_cancel_requested, "stale answer: %s is cancelled", run_id)
         if status.state == "succeeded":
             require(status.version == compute_reference(status.seed)[-1].version, "run %s has another version", run_id)
@@ -96,7 +85,6 @@ class HistoryChecker:
         status, due_time = self._call_client(client.cancel_run, run_id, run_id)
         run = self.runs[run_id]
         run.cancel_time = min(run.cancel_time, time.monotonic())
-        run.is_cancelled_by_sole_server |= len(client._servers.names) == 1
         run.is_cancelled_in_time |= run_id not in self._finishing_run_ids
         self._check_status(status, due_time)
 

@@ -17,7 +17,7 @@ from fedmatch.protocol.records import RunRequest, Signed, compute_run_id
 from fedmatch.server.service import serve_server
 from fedmatch.shard.service import serve_shard
 from fedmatch.site.daemon.service import serve_site
-from fedmatch.storage.continuity import invalidate_stamp
+from fedmatch.storage.continuity import invalidate_stamp, write_stamp
 from fedmatch.storage.ledger import Ledger
 from fedmatch.transport.config import NodeConfig, ServerAddress, write_node_config
 from tests.simulator.cluster.environment import patch_environment
@@ -72,6 +72,24 @@ class Consortium:
         if backup_directory is not None:
             shutil.copytree(backup_directory, data_directory)
             invalidate_stamp(data_directory)  # A simulated minute can be shorter than the resolution of file times.
+
+    def take_snapshot(self, name):
+        """Return a copy of the killed node's directory."""
+        return shutil.copytree(
+            get_node_directory(self.directory, name), Path(tempfile.mkdtemp(dir=self.directory), name)
+        )
+
+    def revert_to_snapshot(self, name, snapshot_directory):
+        """Like a volume snapshot, this keeps the stamps valid, so that the node cannot tell."""
+        shutil.rmtree(directory := get_node_directory(self.directory, name))
+        for path in list(shutil.copytree(snapshot_directory, directory).rglob(".caught-up")):
+            write_stamp(path.parent)
+
+    def rebuild_server(self, name):
+        """Leave the killed server only its credentials and node.toml."""
+        for path in get_node_directory(self.directory, name).iterdir():
+            if path.suffix != ".pem" and path.name != "node.toml":
+                (shutil.rmtree if path.is_dir() else Path.unlink)(path)
 
     def block_routes(self, routes, change=1):
         for route in routes:

@@ -3,6 +3,7 @@
 import asyncio
 import contextvars
 import itertools
+from collections import deque
 from types import SimpleNamespace
 
 from greenlet import getcurrent, greenlet
@@ -17,21 +18,39 @@ class Process:
     def __init__(self, name):
         self.name, self.is_running = name, True
         self.tasks, self.connections = {}, []
+        self.deferred_calls = None
+        """While the process is suspended, the callbacks that have become due."""
         self.context = contextvars.Context()
         self.context.run(CURRENT_PROCESS.set, self)
 
+    def suspend(self):
+        self.deferred_calls = self.deferred_calls or []
+
+    def resume(self):
+        calls, self.deferred_calls = self.deferred_calls or [], None
+        asyncio.get_running_loop()._ready.extend(calls)
+
     def kill(self):
         self.is_running = False
+        self.resume()
         for connection in self.connections:
             connection.close("the process was killed")
         for task in list(self.tasks):
             task.cancel()
 
 
+class _ReadyQueue(deque):
+    def append(self, handle):
+        process = handle._context.get(CURRENT_PROCESS)
+        is_suspended = process and process.is_running and process.deferred_calls is not None
+        (process.deferred_calls.append if is_suspended else super().append)(handle)
+
+
 class VirtualLoop(asyncio.BaseEventLoop):
     def __init__(self):
         super().__init__()
         self._seconds, self._timer_numbers = 0.0, itertools.count()
+        self._ready = _ReadyQueue()
         self._selector = SimpleNamespace(select=self._advance_clock)
 
     def _advance_clock(self, timeout_seconds):

@@ -45,7 +45,9 @@ class MemoryConnection:
 
     def probe_peer(self):
         if self._silence_time is not None:
-            self._loop.call_later(self._options.timeout_seconds, self.close, "the peer was silent")
+            self._loop.call_later(
+                self._options.timeout_seconds, self.close, "the peer was silent", context=self._process.context.copy()
+            )
 
     def _check_silence(self):
         if self._pending_replies or self.is_needed() or self.silence_seconds > _IDLE_SECONDS:

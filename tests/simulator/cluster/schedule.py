@@ -5,6 +5,7 @@ import itertools
 import shutil
 import time
 from contextlib import suppress
+from functools import partial
 from random import Random
 
 from fedmatch.deploy.nodes import get_node_directory
@@ -24,7 +25,9 @@ class Schedule:
     def __init__(self, consortium, seed):
         self._consortium, self._seed, self._random = consortium, seed, Random(seed)
         self._checker = HistoryChecker(consortium)
-        self._has_lost_disk, self._backups = False, {}
+        self._change_count, self._snapshots = self._random.choice((0, 0, 1, 3)), {}
+        # One confirming copy must survive. A sole server's write has two, and a removed server may take one along.
+        self._remaining_loss_count = 1 if self._change_count or len(consortium.list_names("server")) == 1 else 2
 
     async def execute_steps(self):
         consortium = self._consortium
@@ -32,7 +35,7 @@ class Schedule:
         await asyncio.gather(
             *(consortium.start_researcher(name, self._send_requests, name) for name in ("client-1", "client-2")),
             *(self._inject_faults() for _ in range(self._random.randint(1, 4))),
-            self._change_servers(self._random.choice((0, 1, 3))),
+            self._change_servers(self._change_count),
         )
         consortium.log_event("THE FAULTS STOP")
         await asyncio.sleep(_RECOVERY_SECONDS / 2)
@@ -98,28 +101,53 @@ class Schedule:
         random = self._random
         while (remaining_seconds := _FAULT_SECONDS - time.monotonic()) > 0:
             await asyncio.sleep(random.uniform(0, 8))
-            fault = random.choice((self._kill_node, self._kill_node, self._cut_routes, self._split_network))
+            fault = random.choice(
+                (
+                    self._kill_node,
+                    self._kill_node,
+                    self._kill_node,
+                    self._suspend_node,
+                    self._cut_link,
+                    self._cut_routes,
+                    self._split_network,
+                )
+            )
             name = random.choice(
                 self._consortium.list_names(random.choice(("site", "site", "server", "server", "shard")))
             )
             await fault(name, random.uniform(0, min(_MAX_FAULT_SECONDS, remaining_seconds)))
 
     async def _kill_node(self, name, seconds):
-        """In each seed, one node may return with an old or empty disk."""
-        consortium, data_directory = self._consortium, self._consortium.get_data_directory(name)
+        consortium, random = self._consortium, self._random
         consortium.log_event(f"FAULT {name} is killed")
         consortium.kill_node(name)
-        if data_directory.exists() and not self._has_lost_disk and self._random.random() < 0.3:
-            consortium.log_event(f"FAULT {name} gets an {'old' if name in self._backups else 'empty'} disk")
-            consortium.replace_disk(name, self._backups.get(name))
-            self._has_lost_disk = True
-            if name not in SITES:
-                self._checker.note_disk_loss()
-            self._checker.totals["lost disks"] += 1
-        elif data_directory.exists() and name not in self._backups:
-            self._backups[name] = shutil.copytree(data_directory, data_directory.with_name("backup"))
-        await asyncio.sleep(seconds)
+        has_data, snapshot = consortium.get_data_directory(name).exists(), self._snapshots.get(name)
+        if has_data and self._remaining_loss_count and random.random() < (0.8 if snapshot else 0.2):
+            if snapshot and (random.random() < 0.7 or not (snapshot / "data").exists()):
+                fault = partial(consortium.revert_to_snapshot, name, snapshot)
+            elif name not in SITES and random.random() < 0.5:
+                fault = partial(consortium.rebuild_server, name)
+            else:
+                fault = partial(consortium.replace_disk, name, snapshot and snapshot / "data")
+            consortium.log_event(f"FAULT {fault.func.__name__} {name}")
+            fault()
+            self._remaining_loss_count -= 1
+            self._checker.totals.update(["lost disks", fault.func.__name__])
+        elif has_data and not snapshot:
+            self._snapshots[name] = consortium.take_snapshot(name)
+        await asyncio.sleep(seconds * random.choice((0.1, 1)))
         consortium.start_node(name)
+
+    async def _suspend_node(self, name, seconds):
+        """The machine notices nothing until it resumes, and its links to other nodes return later than the clients'."""
+        self._consortium.log_event(f"FAULT {name} is suspended")
+        (process := self._consortium.processes[name]).suspend()
+        asyncio.get_running_loop().call_later(0.8 * seconds, process.resume)
+        await self._separate_nodes([name], self._consortium.list_names("site", "server", "shard"), seconds)
+
+    async def _cut_link(self, _name, seconds):
+        site, server = (self._random.choice(self._consortium.list_names(role)) for role in ("site", "server"))
+        await self._separate_nodes([site], [server], seconds)
 
     async def _cut_routes(self, name, seconds):
         others = [other for other in self._consortium.identities if self._random.random() < 0.6]

@@ -1,100 +1,101 @@
 """Fixed schedules that random ones rarely produce. Each passes, and fails once its safeguard is removed."""
 
 import asyncio
-import itertools
-from contextlib import closing, suppress
+from contextlib import closing
 from unittest.mock import patch
 
 import msgspec
 import pytest
 from msgspec.structs import replace
 
-from fedmatch.deploy import servers
-from fedmatch.errors import UnavailableError
 from fedmatch.pki.signatures import sign_message
 from fedmatch.protocol import placement, quorum, replies
 from fedmatch.protocol.records import RunCommand, Signed
-from fedmatch.server import catch_up as server_catch_up
-from fedmatch.server.members import Members
-from fedmatch.server.sites import SiteRegistry
+from fedmatch.server.api import ResearcherApi
+from fedmatch.server.catch_up import CatchUp
+from fedmatch.server.exchanges import RecordExchanger
+from fedmatch.server.scheduler import Scheduler
 from fedmatch.site.daemon import catch_up as site_catch_up
 from fedmatch.storage.ledger import Ledger, LedgerError
-from fedmatch.storage.replication import RecordVerifier
-from fedmatch.transport.quorum_client import QuorumClient
-from tests.simulator.cluster.checker import HistoryChecker
-from tests.simulator.cluster.consortium import SITES, simulate_consortium
+from fedmatch.storage.replication import RecordPuller, RecordVerifier
+from tests.simulator.cluster.consortium import SITES
 from tests.simulator.cluster.loop import CURRENT_PROCESS
+from tests.simulator.cluster.scenario import STEP_SECONDS, simulate_scenario
 from tests.simulator.method import ViolationError, require
 from tests.simulator.test_mutations import mutate_function
 
-STEP_SECONDS = 6
-"""Longer than a link's timeout."""
-
-
-class Scenario:
-    def __init__(self, consortium):
-        self.consortium, self.checker = consortium, HistoryChecker(consortium)
-        self._nonces = map(str, itertools.count())
-
-    async def send_request(self, action, *arguments):
-        """A refusal is always allowed; the checker judges the replies."""
-
-        def call_action():
-            with suppress(UnavailableError):
-                action(self.consortium.create_client("client"), *arguments)
-
-        await self.consortium.start_researcher("client", call_action)
-
-    async def submit_runs(self, count=1):
-        for nonce in itertools.islice(self._nonces, count):
-            await self.send_request(self.checker.submit_run, plan := self.consortium.create_plan(nonce, SITES[1], 2))
-        await asyncio.sleep(STEP_SECONDS)
-        return plan.run_id
-
-    async def keep_running(self, *names):
-        """Kill the other sites and servers, and then start those of `names` that are down."""
-        for name in sorted(self.consortium.list_names("site", "server"), key=names.__contains__):
-            (self.consortium.start_node if name in names else self.consortium.kill_node)(name)
-        await asyncio.sleep(STEP_SECONDS)
-
-    async def change_servers(self, added, removed):
-        directory = self.consortium.directory
-        await asyncio.sleep(1)
-        await self.consortium.start_researcher(
-            "operator", servers.change_servers, directory, directory / "authority", added, removed
-        )
+OTHER_SERVERS = ("server-2", "server-3")
 
 
 async def list_without_the_confirming_nodes(scenario):
-    await scenario.keep_running(*SITES, "server-1")
-    await scenario.submit_runs()
-    await scenario.keep_running("server-2", "server-3")
+    with scenario.separate_nodes(OTHER_SERVERS, SITES):
+        await asyncio.sleep(STEP_SECONDS)
+        await scenario.submit_runs()
+        await scenario.keep_running(*OTHER_SERVERS)
 
 
 async def submit_with_two_holders(scenario):
-    await scenario.keep_running("protein-1", "server-1")
-    await scenario.submit_runs()
-    await scenario.keep_running("rna-1", "rna-2", "server-2", "server-3")
+    with scenario.separate_nodes(("client", "protein-1", "server-1"), (*SITES[1:], *OTHER_SERVERS)):
+        await asyncio.sleep(STEP_SECONDS)
+        await scenario.submit_runs()
+        await scenario.keep_running(*SITES[1:], *OTHER_SERVERS)
 
 
-async def cancel_at_two_servers(scenario):
-    consortium = scenario.consortium
-    for shard in consortium.list_names("shard"):
-        consortium.kill_node(shard)
+async def remove_at_two_servers(scenario):
     run_id = await scenario.submit_runs()
-    consortium.block_routes(routes := list(itertools.product(("client", "server-1", "server-2"), (*SITES, "server-3"))))
+    with scenario.separate_nodes(("client", "protein-1", "server-1", "server-2"), (*SITES[1:], "server-3")):
+        await asyncio.sleep(STEP_SECONDS)
+        await scenario.send_request(scenario.checker.remove_run, run_id)
+        await scenario.keep_running(*SITES[1:], "server-3")
+
+
+async def lose_a_cancellation(scenario, *reverted_nodes):
+    """server-1 and both sites confirm it. Of those, only `reverted_nodes` return, each from an earlier snapshot."""
+    run_id = await scenario.submit_queued_run()
+    snapshots = await scenario.take_snapshots(*reverted_nodes)
+    with scenario.separate_nodes(OTHER_SERVERS, (*SITES, "client")):
+        await scenario.send_request(scenario.checker.cancel_run, run_id)
+        await scenario.keep_running(*OTHER_SERVERS)
+    await scenario.restart_nodes(*reverted_nodes, snapshots=snapshots)
+    return run_id
+
+
+async def revert_a_confirming_site(scenario):
+    await scenario.send_request(scenario.checker.get_status, await lose_a_cancellation(scenario, "rna-1"))
+
+
+async def revert_the_confirming_server(scenario):
+    await scenario.send_request(scenario.checker.get_status, await lose_a_cancellation(scenario, "server-1"))
+
+
+async def revert_a_site_and_the_server(scenario):
+    await scenario.send_request(scenario.checker.get_status, await lose_a_cancellation(scenario, "rna-1", "server-1"))
+
+
+async def revert_both_sites(scenario):
+    run_id = await lose_a_cancellation(scenario, "protein-1", "rna-1")
+    await scenario.restart_nodes("shard-2", "shard-3")
     await asyncio.sleep(STEP_SECONDS)
-    await scenario.send_request(scenario.checker.cancel_run, run_id)
-    consortium.start_node("shard-3")
-    await asyncio.sleep(STEP_SECONDS)
-    consortium.block_routes(routes, -1)
+    require(not scenario.consortium.read_record("rna-1", run_id).commits, "a cancelled run was computed")
+
+
+async def ask_a_server_whose_sites_have_just_gone_silent(scenario):
+    run_id = await scenario.submit_queued_run()
+    (process := scenario.consortium.processes["server-1"]).suspend()
+    with scenario.separate_nodes(["server-1"], SITES):
+        with scenario.separate_nodes(["server-1"], ["client"]):
+            await scenario.send_request(scenario.checker.cancel_run, run_id)
+        scenario.kill_nodes(*OTHER_SERVERS)
+        process.deferred_calls.clear()  # Its links have yet to time out.
+        process.resume()
+        await scenario.send_request(scenario.checker.get_status, run_id)
 
 
 async def remove_while_a_server_is_down(scenario):
     run_id = await scenario.submit_runs()
-    await scenario.keep_running(*SITES, "server-1")
-    await scenario.send_request(scenario.checker.remove_run, run_id)
-    await scenario.keep_running("server-1", "server-2", "server-3")
+    with scenario.separate_nodes(OTHER_SERVERS, (*SITES, "client")):
+        await scenario.send_request(scenario.checker.remove_run, run_id)
+        await scenario.keep_running("server-1", *OTHER_SERVERS)
 
 
 async def remove_another_listed_run_at_each_server(scenario):
@@ -131,27 +132,33 @@ async def fail_to_store_a_record(scenario):
         await scenario.send_request(scenario.checker.list_runs)
 
 
-async def empty_the_confirming_server(scenario):
+async def rebuild_the_confirming_server(scenario):
     await list_without_the_confirming_nodes(scenario)
-    scenario.consortium.replace_disk("server-1")
-    await scenario.keep_running("server-1", "server-2", "server-3")
+    scenario.consortium.rebuild_server("server-1")
+    await scenario.restart_nodes("server-1")
+    await scenario.send_request(scenario.checker.get_status, *scenario.checker.runs)
 
 
 async def empty_a_confirming_site(scenario):
     await list_without_the_confirming_nodes(scenario)
     scenario.consortium.replace_disk("rna-1")
-    await scenario.keep_running("rna-1", "rna-2", "server-2", "server-3")
+    scenario.consortium.replace_disk("protein-1")
+    await scenario.restart_nodes(*SITES)
 
 
-async def remove_the_confirming_server(scenario):
+async def remove_the_dead_confirming_server(scenario):
     await list_without_the_confirming_nodes(scenario)
-    await scenario.keep_running("server-1", "server-2", "server-3")
     await scenario.change_servers([], ["server-1"])
 
 
-async def replace_the_dead_confirming_server(scenario):
+async def remove_the_confirming_server(scenario):
+    """It has the last copy."""
     await list_without_the_confirming_nodes(scenario)
-    await scenario.change_servers([scenario.consortium.create_server()], ["server-1"])
+    await scenario.restart_nodes("server-1")
+    await scenario.change_servers([], ["server-1"])
+    for site in SITES:
+        scenario.consortium.replace_disk(site)
+    await scenario.keep_running(*SITES, *OTHER_SERVERS)
 
 
 async def remove_three_dead_servers_of_five(scenario):
@@ -164,16 +171,27 @@ async def remove_three_dead_servers_of_five(scenario):
 
 # The schedule, its number of servers, and the mutation: a function, a fragment of its source and the replacement.
 CASES = [
-    (list_without_the_confirming_nodes, 3, quorum.is_read_quorum, "(len(sites) + len(group) + 1) // 2", "2"),
-    (submit_with_two_holders, 3, quorum.is_write_quorum, "// 2 + 1", "// 2"),
-    (cancel_at_two_servers, 3, QuorumClient.cancel_without_sites, "return None", "return replies['server-1'].status"),
-    (remove_while_a_server_is_down, 3, replies.merge_run_lists, "not in removed_run_ids", ""),
+    (list_without_the_confirming_nodes, 3, replies._describe_group_gap, "frozenset() if absent_servers else", ""),
+    (submit_with_two_holders, 3, quorum.is_write_quorum, "site_count == len(sites)", "True"),
+    (remove_at_two_servers, 3, quorum.is_write_quorum, "nodes >= group", "has_majority(nodes, group)"),
+    (revert_a_confirming_site, 3, quorum.is_read_quorum, "all(max", "any(max"),
+    (revert_the_confirming_server, 3, quorum.is_read_quorum, "min(side) >= 1", "min(side) >= 0"),
+    (revert_a_site_and_the_server, 3, quorum.is_read_quorum, ">= 2", ">= 1"),
+    (revert_both_sites, 3, Scheduler._check_quorum, "if not is_read", "if False and is_read"),
+    (
+        ask_a_server_whose_sites_have_just_gone_silent,
+        3,
+        RecordExchanger._call_sites,
+        "    return list_replies()",
+        "    return dict.fromkeys(calls, messages.Merged(record)) | list_replies()",
+    ),
+    (remove_while_a_server_is_down, 3, replies.merge_run_lists, "not in excluded_run_ids", ""),
     (remove_another_listed_run_at_each_server, 2, replies.has_newest_runs, "not cutoff_times", "True"),
-    (fail_to_store_a_record, 3, SiteRegistry._is_replicating, "self.links[site].puller.has_failed", "False"),
-    (empty_the_confirming_server, 3, server_catch_up.detect_replaced_ledger, "not has_anchor(directory))", "True)"),
-    (empty_a_confirming_site, 3, site_catch_up.CatchUp._has_record_quorum, "has_partner or self._is_new", "True"),
+    (fail_to_store_a_record, 3, RecordPuller.request_pull, "self._started_number + 1", "0"),
+    (rebuild_the_confirming_server, 3, CatchUp._create_history, "self.retired_sites", "self.known_sites"),
+    (empty_a_confirming_site, 3, ResearcherApi._list_runs, "and page.is_caught_up", ""),
+    (remove_the_dead_confirming_server, 3, CatchUp.follow_placement, "self._create_history()", "self._history"),
     (remove_the_confirming_server, 3, placement._select_copy_targets, "len(groups[0]) < len(groups[-1])", "False"),
-    (replace_the_dead_confirming_server, 3, Members.adopt_membership, "and membership.lost_servers", "and False"),
     (remove_three_dead_servers_of_five, 5, site_catch_up.CatchUp._offer_moved_records, "if not ", "if False and "),
 ]
 
@@ -181,13 +199,7 @@ CASES = [
 @pytest.mark.parametrize("case", CASES, ids=lambda case: case[0].__name__)
 def test_schedule_needs_its_safeguard(case, monkeypatch):
     schedule, server_count, *mutation = case
-
-    async def execute_schedule(consortium):
-        await asyncio.sleep(STEP_SECONDS)
-        await schedule(scenario := Scenario(consortium))
-        await scenario.send_request(scenario.checker.list_runs)
-
-    simulate_consortium(execute_schedule, 0, server_count)
+    simulate_scenario(schedule, server_count)
     mutate_function(monkeypatch, *mutation)
     with pytest.raises(ViolationError):
-        simulate_consortium(execute_schedule, 0, server_count)
+        simulate_scenario(schedule, server_count)

@@ -9,11 +9,12 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from fedmatch.errors import UnavailableError
+from fedmatch.errors import FedmatchError, UnavailableError
 from fedmatch.protocol import messages
 from fedmatch.protocol.records import RunRecord
 from fedmatch.site.daemon.catch_up import CatchUp
 from fedmatch.site.daemon.host import SiteHost
+from fedmatch.site.governance.confirmation import read_withdrawal_keys
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.storage.replication import RecordPuller
 from fedmatch.transport.connection import Connection, LinkOptions
@@ -29,13 +30,15 @@ _STATUS_DELAY_SECONDS = 60.0
 
 
 class _Progress(NamedTuple):
-    """Whether a server that pulls now lacks none of the site's confirmed records, and none of its withdrawals."""
+    """The fields of a `Page` that say how far the site has caught up."""
 
     is_caught_up: bool
     has_withdrawals: bool
-
-
-_NO_PROGRESS = _Progress(False, False)
+    has_all_records: bool
+    membership_version: int
+    pulled_peers: frozenset[str]
+    known_sites: frozenset[str]
+    partners: frozenset[str]
 
 
 @dataclass
@@ -45,7 +48,9 @@ class ServerLink:
     server_status: messages.ServerStatus = _UNKNOWN_STATUS
     are_withdrawals_due: asyncio.Event = field(default_factory=asyncio.Event)
     stored_withdrawals: frozenset[messages.WithdrawalKey] | None = None
-    announced_progress: _Progress = _NO_PROGRESS
+    withdrawal_reply: tuple[int, bool | None] | None = None
+    """The site's membership version at the last exchange of withdrawals, and the reply's `is_complete`."""
+    announced_progress: _Progress | None = None
     is_catalog_pending: bool = True
     sent_catalog: messages.Catalog | None = None
     sent_status: messages.SiteStatus | None = None
@@ -108,7 +113,8 @@ class ServerLinks:
                     )
                 await self._is_membership_changed.wait()
                 for link in self.links.values():
-                    link.announced_progress = _NO_PROGRESS
+                    if link.withdrawal_reply:
+                        link.are_withdrawals_due.set()
                 self._on_change()
 
     async def _follow_runs(self) -> None:
@@ -158,7 +164,7 @@ class ServerLinks:
 
     def report_status(self, status: messages.SiteStatus) -> None:
         """Send each server whatever has changed since it was last told."""
-        withdrawals = self.catch_up.local_withdrawals or frozenset()
+        withdrawals = self.catch_up.known_withdrawals
         holders = {run_id: self._members.placement.get_holders(run_id) for run_id in status.missing_results}
         for name, link in self.links.items():
             link_status = status
@@ -168,36 +174,52 @@ class ServerLinks:
                 self._send_status(link, link_status)
             if link.stored_withdrawals not in (None, withdrawals):
                 link.are_withdrawals_due.set()
-            if not all(link.announced_progress) and (progress := self._get_progress(link)) != link.announced_progress:
+            if (progress := self._get_progress(link)) != link.announced_progress:
                 link.announced_progress = progress
                 self._notify_server(link, messages.RecordsChanged())
 
     def _get_progress(self, link: ServerLink) -> _Progress:
-        withdrawals = self.catch_up.local_withdrawals
-        are_stored = withdrawals is not None and link.stored_withdrawals == withdrawals
-        return _Progress(self.catch_up.is_complete(link.name), are_stored and self.catch_up.has_withdrawals)
+        catch_up = self.catch_up
+        are_stored = catch_up.local_withdrawals is not None and link.stored_withdrawals == catch_up.known_withdrawals
+        return _Progress(
+            is_caught_up=catch_up.has_pulled_all_servers and catch_up.has_offered_records,
+            has_withdrawals=are_stored and catch_up.has_withdrawals,
+            has_all_records=catch_up.has_offered_records,
+            membership_version=self._members.membership.version,
+            pulled_peers=catch_up.pulled_servers,
+            known_sites=catch_up.known_sites,
+            partners=catch_up.partners,
+        )
 
     async def _exchange_withdrawals(self, link: ServerLink) -> None:
         """Wait until an exchange is due, and repeat it until it succeeds."""
         await link.are_withdrawals_due.wait()
-        keys = self.catch_up.local_withdrawals or frozenset()
+        link.are_withdrawals_due.clear()
+        keys = known_keys = self.catch_up.known_withdrawals
+        version, is_complete = self._members.membership.version, None
+        with suppress(FedmatchError, OSError):  # The erasure thread logs it.
+            # A command may have had a further withdrawal confirmed by the server's previous process.
+            keys |= await asyncio.to_thread(read_withdrawal_keys, self._layout)
         while not link.is_outdated:
             with suppress(UnavailableError):
                 message = self._host.egress.authorize_message(messages.Withdrawals(keys), link.name)
                 if isinstance(reply := await link.connection.call(message), messages.Withdrawals):
                     self.catch_up.reported_withdrawals |= reply.keys
                     self._host.registry.suspended_digests |= {key.dataset_digest for key in reply.keys}
+                    is_complete = reply.is_complete
                     break
             await asyncio.sleep(_RETRY_SECONDS)
-        link.stored_withdrawals = keys
-        link.are_withdrawals_due.clear()
+        if link.withdrawal_reply != (version, is_complete):
+            link.puller.request_pull()
+        link.stored_withdrawals, link.withdrawal_reply = known_keys, (version, is_complete)
         self._on_change()
 
     async def _replicate_continuously(self, link: ServerLink) -> None:
         def finish_pull(page: messages.Page) -> None:
-            if not link.connection.is_closed:
-                self.catch_up.add_server(link.name, page)
-            if not all(link.announced_progress):
+            version, is_complete = link.withdrawal_reply or (None, None)
+            if not link.connection.is_closed and version == self._members.membership.version:
+                self.catch_up.add_pull(link.name, page, page.has_withdrawals if is_complete is None else is_complete)
+            if self._get_progress(link) != link.announced_progress:
                 self._on_change()
 
         await self._exchange_withdrawals(link)
@@ -222,7 +244,7 @@ class ServerLinks:
         finally:
             pull_task.cancel()
             del self.links[link.name]
-            self.catch_up.remove_server(link.name)
+            self.catch_up.note_disconnection(link.name)
             self._on_disconnect(connection)
             self._on_change()
 
@@ -248,7 +270,7 @@ class ServerLinks:
             link.are_withdrawals_due.set()
 
     async def _read_page(self, link: ServerLink, cursor: messages.Cursor) -> messages.Page:
-        host, version, progress = self._host, self._members.membership.version, self._get_progress(link)
+        host, progress = self._host, self._get_progress(link)
         link.announced_progress = progress
 
         def is_held(run_id: str) -> bool:
@@ -256,4 +278,6 @@ class ServerLinks:
 
         with host.disk_timer.track_operation():
             page = await asyncio.to_thread(host.ledger.read_page, cursor, host.site, is_held)
-        return replace(page, membership_version=version, **progress._asdict())
+        if progress.membership_version != self._members.membership.version:
+            progress = progress._replace(is_caught_up=False, has_all_records=False)
+        return replace(page, **progress._asdict())

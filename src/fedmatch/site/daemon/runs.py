@@ -82,6 +82,10 @@ class RunQueue:
             return self._host.egress.authorize_message(run, server)
         run.request_count += 1
         try:
+            if isinstance(message, messages.Merge) and message.proposal is None:
+                # A researcher's request waits for the reply, so it must not queue behind a step.
+                side = message.record.request.get_side(self._host.site)
+                return await self._queue_message(RunContext(Participant(message.record, side)), message, server)
             async with run.lock:
                 return await self._queue_message(run.context, message, server)
         finally:

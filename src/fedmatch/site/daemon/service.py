@@ -2,19 +2,18 @@
 
 import asyncio
 import logging
+import time
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 from typing import Any, TypeVar
 
-import msgspec
 from msgspec.structs import replace
 
 from fedmatch.errors import InputError
 from fedmatch.method.self_test import check_kernels
 from fedmatch.pki.signatures import read_identity
 from fedmatch.protocol import messages
-from fedmatch.protocol.releases import decode_release_request
 from fedmatch.site.daemon.erasures import ErasureWorker
 from fedmatch.site.daemon.host import SiteHost
 from fedmatch.site.daemon.links import ServerLink, ServerLinks
@@ -44,6 +43,7 @@ _BLOCKED_DISK_SECONDS = 10.0
 """A disk operation that takes this long, or half the round deadline, frees the capacity that the site's runs hold."""
 _WORKER_WAIT_SECONDS = 10.0
 """A starting site waits this long for its workers, or else the runs that await it would all stay in its process."""
+_DataRequest = messages.Open | messages.Step | messages.Accept | messages.Finish | messages.ComputeRelease
 _Result = TypeVar("_Result")
 
 
@@ -142,7 +142,10 @@ class _Site:
         while True:
             self._are_files_changed.clear()
             self._workers.start_workers()
-            catalog = _reuse_if_equal(catalog, await self._call_disk(self._host.registry.get_catalog))
+            current = await self._call_disk(self._host.registry.get_catalog)
+            max_version = max(catalog.version, self._catch_up.max_catalog_version, 1)
+            if replace(current, version=max_version) != catalog:
+                catalog = replace(current, version=max(max_version + 1, int(1000 * time.time())))
             for link in list(self._links.values()):
                 await self._publish_catalog(link, catalog)
                 link.is_catalog_pending = False
@@ -170,20 +173,18 @@ class _Site:
             link.sent_catalog = catalog
             link.connection.notify(message)
 
-    def _find_rejection(self, message: messages.ServerToSite) -> messages.Rejected | None:
-        """Return why the site cannot answer `message` with data until it has caught up, or None."""
-        match message:
-            case messages.Step(position=position) | messages.Accept(position=position):
-                return self._catch_up.find_rejection(position.run_id)
-            case messages.Open(record=record) | messages.Finish(record=record):
-                return self._catch_up.find_rejection(record.run_id)
-            case messages.ComputeRelease():
-                with suppress(ValueError, msgspec.DecodeError):  # The handler of releases rejects a malformed one.
-                    return self._catch_up.find_rejection(decode_release_request(message.signed_release).run_id)
-        return None
-
     async def _handle_message(self, link: ServerLink, message: messages.ServerToSite) -> messages.SiteToServer | None:
-        rejection = self._find_rejection(message)
+        if not isinstance(message, messages.Open | messages.Merge):
+            return await self._create_reply(link, message)
+        # Taken first: a pull that ends later may have added something to the record.
+        link_levels = self._catch_up.get_link_levels(message.record.run_id, message.record.request.sites)
+        reply = await self._create_reply(link, message)
+        return (
+            replace(reply, link_levels=link_levels) if isinstance(reply, messages.Opened | messages.Merged) else reply
+        )
+
+    async def _create_reply(self, link: ServerLink, message: messages.ServerToSite) -> messages.SiteToServer | None:
+        rejection = self._catch_up.find_rejection() if isinstance(message, _DataRequest) else None
         match message:
             case messages.Close():
                 self._queue.close_run(link.connection, message)

@@ -3,7 +3,7 @@
 from fedmatch.pki.signatures import read_identity
 from fedmatch.protocol import messages
 from fedmatch.protocol.placement import get_site_key
-from fedmatch.protocol.quorum import is_write_quorum
+from fedmatch.protocol.quorum import has_majority
 from fedmatch.site.daemon.registry import DatasetRegistry
 from fedmatch.site.governance.audit import AuditLog
 from fedmatch.site.governance.egress import Egress
@@ -29,4 +29,4 @@ def publish_withdrawals(layout: SiteLayout) -> bool:
             placement.get_holders(get_site_key(site)), message, messages.Withdrawals, messages.WITHDRAWALS_PATH
         )
         if servers.members.placement is placement:
-            return is_write_quorum(replies.keys(), (), placement.get_groups(get_site_key(site)))
+            return all(has_majority(replies.keys(), group) for group in placement.get_groups(get_site_key(site)))

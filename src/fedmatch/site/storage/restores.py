@@ -11,3 +11,13 @@ def is_restored(layout: SiteLayout) -> bool:
     """
     is_from_backup = has_anchor(layout.directory) and not has_valid_stamp(layout.directory)
     return is_from_backup or is_copy(layout.data_directory)
+
+
+def may_lack_tombstones(layout: SiteLayout) -> bool:
+    """Return whether the site has a restored or copied directory, and none that it has used without interruption."""
+    try:
+        if has_valid_stamp(layout.data_directory) or has_valid_stamp(layout.mirror_directory):
+            return False
+        return is_restored(layout) or is_copy(layout.mirror_directory)
+    except OSError:  # An unreadable mirror must not prevent the start.
+        return is_restored(layout)

@@ -1,0 +1,104 @@
+"""Merges a run's record with those of its sites. Every read and write asks them anew, so no timer makes a witness."""
+
+import asyncio
+import time
+from collections.abc import Callable, Iterable, Mapping
+from contextlib import suppress
+from functools import reduce
+from typing import NamedTuple
+
+from fedmatch.errors import FedmatchError
+from fedmatch.protocol import messages
+from fedmatch.protocol.quorum import is_read_quorum, is_write_quorum
+from fedmatch.protocol.records import OutcomeStage, RunRecord, merge_records
+from fedmatch.server.scheduler import Scheduler
+from fedmatch.storage.replication import RecordVerifier
+
+_MIN_WAIT_SECONDS = 1.0
+"""How long an exchange waits for a site that the quorum does not need."""
+
+
+class Exchange(NamedTuple):
+    record: RunRecord
+    witnesses: frozenset[str]
+    """This server, and the sites that have stored the record and replied with their own."""
+    levels: dict[str, int]
+    """The level of each witness."""
+    missing_pulls: dict[str, tuple[str, ...]]
+    """For each witness at level 0, the peers that it has not pulled."""
+
+
+class RecordExchanger:
+    def __init__(self, scheduler: Scheduler, verifier: RecordVerifier) -> None:
+        self._server, self._runs, self._sites = scheduler.name, scheduler.runs, scheduler.sites
+        self._members, self._catch_up, self._verifier = scheduler.members, scheduler.sites.catch_up, verifier
+        self._calls: set[asyncio.Task[messages.Merged | None]] = set()
+
+    def has_read_quorum(self, exchange: Exchange) -> bool:
+        record = exchange.record
+        return is_read_quorum(exchange.levels, record.request.sites, self._members.placement.get_holders(record.run_id))
+
+    def has_write_quorum(self, exchange: Exchange) -> bool:
+        groups = self._members.placement.get_quorum_groups(exchange.record.run_id)
+        sites = exchange.record.request.sites
+        return exchange.witnesses.issuperset(sites) or is_write_quorum(exchange.witnesses, sites, groups)
+
+    async def exchange_record(
+        self, record: RunRecord, is_sufficient: Callable[[Exchange], bool], deadline: float
+    ) -> Exchange:
+        """Merge `record`, which this server has stored, with the sites' records, and write the result back to them."""
+        catch_up, sites = self._catch_up, record.request.sites
+        # Taken first: a pull that ends later may have added something to the record.
+        epoch, own_level, pulled_sites = catch_up.epoch, catch_up.get_level(record), catch_up.history.peers
+        record = await self._runs.read_record(record.run_id) or record
+
+        def create_exchange(replies: Mapping[str, messages.Merged]) -> Exchange:
+            merged = reduce(merge_records, (reply.record for reply in replies.values()), record)
+            links = {site: catch_up.get_link_levels(site, reply) for site, reply in replies.items()}
+            # The RNA site is not told when its copied outcome is settled, so it cannot speak for that alone.
+            is_uncertain = len(replies) < len(sites) and merged.outcome_stage == OutcomeStage.COPIED
+            levels = {} if is_uncertain else {site: min(links[site].values()) for site in replies}
+            links[self._server] = {site: int(site in pulled_sites) for site in sites}
+            missing = {node: tuple(sorted(peer for peer in links[node] if not links[node][peer])) for node in links}
+            missing = {node: peers for node, peers in missing.items() if peers}
+            return Exchange(merged, frozenset(links), levels | {self._server: own_level}, missing)
+
+        replies = await self._call_sites(sites, record, lambda found: is_sufficient(create_exchange(found)), deadline)
+        exchange = create_exchange(replies)
+        outdated_sites = [site for site, reply in replies.items() if reply.record != exchange.record]
+        await self._call_sites(outdated_sites, exchange.record, lambda _: True, deadline)
+        catch_up.check_epoch(epoch)
+        if replies and (run := self._runs.active.get(record.run_id)):
+            run.note_site_copy(exchange.record)
+        return exchange
+
+    async def _call_sites(
+        self,
+        sites: Iterable[str],
+        record: RunRecord,
+        is_sufficient: Callable[[Mapping[str, messages.Merged]], bool],
+        deadline: float,
+    ) -> dict[str, messages.Merged]:
+        def list_replies() -> dict[str, messages.Merged]:
+            return {site: reply for site, call in calls.items() if call.done() and (reply := call.result())}
+
+        responsive_sites = filter(self._sites.is_responsive, sites)
+        calls = {site: asyncio.create_task(self._store_at_site(site, record)) for site in responsive_sites}
+        for call in calls.values():
+            self._calls.add(call)
+            call.add_done_callback(self._calls.discard)
+        pending = (await asyncio.wait(calls.values(), timeout=_MIN_WAIT_SECONDS))[1] if calls else set()
+        while pending and not is_sufficient(list_replies()) and (seconds := deadline - time.monotonic()) > 0:
+            _, pending = await asyncio.wait(pending, timeout=seconds, return_when=asyncio.FIRST_COMPLETED)
+        return list_replies()
+
+    async def _store_at_site(self, site: str, record: RunRecord) -> messages.Merged | None:
+        """Return the reply of `site` once it has stored `record`, and this server the site's copy."""
+        with suppress(FedmatchError):
+            link = self._sites.links.get(site)
+            if link and isinstance(reply := await link.connection.call(messages.Merge(record)), messages.Merged):
+                if reply.record != record:
+                    self._verifier.verify_record(reply.record, site)
+                    await self._runs.store_record(reply.record)
+                return reply if reply.record.run_id == record.run_id else None
+        return None

@@ -1,0 +1,179 @@
+"""What the catch-up rule answers, what it refuses, and which runs it lets finish."""
+
+import asyncio
+from unittest.mock import patch
+
+import pytest
+from msgspec.structs import replace
+
+from fedmatch.deploy.nodes import get_node_directory
+from fedmatch.errors import NotFoundError, UnavailableError
+from fedmatch.protocol import messages
+from fedmatch.server import sites
+from fedmatch.storage.ledger import LedgerError
+from fedmatch.transport.config import load_node_config, write_node_config
+from tests.simulator.cluster.consortium import SITES
+from tests.simulator.cluster.scenario import STEP_SECONDS, simulate_scenario
+
+SERVERS = ("server-1", "server-2", "server-3")
+
+
+def edit_config(scenario, name, **fields):
+    directory = get_node_directory(scenario.consortium.directory, name)
+    write_node_config(directory, replace(load_node_config(directory), **fields))
+
+
+async def assert_runs_succeed(scenario, count=6):
+    await scenario.submit_runs(count)
+    await asyncio.sleep(3 * STEP_SECONDS)
+    assert [status.state for status in await scenario.call_client("list_runs", count)] == ["succeeded"] * count
+
+
+@pytest.mark.parametrize("names", [("protein-1",), ("rna-1",), ("server-1", "server-2"), ("rna-1", "server-1")])
+def test_runs_succeed_with_one_server_down_and_other_nodes_restarted(names):
+    async def execute_schedule(scenario):
+        scenario.kill_nodes("server-3")
+        for name in names:
+            await scenario.restart_nodes(name)
+        await assert_runs_succeed(scenario)
+
+    simulate_scenario(execute_schedule)
+
+
+def test_reverted_server_does_not_cancel_a_succeeded_run():
+    async def execute_schedule(scenario):
+        run_id = await scenario.submit_queued_run()
+        snapshots = await scenario.take_snapshots("server-1", "rna-1")
+        await scenario.restart_nodes("shard-1")
+        assert (await scenario.call_client("wait_for_run", run_id)).state == "succeeded"
+        await scenario.keep_running()
+        for name in snapshots:
+            await scenario.restart_nodes(name, snapshots=snapshots)
+            with pytest.raises(UnavailableError, match="protein-1"):
+                await scenario.call_client("cancel_run", run_id)
+        await scenario.restart_nodes("protein-1")
+        assert (await scenario.call_client("get_status", run_id)).state == "succeeded"
+
+    simulate_scenario(execute_schedule, 1)
+
+
+def test_cancellation_ends_a_run_whose_site_has_just_gone_silent():
+    async def execute_schedule(scenario):
+        run_id = await scenario.submit_queued_run()
+        with scenario.separate_nodes(["rna-1"], SERVERS):
+            assert (await scenario.call_client("cancel_run", run_id)).state == "cancelled"
+
+    simulate_scenario(execute_schedule)
+
+
+def test_status_shows_the_researchers_removal():
+    async def execute_schedule(scenario):
+        await scenario.send_request(scenario.checker.remove_run, run_id := await scenario.submit_runs())
+        assert (await scenario.call_client("get_status", run_id)).notice == "researcher researcher has removed the run"
+
+    simulate_scenario(execute_schedule, 1)
+
+
+def test_run_is_unknown_only_once_every_site_has_reported_or_is_retired():
+    async def execute_schedule(scenario):
+        run_id = await scenario.submit_runs()
+        scenario.kill_nodes("rna-1")
+        await scenario.restart_nodes("server-1")
+        for arguments in (("get_status", "0" * 24), ("get_status", run_id), ("list_runs",)):
+            with pytest.raises(UnavailableError, match="rna-1"):
+                await scenario.call_client(*arguments)
+        edit_config(scenario, "server-1", retired_sites=("rna-1",))
+        await scenario.restart_nodes("server-1")
+        assert [status.state for status in await scenario.call_client("list_runs")] == ["succeeded"]
+        with pytest.raises(NotFoundError):
+            await scenario.call_client("get_status", "0" * 24)
+
+    simulate_scenario(execute_schedule, 1)
+
+
+def test_list_waits_for_sites_that_the_answering_server_has_never_seen():
+    async def execute_schedule(scenario):
+        await scenario.submit_runs()
+        with scenario.separate_nodes(["server-3"], SITES[:2]):
+            scenario.kill_nodes("server-3")
+            scenario.consortium.rebuild_server("server-3")
+            edit_config(scenario, "server-3", sites=())
+            await scenario.keep_running(*SITES, "server-3")
+            with pytest.raises(UnavailableError, match="have not reported their runs: protein-1, rna-1"):
+                await scenario.call_client("list_runs")
+
+    simulate_scenario(execute_schedule)
+
+
+def test_restart_of_a_server_does_not_restart_the_round_deadline():
+    async def execute_schedule(scenario):
+        scenario.kill_nodes("rna-1")
+        await scenario.submit_runs(6)
+        await asyncio.sleep(125)
+        await scenario.restart_nodes("server-1", "server-2")
+        statuses = [await scenario.call_client("get_status", run_id) for run_id in scenario.checker.runs]
+        assert [status.state for status in statuses] == ["paused"] * 6
+
+    simulate_scenario(execute_schedule)
+
+
+def test_server_whose_disk_is_blocked_raises_no_error_in_the_handler_of_withdrawals():
+    async def execute_schedule(scenario):
+        connection = scenario.consortium.processes["rna-1"].connections[-1]
+        with patch.object(sites, "merge_withdrawals", side_effect=LedgerError("blocked")):
+            assert await connection.call(messages.Withdrawals(frozenset())) is None
+
+    simulate_scenario(execute_schedule, 1)
+
+
+async def stop_after_first_commit(scenario):
+    """Return a run and its owner, which alone holds the commit of round 0."""
+    owner = asyncio.get_running_loop().create_future()
+
+    def observe_message(sender, message):
+        if isinstance(message, messages.Solve) and message.position.round_index == 1 and not owner.done():
+            scenario.kill_nodes(*scenario.consortium.list_names("shard"))
+            owner.set_result(sender)
+
+    scenario.consortium.network.on_message = observe_message
+    await scenario.call_client("submit_plan", plan := scenario.consortium.create_plan("run", "rna-1", 2))
+    return plan.run_id, await owner
+
+
+@pytest.mark.parametrize("is_listed", [False, True])
+def test_reported_round_survives_the_loss_of_its_server(is_listed):
+    async def execute_schedule(scenario):
+        run_id, owner = await stop_after_first_commit(scenario)
+        (status,) = (
+            await scenario.call_client("list_runs") if is_listed else [await scenario.call_client("get_status", run_id)]
+        )
+        scenario.kill_nodes(owner)
+        assert (await scenario.call_client("get_status", run_id)).rounds == status.rounds == int(not is_listed)
+
+    simulate_scenario(execute_schedule)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only one site hears of the last commit")
+def test_reported_round_shows_on_the_other_side_of_a_partition():
+    async def execute_schedule(scenario):
+        run_id, owner = await stop_after_first_commit(scenario)
+        other_side = {"rna-1", *SERVERS} - {owner}
+        with scenario.separate_nodes((owner, "protein-1"), other_side):
+            rounds = (await scenario.call_client("get_status", run_id)).rounds
+            await scenario.keep_running(*other_side)
+            assert (await scenario.call_client("get_status", run_id)).rounds >= rounds
+
+    simulate_scenario(execute_schedule)
+
+
+@pytest.mark.xfail(strict=True, raises=NotFoundError, reason="no node has any trace of the run")
+def test_submit_survives_the_loss_of_all_three_confirming_copies():
+    async def execute_schedule(scenario):
+        snapshots = await scenario.take_snapshots("server-1", *SITES)
+        scenario.kill_nodes(*SERVERS[1:])
+        run_id = await scenario.submit_queued_run()
+        await scenario.restart_nodes(*snapshots, snapshots=snapshots)
+        await scenario.restart_nodes(*SERVERS[1:])
+        await scenario.call_client("get_status", run_id)
+
+    simulate_scenario(execute_schedule)

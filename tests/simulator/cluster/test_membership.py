@@ -1,0 +1,127 @@
+"""Interrupted and concurrent changes of servers, and nodes that disagree about the servers."""
+
+import asyncio
+import shutil
+import time
+from unittest.mock import patch
+
+import pytest
+
+from fedmatch.deploy import servers
+from fedmatch.errors import InputError, UnavailableError
+from fedmatch.protocol.placement import Placement
+from fedmatch.server.sites import SiteRegistry
+from fedmatch.transport.config import NodeConfig, ServerAddress, load_node_config, write_node_config
+from tests.simulator.cluster.scenario import STEP_SECONDS, simulate_scenario
+from tests.simulator.cluster.test_catch_up import assert_runs_succeed, edit_config
+
+
+def test_site_that_lists_further_servers_affects_no_other_sites_runs():
+    async def execute_schedule(scenario):
+        addresses = tuple(ServerAddress(f"server-{number}", "https://host.invalid:1") for number in range(1, 9))
+        edit_config(scenario, "rna-2", servers=addresses)
+        await scenario.restart_nodes("rna-2")
+        await scenario.submit_runs(8)
+        for run_id in scenario.checker.runs:
+            assert (await scenario.call_client("wait_for_run", run_id, timeout_seconds=60)).state == "succeeded"
+        assert len(scenario.checker.runs) == 8
+        (overview,) = await scenario.call_client("get_overviews")
+        assert "but other sites list server-1" in overview.sites[2].catch_up_reason
+
+    simulate_scenario(execute_schedule, 1)
+
+
+def test_client_that_lists_further_servers_denies_no_run():
+    async def execute_schedule(scenario):
+        await scenario.submit_runs(8)
+        directory, added = scenario.consortium.directory, [scenario.consortium.create_server() for _ in range(7)]
+        write_node_config(directory, NodeConfig(servers=(*load_node_config(directory).servers, *added)))
+        await asyncio.sleep(STEP_SECONDS)
+        for run_id in scenario.checker.runs:
+            await scenario.send_request(scenario.checker.get_status, run_id)
+        with pytest.raises(UnavailableError, match="exactly the servers that the sites use: server-1"):
+            await scenario.call_client("list_runs")
+
+    simulate_scenario(execute_schedule, 1)
+
+
+def test_runs_go_on_during_the_interrupted_replacement_of_the_only_server():
+    async def execute_schedule(scenario):
+        with patch.object(servers, "_copy_records", side_effect=UnavailableError), pytest.raises(UnavailableError):
+            await scenario.change_servers([scenario.consortium.create_server()], ["server-1"])
+        await assert_runs_succeed(scenario)
+
+    simulate_scenario(execute_schedule, 1)
+
+
+def test_delayed_change_does_not_revert_a_later_one():
+    copy_records = servers._copy_records
+
+    def delay_after_copy(pool, *arguments):
+        copy_records(pool, *arguments)
+        time.sleep(30 * (pool.members.directory.name == "second"))
+
+    async def execute_schedule(scenario):
+        consortium = scenario.consortium
+        consortium.create_client("second")
+        directory, added = consortium.directory / "second", [consortium.create_server()]
+        authority_directory = shutil.copytree(consortium.directory / "authority", directory / "authority")
+        await asyncio.sleep(1)
+        delayed = consortium.start_researcher("second", servers.change_servers, directory, authority_directory, added)
+        await asyncio.sleep(STEP_SECONDS)
+        await scenario.change_servers([consortium.create_server()], ["server-1"])
+        with pytest.raises(InputError, match="another command has changed the servers"):
+            await delayed
+        entries = await consortium.start_researcher("second", servers.list_servers, directory)
+        assert [entry.name for entry in entries] == ["server-2", "server-3"]
+
+    with patch.object(servers, "_copy_records", delay_after_copy):
+        simulate_scenario(execute_schedule, 1)
+
+
+async def kill_servers_of_a_run(scenario):
+    run_id = await scenario.submit_queued_run()
+    scenario.kill_nodes(*(holders := sorted(Placement(scenario.consortium.list_names("server")).get_holders(run_id))))
+    await scenario.restart_nodes(*scenario.consortium.list_names("shard"))
+    return run_id, holders
+
+
+def test_removed_servers_neither_report_nor_cancel_a_run():
+    async def execute_schedule(scenario):
+        run_id, holders = await kill_servers_of_a_run(scenario)
+        await scenario.change_servers([], holders)
+        await asyncio.sleep(5 * STEP_SECONDS)
+        assert scenario.consortium.read_record("protein-1", run_id).has_result
+        await scenario.restart_nodes(*holders)
+        with scenario.separate_nodes(["client"], set(scenario.consortium.list_names("server")).difference(holders)):
+            for method in ("get_status", "cancel_run"):
+                with pytest.raises(UnavailableError):
+                    await scenario.call_client(method, run_id)
+
+    simulate_scenario(execute_schedule, 6)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the run's servers may hold its cancellation")
+def test_run_ends_while_its_three_servers_are_down():
+    async def execute_schedule(scenario):
+        run_id, _ = await kill_servers_of_a_run(scenario)
+        await asyncio.sleep(5 * STEP_SECONDS)
+        assert scenario.consortium.read_record("protein-1", run_id).has_result
+
+    simulate_scenario(execute_schedule, 6)
+
+
+def test_server_that_has_not_sent_its_status_gets_no_run_of_other_servers():
+    send_status = SiteRegistry._send_status
+
+    async def execute_schedule(scenario):
+        with patch.object(
+            SiteRegistry, "_send_status", lambda self, link: self._server == "server-4" or send_status(self, link)
+        ):
+            await scenario.restart_nodes("server-4")
+            await scenario.submit_runs(16)
+        placement = Placement(scenario.consortium.list_names("server"))
+        run_ids = [run_id for run_id in scenario.checker.runs if "server-4" not in placement.get_holders(run_id)]
+        assert {scenario.consortium.read_record("server-4", run_id) is None for run_id in run_ids} == {True}
+
+    simulate_scenario(execute_schedule, 4)
