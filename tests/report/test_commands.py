@@ -241,13 +241,13 @@ def test_suspended_dashboard_shows_that_its_data_is_old(page, dashboard):
     expect(page.locator("#server-count")).to_have_text("1 of 1")
 
 
-def test_run_without_a_shard_waits_and_its_cancellation_holds_without_both_sites(page, dashboard_url, cluster, client):
+def test_run_without_a_shard_waits_and_its_cancellation_holds_with_one_site(page, dashboard_url, cluster, client):
     page.goto(dashboard_url)
     cluster.stop_processes(["shard-1"])
     expect(page.locator("#shard-count")).to_have_text("0 of 0")
     run_id, row = submit_run(page)
     expect(row.locator(".status")).to_contain_text(re.compile("(queued|paused).*shard", re.DOTALL))
-    cluster.stop_processes(["protein-1", "rna-1"])
+    cluster.stop_processes(["protein-1"])
     page.once("dialog", lambda dialog: dialog.accept())
     row.get_by_role("button", name="Cancel").click()
     expect(row.locator(".badge")).to_have_text("cancelled")

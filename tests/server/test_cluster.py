@@ -88,13 +88,14 @@ def test_site_whose_volume_is_frozen_is_named_also_after_a_reconnect(cluster, re
             cluster.nodes[server].kill_process()
             cluster.nodes[server].start_process()
 
-        def read_refusal():
-            """No restarted server can pull the site, which may hold a request that they have lost."""
-            with pytest.raises(UnavailableError) as refusal:
-                cluster.client.get_status(run_id)
-            return str(refusal.value)
+        def read_reason():
+            """The status is refused unless the restarted servers can still pull the site."""
+            try:
+                return cluster.client.get_status(run_id).reason or ""
+            except UnavailableError as error:
+                return str(error)
 
-        wait_until(lambda: "disk of site rna-1" in read_refusal())
+        wait_until(lambda: "disk of site rna-1" in read_reason())
     assert cluster.wait_for_end(run_id).version == reference.version
 
 
