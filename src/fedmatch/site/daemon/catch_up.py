@@ -49,6 +49,7 @@ class CatchUp:
         self._was_intact = has_valid_stamp(layout.data_directory)
         self._may_lack_tombstones = may_lack_tombstones(layout)
         self._last_pulls = _Pulls(members.placement)
+        self._had_pulled_all_servers = False
         self._connected_servers: set[str] = set()
         self.known_sites = frozenset({site})
         """The sites that the servers have named. Each server learns them, so that its lists omit no site's runs."""
@@ -121,7 +122,8 @@ class CatchUp:
 
     def reset_records(self) -> None:
         """Start again after the ledger has been replaced."""
-        self._last_pulls, self._is_stamped = _Pulls(self._members.placement), False
+        self._last_pulls = _Pulls(self._members.placement)
+        self._is_stamped = self._had_pulled_all_servers = False
 
     def _get_withdrawal_placement(self) -> Placement:
         if self._members.membership.version:
@@ -153,7 +155,11 @@ class CatchUp:
         return Rejected("busy" if time.monotonic() - self._connect_time < _WAIT_SECONDS else "unavailable", reason)
 
     def describe_wait(self) -> str | None:
-        return rejection.reason if (rejection := self.find_rejection()) else None
+        """Return why the site sends no data yet, or why it is about to end its restored state; otherwise None."""
+        if rejection := self.find_rejection():
+            return rejection.reason
+        is_stamp_due = self.has_pulled_all_servers and not (self._was_intact or self._is_stamped)
+        return "it is applying the records of its servers" if is_stamp_due else None
 
     def set_local_withdrawals(self, keys: frozenset[WithdrawalKey]) -> None:
         self.local_withdrawals = keys
@@ -170,13 +176,15 @@ class CatchUp:
             self._ledger.store_setting("accepted_withdrawals", self._accepted_withdrawals | missing)
             self._accepted_withdrawals |= missing
 
-    def store_progress(self, has_applied_withdrawals: bool, has_applied_records: bool) -> bool:
+    def store_progress(self, has_applied_withdrawals: bool) -> bool:
         """Return whether the site has caught up further.
 
         `has_applied_withdrawals` says that the caller's pass started with a withdrawal quorum and left no search
-        pending, and `has_applied_records` that it started after pulls of all servers.
+        pending. The pass has applied the records that were pulled before the previous call.
         """
-        previous = self.has_withdrawals, self._stored_servers
+        previous = self.has_withdrawals, self._is_stamped, self._stored_servers
+        has_applied_records = self._had_pulled_all_servers
+        self._had_pulled_all_servers = self.has_pulled_all_servers
         self._adopt_confirmation()
         if not self._list_missing_withdrawals():
             if has_applied_withdrawals:
@@ -186,7 +194,7 @@ class CatchUp:
         is_decided = self.has_withdrawals or self._members.membership.version
         if is_decided and self._stored_servers != self._members.placement.servers:
             self._offer_moved_records(Placement(self._members.placement.servers, self._stored_servers))
-        return previous != (self.has_withdrawals, self._stored_servers)
+        return previous != (self.has_withdrawals, self._is_stamped, self._stored_servers)
 
     def _write_stamps(self) -> None:
         """End the restored state, and make later copies of the directories recognisable."""

@@ -75,7 +75,6 @@ class ErasureWorker:
 
     def _run_pass(self) -> None:
         has_quorum = self._catch_up.has_withdrawal_quorum()  # First, so that the pass covers what the quorum sent.
-        has_records = self._catch_up.has_pulled_all_servers
         is_changed, now = self._changes.poll_paths(), time.monotonic()
         if is_changed:
             self._next_sweep_time = 0.0
@@ -96,7 +95,7 @@ class ErasureWorker:
                 self._repeat_withdrawal(key)
         is_searching = any(self._layout.pending_withdrawal_directory.glob("[0-9a-f]*"))
         with _log_errors():
-            if self._catch_up.store_progress(has_quorum and not is_searching, has_records):
+            if self._catch_up.store_progress(has_quorum and not is_searching):
                 self._on_change()
         if is_cleanup:
             self._complete_killed_commands()
