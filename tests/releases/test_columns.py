@@ -91,6 +91,41 @@ def test_column_that_describes_donors_is_refused(min_donor_count):
         assert_refused(cells, min_donor_count=min_donor_count)
 
 
+def create_diagnoses(error_rate, patient_count=3):
+    is_wrong = np.random.default_rng(2).random(CELL_COUNT) < error_rate
+    return np.where((patient_count > DONORS) ^ is_wrong, "lupus", "healthy").astype(object)
+
+
+NOISY_ATTRIBUTES = {
+    "20% wrong": create_diagnoses(0.2),
+    "35% wrong": create_diagnoses(0.35),
+    "one patient": create_diagnoses(0.2, 1),
+    "joined to the type": create_diagnoses(0.2) + TRUE_TYPES,
+    "missing if healthy": np.where(create_diagnoses(0.2) == "lupus", "lupus", None),
+    "only in one type": np.where(TRUE_TYPES == "B", create_diagnoses(0.2), None),
+    "two samples for each donor": (DONORS + np.arange(CELL_COUNT) % 2) % 3,
+}
+
+
+@pytest.mark.parametrize("min_donor_count", [1, 3])
+@pytest.mark.parametrize("case", NOISY_ATTRIBUTES)
+def test_column_that_partly_describes_donors_is_refused(case, min_donor_count):
+    assert_refused(NOISY_ATTRIBUTES[case], min_donor_count=min_donor_count)
+
+
+def test_types_are_released_although_the_donors_differ_in_composition():
+    is_enriched = np.random.default_rng(4).random(CELL_COUNT) < 0.4
+    assert len(label_column(TRUE_TYPES, donors=np.where(is_enriched, METACELLS // 50, DONORS)).values) == 4
+
+
+@pytest.mark.parametrize("donor_count", [6, 400])
+def test_random_columns_are_released(donor_count):
+    generator = np.random.default_rng(5)
+    for value_count in (2, 3, 10, 40) * 5:
+        donors = generator.integers(donor_count, size=CELL_COUNT)
+        assert len(label_column(generator.integers(value_count, size=CELL_COUNT), donors=donors).values) == value_count
+
+
 def test_types_with_the_tumour_of_one_donor_are_released_without_its_name():
     column = label_column(np.where((DONORS == 0) & (METACELLS % 5 < 3), "tumour", TRUE_TYPES))
     assert column.values == ("B", "NK", "T", "monocyte")

@@ -1,6 +1,7 @@
 """Recognizes annotation columns that describe donors instead of cells. See journal/release-attributes.md."""
 
-from math import fsum
+from itertools import combinations
+from math import fsum, sqrt
 from typing import NamedTuple
 
 import numpy as np
@@ -10,10 +11,16 @@ from fedmatch.numerics.kernels import compile_kernel
 
 _MAX_TAU = 0.5
 _MIN_DONOR_COVERAGE = 0.9
+_MIN_COLUMN_TAU, _MIN_PAIR_TAU = 0.03, 0.1
+"""A balanced binary attribute has a tau of 0.04 with 40% wrong values, and 0.16 with 30%."""
+_MIN_PAIR_TAU_RATIO = 1.5
+_MAX_PAIRED_VALUE_COUNT = 64
+_TAIL_EXPONENT = 10
+"""The tau of random values exceeds its sampling margin with a probability of about `exp(-_TAIL_EXPONENT)`."""
 
 
 class ContingencyTable(NamedTuple):
-    """One element for each combination of a value and a donor that has cells."""
+    """One element for each combination of a value and a donor that has cells. A meta-cell can replace the donor."""
 
     values: Array
     donors: Array
@@ -67,3 +74,37 @@ def describes_donors(table: ContingencyTable, is_shareable: Array) -> bool:
     has_donor = np.zeros((np.count_nonzero(is_shareable), table.donors.max() + 1), bool)
     has_donor[np.cumsum(is_shareable)[values] - 1, donors] = True
     return _has_complementary_rows(np.unique(has_donor, axis=0), _MIN_DONOR_COVERAGE * len(np.unique(table.donors)))
+
+
+def _estimate_tau(table: ContingencyTable) -> tuple[float, float]:
+    """Return tau without the part that chance gives to small groups, and its chi-squared sampling margin."""
+    group_count, cell_count = np.count_nonzero(np.bincount(table.donors)), int(table.cell_counts.sum())
+    if cell_count <= group_count:
+        return 0.0, 1.0
+    tau = 1 - (1 - _compute_tau(*table)) * (cell_count - 1) / (cell_count - group_count)
+    return float(tau), 2 * (sqrt(group_count * _TAIL_EXPONENT) + _TAIL_EXPONENT) / (cell_count - int(group_count))
+
+
+def _select_values(table: ContingencyTable, values: tuple[int, int]) -> ContingencyTable:
+    rows = np.concatenate([np.arange(*np.searchsorted(table.values, [value, value + 1])) for value in values])
+    return ContingencyTable(*(array[rows] for array in table))
+
+
+def is_predicted_by_donors(codes: Array, donors: Array, metacells: Array) -> bool:
+    """Return whether a cell's donor predicts its value better than its meta-cell does.
+
+    Wrong values weaken both predictions alike. An attribute that is joined to a cell type shows only within pairs of
+    values, so the result is also true if such pairs have most of the cells. Each array has an element for each cell.
+    """
+    donor_table, metacell_table = count_cells(codes, donors), count_cells(codes, metacells)
+    tau, margin = _estimate_tau(donor_table)
+    if tau > max(_MIN_COLUMN_TAU, margin, _estimate_tau(metacell_table)[0]):
+        return True
+    sizes = np.bincount(codes)
+    is_predicted = np.zeros(len(sizes), bool)
+    for pair in combinations(np.argsort(-sizes, kind="stable")[:_MAX_PAIRED_VALUE_COUNT].tolist(), 2):
+        tau, margin = _estimate_tau(_select_values(donor_table, pair))
+        if tau > max(_MIN_PAIR_TAU, margin):
+            metacell_tau, _ = _estimate_tau(_select_values(metacell_table, pair))
+            is_predicted[list(pair)] |= tau > _MIN_PAIR_TAU_RATIO * metacell_tau
+    return bool(2 * sizes[is_predicted].sum() > len(codes))

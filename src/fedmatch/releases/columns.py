@@ -15,7 +15,7 @@ from fedmatch.arrays import Array
 from fedmatch.datasets.floors import MIN_CONTRIBUTOR_COUNT, Floors, compute_donor_limit, meets_floors
 from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.numerics.kernels import compile_kernel
-from fedmatch.releases.attributes import count_cells, describes_donors, identifies_donors
+from fedmatch.releases.attributes import count_cells, describes_donors, identifies_donors, is_predicted_by_donors
 from fedmatch.releases.interfaces import LabelledColumn, ReleaseError, describe_refusal
 
 _VOTER_FRACTION = 0.8
@@ -101,6 +101,13 @@ def _find_mixed_values(voters: Voters, codes: Array, value_count: int) -> Array:
     return ~np.isin(range(value_count), table.values[table.cell_counts > limits[table.values]])
 
 
+def _is_noisy_attribute(voters: Voters, codes: Array, is_shareable: Array) -> bool:
+    """Test the shareable values, with and without the missing one. A value below the floors must cause no refusal."""
+    metacells = np.repeat(np.arange(len(voters.neighbors)), np.diff(voters.offsets))
+    masks = (np.append(is_shareable, includes_missing)[codes] for includes_missing in (False, True))
+    return any(is_predicted_by_donors(codes[mask], voters.donors[mask], metacells[mask]) for mask in masks)
+
+
 def label_metacells(
     dataset: PreparedDataset, column: str, names: Sequence[object], codes: Array, donors: Array | None
 ) -> LabelledColumn:
@@ -108,12 +115,16 @@ def label_metacells(
 
     `codes` and `donors` are in stored order. A code is an index into `names`, or -1 for a missing value.
     """
-    codes, voters = np.where(codes < 0, len(names), codes.astype(np.int32)), _create_voters(dataset, donors)
-    table = count_cells(codes[voters.cells], voters.donors)
+    codes, all_voters = np.where(codes < 0, len(names), codes.astype(np.int32)), _create_voters(dataset, donors)
+    table = count_cells(codes[all_voters.cells], all_voters.donors)
     is_identifier = donors is not None and identifies_donors(table, len(names))
-    voters = _draw_subset(voters, codes[voters.cells], dataset.secret)
+    voters = _draw_subset(all_voters, codes[all_voters.cells], dataset.secret)
     is_shareable = _find_shareable_values(voters, codes[voters.cells], len(names), dataset.floors, is_identifier)
-    if not is_shareable.any() or describes_donors(table, is_shareable):
+    if (
+        not is_shareable.any()
+        or describes_donors(table, is_shareable)
+        or _is_noisy_attribute(all_voters, codes[all_voters.cells], is_shareable)
+    ):
         raise ReleaseError(describe_refusal(column))
     shareable_names = [str(names[code]) for code in np.flatnonzero(is_shareable).tolist()]
     values, indices = np.unique(shareable_names, return_inverse=True)
