@@ -15,6 +15,7 @@ app = typer.Typer(
 
 _AuthorityDirectory = Annotated[Path, typer.Option("--authority", help="Directory of the certificate authority (CA).")]
 _NodeDirectory = Annotated[Path, typer.Option("--directory", help="Directory of the node.")]
+_AnyDirectory = Annotated[Path, typer.Option("--directory", "--authority", help="Directory of a node or of the CA.")]
 _Name = Annotated[str, typer.Option(help="Name of the node: lower-case letters, digits and hyphens.")]
 _Role = Annotated[str, typer.Option(help=f"Role of the node: {', '.join(ROLES)}.")]
 
@@ -96,32 +97,34 @@ def revoke_certificates(authority_directory: _AuthorityDirectory, name: _Name) -
 
 @app.command("install-crl", epilog="Example: fedmatch certs install-crl crl.pem --directory server")
 def install_revocation_list(
-    crl_path: Annotated[Path, typer.Argument(metavar="CRL", help="The CA's crl.pem.")], node_directory: _NodeDirectory
+    crl_path: Annotated[Path, typer.Argument(metavar="CRL", help="The CA's crl.pem.")], directory: _AnyDirectory
 ) -> None:
     """Verify and install a revocation list. A running node disconnects the revoked peers within seconds."""
     from fedmatch.pki.authority import install_crl
 
-    install_crl(node_directory, crl_path)
-    print(f"Installed the revocation list in {node_directory}.")
+    install_crl(directory, crl_path)
+    print(f"Installed the revocation list in {directory}.")
 
 
 @app.command("show", epilog="Example: fedmatch certs show --directory site")
 def show_certificates(
-    directory: Annotated[Path, typer.Option("--directory", "--authority", help="Directory of a node or of the CA.")],
+    directory: _AnyDirectory,
     as_json: Annotated[bool, typer.Option("--json", help="Print JSON.")] = False,
 ) -> None:
     """Show a node's certificate, or every certificate that the CA has issued."""
     from fedmatch.pki.authority import CA_KEY_FILE, get_certificate_status, list_certificates
     from fedmatch.pki.certificates import compute_key_fingerprint, get_identity, read_certificate, read_crl
+    from fedmatch.pki.revocations import read_revocations
 
     ca_certificate = read_certificate(directory / CA_FILE)
-    crl = read_crl(directory / CRL_FILE, ca_certificate)
+    revocations = [*read_crl(directory / CRL_FILE, ca_certificate), *read_revocations(directory, ca_certificate)]
+    revoked_count = len({entry.serial_number for entry in revocations})
     is_authority = (directory / CA_KEY_FILE).exists()
     certificates = list_certificates(directory) if is_authority else [read_certificate(directory / CERTIFICATE_FILE)]
     rows = [
         {
             **get_identity(certificate)._asdict(),
-            "status": get_certificate_status(certificate, crl),
+            "status": get_certificate_status(certificate, revocations),
             "expiry_time": certificate.not_valid_after_utc.isoformat(),
             "key_fingerprint": compute_key_fingerprint(certificate),
         }
@@ -129,10 +132,10 @@ def show_certificates(
     ]
     if as_json:
         fingerprint = compute_key_fingerprint(ca_certificate)
-        print(json.dumps({"ca_key_fingerprint": fingerprint, "revoked_count": len(crl), "certificates": rows}))
+        print(json.dumps({"ca_key_fingerprint": fingerprint, "revoked_count": revoked_count, "certificates": rows}))
         return
     _print_ca_fingerprint(directory)
-    print(f"Revocation list: {len(crl)} certificate(s)")
+    print(f"Revocation list: {revoked_count} certificate(s)")
     for row in rows:
         print("{role} {name}: {status}, expiry {expiry_time}, key fingerprint {key_fingerprint}".format(**row))
 

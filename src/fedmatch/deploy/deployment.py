@@ -7,10 +7,11 @@ from typing import Annotated, Literal
 
 import msgspec
 
+from fedmatch.deploy.certificates import update_certificate_files
 from fedmatch.deploy.generated_files import DEFAULT_LISTEN_HOST, GeneratedFiles, update_generated_files
-from fedmatch.deploy.nodes import Node, create_nodes, get_node_directory, get_start_arguments
+from fedmatch.deploy.nodes import RESEARCHER_NAME, Node, create_nodes, get_node_directory, get_start_arguments
 from fedmatch.errors import InputError
-from fedmatch.pki.identity import CA_FILE, CERTIFICATE_FILE, CRL_FILE, KEY_FILE
+from fedmatch.pki.identity import CA_FILE, CERTIFICATE_FILE, CRL_FILE, KEY_FILE, Identity
 from fedmatch.storage.files import create_directory, write_file
 from fedmatch.transport.config import NodeConfig, load_node_config
 
@@ -77,8 +78,10 @@ def load_inventory(path: Path) -> Inventory:
 def _write_researcher_directory(directory: Path, files: GeneratedFiles) -> None:
     """Copy the researcher's files out of `directory`, which also holds the keys of the CA and of the nodes."""
     create_directory(researcher_directory := directory / RESEARCHER_DIRECTORY_NAME)
+    identity = Identity(RESEARCHER_NAME, "researcher")
+    update_certificate_files(directory / "authority", researcher_directory, identity, can_issue=False)
     for name in (KEY_FILE, CERTIFICATE_FILE, CA_FILE, CRL_FILE):
-        if not (researcher_directory / name).exists():
+        if (directory / name).exists() and not (researcher_directory / name).exists():
             write_file(researcher_directory / name, (directory / name).read_bytes())
     files.write_config(researcher_directory, load_node_config(directory))
 

@@ -1,5 +1,6 @@
 """Rewrites generated files without losing an operator's edits, by a three-way merge with the last generated values."""
 
+import logging
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -11,6 +12,8 @@ from msgspec.structs import asdict
 from fedmatch.errors import InputError
 from fedmatch.storage.files import write_file
 from fedmatch.transport.config import CONFIG_FILE, NodeConfig, load_node_config, write_node_config
+
+logger = logging.getLogger(__name__)
 
 DEFAULT_LISTEN_HOST = "0.0.0.0"
 _BASELINE_NAME = "generated.json"
@@ -72,7 +75,9 @@ class GeneratedFiles:
         key = path.relative_to(self._root).as_posix()
         variable_lines = [line for line in generated.splitlines() if line.startswith(variable_prefixes)]
         lines = (path.read_text("utf-8") if path.exists() else generated).splitlines()
-        for changed_line in set(variable_lines).difference(self._baseline.lines.get(key, ())):
+        if key not in self._baseline.lines and (missing_lines := sorted(set(variable_lines) - set(lines))):
+            logger.warning("%s may have been edited, so it is kept without the lines %s", path, missing_lines)
+        for changed_line in set(variable_lines).difference(self._baseline.lines.get(key, variable_lines)):
             prefix = next(filter(changed_line.startswith, variable_prefixes))
             lines = [changed_line if line.startswith(prefix) else line for line in lines]
         write_file(path, "".join(f"{line}\n" for line in lines).encode(), mode=mode)

@@ -6,11 +6,9 @@ from typing import Annotated, Literal
 
 import msgspec
 
+from fedmatch.deploy.certificates import ensure_authority, update_certificate_files
 from fedmatch.deploy.generated_files import update_generated_files
-from fedmatch.errors import InputError
-from fedmatch.pki.authority import create_authority, issue_node
-from fedmatch.pki.identity import CA_FILE, CERTIFICATE_FILE, Identity
-from fedmatch.pki.signatures import read_identity
+from fedmatch.pki.identity import Identity
 from fedmatch.protocol.ownership import rank_servers
 from fedmatch.protocol.records import Name
 from fedmatch.site.governance.policy import BUILT_IN_LINKS, DEFAULT_MIN_DONOR_COUNT, WILDCARD, Policy, write_policy
@@ -57,19 +55,18 @@ def _list_servers(directory: Path, nodes: Sequence[Node]) -> dict[str, ServerAdd
 def create_nodes(directory: Path, nodes: Sequence[Node], defaults: NodeConfig) -> None:
     """Write the CA, a directory for each node, and the researcher's files at the top of `directory`.
 
-    A repeated call keeps all keys, certificates and edited settings and updates the rest, so nodes can be added.
+    A repeated call keeps the keys and edited settings and updates the rest, so nodes can be added.
     """
     authority_directory = directory / "authority"
-    if not (authority_directory / CA_FILE).exists():
-        create_authority(authority_directory)
+    ensure_authority(authority_directory, [directory, *(get_node_directory(directory, node.name) for node in nodes)])
     servers = _list_servers(directory, nodes)
     sites = tuple(node.name for node in nodes if node.role == "site")
     configs, shard_count = {directory: NodeConfig(servers=tuple(servers.values()))}, 0
     for node in nodes:
         node_directory = get_node_directory(directory, node.name)
         create_directory(node_directory)
-        if not node.has_own_key:
-            _issue_certificate_once(authority_directory, node_directory, Identity(node.name, node.role))
+        identity = Identity(node.name, node.role)
+        update_certificate_files(authority_directory, node_directory, identity, can_issue=not node.has_own_key)
         fields: dict[str, object] = {"listen_port": node.port, "advertise_host": node.host}
         if node.role == "site":
             fields = {"servers": tuple(servers.values()), "mirror_directory": "mirror"}
@@ -82,17 +79,10 @@ def create_nodes(directory: Path, nodes: Sequence[Node], defaults: NodeConfig) -
             fields["servers"] = tuple(servers[name] for name in names)
             shard_count += 1
         configs[node_directory] = msgspec.structs.replace(defaults, metrics_port=node.metrics_port, **fields)
-    _issue_certificate_once(authority_directory, directory, Identity(RESEARCHER_NAME, "researcher"))
+    update_certificate_files(authority_directory, directory, Identity(RESEARCHER_NAME, "researcher"))
     with update_generated_files(directory) as files:
         for node_directory, config in configs.items():
             files.write_config(node_directory, config)
-
-
-def _issue_certificate_once(authority_directory: Path, node_directory: Path, identity: Identity) -> None:
-    if not (node_directory / CERTIFICATE_FILE).exists():
-        issue_node(authority_directory, node_directory, *identity)
-    elif (existing := read_identity(node_directory)) != identity:
-        raise InputError(f"{node_directory} belongs to {existing}, so it cannot become {identity}")
 
 
 def write_open_policy(node_directory: Path, min_metacell_donors: int = DEFAULT_MIN_DONOR_COUNT) -> None:

@@ -5,8 +5,8 @@ A bundle is one PEM file with a node's certificate, the CA's certificate and the
 """
 
 import fcntl
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager, suppress
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
@@ -17,6 +17,7 @@ from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from fedmatch.errors import InputError
 from fedmatch.pki.certificates import (
+    PUBLIC_FILE_MODE,
     get_identity,
     get_public_key,
     is_issued_by,
@@ -35,6 +36,13 @@ from fedmatch.pki.identity import (
     parse_identity,
     validate_name,
 )
+from fedmatch.pki.revocations import (
+    collect_serial_prefixes,
+    create_renewal_serial_number,
+    get_serial_prefix,
+    read_revocations,
+    retain_crl,
+)
 from fedmatch.storage.files import create_directory, write_file
 
 CA_KEY_FILE = "ca-key.pem"
@@ -44,7 +52,6 @@ DEFAULT_VALIDITY = timedelta(days=365)
 
 _CA_VALIDITY = timedelta(days=20 * 365)
 _CLOCK_SKEW = timedelta(days=1)
-_PUBLIC_FILE_MODE = 0o644
 
 
 def create_authority(authority_directory: Path) -> None:
@@ -55,7 +62,7 @@ def create_authority(authority_directory: Path) -> None:
     key_identifier = x509.SubjectKeyIdentifier.from_public_key(key.public_key()).digest
     subject = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, f"fedmatch CA {key_identifier[:8].hex()}")])
     builder = _build_certificate(subject, key.public_key(), datetime.now(UTC) + _CA_VALIDITY, is_ca=True)
-    certificate = builder.issuer_name(subject).sign(key, None)
+    certificate = builder.serial_number(x509.random_serial_number()).issuer_name(subject).sign(key, None)
     _write_crl(authority_directory, certificate, key, [])
     _write_pem(authority_directory / CA_FILE, certificate)
 
@@ -100,7 +107,7 @@ def sign_request(
 
 
 def install_bundle(node_directory: Path, bundle_path: Path) -> None:
-    """Verify a bundle against the node's key and current CA, then install it. An older revocation list is ignored."""
+    """Verify a bundle against the node's key, identity and CA, then install it. An older list undoes nothing."""
     certificates = read_pem(bundle_path, x509.load_pem_x509_certificates, "certificates")
     if len(certificates) != 2 or not is_issued_by(*certificates):
         raise InputError(f"{bundle_path} must hold a node's certificate followed by that of its CA")
@@ -110,19 +117,43 @@ def install_bundle(node_directory: Path, bundle_path: Path) -> None:
         raise InputError(f"the certificate in {bundle_path} is not for the key {node_directory / KEY_FILE}")
     if (node_directory / CA_FILE).exists() and read_certificate(node_directory / CA_FILE) != ca_certificate:
         raise InputError(f"{bundle_path} comes from a different CA than {node_directory / CA_FILE}")
-    crl = _select_newer_crl(node_directory, ca_certificate, crl)
-    if (status := get_certificate_status(certificate, crl)) != "valid":
+    revocations = [*crl, *read_revocations(node_directory, ca_certificate)]
+    if (status := get_certificate_status(certificate, revocations)) != "valid":
         raise InputError(f"the certificate in {bundle_path} is {status}")
-    _write_node_files(node_directory, certificate, ca_certificate, crl)
+    identity = installed_identity = get_identity(certificate)
+    with suppress(InputError):  # The installed certificate is missing or corrupt.
+        installed_identity = get_identity(read_certificate(node_directory / CERTIFICATE_FILE))
+    if identity != installed_identity:
+        raise InputError(
+            f"{bundle_path} certifies {identity}, but {node_directory} belongs to {installed_identity}; "
+            f"if that is intended, delete {node_directory / CERTIFICATE_FILE} first"
+        )
+    write_node_files(node_directory, certificate, ca_certificate, crl)
 
 
-def install_crl(node_directory: Path, crl_path: Path) -> None:
-    """Install the revocation list in `crl_path` if the node's CA signed it and it is not older than the current one."""
-    ca_certificate = read_certificate(node_directory / CA_FILE)
+def install_crl(directory: Path, crl_path: Path) -> None:
+    """Install the list in `crl_path` at a node, if it has all of the node's revocations. At the CA, add its entries."""
+    ca_certificate = read_certificate(directory / CA_FILE)
     crl = read_crl(crl_path, ca_certificate)
-    if _select_newer_crl(node_directory, ca_certificate, crl) is not crl:
-        raise InputError(f"the revocation list {crl_path} is older than {node_directory / CRL_FILE}")
-    _write_pem(node_directory / CRL_FILE, crl)
+    if (directory / CA_KEY_FILE).exists():
+        with lock_authority(directory) as (_, current_crl):
+            _add_revocations(directory, ca_certificate, current_crl, crl)
+    else:
+        check_crl_complete(directory, ca_certificate, crl, crl_path)
+        _store_crl(directory, ca_certificate, crl)
+
+
+def check_crl_complete(
+    node_directory: Path, ca_certificate: x509.Certificate, crl: x509.CertificateRevocationList, crl_path: Path
+) -> None:
+    """Raise InputError if `crl`, which was read from `crl_path`, lacks a revocation that the node knows of."""
+    known_prefixes = collect_serial_prefixes(read_revocations(node_directory, ca_certificate))
+    if missing_count := len(known_prefixes - collect_serial_prefixes(crl)):
+        raise InputError(
+            f"the revocation list {crl_path} lacks {missing_count} revocation(s), so it is older than the one in "
+            f"{node_directory}. If the CA was restored from a backup, first give it each crl*.pem of that directory: "
+            "`fedmatch certs install-crl FILE --authority CA_DIRECTORY`"
+        )
 
 
 def revoke_node(authority_directory: Path, name: str) -> int:
@@ -132,14 +163,8 @@ def revoke_node(authority_directory: Path, name: str) -> int:
         certificates = list_certificates(authority_directory, name)
         if not certificates:
             raise InputError(f"the CA in {authority_directory} has issued no certificate to {name}")
-        entries = [
-            x509.RevokedCertificateBuilder(certificate.serial_number, datetime.now(UTC)).build()
-            for certificate in certificates
-            if get_certificate_status(certificate, crl) != "revoked"
-        ]
-        key = read_private_key(authority_directory / CA_KEY_FILE)
-        _write_crl(authority_directory, ca_certificate, key, [*crl, *entries])
-    return len(entries)
+        entries = (x509.RevokedCertificateBuilder(item.serial_number, datetime.now(UTC)) for item in certificates)
+        return _add_revocations(authority_directory, ca_certificate, crl, (entry.build() for entry in entries))
 
 
 def issue_node(
@@ -150,7 +175,7 @@ def issue_node(
     with lock_authority(authority_directory) as (ca_certificate, crl):
         public_key = _load_or_create_key(node_directory / KEY_FILE).public_key()
         certificate = _issue_certificate(authority_directory, ca_certificate, identity, public_key, validity)
-    _write_node_files(node_directory, certificate, ca_certificate, crl)
+    write_node_files(node_directory, certificate, ca_certificate, crl)
 
 
 def list_certificates(authority_directory: Path, name: str = "*") -> list[x509.Certificate]:
@@ -158,9 +183,9 @@ def list_certificates(authority_directory: Path, name: str = "*") -> list[x509.C
     return [read_certificate(path) for path in sorted((authority_directory / ISSUED_DIRECTORY).glob(f"{name}/*.pem"))]
 
 
-def get_certificate_status(certificate: x509.Certificate, crl: x509.CertificateRevocationList) -> str:
+def get_certificate_status(certificate: x509.Certificate, revocations: Iterable[x509.RevokedCertificate]) -> str:
     """Return "revoked", "expired" or "valid"."""
-    if crl.get_revoked_certificate_by_serial_number(certificate.serial_number) is not None:
+    if get_serial_prefix(certificate.serial_number) in collect_serial_prefixes(revocations):
         return "revoked"
     return "expired" if certificate.not_valid_after_utc < datetime.now(UTC) else "valid"
 
@@ -210,7 +235,6 @@ def _build_certificate(
         x509.CertificateBuilder()
         .subject_name(subject)
         .public_key(public_key)
-        .serial_number(x509.random_serial_number())
         .not_valid_before(datetime.now(UTC) - _CLOCK_SKEW)
         .not_valid_after(expiry_time)
         .add_extension(x509.BasicConstraints(ca=is_ca, path_length=0 if is_ca else None), critical=True)
@@ -232,8 +256,12 @@ def _issue_certificate(
     if identity.role in ("server", "shard"):
         usages.append(ExtendedKeyUsageOID.SERVER_AUTH)
     expiry_time = min(datetime.now(UTC) + validity, ca_certificate.not_valid_after_utc)
+    issued = list_certificates(authority_directory, identity.name)
+    renewed = [certificate for certificate in issued if certificate.public_key() == public_key]
+    first = min(renewed, key=lambda certificate: certificate.not_valid_before_utc, default=None)
     certificate = (
         _build_certificate(_build_subject(identity), public_key, expiry_time, is_ca=False)
+        .serial_number(create_renewal_serial_number(first.serial_number) if first else x509.random_serial_number())
         .issuer_name(ca_certificate.subject)
         .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
         .add_extension(x509.AuthorityKeyIdentifier.from_issuer_public_key(ca_key.public_key()), critical=False)
@@ -262,28 +290,39 @@ def _write_crl(
     _write_pem(directory / CRL_FILE, crl)
 
 
-def _select_newer_crl(
-    node_directory: Path, ca_certificate: x509.Certificate, crl: x509.CertificateRevocationList
-) -> x509.CertificateRevocationList:
-    try:
-        installed_crl = read_crl(node_directory / CRL_FILE, ca_certificate)
-    except InputError:
-        return crl  # The installed list is missing or corrupt.
-    return max(crl, installed_crl, key=len)
+def _add_revocations(
+    authority_directory: Path,
+    ca_certificate: x509.Certificate,
+    crl: x509.CertificateRevocationList,
+    entries: Iterable[x509.RevokedCertificate],
+) -> int:
+    added = [entry for entry in entries if crl.get_revoked_certificate_by_serial_number(entry.serial_number) is None]
+    _write_crl(authority_directory, ca_certificate, read_private_key(authority_directory / CA_KEY_FILE), [*crl, *added])
+    return len(added)
 
 
-def _write_node_files(
+def _store_crl(node_directory: Path, ca_certificate: x509.Certificate, crl: x509.CertificateRevocationList) -> None:
+    """Retain `crl`, and make it the installed list unless that has further entries."""
+    retain_crl(node_directory, crl)
+    with suppress(InputError):  # The installed list is missing or corrupt.
+        if collect_serial_prefixes(read_crl(node_directory / CRL_FILE, ca_certificate)) - collect_serial_prefixes(crl):
+            return
+    _write_pem(node_directory / CRL_FILE, crl)
+
+
+def write_node_files(
     directory: Path,
-    certificate: x509.Certificate,
+    certificate: x509.Certificate | None,
     ca_certificate: x509.Certificate,
     crl: x509.CertificateRevocationList,
 ) -> None:
     _write_pem(directory / CA_FILE, ca_certificate)
-    _write_pem(directory / CRL_FILE, crl)
-    _write_pem(directory / CERTIFICATE_FILE, certificate)
+    _store_crl(directory, ca_certificate, crl)
+    if certificate is not None:
+        _write_pem(directory / CERTIFICATE_FILE, certificate)
 
 
 def _write_pem(
     path: Path, *documents: x509.Certificate | x509.CertificateRevocationList | x509.CertificateSigningRequest
 ) -> None:
-    write_file(path, *(document.public_bytes(Encoding.PEM) for document in documents), mode=_PUBLIC_FILE_MODE)
+    write_file(path, *(document.public_bytes(Encoding.PEM) for document in documents), mode=PUBLIC_FILE_MODE)

@@ -15,6 +15,7 @@ from fedmatch.errors import InputError
 from fedmatch.pki.identity import Identity, parse_identity
 
 T = TypeVar("T")
+PUBLIC_FILE_MODE = 0o644
 
 
 def read_pem(path: Path, parse: Callable[[bytes], T], description: str) -> T:

@@ -2,26 +2,35 @@
 
 import functools
 import logging
-import os
+import math
 import ssl
+import threading
 import time
+from contextlib import suppress
 from pathlib import Path
+
+from cryptography import x509
 
 from fedmatch.errors import InputError
 from fedmatch.pki.certificates import get_identity, read_certificate, read_crl, read_private_key
 from fedmatch.pki.identity import CA_FILE, CERTIFICATE_FILE, CRL_FILE, KEY_FILE
+from fedmatch.pki.revocations import get_serial_prefix, read_revocations, retain_crl
 from fedmatch.pki.tls import PeerCertificate, create_client_context, create_server_context
 
 logger = logging.getLogger(__name__)
 
 
 class Credentials:
-    """The last valid content of a node directory's certificate files."""
+    """The last valid content of a node directory's certificate files, and every revocation that it has had."""
 
     def __init__(self, directory: Path) -> None:
         self._directory = directory
-        self._paths = [str(directory / name) for name in (CA_FILE, CERTIFICATE_FILE, KEY_FILE, CRL_FILE)]
-        self._file_versions = self._get_file_versions()
+        self._paths = [directory / name for name in (CA_FILE, CERTIFICATE_FILE, KEY_FILE, CRL_FILE)]
+        self._file_versions = list(map(_get_file_version, self._paths))
+        self._reload_lock = threading.Lock()
+        self._revocation_timestamps: dict[int, float] = {}
+        """By serial prefix."""
+        self.ca_certificate: x509.Certificate = read_certificate(directory / CA_FILE)
         self._refresh_time = time.monotonic()
         self._load_files()
 
@@ -31,9 +40,12 @@ class Credentials:
         if now - self._refresh_time < max_age_seconds:
             return
         self._refresh_time = now
-        file_versions = self._get_file_versions()
-        if file_versions == self._file_versions:
-            return
+        if list(map(_get_file_version, self._paths)) != self._file_versions:
+            with self._reload_lock:
+                self._reload_files()
+
+    def _reload_files(self) -> None:
+        file_versions = list(map(_get_file_version, self._paths))
         try:
             self._load_files()
         except InputError as error:
@@ -44,24 +56,31 @@ class Credentials:
             logger.info("reloaded the certificate files")
         self._file_versions = file_versions
 
-    def find_rejection(self, certificate: PeerCertificate) -> str | None:
-        """Return the reason why `certificate` is no longer valid, or None."""
-        if certificate.serial_number in self._revoked_serial_numbers:
+    def is_revoked(self, certificate: PeerCertificate, timestamp: float = math.inf) -> bool:
+        """Return whether the CA had revoked `certificate` by the Unix time `timestamp`."""
+        revocation_timestamp = self._revocation_timestamps.get(get_serial_prefix(certificate.serial_number))
+        return revocation_timestamp is not None and revocation_timestamp <= timestamp
+
+    def find_rejection(self, certificate: PeerCertificate, timestamp: float | None = None) -> str | None:
+        """Return why `certificate` is no longer valid, or None. Its expiry is compared with `timestamp`, or now."""
+        if self.is_revoked(certificate):
             return f"the certificate of {certificate.identity} is revoked"
-        if certificate.expiry_timestamp < time.time():
+        if certificate.expiry_timestamp < (time.time() if timestamp is None else timestamp):
             return f"the certificate of {certificate.identity} has expired"
         return None
 
-    def _get_file_versions(self) -> list[tuple[int, int, int]] | None:
-        try:
-            statuses = list(map(os.stat, self._paths))
-        except OSError:
-            return None
-        return [(status.st_ino, status.st_ctime_ns, status.st_size) for status in statuses]
+    def _load_revocations(self) -> None:
+        timestamps = self._revocation_timestamps
+        for entry in read_revocations(self._directory, self.ca_certificate):
+            prefix = get_serial_prefix(entry.serial_number)
+            timestamps[prefix] = min(entry.revocation_date_utc.timestamp(), timestamps.get(prefix, math.inf))
+        with suppress(InputError, OSError):  # The list may be invalid, or the directory read-only.
+            retain_crl(self._directory, read_crl(self._directory / CRL_FILE, self.ca_certificate))
 
     def _load_files(self) -> None:
+        self._load_revocations()  # They apply even while the other files are invalid, as during a key replacement.
         ca_certificate = read_certificate(self._directory / CA_FILE)
-        crl = read_crl(self._directory / CRL_FILE, ca_certificate)
+        read_crl(self._directory / CRL_FILE, ca_certificate)
         contexts = create_client_context(self._directory), create_server_context(self._directory)
         certificate = read_certificate(self._directory / CERTIFICATE_FILE)
         key = read_private_key(self._directory / KEY_FILE)
@@ -69,8 +88,17 @@ class Credentials:
             raise InputError(f"{self._directory / CERTIFICATE_FILE} does not certify the key in {KEY_FILE}")
         self.identity, self.key_pair = get_identity(certificate), (certificate, key)
         self.client_context, self.server_context = contexts
-        self.ca_certificate = ca_certificate
-        self._revoked_serial_numbers = frozenset(entry.serial_number for entry in crl)
+        if ca_certificate != self.ca_certificate:
+            self.ca_certificate = ca_certificate
+            self._load_revocations()
+
+
+def _get_file_version(path: Path) -> tuple[int, int, int] | None:
+    try:
+        status = path.stat()
+    except OSError:
+        return None
+    return status.st_ino, status.st_ctime_ns, status.st_size
 
 
 _get_shared_credentials = functools.cache(Credentials)

@@ -1,6 +1,7 @@
 """Mutual TLS contexts and the identity of a TLS peer. Imports only the standard library, to keep the client fast."""
 
 import ssl
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -14,6 +15,9 @@ class PeerCertificate(NamedTuple):
     identity: Identity
     serial_number: int
     expiry_timestamp: float
+
+
+FindRejection = Callable[[PeerCertificate], str | None]
 
 
 def create_client_context(directory: Path) -> ssl.SSLContext:
@@ -57,13 +61,13 @@ def get_peer_certificate(ssl_object: ssl.SSLObject | ssl.SSLSocket) -> PeerCerti
     )
 
 
-def get_peer_identity(ssl_object: ssl.SSLObject | ssl.SSLSocket) -> Identity:
-    """Return the name and role in the peer's certificate."""
-    return get_peer_certificate(ssl_object).identity
-
-
-def verify_peer(ssl_object: ssl.SSLObject | ssl.SSLSocket, expected: Identity) -> None:
-    """Raise UnavailableError unless the peer's certificate has the `expected` name and role."""
-    identity = get_peer_identity(ssl_object)
-    if identity != expected:
+def verify_peer(
+    ssl_object: ssl.SSLObject | ssl.SSLSocket, expected: Identity, find_rejection: FindRejection
+) -> PeerCertificate:
+    """Return the peer's certificate; raise UnavailableError unless it is valid and has the `expected` identity."""
+    certificate = get_peer_certificate(ssl_object)
+    if (identity := certificate.identity) != expected:
         raise UnavailableError(f"expected {expected}, but the peer's certificate identifies {identity}")
+    if rejection := find_rejection(certificate):
+        raise UnavailableError(rejection)
+    return certificate

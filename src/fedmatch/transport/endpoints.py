@@ -147,9 +147,9 @@ class _VerifyingConnector(aiohttp.TCPConnector):
 
     transport: asyncio.Transport
 
-    def __init__(self, context: ssl.SSLContext, expected: Identity, resolver: HostResolver) -> None:
-        super().__init__(ssl=context, resolver=resolver)
-        self._expected = expected
+    def __init__(self, credentials: Credentials, expected: Identity, resolver: HostResolver) -> None:
+        super().__init__(ssl=credentials.client_context, resolver=resolver)
+        self._credentials, self._expected = credentials, expected
 
     async def connect(self, *args: Any, **kwargs: Any) -> aiohttp.connector.Connection:
         connection = await super().connect(*args, **kwargs)
@@ -157,7 +157,7 @@ class _VerifyingConnector(aiohttp.TCPConnector):
             if connection.transport is None or connection.transport.is_closing():
                 raise ConnectionResetError("Connection reset by peer")
             self.transport = connection.transport
-            verify_peer(self.transport.get_extra_info("ssl_object"), self._expected)
+            verify_peer(self.transport.get_extra_info("ssl_object"), self._expected, self._credentials.find_rejection)
             _limit_unsent_bytes(self.transport)
         except Exception:
             connection.close()
@@ -180,7 +180,7 @@ async def dial(
         resolver = await resolve_host(first_hop.hostname or "", DNS_TIMEOUT_SECONDS)
     except OSError as error:
         raise create_dial_error(expected, url, error) from error
-    connector = _VerifyingConnector(credentials.client_context, expected, resolver)
+    connector = _VerifyingConnector(credentials, expected, resolver)
     async with aiohttp.ClientSession(connector=connector) as session:
         try:
             async with asyncio.timeout(options.timeout_seconds + (DNS_TIMEOUT_SECONDS if tunnel else 0)):

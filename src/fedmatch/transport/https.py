@@ -11,7 +11,7 @@ from urllib3.exceptions import ConnectTimeoutError, HTTPError, ProtocolError, Pr
 
 from fedmatch.errors import UnavailableError
 from fedmatch.pki.identity import Identity
-from fedmatch.pki.tls import verify_peer
+from fedmatch.pki.tls import FindRejection, PeerCertificate, verify_peer
 from fedmatch.transport.config import ServerAddress
 from fedmatch.transport.proxy import select_proxy
 
@@ -24,14 +24,18 @@ _MAX_IDLE_CONNECTION_COUNT = 256
 
 
 class _VerifiedConnection(HTTPSConnection):
-    """Verifies the peer's identity between the TLS handshake and the first request."""
+    """Verifies the peer's identity before the first request, and its certificate's validity before each one."""
 
-    def __init__(self, *args: Any, expected_peer: Identity, **kwargs: Any) -> None:
+    def __init__(self, *args: Any, expected_peer: Identity, find_rejection: FindRejection, **kwargs: Any) -> None:
         super().__init__(*args, **kwargs)
         self._expected_peer, self._use_time = expected_peer, time.monotonic()
+        self._find_rejection = find_rejection
+        self._peer_certificate: PeerCertificate | None = None
 
     @property
     def is_connected(self) -> bool:
+        if self._peer_certificate is None or self._find_rejection(self._peer_certificate):
+            return False
         return time.monotonic() - self._use_time < _MAX_IDLE_SECONDS and super().is_connected
 
     def _tunnel(self) -> None:
@@ -41,7 +45,7 @@ class _VerifiedConnection(HTTPSConnection):
 
     def connect(self) -> None:
         super().connect()
-        verify_peer(cast(ssl.SSLSocket, self.sock), self._expected_peer)
+        self._peer_certificate = verify_peer(cast(ssl.SSLSocket, self.sock), self._expected_peer, self._find_rejection)
 
     def getresponse(self) -> Any:
         response = super().getresponse()
@@ -52,7 +56,14 @@ class _VerifiedConnection(HTTPSConnection):
 class ServerEndpoint:
     """A thread-safe pool of connections to one server. A TLS handshake costs more than ten status requests."""
 
-    def __init__(self, context: ssl.SSLContext, server: ServerAddress, proxy: str | None = None) -> None:
+    def __init__(
+        self,
+        context: ssl.SSLContext,
+        server: ServerAddress,
+        proxy: str | None = None,
+        find_rejection: FindRejection = lambda _: None,
+    ) -> None:
+        """`find_rejection` adds the revocations that `context` lacks, and applies to open connections too."""
         self.server, self._expected_peer = server, Identity(server.name, "server")
         tunnel, url = select_proxy(server.url, proxy), urllib3.util.parse_url(server.url)
         self._pool = urllib3.HTTPSConnectionPool(
@@ -63,6 +74,7 @@ class ServerEndpoint:
             ssl_context=context,
             assert_hostname=False,
             expected_peer=self._expected_peer,
+            find_rejection=find_rejection,
             _proxy=urllib3.util.parse_url(f"http://{tunnel.address}") if tunnel else None,
             _proxy_headers=tunnel.headers if tunnel else None,
         )

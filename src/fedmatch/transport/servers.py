@@ -1,18 +1,18 @@
 """Blocking requests to the consortium's servers."""
 
 import math
+import ssl
 import time
 from collections.abc import Collection, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from functools import cache
 from pathlib import Path
 from typing import TypeVar
 
 import msgspec
 
 from fedmatch.errors import FedmatchError, InputError, NotFoundError, PolicyError, UnavailableError
-from fedmatch.pki.tls import create_client_context
+from fedmatch.pki.credentials import load_credentials
 from fedmatch.protocol import api
 from fedmatch.protocol.messages import Membership, Message
 from fedmatch.transport.config import ServerAddress, load_node_config
@@ -35,8 +35,8 @@ class ServerPool:
         self.members = members or MembershipStore(directory, config)
         if not self.names:
             raise InputError(f"the configuration in {directory} lists no servers")
-        context = create_client_context(directory)
-        self._get_endpoint = cache(lambda address: ServerEndpoint(context, address, config.proxy))
+        self._credentials, self._proxy = load_credentials(directory), config.proxy
+        self._endpoints: dict[ServerAddress, tuple[ssl.SSLContext, ServerEndpoint]] = {}
         self._other_addresses: dict[str, ServerAddress] = {}
         self._failure_times: dict[str, float] = {}
 
@@ -47,6 +47,15 @@ class ServerPool:
     def add_endpoint(self, address: ServerAddress) -> None:
         """Allow requests to `address` also while it is no member."""
         self._other_addresses.setdefault(address.name, address)
+
+    def _get_endpoint(self, address: ServerAddress) -> ServerEndpoint:
+        """A change of the certificate files discards the pooled connections."""
+        self._credentials.refresh_files()
+        context = self._credentials.client_context
+        if address not in self._endpoints or self._endpoints[address][0] is not context:
+            endpoint = ServerEndpoint(context, address, self._proxy, self._credentials.find_rejection)
+            self._endpoints[address] = context, endpoint
+        return self._endpoints[address][1]
 
     def is_avoided(self, server: str) -> bool:
         return time.monotonic() < self._failure_times.get(server, -math.inf) + _AVOIDANCE_SECONDS
