@@ -17,7 +17,9 @@ from tests.simulator.node import Node
 
 FORBIDDEN_RESEARCHER = "forbidden"
 """No policy ever allows this researcher."""
-_VERIFIER = SimpleNamespace(verify_record=lambda *_: None, verify_signed=lambda *_, **__: None)
+_VERIFIER = SimpleNamespace(
+    verify_record=lambda *_: None, verify_researcher=lambda _: None, has_revoked_tombstone=lambda _: False
+)
 
 
 class _SynchronousQueue(RunQueue):

@@ -13,6 +13,7 @@ from fedmatch.cli.run_options import SingleValueCommand
 from fedmatch.cli.signals import install_signal_handlers
 from fedmatch.errors import FedmatchError
 from fedmatch.protocol.spec import ALGORITHM_VERSION
+from fedmatch.protocol.text import escape_text
 
 app = typer.Typer(
     help="Match single cells between a protein site and an RNA site without sharing raw data.",
@@ -76,5 +77,5 @@ def main() -> None:
     try:
         app(prog_name="fedmatch")
     except (FedmatchError, OSError) as error:
-        print(f"error: {error}", file=sys.stderr)
+        print(*map(escape_text, f"error: {error}".split("\n")), sep="\n", file=sys.stderr)
         sys.exit(get_exit_code(error) if isinstance(error, FedmatchError) else ExitCode.ERROR)

@@ -64,6 +64,13 @@ class SignatureVerifier:
 
         `require_current=False` accepts an expired or revoked certificate, for the records of old runs.
         """
+        signer = self.verify_signer(data, certificate_der, signature)
+        if require_current and (rejection := self._credentials.find_rejection(signer)):
+            raise SignatureError(rejection)
+        return signer.identity
+
+    def verify_signer(self, data: bytes, certificate_der: bytes, signature: bytes) -> PeerCertificate:
+        """Return the certificate that signed `data`, which may be expired or revoked, or raise SignatureError."""
         self._credentials.refresh_files()
         try:
             certificate = x509.load_der_x509_certificate(certificate_der)
@@ -75,7 +82,4 @@ class SignatureVerifier:
             raise SignatureError("the signer's certificate is malformed") from error
         except InvalidSignature as error:
             raise SignatureError(f"the signature of {identity} does not match the message") from error
-        signer = PeerCertificate(identity, certificate.serial_number, certificate.not_valid_after_utc.timestamp())
-        if require_current and (rejection := self._credentials.find_rejection(signer)):
-            raise SignatureError(rejection)
-        return identity
+        return PeerCertificate(identity, certificate.serial_number, certificate.not_valid_after_utc.timestamp())

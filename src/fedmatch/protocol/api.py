@@ -6,6 +6,7 @@ import msgspec
 
 from fedmatch.protocol.messages import Catalog, Cursor, DatasetInfo, Membership, Message, Page, WithdrawalKey
 from fedmatch.protocol.records import Name, RunId, RunRecord, Signed, TerminalState
+from fedmatch.protocol.text import escape_text
 
 API_PATH = "/v1/api"
 MEMBERSHIP_PATH = "/v1/membership"
@@ -130,6 +131,10 @@ class RunStatus(msgspec.Struct, frozen=True):
     """See `RunRequest.get_dataset_name`."""
     common_lineages: tuple[str, ...] | None = None
     unmatched_lineages: tuple[str, ...] = ()
+
+    def __post_init__(self) -> None:
+        if self.reason:  # It may quote another researcher's request.
+            msgspec.structs.force_setattr(self, "reason", escape_text(self.reason))
 
     @property
     def is_terminal(self) -> bool:

@@ -147,6 +147,8 @@ class RunRecord(msgspec.Struct, frozen=True):
     deliveries: Annotated[tuple[Delivery, ...], msgspec.Meta(max_length=MAX_DELIVERY_COUNT)] = ()
     preferred_server: Name | None = None
     """The least loaded of the run's servers when the run was submitted."""
+    removed_at: float = 0.0
+    """The Unix time at which a server received the tombstone. Release 0.3.0 stored none."""
 
     def __post_init__(self) -> None:
         _decode_request(self.signed_request.body)
@@ -244,6 +246,8 @@ def merge_records(stored: RunRecord | None, received: RunRecord) -> RunRecord:
     if stored.run_id != received.run_id:
         raise ValueError(f"cannot merge the records of runs {stored.run_id} and {received.run_id}")
     decided = min(stored, received, key=_rank_outcome)
+    # The later removal wins, so that a new key can repeat one that a site has refused from a revoked key.
+    removed = max(stored, received, key=lambda record: (record.tombstone is not None, record.removed_at))
     is_divergent = any(
         own.version != other.version for own, other in zip(stored.commits, received.commits, strict=False)
     )
@@ -255,7 +259,8 @@ def merge_records(stored: RunRecord | None, received: RunRecord) -> RunRecord:
         cancellation=stored.cancellation or received.cancellation,
         outcome=decided.outcome,
         outcome_stage=decided.outcome_stage,
-        tombstone=stored.tombstone or received.tombstone,
+        tombstone=removed.tombstone,
+        removed_at=removed.removed_at,
         signed_notices=_merge_notices(stored.signed_notices, received.signed_notices),
         deliveries=_merge_deliveries(stored.deliveries, received.deliveries),
         preferred_server=min(filter(None, (stored.preferred_server, received.preferred_server)), default=None),

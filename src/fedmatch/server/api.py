@@ -368,7 +368,8 @@ class ResearcherApi:
                 if not (record := exchange.record).is_settled:
                     self._check_read_quorum(exchange)
                     raise UnavailableError(api.describe_unfinished_removal(command.run_id))
-            record = replace(record, tombstone=signed_command)
+            if record.tombstone != signed_command:
+                record = replace(record, tombstone=signed_command, removed_at=time.time())
         elif record.is_settled:
             return self._get_status(await self._read_record(record, deadline))
         else:

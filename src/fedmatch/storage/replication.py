@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import random
 from collections.abc import Awaitable, Callable, Sequence
 from functools import lru_cache
@@ -10,6 +11,7 @@ from pathlib import Path
 import msgspec
 
 from fedmatch.errors import UnavailableError
+from fedmatch.pki.credentials import load_credentials
 from fedmatch.pki.identity import Identity
 from fedmatch.pki.signatures import SignatureError, SignatureVerifier
 from fedmatch.protocol.messages import Cursor, Page, Pull
@@ -30,8 +32,10 @@ class RecordVerifier:
     """Checks that a run's request, cancellation and tombstone are its researcher's, and its notices its sites'."""
 
     def __init__(self, directory: Path) -> None:
-        self._verifier = SignatureVerifier(directory)
-        self._get_signer = lru_cache(maxsize=4096)(self.verify_signed)
+        self._verifier, self._credentials = SignatureVerifier(directory), load_credentials(directory)
+        self._get_signer = lru_cache(maxsize=4096)(
+            lambda signed: self._verifier.verify_signer(signed.body, signed.certificate, signed.signature)
+        )
 
     def verify_signed(self, signed: Signed, *, require_current: bool = False) -> Identity:
         return self._verifier.verify(signed.body, signed.certificate, signed.signature, require_current=require_current)
@@ -47,11 +51,24 @@ class RecordVerifier:
         )
         researcher = Identity(record.request.researcher, "researcher")
         for signed, expected_body in statements:
-            if signed is not None and (signed.body != expected_body or self._get_signer(signed) != researcher):
+            if signed is not None and (signed.body != expected_body or self._get_signer(signed).identity != researcher):
                 raise SignatureError(f"only {researcher} can submit, cancel or remove run {record.run_id}")
         for signed, notice in zip(record.signed_notices, record.notices, strict=True):
-            if notice.site not in record.request.sites or self._get_signer(signed) != Identity(notice.site, "site"):
+            if notice.site not in record.request.sites or self._get_signer(signed).identity != (notice.site, "site"):
                 raise SignatureError(f"only the sites of run {record.run_id} can add a notice, each in its own name")
+
+    def verify_researcher(self, record: RunRecord) -> None:
+        """Raise `SignatureError` if the request's certificate is revoked, or had expired at `record.submitted_at`."""
+        self._credentials.refresh_files()
+        if rejection := self._credentials.find_rejection(self._get_signer(record.signed_request), record.submitted_at):
+            raise SignatureError(rejection)
+
+    def has_revoked_tombstone(self, record: RunRecord) -> bool:
+        """Return whether the tombstone's certificate is revoked, unless the removal is known to have preceded that."""
+        if record.tombstone is None:
+            return False
+        self._credentials.refresh_files()
+        return self._credentials.is_revoked(self._get_signer(record.tombstone), record.removed_at or math.inf)
 
 
 class RecordPuller:

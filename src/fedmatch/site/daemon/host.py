@@ -6,6 +6,8 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Any
 
+from msgspec.structs import replace
+
 from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.datasets.verified import DamagedDatasetError
 from fedmatch.method.site.dataset import Selection
@@ -87,6 +89,10 @@ class SiteHost:
         try:
             if not isinstance(message, messages.Step):
                 self.verifier.verify_record(message.record, self.site)
+                if self._is_removal_refused(message.record):  # A reply would confirm the removal.
+                    raise SignatureError("the certificate that has signed the run's removal is revoked")
+            if isinstance(message, messages.Step | messages.Accept):
+                self._check_researcher(context.participant.record)
             try:
                 reply = self._run_procedure(context, context.participant.handle_message(message))
             finally:
@@ -159,12 +165,21 @@ class SiteHost:
         if record.notice_text:
             raise RejectionError("failed", record.notice_text)
         self._check_not_removed(record.run_id)
-        if not record.commits:
-            try:
-                self.verifier.verify_signed(record.signed_request, require_current=True)
-            except SignatureError as error:
-                raise RejectionError("refused", str(error)) from error
+        self._check_researcher(record)
         self._get_selection(record, self.registry.authorize_run(record.request), is_new=is_new)
+
+    def _check_researcher(self, record: RunRecord) -> None:
+        """A revocation ends an unfinished run. A replay goes on: it restores a site's result from the same messages."""
+        if record.has_result:
+            return
+        try:
+            self.verifier.verify_researcher(record)
+        except SignatureError as error:
+            has_started = record.commits or self.storage.list_checkpoints(record.run_id)
+            raise RejectionError("failed" if has_started else "refused", str(error)) from error
+
+    def _is_removal_refused(self, record: RunRecord) -> bool:
+        return self.verifier.has_revoked_tombstone(record) and self.storage.has_result(record.run_id)
 
     def _get_selection(self, record: RunRecord, dataset: PreparedDataset, *, is_new: bool = False) -> Selection | None:
         if (cell_filter := record.request.spec.get_filter(record.request.get_side(self.site))) is None:
@@ -202,6 +217,10 @@ class SiteHost:
     ) -> list[RunRecord]:
         """With `is_pushed`, an announcement carries its record. Bulk changes need the flow control of a pull."""
         with self.disk_timer.track_operation():
+            records = [
+                replace(record, tombstone=None, removed_at=0.0) if self._is_removal_refused(record) else record
+                for record in records
+            ]
             records = [
                 advance_outcome(record, record.request.get_side(self.site), self.ledger.read_record)
                 for record in records
