@@ -142,3 +142,15 @@ async def test_running_client_stops_using_a_revoked_server(consortium, is_key_de
         with pytest.raises(UnavailableError, match="revoked"):
             await post_request(consortium, pool)
     assert consortium.request_count == 1
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nodes do not exchange revocation lists")
+@run_async
+async def test_server_restored_from_before_a_revocation_learns_it_from_its_sites(consortium):
+    restored, other_site = copy_directory(consortium.server), consortium.add_node("site-2", "site")
+    for directory in (consortium.server, other_site):
+        install_revocation(consortium, "site-1", directory)
+    async with consortium.listen(directory=restored):
+        await consortium.assert_serving(directory=other_site)
+        with pytest.raises(UnavailableError):
+            await consortium.assert_serving()

@@ -56,14 +56,14 @@ class Credentials:
             logger.info("reloaded the certificate files")
         self._file_versions = file_versions
 
-    def is_revoked(self, certificate: PeerCertificate, timestamp: float = math.inf) -> bool:
-        """Return whether the CA had revoked `certificate` by the Unix time `timestamp`."""
-        revocation_timestamp = self._revocation_timestamps.get(get_serial_prefix(certificate.serial_number))
+    def is_revoked(self, serial_number: int, timestamp: float = math.inf) -> bool:
+        """Return whether the CA had revoked `serial_number` by the Unix time `timestamp`."""
+        revocation_timestamp = self._revocation_timestamps.get(get_serial_prefix(serial_number))
         return revocation_timestamp is not None and revocation_timestamp <= timestamp
 
     def find_rejection(self, certificate: PeerCertificate, timestamp: float | None = None) -> str | None:
         """Return why `certificate` is no longer valid, or None. Its expiry is compared with `timestamp`, or now."""
-        if self.is_revoked(certificate):
+        if self.is_revoked(certificate.serial_number):
             return f"the certificate of {certificate.identity} is revoked"
         if certificate.expiry_timestamp < (time.time() if timestamp is None else timestamp):
             return f"the certificate of {certificate.identity} has expired"

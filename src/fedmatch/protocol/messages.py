@@ -46,6 +46,9 @@ def describe_outdated_run(algorithm_version: int) -> str:
     )
 
 
+_SerialNumber = Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{1,40}\Z")]
+
+
 class Message(msgspec.Struct, frozen=True, tag=True):
     def __repr__(self) -> str:
         """Omit the fields, which may hold slots."""
@@ -104,6 +107,8 @@ class Step(Message, frozen=True):
     position: Position
     partner_arrays: bytes
     """The partner's output of the previous step; empty in step 0."""
+    partner_serial_number: _SerialNumber | None = None
+    """In hexadecimal, of the partner's certificate, which this site may have revoked. Release 0.3.0 sends none."""
 
 
 class StepOutput(Message, frozen=True):
@@ -122,6 +127,7 @@ class Accept(Message, frozen=True):
     partner_summary_digest: Digest
     partner_assignment_digest: Digest
     report: RoundReport
+    partner_serial_number: _SerialNumber | None = None
 
 
 class Accepted(Message, frozen=True):

@@ -5,13 +5,14 @@ import time
 from collections.abc import Awaitable, Callable, Mapping
 from typing import Any
 
+from msgspec.structs import replace
 from prometheus_client import Counter
 
 from fedmatch.pki.signatures import SignatureError
 from fedmatch.protocol import instructions, messages
 from fedmatch.protocol.driver import create_close_message, drive_run
 from fedmatch.protocol.instructions import RejectionError
-from fedmatch.protocol.spec import Side
+from fedmatch.protocol.spec import PARTNER_SIDES, Side
 from fedmatch.server.runs import ActiveRun, RunTable
 from fedmatch.storage.replication import RecordVerifier
 from fedmatch.transport.connection import Connection, RemoteError
@@ -90,6 +91,9 @@ class DriverHost:
         connection = self._connections[side]
         if isinstance(request, messages.Open) and request.is_blocking:
             self._run.queue_reason = f"waiting for capacity at site {connection.peer.name}"
+        if isinstance(request, messages.Step | messages.Accept):
+            partner = self._connections[PARTNER_SIDES[side]]
+            request = replace(request, partner_serial_number=f"{partner.peer_serial_number:x}")
         return asyncio.ensure_future(connection.call(request, self._run.rank))
 
     async def _receive_reply(self, side: Side, call: asyncio.Future[messages.RunReply]) -> messages.RunReply:

@@ -67,8 +67,11 @@ class RecordVerifier:
         """Return whether the tombstone's certificate is revoked, unless the removal is known to have preceded that."""
         if record.tombstone is None:
             return False
+        return self.is_revoked(self._get_signer(record.tombstone).serial_number, record.removed_at or math.inf)
+
+    def is_revoked(self, serial_number: int, timestamp: float = math.inf) -> bool:
         self._credentials.refresh_files()
-        return self._credentials.is_revoked(self._get_signer(record.tombstone), record.removed_at or math.inf)
+        return self._credentials.is_revoked(serial_number, timestamp)
 
 
 class RecordPuller:

@@ -85,7 +85,7 @@ class Connection:
         options: LinkOptions,
     ) -> None:
         self._peer_certificate = get_peer_certificate(transport.get_extra_info("ssl_object"))
-        self.peer = self._peer_certificate.identity
+        self.peer, self.peer_serial_number = self._peer_certificate.identity, self._peer_certificate.serial_number
         self.close_reason: str | None = None
         self.is_needed: Callable[[], bool] = lambda: True
         """While it returns False and no call is pending, this end asks for rare heartbeats and has a long timeout."""

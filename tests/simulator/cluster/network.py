@@ -24,7 +24,7 @@ class MemoryConnection:
     response, is_needed = None, staticmethod(lambda: True)
 
     def __init__(self, network, process, peer, options):
-        self.peer, self.remote, self.close_reason = peer, None, None
+        self.peer, self.peer_serial_number, self.remote, self.close_reason = peer, 1, None, None
         self._network, self._process, self._options = network, process, options
         self._loop, self._closed = asyncio.get_running_loop(), asyncio.Event()
         self._handler, self._pending_replies = self._loop.create_future(), {}

@@ -93,6 +93,8 @@ class SiteHost:
                     raise SignatureError("the certificate that has signed the run's removal is revoked")
             if isinstance(message, messages.Step | messages.Accept):
                 self._check_researcher(context.participant.record)
+                if message.partner_serial_number and self.verifier.is_revoked(int(message.partner_serial_number, 16)):
+                    raise RejectionError("unavailable", "the certificate of its partner is revoked")
             try:
                 reply = self._run_procedure(context, context.participant.handle_message(message))
             finally:
