@@ -96,7 +96,6 @@ def _list_replacements(loop, network, databases):
         endpoints: {"dial": network.dial},
         servers: {
             "ServerEndpoint": network.create_endpoint,
-            "create_client_context": id,
             "ThreadPoolExecutor": _InlineExecutor,
         },
         operator: {"ThreadPoolExecutor": _InlineExecutor},

@@ -201,7 +201,7 @@ class Network:
             raise UnavailableError(f"cannot reach {server}: connection reset")
         return task.result().status, task.result().body
 
-    def create_endpoint(self, context, address, proxy):
+    def create_endpoint(self, context, address, proxy, find_rejection):
         def post_request(path, body, *, timeout_seconds):
             return wait_for_result(self._post_request(address.name, path, body, timeout_seconds))
 
