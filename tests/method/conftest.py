@@ -10,6 +10,7 @@ from fedmatch.synthetic.sites import describe_pair
 from fedmatch.synthetic.truth import generate_labels, get_links
 from fedmatch.synthetic.writer import write_site
 from tests.method.harness import run_in_process
+from tests.method.tissues import Tissues
 
 
 class Case(NamedTuple):
@@ -51,3 +52,8 @@ def site_only_case(tmp_path_factory):
     case = prepare_case(tmp_path_factory.mktemp("site_only"), "site-only", 15_000, seed=1)
     assert all(np.setdiff1d(case.labels[index], case.labels[1 - index]).size for index in range(len(SIDES)))
     return case
+
+
+@pytest.fixture(scope="session")
+def tissues(shared_data, tmp_path_factory):
+    return Tissues(shared_data, tmp_path_factory)

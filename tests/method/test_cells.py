@@ -1,6 +1,7 @@
 """The kernels of the cell-level result against `cell_reference`."""
 
 import dataclasses
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -8,7 +9,7 @@ import pytest
 from fedmatch.lineages.reasons import LINEAGE_CONFLICT, NO_COUNTERPART
 from fedmatch.method.directions import decode_directions
 from fedmatch.method.site.cells import CellChoices, Part
-from fedmatch.method.site.confidence import compute_code_scores
+from fedmatch.method.site.confidence import collect_evidence, compute_code_scores
 from fedmatch.method.site.exemplars import select_exemplars
 from fedmatch.method.site.partners import PAIR_NUMBER, build_partner_table
 from fedmatch.protocol.spec import SIDES
@@ -27,10 +28,17 @@ def find_exemplar_pairs(state, pair_metacells):
     return table[select_exemplars(table, pair_metacells), PAIR_NUMBER] - 1
 
 
+def collect_evidence_without_limits(*arguments):
+    evidence = collect_evidence(*arguments)
+    return evidence._replace(min_similarities=0 * evidence.min_similarities)
+
+
 def check_cells(dataset, state, pair_metacells, masks):
     part = Part(dataset, np.zeros(dataset.metacell_count, np.uint8), masks)
     choices = CellChoices(dataset, part, pair_metacells, state, None)
-    numbers, codes = choices.judge_cells(keeps_all=True)
+    unmasked = CellChoices(dataclasses.replace(dataset, cell_lineage_masks=None), part, pair_metacells, state, None)
+    with mock.patch("fedmatch.method.site.cells.collect_evidence", collect_evidence_without_limits):
+        numbers, codes = unmasked.judge_cells(state["support"] > 0)
     cells, pairs = np.arange(len(numbers)), numbers.astype(int) - 1
     expected = compare_cells(dataset, state, pair_metacells, find_exemplar_pairs(state, pair_metacells), masks)
     losses = np.where(expected.is_candidate, expected.utilities, -np.inf).max(axis=1) - expected.utilities[cells, pairs]
@@ -42,7 +50,7 @@ def check_cells(dataset, state, pair_metacells, masks):
         compute_code_scores()[codes], compute_scores(dataset, state, pairs, similarities), atol=0.015
     )
 
-    judged_numbers, judged_codes = choices.judge_cells()
+    judged_numbers, judged_codes = choices.judge_cells(state["support"] > 0)
     has_counterpart = (state["support"] > 0)[dataset.metacell_populations[get_cell_metacells(dataset)]] & (
         similarities > 0
     )

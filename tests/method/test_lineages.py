@@ -12,10 +12,8 @@ from fedmatch.datasets.preparation.prepare import prepare_dataset
 from fedmatch.datasets.verified import VerifiedDataset
 from fedmatch.lineages import reasons
 from fedmatch.lineages.overlap import read_overlap
-from fedmatch.method.in_process import run_round, run_rounds
-from fedmatch.method.site.dataset import Selection
-from fedmatch.method.site.model import SiteModel
-from fedmatch.protocol.spec import SIDES, CellFilter
+from fedmatch.method.in_process import run_round
+from fedmatch.protocol.spec import SIDES
 from fedmatch.results.encoding import expand_cells
 from fedmatch.synthetic.panel import TISSUE_PANEL, get_declared_lineage
 from tests.method.harness import compute_result, create_models, run_in_process
@@ -122,28 +120,3 @@ def test_a_lineage_that_is_only_local_at_one_site_stays_unmatched_at_both(prepar
     run = run_in_process(sites[0][0], sites[1][0], spec)
     for side, (_, truth) in zip(SIDES, sites, strict=True):
         assert (compute_result(run, side)["cell_reason"][truth == "B"] == reasons.MISSING_LINEAGE).mean() > 0.95
-
-
-@pytest.mark.parametrize(
-    ("rna_value", "protein_lineages", "rna_lineages", "is_kept"),
-    [
-        pytest.param("SELECTED", ("T", "B"), ("T",), True, id="one type"),
-        pytest.param("other", ("T", "B"), ("T",), False, id="different values"),
-        pytest.param("selected", ("NK", "B", "T"), ("NK",), False, id="equal values for different cells"),
-        pytest.param("selected", BLOOD, ("T", "NK", "myeloid"), False, id="a value of several lineages"),
-    ],
-)
-def test_two_filters_on_one_type_keep_the_cells_that_resemble_another(
-    prepare_site, spec, rna_value, protein_lineages, rna_lineages, is_kept
-):
-    spec = replace(spec, protein_where=CellFilter("type", ("selected",)), rna_where=CellFilter("type", (rna_value,)))
-    models = {}
-    for side, lineages in zip(SIDES, (protein_lineages, rna_lineages), strict=True):
-        dataset, truth = prepare_site(side, BLOOD)
-        cells, offsets = np.isin(truth, lineages), dataset.metacell_offsets
-        selection = Selection(cells, 2 * np.add.reduceat(cells.astype(int), offsets[:-1]) > np.diff(offsets))
-        models[side] = SiteModel(dataset, side, spec, selection=selection)
-    result = expand_cells(models["protein"].compute_result(run_rounds(models, spec.parameters).states["protein"]))
-    truth = prepare_site("protein", BLOOD)[1]
-    assert (result["pair"][truth == "B"] >= 0).mean() == pytest.approx(float(is_kept), abs=0.03)
-    assert (result["cell_reason"][~np.isin(truth, protein_lineages)] == reasons.FILTERED).all()

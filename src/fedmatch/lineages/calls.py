@@ -5,16 +5,22 @@ from typing import NamedTuple
 import numpy as np
 
 from fedmatch.arrays import Array
-from fedmatch.lineages.evidence import EVIDENT_RATIO, Evidence
-from fedmatch.lineages.names import UNKNOWN_INDEX, decode_lineages, encode_lineages, pack_masks, unpack_masks
+from fedmatch.lineages.evidence import EVIDENT_RATIO, LIKELY_FACTOR, Evidence
+from fedmatch.lineages.names import LINEAGES, UNKNOWN_INDEX, decode_lineages, encode_lineages, pack_masks, unpack_masks
 from fedmatch.lineages.stored import DatasetLineages, LineageMasks
 from fedmatch.protocol.spec import Side
 
 _MIN_KNOWN_RATIO = 1.2
-_LIKELY_FACTOR, _PERMITTED_FACTOR = 0.8, 0.5
+_PERMITTED_FACTOR = 0.5
 """Of the best ratio."""
 _HIDING_UNKNOWN_SHARE = 0.05
-"""From this share of unknown meta-cells on, an undeclared dataset may hold any lineage that it cannot test."""
+"""From this share on, the unknown meta-cells may hold a lineage that the dataset declares or cannot test."""
+_CONFIRMING_FACTOR, _RARE_CONFIRMING_FACTOR, _RARE_SHARE = 0.55, 0.75, 0.05
+"""Of the dataset's best ratio, which one population of a lineage must reach. Doublets can imitate a rare lineage."""
+_MAX_OMITTED_SHARE = 0.25
+"""Of the meta-cells that contradict a declaration. Spillover makes up to a fifth contradict a right one."""
+_CONFIRMING_RATIO = 4.0
+"""It suffices for a detected lineage, however bright the others are."""
 _MAX_UNKNOWN_SHARES: dict[Side, float] = {"protein": 0.9, "rna": 0.3}
 """Above it, the tables do not describe the dataset. Spillover leaves most of some images unknown."""
 
@@ -30,6 +36,13 @@ def _get_names(flags: Array) -> tuple[str, ...]:
     return decode_lineages(int(pack_masks(flags)))
 
 
+def _find_confirmed_lineages(ratios: Array, is_called: Array, is_detected: Array, sizes: Array) -> Array:
+    is_rare = (sizes[:, None] * is_called).sum(axis=0) < _RARE_SHARE * sizes.sum()
+    factors = np.where(is_rare, _RARE_CONFIRMING_FACTOR, _CONFIRMING_FACTOR)
+    best = (ratios * is_called).max(axis=0)
+    return (best >= factors * ratios.max()) | (is_detected & (best >= _CONFIRMING_RATIO))
+
+
 def call_populations(evidence: Evidence, side: Side, declared: tuple[str, ...], shared_sizes: Array) -> PopulationCalls:
     """Choose among the `declared` lineages or, without any, the detected ones.
 
@@ -42,12 +55,18 @@ def call_populations(evidence: Evidence, side: Side, declared: tuple[str, ...], 
     ratios = evidence.ratios * is_candidate
     best = ratios.max(axis=1, keepdims=True)
     is_unknown = best < _MIN_KNOWN_RATIO
-    is_likely, is_permitted = ratios >= _LIKELY_FACTOR * best, ratios >= _PERMITTED_FACTOR * best
+    is_likely, is_permitted = ratios >= LIKELY_FACTOR * best, ratios >= _PERMITTED_FACTOR * best
 
     unknown_share = shared_sizes[is_unknown[shared, 0]].sum() / shared_sizes.sum()
     is_callable = bool(unknown_share <= _MAX_UNKNOWN_SHARES[side])
+    is_unconfirmed = np.zeros_like(is_present)
     if declared and is_callable:
-        is_present = is_present & ((is_likely & ~is_unknown)[shared].any(axis=0) | ~evidence.is_testable)
+        is_called = (is_likely & ~is_unknown)[shared]
+        is_unconfirmed = is_present & ~_find_confirmed_lineages(
+            ratios[shared], is_called, evidence.is_detected, shared_sizes
+        )
+        is_present = is_present & (is_called.any(axis=0) | ~evidence.is_testable)
+        is_unconfirmed &= is_present | (unknown_share >= _HIDING_UNKNOWN_SHARE)
     may_hide_lineages = not declared and unknown_share >= _HIDING_UNKNOWN_SHARE
     dataset = DatasetLineages(
         shared=_get_names(is_present),
@@ -56,12 +75,21 @@ def call_populations(evidence: Evidence, side: Side, declared: tuple[str, ...], 
         is_callable=is_callable,
         detected=_get_names(evidence.is_detected_anywhere),
         testable=_get_names(evidence.is_testable),
+        unconfirmed=_get_names(is_unconfirmed),
     )
     return PopulationCalls(
         dataset,
         np.where(is_unknown[:, 0], UNKNOWN_INDEX, ratios.argmax(axis=1)).astype(np.uint8),
         LineageMasks(*map(pack_masks, (is_likely | is_unknown, ratios >= EVIDENT_RATIO, is_permitted | is_unknown))),
     )
+
+
+def find_omitted_lineages(calls: PopulationCalls, declared: tuple[str, ...], shared_sizes: Array) -> tuple[str, ...]:
+    """Return the lineages of the shared populations that rule out all `declared` ones in the undeclared `calls`."""
+    rows = np.flatnonzero(calls.masks.permitted[: len(shared_sizes)] & encode_lineages(declared) == 0)
+    if shared_sizes[rows].sum() < _MAX_OMITTED_SHARE * shared_sizes.sum():
+        return ()
+    return tuple(LINEAGES[index] for index in np.unique(calls.indices[rows]))
 
 
 def call_cells(ratios: Array, declared: tuple[str, ...]) -> Array:

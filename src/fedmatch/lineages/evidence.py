@@ -1,6 +1,7 @@
 """The evidence for each lineage: the ratio of the level of its own features to that of features it cannot express."""
 
 from collections.abc import Sequence
+from itertools import compress
 from typing import NamedTuple
 
 import numpy as np
@@ -8,15 +9,20 @@ import numpy as np
 from fedmatch.arrays import Array
 from fedmatch.lineages.names import LINEAGES, encode_lineages, unpack_masks
 from fedmatch.lineages.tables import DEFINING_MARKERS, GENE_PROGRAMS, TOLERATED_MARKERS, find_markers
-from fedmatch.numerics.elementary import compute_exponential, compute_logarithm
+from fedmatch.numerics.elementary import compute_exponential, compute_logarithm, compute_power
 from fedmatch.numerics.vectors import average_columns, divide_safely, transform_rows
 
 EVIDENT_RATIO = 1.5
+LIKELY_FACTOR = 0.8
+"""A lineage with this fraction of a population's best ratio fits about as well."""
 _RATIO_OFFSET = 0.05
 _PANEL_WEIGHT = 0.3
 """Of the panel's upper quartile in a marker's divisor, so that a marker that no population has stays low."""
 _SPILLOVER_FACTOR = 5.5
 """The ratio that a lineage needs if its populations have the markers of the largest lineage in full."""
+_CONTRAST_QUANTILE, _CONTRAST_EXPONENT = 0.9, 0.6
+"""A ratio is distinct from this power of this quantile of the meta-cells' best ratios on. Spillover stays below."""
+_MIN_DISTINCT_SHARE = 0.02
 _UNIFORM_FACTOR = 0.25
 """A marker is uniform if every population has at least this fraction of its highest level."""
 _MIN_CONTRADICTING_SHARE = 0.1
@@ -24,6 +30,8 @@ _PROGRAM_GENE_COUNT = 3
 _CYTOTOXIC_SHARE = 0.5
 """Of the T program's level, which is subtracted from the NK program's: cytotoxic T cells express both."""
 _MIN_FOREIGN_GENE_LEVEL = 0.15
+_TYPICAL_GENE_LEVEL = 2.0
+"""The log-normalised value of a gene in a cell that expresses it."""
 
 
 class Evidence(NamedTuple):
@@ -39,6 +47,15 @@ class Evidence(NamedTuple):
 
 def _divide_levels(own: Array, foreign: Array) -> Array:
     return (own + _RATIO_OFFSET) / (foreign + _RATIO_OFFSET)
+
+
+def estimate_unscaled_means(means: Array, backgrounds: Array) -> Array:
+    """Return approximate log-normalised means of z-scored genes, whose zero counts have the values `backgrounds`.
+
+    A gene with one level in the share `p` of the cells has the background `-sqrt(p / (1 - p))`, which determines its
+    standard deviation in units of that level.
+    """
+    return _TYPICAL_GENE_LEVEL * (means - backgrounds) * np.maximum(-backgrounds, 0) / (1 + backgrounds * backgrounds)
 
 
 def compute_gene_evidence(program_means: Sequence[Array], shared_count: int) -> Evidence:
@@ -59,6 +76,22 @@ def compute_gene_evidence(program_means: Sequence[Array], shared_count: int) -> 
     )
 
 
+def _subtract_backgrounds(levels: Array, shared_count: int) -> Array:
+    """A marker loses at most the panel's typical lowest level, so one that every population has stays high."""
+    minima = levels[:shared_count].min(axis=0)
+    return np.maximum(levels - np.minimum(minima, np.sort(minima)[(len(minima) - 1) // 2]), 0)
+
+
+def _measure_contrast(ratios: Array, sizes: Array) -> float:
+    best_ratios = np.sort(np.repeat(ratios.max(axis=1), sizes))
+    return float(best_ratios[round(_CONTRAST_QUANTILE * (len(best_ratios) - 1))])
+
+
+def _has_distinct_populations(ratios: Array, sizes: Array, min_ratio: float) -> Array:
+    is_distinct = ratios >= np.maximum(LIKELY_FACTOR * ratios.max(axis=1, keepdims=True), min_ratio)
+    return (sizes[:, None] * is_distinct).sum(axis=0) > _MIN_DISTINCT_SHARE * sizes.sum()
+
+
 class MarkerPanel:
     """The marker tables on the `channel_names` of a dataset.
 
@@ -71,7 +104,7 @@ class MarkerPanel:
             for lineage, channels in find_markers(channel_names, table).items():
                 flags[LINEAGES.index(lineage), channels] = True
         self._is_defining, self._is_expressed = is_defining, is_defining | is_tolerated
-        self._levels, self._sizes, self._shared_count = levels, sizes, shared_count
+        self._names, self._levels, self._sizes, self._shared_count = channel_names, levels, sizes, shared_count
         maxima = levels[:shared_count].max(axis=0)
         self._divisors = maxima + _PANEL_WEIGHT * np.sort(maxima)[None, round(0.75 * (len(maxima) - 1))]
         is_uniform = levels[:shared_count].min(axis=0) > _UNIFORM_FACTOR * maxima
@@ -86,7 +119,7 @@ class MarkerPanel:
         is_defined, is_expressing = self._is_defining[:, channel].copy(), self._is_expressed[:, channel].copy()
         self._is_defining[:, channel] = self._is_expressed[:, channel] = False
         ratios, sizes = self.compute_ratios(self._levels[: self._shared_count], ()), self._sizes[: self._shared_count]
-        is_evident = (ratios >= EVIDENT_RATIO) & self._detect_lineages(ratios, sizes)
+        is_evident = (ratios >= EVIDENT_RATIO) & self._exceeds_spillover(ratios, sizes)
         weights = np.array([sizes * is_evident[:, lineages].any(axis=1) for lineages in (is_defined, ~is_expressing)])
         counts = weights.sum(axis=1)
         own, other = divide_safely(transform_rows(weights, self._levels[: len(sizes)])[:, channel], counts)
@@ -106,15 +139,40 @@ class MarkerPanel:
         )
         return _divide_levels(own, foreign)
 
-    def compute_evidence(self, declared: tuple[str, ...]) -> Evidence:
+    def compute_evidence(self, declared: tuple[str, ...], uses_contrast: bool = False) -> Evidence:
         ratios = self.compute_ratios(self._levels, ())
+        detect_lineages = self._detect_lineages if uses_contrast else self._exceeds_spillover
         shared, anywhere = (
-            self._detect_lineages(ratios[:count], self._sizes[:count]) for count in (self._shared_count, None)
+            detect_lineages(ratios[:count], self._sizes[:count]) for count in (self._shared_count, None)
         )
         ratios = self.compute_ratios(self._levels, declared)
         return Evidence(ratios, self._is_defining.max(axis=1), shared, shared | anywhere)
 
+    def correct_for_background(self, evidence: Evidence) -> Evidence:
+        """Repeat the `evidence` of an undeclared dataset without the background that all markers have.
+
+        If that background keeps the ratios below what spillover can reach, the result replaces `evidence`. Otherwise
+        the subtraction makes spillover look like a lineage, so both must detect one.
+        """
+        shared, levels = slice(self._shared_count), _subtract_backgrounds(self._levels, self._shared_count)
+        corrected = MarkerPanel(self._names, levels, self._sizes, shared.stop).compute_evidence((), uses_contrast=True)
+        if _measure_contrast(evidence.ratios[shared], self._sizes[shared]) < _SPILLOVER_FACTOR:
+            return corrected
+        return evidence._replace(is_detected=evidence.is_detected & corrected.is_detected)
+
     def _detect_lineages(self, ratios: Array, sizes: Array) -> Array:
+        """A high background lowers every ratio, so a lineage is also detected by the dataset's own contrast.
+
+        A second pass ignores the markers of undetected lineages, whose background can hide a dim marker.
+        """
+        contrast = np.array([_measure_contrast(ratios, sizes)])
+        min_ratio = max(compute_power(contrast, _CONTRAST_EXPONENT)[0], EVIDENT_RATIO)
+        is_detected = self._exceeds_spillover(ratios, sizes) | _has_distinct_populations(ratios, sizes, min_ratio)
+        levels, detected = self._levels[: len(sizes)], tuple(compress(LINEAGES, is_detected))
+        columns = [self.compute_ratios(levels, (*detected, name))[:, index] for index, name in enumerate(LINEAGES)]
+        return is_detected | _has_distinct_populations(np.column_stack(columns), sizes, min_ratio)
+
+    def _exceeds_spillover(self, ratios: Array, sizes: Array) -> Array:
         """Spillover from neighbours adds markers to a cell but removes none of its own.
 
         A lineage therefore needs a higher ratio the more its populations retain of the largest lineage's markers.

@@ -7,7 +7,7 @@ from fedmatch.lineages.names import CALL_NAMES, LINEAGES, decode_lineages
 from fedmatch.protocol.spec import PARTNER_SIDES, SIDES, Side
 
 OVERLAP_METRICS = tuple(
-    f"{side}_{name}" for side in SIDES for name in ("lineages", "lineage_shares", "lineage_unshared")
+    f"{side}_{name}" for side in SIDES for name in ("lineages", "lineage_shares", "lineage_unshared", "lineage_doubts")
 )
 
 
@@ -20,6 +20,12 @@ class SiteLineages(NamedTuple):
     """By lineage or "unknown", without zeros."""
     unshared: dict[str, float]
     """The part of `shares` that has no lineage at the partner. A declared run leaves it out."""
+    inseparable: tuple[str, ...] = ()
+    """The `lineages` that the partner lacks, and for which this dataset has no features."""
+    unconfirmed: tuple[str, ...] = ()
+    """The declared lineages without a distinct population. Unknown meta-cells may be of these."""
+    omitted: tuple[str, ...] = ()
+    """Large detected lineages that the declaration lacks."""
 
 
 class Overlap(NamedTuple):
@@ -42,6 +48,11 @@ class Overlap(NamedTuple):
             f"{name} ({unshared[name]:.1%} of the {side} meta-cells), which the {partner} dataset does not share"
             for name in missing
         ]
+        phrases += [
+            f"{name}, which the {partner} dataset does not share and no {side} population shows clearly"
+            for name in self.sites[side].unconfirmed
+            if name not in (*self.sites[partner].lineages, *missing)
+        ]
         if unclear_share := sum(share for name, share in unshared.items() if name not in missing):
             phrases.append(f"{unclear_share:.1%} of the {side} meta-cells, which are not clearly of a common lineage")
         return phrases
@@ -60,6 +71,7 @@ def read_overlap(metrics: Mapping[str, Sequence[float]]) -> Overlap | None:
     def read_site(side: Side) -> SiteLineages:
         mask, is_declared, is_callable = metrics[f"{side}_lineages"]
         shares = read_shares(f"{side}_lineage_shares"), read_shares(f"{side}_lineage_unshared")
-        return SiteLineages(decode_lineages(int(mask)), bool(is_declared), bool(is_callable), *shares)
+        doubts = (decode_lineages(int(value)) for value in metrics.get(f"{side}_lineage_doubts", ()))
+        return SiteLineages(decode_lineages(int(mask)), bool(is_declared), bool(is_callable), *shares, *doubts)
 
     return Overlap({side: read_site(side) for side in SIDES}) if "protein_lineages" in metrics else None

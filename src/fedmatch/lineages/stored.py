@@ -7,7 +7,7 @@ import msgspec
 from fedmatch.arrays import Array
 
 
-class DatasetLineages(msgspec.Struct, frozen=True):
+class DatasetLineages(msgspec.Struct, frozen=True, omit_defaults=True):
     shared: tuple[str, ...]
     """The dataset's lineages: the declared, or else the detected, lineages of its shared meta-cells."""
     possible: tuple[str, ...]
@@ -19,6 +19,10 @@ class DatasetLineages(msgspec.Struct, frozen=True):
     """What the tables find without the declaration. It includes local meta-cells, so it must not leave the site."""
     testable: tuple[str, ...]
     """The lineages for which the source has a defining marker or a gene program."""
+    unconfirmed: tuple[str, ...] = ()
+    """The declared lineages that the shared meta-cells may hold, but that have no distinct population among them."""
+    omitted: tuple[str, ...] = ()
+    """Detected lineages that the declaration lacks, if they make up much of the shared meta-cells."""
 
 
 class LineageMasks(NamedTuple):

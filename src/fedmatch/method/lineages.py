@@ -18,11 +18,17 @@ class LineageHeader(NamedTuple):
     possible: int
     is_declared: int
     is_callable: int
+    untestable: int
+    """The part of `shared` for which the dataset has no features."""
+    unconfirmed: int
+    omitted: int
 
 
 def create_header(lineages: DatasetLineages) -> LineageHeader:
     masks = encode_lineages(lineages.shared), encode_lineages(lineages.possible)
-    return LineageHeader(*masks, lineages.is_declared, lineages.is_callable)
+    untestable = masks[0] & ~encode_lineages(lineages.testable)
+    doubts = untestable, untestable | encode_lineages(lineages.unconfirmed), encode_lineages(lineages.omitted)
+    return LineageHeader(*masks, lineages.is_declared, lineages.is_callable, *doubts)
 
 
 def encode_header(header: LineageHeader) -> Arrays:

@@ -74,6 +74,12 @@ class MethodParameters:
     # Lineages; see journal/method-lineages.md
     max_unshared_share: float = 0.1
     """From this share of meta-cells without a lineage at the partner on, an undeclared run is inconclusive."""
+    max_unchecked_share: float = 0.35
+    """An undeclared run warns if more of a site's meta-cells are unknown. Real images have up to 0.25."""
+    max_unconfirmed_share: float = 0.25
+    """From this share of meta-cells whose lineage is unconfirmed at the partner on, a run is inconclusive."""
+    confirming_share_ratio: float = 0.6
+    """A lineage with weak evidence still counts as confirmed if it has this fraction of its share at the partner."""
     min_metacell_count: int = 20
     """Of the common lineages, at each site; as many as the smallest dataset has."""
     lineage_share: float = 0.25

@@ -11,7 +11,7 @@ from fedmatch.method.parameters import METHOD
 from fedmatch.method.wire import FRACTION_SCALE, LINK_SCALE, UNIT_SCALE, decode_values, encode_values, get_array
 from fedmatch.numerics.elementary import compute_exponential, compute_logarithm, compute_power, compute_sigmoid
 from fedmatch.numerics.embedding import DIMENSION_COUNT
-from fedmatch.numerics.vectors import compute_mean, compute_row_dots, divide_safely, transform_rows
+from fedmatch.numerics.vectors import compute_mean, compute_row_dots, transform_rows
 
 _CHOICE_SHARPNESS = 25
 _MIN_LINEAGE_SHARE, _MIN_SUBTYPE_SHARE = 0.003, 0.005
@@ -31,7 +31,7 @@ class Populations(NamedTuple):
     vectors: Array
     """The unit vector in the joint embedding."""
     selection: Array
-    """The share of the population's meta-cells that the run's filter keeps."""
+    """The share of its meta-cells that the run's filter keeps. The lead replaces it by `measure_offers`."""
 
     def select_rows(self, rows: Array | slice) -> "Populations":
         return Populations(*(values[rows] for values in self))
@@ -188,10 +188,7 @@ def find_doubtful_support(protein: Populations, rna: Populations, agreement: Arr
 def find_selected_partners(own: Populations, partner: Populations, agreement: Array) -> Array:
     """Return whether the partner's filter keeps the counterpart of each own population.
 
-    That needs half of the selection of a typical kept population, so a filter that keeps a part of every population,
-    such as one on the tissue, excludes none.
+    The limit is relative, because a filter that keeps a part of one population takes a small share of every choice.
     """
-    kept = partner.shares * partner.selection
-    total, weighted = transform_rows(kept[None], np.column_stack([np.ones_like(kept), partner.selection]))[0]
-    selection = transform_rows(choose_partners(own, partner, agreement), partner.selection[:, None])[:, 0]
-    return 2 * selection > divide_safely(weighted, total)
+    offers = transform_rows(choose_partners(own, partner, agreement), partner.selection[:, None])[:, 0]
+    return 2 * offers > offers.max()

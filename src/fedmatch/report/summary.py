@@ -8,6 +8,9 @@ from fedmatch.lineages.overlap import Overlap, read_overlap
 from fedmatch.protocol.api import RunState, RunStatus
 from fedmatch.protocol.records import RunRecord
 from fedmatch.protocol.spec import SIDES, RoundReport, Side, Spec
+from fedmatch.protocol.unmatched import describe_unmatched_populations, read_unmatched_shares
+
+_MAX_UNMATCHED_SHARE = 0.1
 
 
 class QualityCheck(msgspec.Struct, frozen=True):
@@ -93,6 +96,9 @@ class RunSummary(msgspec.Struct, frozen=True):
     common_lineages: tuple[str, ...] | None
     unmatched_lineages: tuple[str, ...]
     """With `common_lineages`, as in `RunStatus`."""
+    unmatched_populations: tuple[str, ...]
+    has_unmatched_selection: bool
+    """Whether over a tenth of the meta-cells that a filter selects have no counterpart."""
 
 
 def fetch_summary(client: Client, run_id: str) -> RunSummary:
@@ -145,6 +151,11 @@ def summarize_run(record: RunRecord, status: RunStatus | None = None, removed_si
         populations=[row for side in SIDES for row in _list_populations(request.spec, final_report, side)],
         lineages=_list_lineages(overlap) if overlap else [],
         common_lineages=overlap.common_lineages if overlap and overlap.is_declared else None,
+        unmatched_populations=describe_unmatched_populations(request.spec, reports),
+        has_unmatched_selection=any(
+            request.spec.get_filter(side) and sum(shares) > _MAX_UNMATCHED_SHARE
+            for side, shares in read_unmatched_shares(reports).items()
+        ),
         unmatched_lineages=tuple(overlap.describe_exclusions()) if overlap else (),
     )
 

@@ -15,6 +15,7 @@ from fedmatch.errors import InputError
 from fedmatch.lineages.names import CALL_NAMES
 from fedmatch.lineages.overlap import read_overlap
 from fedmatch.lineages.reasons import FILTERED, MATCHED, REASON_NAMES
+from fedmatch.protocol.unmatched import describe_unmatched_populations
 from fedmatch.releases.interfaces import ReceivedRelease, ReceiverCells, Tile
 from fedmatch.releases.kinds import apply_releases
 from fedmatch.results.encoding import CELL_PREFIX, METACELL_PREFIX
@@ -34,8 +35,7 @@ def _describe_unmatched_selection(side: str, reasons: Array) -> str | None:
         return None
     return (
         f"{unmatched_count:,} of the {selected_count:,} {side} cells that the filter selects "
-        f"({unmatched_count / selected_count:.0%}) are unmatched; match_reason has the causes. If two filters select "
-        "the same cell type, give it the same value in both sources and declare both datasets' lineages"
+        f"({unmatched_count / selected_count:.0%}) are unmatched; match_reason has the causes"
     )
 
 
@@ -114,6 +114,9 @@ class ResultFields:
         overlap = read_overlap(self._result.record.commits[0].report.metrics)
         if overlap and (exclusions := overlap.describe_exclusions()):
             self.description["unmatched_lineages"] = "; ".join(exclusions)
+        record = self._result.record
+        if phrases := describe_unmatched_populations(record.request.spec, [record.commits[-1].report]):
+            self.description["unmatched_populations"] = "; ".join(phrases)
 
     def _add_labels(self, label_column: str | None) -> None:
         """`match_label` is `label_column`, or by default the newest one. Every column also has its own fields."""

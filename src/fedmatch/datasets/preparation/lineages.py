@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from fedmatch.arrays import Array, Arrays
 from fedmatch.datasets.options import PrepareOptions
@@ -11,8 +12,8 @@ from fedmatch.datasets.preparation.blocks import expand_block, get_block_ranges,
 from fedmatch.datasets.preparation.normalization import Normalization, linearize_values
 from fedmatch.datasets.preparation.workers import Workers
 from fedmatch.datasets.sources.base import CellSource, ValueScale
-from fedmatch.lineages.calls import call_cells, call_populations
-from fedmatch.lineages.evidence import MarkerPanel, compute_gene_evidence
+from fedmatch.lineages.calls import call_cells, call_populations, find_omitted_lineages
+from fedmatch.lineages.evidence import MarkerPanel, compute_gene_evidence, estimate_unscaled_means
 from fedmatch.lineages.names import normalize_lineages
 from fedmatch.lineages.stored import DatasetLineages
 from fedmatch.lineages.tables import find_program_genes, resolve_marker_names
@@ -30,6 +31,10 @@ class LineageInput(NamedTuple):
     value_scale: ValueScale
     structure: Structure
     cell_order: Array
+    backgrounds: Array
+    """For each of `feature_indices`."""
+    uses_first_rules: bool = False
+    """Whether to repeat the calls of release 0.3.0, so that a lost dataset of that release regains its digest."""
 
 
 def _find_program_features(feature_names: Sequence[str]) -> list[list[int]]:
@@ -65,19 +70,29 @@ def call_lineages(
     shared_count = structure.shared_population_count
     if options.side == "rna":
         programs = _find_program_features(source.feature_names)
-        has_levels = inputs.value_scale != "scaled"
+        has_levels = inputs.value_scale != "scaled" or not inputs.uses_first_rules
+        if inputs.value_scale == "scaled":
+            means = estimate_unscaled_means(means, inputs.backgrounds)
         program_means = [means[:, np.isin(inputs.feature_indices, program) & has_levels] for program in programs]
-        evidence = compute_gene_evidence(program_means, shared_count)
+        evidence = undeclared_evidence = compute_gene_evidence(program_means, shared_count)
     else:
         levels = divide_safely(np.maximum(compute_exponential(means) - 1, 0), normalization.feature_factors)
         names = resolve_marker_names(source.feature_names, options.source.get_marker_genes())
         panel = MarkerPanel(names, levels + np.maximum(normalization.feature_baselines, 0), sizes, shared_count)
-        evidence = panel.compute_evidence(declared)
+        evidence, undeclared_evidence = panel.compute_evidence(declared), panel.compute_evidence(())
+        if not declared and not inputs.uses_first_rules:  # In a choice among declared lineages, this amplifies noise.
+            evidence = panel.correct_for_background(evidence)
         if declared:
             masks = _call_source_rows(source, normalization, panel, declared, workers)
             arrays["cell_lineage_masks"] = masks[inputs.cell_order]
     calls = call_populations(evidence, options.side, declared, sizes[:shared_count])
-    return calls.dataset, arrays | {
+    lineages = calls.dataset
+    if inputs.uses_first_rules:
+        lineages = replace(lineages, unconfirmed=())
+    elif declared:
+        undeclared_calls = call_populations(undeclared_evidence, options.side, (), sizes[:shared_count])
+        lineages = replace(lineages, omitted=find_omitted_lineages(undeclared_calls, declared, sizes[:shared_count]))
+    return lineages, arrays | {
         "metacell_lineages": calls.indices[structure.populations],
         "metacell_lineage_masks": np.stack(calls.masks)[:, structure.populations],
     }

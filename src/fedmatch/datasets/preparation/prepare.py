@@ -70,13 +70,14 @@ def prepare_dataset(
     linkable_features: tuple[str, ...] | None = None,
     interpretation: Interpretation | None = None,
     site_secret: bytes | None = None,
+    expected_digest: str | None = None,
 ) -> PreparedDataset:
     """Prepare `source_path`. `output_directory` must not exist; it appears atomically and durably, or not at all.
 
     `linkable_features` replaces the lookup in the installed link table, and `interpretation` the readers' rules, to
     reproduce an earlier dataset.
     `site_secret` keys the noise under a donor floor. None derives the key from the cells, so the noise of overlapping
-    datasets could be averaged out.
+    datasets could be averaged out. If the dataset lacks `expected_digest`, it gets the lineage calls of release 0.3.0.
     """
     options.check_limits()
     if output_directory.exists():
@@ -87,7 +88,9 @@ def prepare_dataset(
         try:
             linkable_indices = _get_linkable_indices(source, options, linkable_features)
             workers = Workers(thread_count, report_progress)
-            description, secret = _write_arrays(source, directory, options, linkable_indices, site_secret, workers)
+            description, secret = _write_arrays(
+                source, directory, options, linkable_indices, site_secret, expected_digest, workers
+            )
             interpretation = interpretation or source.get_interpretation()
             write_manifest(directory, description, secret, source_path, options, interpretation)
             directory.rename(output_directory)
@@ -243,6 +246,7 @@ def _write_arrays(
     options: PrepareOptions,
     linkable_indices: Array,
     site_secret: bytes | None,
+    expected_digest: str | None,
     workers: Workers,
 ) -> tuple[Description, bytes]:
     """Write every array of the dataset to `directory`; return its description and its secret."""
@@ -310,7 +314,9 @@ def _write_arrays(
     )
     counts = {"shared_metacell_count": shared_count, "empty_cell_count": cells.distinct.empty_count}
     structure = _store_derived_arrays(directory, counts, store_arrays)
-    lineage_input = LineageInput(features, means.values, value_scale, structure, cell_order)
+    lineage_input = LineageInput(
+        features, means.values, value_scale, structure, cell_order, model.backgrounds[features]
+    )
     lineages, lineage_arrays = call_lineages(source, options, model.normalization, lineage_input, workers)
     store_arrays(**lineage_arrays)
     description = Description(
@@ -329,4 +335,9 @@ def _write_arrays(
         lineages=lineages,
         noise_secret=noise.secret if noise else b"",
     )
+    if expected_digest not in (None, description.compute_digest(secret)):
+        lineage_input = lineage_input._replace(uses_first_rules=True)
+        lineages, lineage_arrays = call_lineages(source, options, model.normalization, lineage_input, workers)
+        store_arrays(**lineage_arrays)
+        description = msgspec.structs.replace(description, lineages=lineages, checksums=checksums)
     return description, secret

@@ -1,7 +1,5 @@
 """The final round at the lead: the support of each population, and a one-to-one assignment of all meta-cells."""
 
-from functools import partial
-
 import numpy as np
 
 from fedmatch.arrays import Array, Arrays
@@ -20,6 +18,7 @@ from fedmatch.method.populations import (
     find_selected_partners,
 )
 from fedmatch.method.shard.matching import Matching, Metrics
+from fedmatch.method.shard.selection import measure_offers
 from fedmatch.method.wire import FRACTION_SCALE, decode_values, encode_indices, encode_values
 from fedmatch.numerics.elementary import compute_sigmoid
 from fedmatch.numerics.vectors import compute_mean, normalize_rows
@@ -46,11 +45,18 @@ def _assign_rows(protein: Array, rna: Array, pool: ScanPool | None) -> Assignmen
     return solve_assignment(protein, rna, threshold, pool=pool)
 
 
-def _measure_doubt(populations: Populations, support: Array, is_matched: Array, limit: float) -> float:
+def _measure_doubt(support: Array, is_matched: Array, limit: float) -> float:
     """Return the share of the selected meta-cells that are matched with a support under about `limit`."""
-    selected = populations.shares * populations.selection
-    doubts = is_matched * compute_sigmoid((limit - support) / _DOUBT_WIDTH)
-    return compute_mean(selected * doubts) / max(compute_mean(selected), 1e-9)
+    return compute_mean(is_matched * compute_sigmoid((limit - support) / _DOUBT_WIDTH))
+
+
+def _decode_summary(summary: Arrays, link_count: int) -> tuple[Populations, Array]:
+    """Return a site's populations, with the offers of its filter, and the vectors of its meta-cells."""
+    populations, indices = decode_populations(summary, link_count), summary["populations"]
+    if not 0 <= indices.min() <= indices.max() < len(populations.shares):
+        raise InputError(f"the received array 'populations' has a value outside range({len(populations.shares)})")
+    vectors = decode_directions(summary)
+    return populations._replace(selection=measure_offers(populations, vectors, indices)), vectors
 
 
 def _describe_populations(own: Populations, partner: Populations, agreement: Array) -> Metrics:
@@ -64,21 +70,30 @@ def _describe_populations(own: Populations, partner: Populations, agreement: Arr
 
 def match_all_metacells(summaries: list[Arrays], pool: ScanPool | None) -> Matching:
     agreement = decode_values(summaries[0]["link_agreement"], FRACTION_SCALE)
-    populations = [decode_populations(summary, len(agreement)) for summary in summaries]
+    populations, directions = zip(*(_decode_summary(summary, len(agreement)) for summary in summaries), strict=True)
     metrics: Metrics = {
         "metacell_counts": [len(summary["populations"]) for summary in summaries],
         "link_agreement": agreement,
     }
-    supports, is_matched, vectors = [], [], []
-    for side, summary, own, partner in zip(SIDES, summaries, populations, populations[::-1], strict=True):
-        if not 0 <= summary["populations"].min() <= summary["populations"].max() < len(own.shares):
-            raise InputError(f"the received array 'populations' has a value outside range({len(own.shares)})")
+    limit = find_doubtful_support(populations[0], populations[1], agreement)
+    supports, is_matched, vectors, doubts = [], [], [], []
+    for index, side in enumerate(SIDES):
+        summary, own, partner = summaries[index], populations[index], populations[1 - index]
         supports.append(estimate_support(own, partner, agreement, bool(summary["lineages"].any())))
         is_matched.append((supports[-1] >= METHOD.min_support) & find_selected_partners(own, partner, agreement))
-        vectors.append(decode_directions(summary)[:, :_DIMENSION] * is_matched[-1][summary["populations"], None])
+        vectors.append(directions[index][:, :_DIMENSION] * is_matched[-1][summary["populations"], None])
+        selected = summary["populations"][summary["direction_peaks"] > 0]
+        is_supported = supports[-1][selected] >= METHOD.min_support
+        metrics[f"{side}_unmatched_counts"] = [
+            len(selected),
+            int(np.count_nonzero(~is_supported)),
+            int(np.count_nonzero(is_supported & ~is_matched[-1][selected])),
+        ]
+        doubts.append(_measure_doubt(supports[-1][selected], is_matched[-1][selected], limit))
         description = _describe_populations(own, partner, agreement) | {
             "support": supports[-1],
             "matched": is_matched[-1],
+            "selected": np.bincount(selected, minlength=len(own.shares)) > 0,
         }
         metrics |= {f"{side}_population_{name}": values for name, values in description.items()}
 
@@ -100,8 +115,7 @@ def match_all_metacells(summaries: list[Arrays], pool: ScanPool | None) -> Match
         known = Populations(*((values.T * is_known).T for values in populations[partner_index]))
         assignments.append(arrays | encode_populations(known))
 
-    limit = find_doubtful_support(populations[0], populations[1], agreement)
-    protein_doubt, rna_doubt = map(partial(_measure_doubt, limit=limit), populations, supports, is_matched)
+    protein_doubt, rna_doubt = doubts
     metrics |= {
         "doubtful_shares": [protein_doubt, rna_doubt],
         "certified_gap": [assignment.mean_gap],

@@ -7,6 +7,7 @@ import numpy as np
 from fedmatch.arrays import Array
 from fedmatch.method.links import compute_directions, select_links
 from fedmatch.method.parameters import METHOD
+from fedmatch.method.shard.link_groups import merge_correlated_links, merge_repeated_links
 from fedmatch.numerics.elementary import compute_power, compute_scalar_exponential, compute_scalar_logarithm
 from fedmatch.numerics.kernels import compile_inlined, compile_kernel
 from fedmatch.numerics.sampling import draw_uniform
@@ -239,19 +240,24 @@ def _measure_structure(shares: list[Array], links: list[Array]) -> float:
     return float(transform_rows(np.minimum(margins[0], margins[1]), np.array(_STRUCTURE_WEIGHTS)[:, None])[0, 0])
 
 
+def _limit_links(links: list[Array]) -> list[Array]:
+    """Selecting by one side alone keeps the genes exchangeable."""
+    selected = select_links(links[0].max(axis=0), _MAX_LINK_COUNT)
+    return [values[:, selected] for values in links]
+
+
 def run_link_test(shares: list[Array], links: list[Array]) -> LinkTest:
     """Compare the given pairing of markers and genes with random ones. Each argument has an entry for each side.
 
     For each pairing the populations are coupled anew. Four statistics are added, each in units of its deviation over
     the pairings: the similarity of the nearest populations before and after weighting the links, the share of the
     populations that take part in the coupling, and the links' mutual information under it. The p-value is exact if the
-    genes are exchangeable. It does not depend on the run's seed, so trying other seeds cannot make wrong links pass.
+    genes are exchangeable, so redundant links are merged first. It does not depend on the run's seed, so trying other
+    seeds cannot make wrong links pass.
     """
-    # Selecting by one side alone keeps the genes exchangeable.
-    selected = select_links(links[0].max(axis=0), _MAX_LINK_COUNT)
-    links = [values[:, selected] for values in links]
-    protein, rna = map(_describe_side, shares, links)
-    permutations = _draw_permutations(0, _PERMUTATION_COUNT, len(selected), 1)[:, :, 0]
+    links = merge_repeated_links(links)
+    protein, rna = map(_describe_side, shares, _limit_links(merge_correlated_links(links)))
+    permutations = _draw_permutations(0, _PERMUTATION_COUNT, len(protein.links), 1)[:, :, 0]
     statistics, start = np.empty((len(permutations), len(_STATISTIC_WEIGHTS)), np.float32), 0
     for stop in (_FIRST_PERMUTATION_COUNT + 1, len(permutations)):
         for index in range(start, stop):
@@ -262,5 +268,5 @@ def run_link_test(shares: list[Array], links: list[Array]) -> LinkTest:
             break
     required = ranked[int(METHOD.max_p_value * len(scores)) - 1]
     p_value = (1 + np.count_nonzero(ranked >= observed - 1e-4)) / len(scores)
-    structure = _measure_structure(shares, links)
+    structure = _measure_structure(shares, _limit_links(links))
     return LinkTest(observed, float(np.median(ranked)), float(required), p_value, METHOD.max_p_value, structure)

@@ -6,7 +6,7 @@ from fedmatch.lineages.overlap import Overlap
 from fedmatch.method.lineages import decode_header, has_too_few_metacells
 from fedmatch.method.parameters import METHOD
 from fedmatch.method.shard.matching import Doubt, Metrics
-from fedmatch.protocol.spec import PARTNER_SIDES, SIDES
+from fedmatch.protocol.spec import PARTNER_SIDES, SIDES, Side
 
 DECLARATION_ADVICE = (
     "Declare the lineages of both datasets, with --lineages of site prepare or with --protein-lineages and "
@@ -17,11 +17,13 @@ DECLARATION_ADVICE = (
 def measure_overlap(summaries: list[Arrays]) -> Metrics:
     """Return the metrics that `read_overlap` decodes, from the summaries of round 0."""
     metrics: Metrics = {}
-    for side, summary in zip(SIDES, summaries, strict=True):
+    for side, summary, partner_summary in zip(SIDES, summaries, summaries[::-1], strict=True):
         header, (counts, unshared_counts) = decode_header(summary), summary["lineage_counts"]
         if not counts.any() or unshared_counts.min() < 0 or (unshared_counts > counts).any():
             raise InputError("the received array 'lineage_counts' is empty or inconsistent")
+        absent = ~decode_header(partner_summary).possible
         metrics |= {
+            f"{side}_lineage_doubts": [header.untestable & absent, header.unconfirmed, header.omitted],
             f"{side}_lineages": [header.shared, header.is_declared, header.is_callable],
             f"{side}_lineage_shares": counts / counts.sum(),
             f"{side}_lineage_unshared": unshared_counts / counts.sum(),
@@ -43,6 +45,25 @@ def find_empty_overlap(summaries: list[Arrays], overlap: Overlap) -> str | None:
     return None
 
 
+def _find_unconfirmed_counterparts(overlap: Overlap, side: Side) -> Doubt | None:
+    """Return a doubt if much of the partner would be matched to the few cells of `side` that may imitate a lineage."""
+    site, partner = overlap.sites[side], PARTNER_SIDES[side]
+    shares = {
+        name: share
+        for name, share in overlap.sites[partner].shares.items()
+        if name in site.unconfirmed
+        and name in overlap.common_lineages
+        and 0 < site.shares.get(name, 0) < METHOD.confirming_share_ratio * share
+    }
+    if sum(shares.values()) < METHOD.max_unconfirmed_share:
+        return None
+    return Doubt(
+        f"the {side} dataset declares {', '.join(shares)} but has no distinct population of such cells, which are "
+        f"{sum(shares.values()):.0%} of the {partner} meta-cells (under {METHOD.max_unconfirmed_share:.0%} passes)",
+        f"If the {side} source has no such cells, remove the lineage from its declaration",
+    )
+
+
 def find_doubtful_overlap(overlap: Overlap) -> Doubt | None:
     """Return a doubt if the run would match many cells of a lineage that the partner lacks."""
     for side, site in overlap.sites.items():
@@ -60,4 +81,32 @@ def find_doubtful_overlap(overlap: Overlap) -> Doubt | None:
                 "meta-cells to leave those out",
                 f"Check that the {side} declaration is complete, and that the file has unscaled values of all features",
             )
+        if site.omitted:
+            return Doubt(
+                f"many {side} meta-cells seem to be {', '.join(site.omitted)}, which that dataset does not declare",
+                f"If the {side} source has such cells, add their lineage to its declaration",
+            )
+        if site.inseparable:
+            return Doubt(
+                f"the {partner} dataset lacks {', '.join(site.inseparable)}, and the {side} dataset has no features "
+                "that identify those cells, so they cannot be left out",
+                f"Remove any such cells from the {side} source, and their lineage from its declaration",
+            )
+        if doubt := _find_unconfirmed_counterparts(overlap, side):
+            return doubt
     return None
+
+
+def find_skipped_check(overlap: Overlap) -> str | None:
+    """Return why an undeclared run could not check whether each site has the other's lineages, if so."""
+    sides = [
+        side
+        for side, site in overlap.sites.items()
+        if not site.is_callable or site.shares.get("unknown", 0) > METHOD.max_unchecked_share
+    ]
+    if overlap.is_declared or not sides:
+        return None
+    return (
+        f"the lineage tables recognise too few {' and '.join(sides)} meta-cells to check that both datasets have the "
+        "same lineages, so cells without a counterpart may be matched"
+    )

@@ -6,9 +6,10 @@ from fedmatch.lineages.overlap import Overlap
 from fedmatch.method.parameters import METHOD
 from fedmatch.method.shard.link_test import LinkTest
 from fedmatch.method.shard.matching import Doubt
-from fedmatch.method.shard.overlap import DECLARATION_ADVICE, find_doubtful_overlap
+from fedmatch.method.shard.overlap import DECLARATION_ADVICE, find_doubtful_overlap, find_skipped_check
 from fedmatch.protocol.spec import SIDES
 
+_SEPARATOR = ". Also, "
 _OVERRIDE = "--accept-inconclusive returns the matching anyway"
 _FILTER_ADVICE = "Prepare whole datasets, and restrict the run with --protein-where or --rna-where"
 
@@ -57,9 +58,10 @@ def decide_verdict(
         return Verdict("no population of one site has a counterpart at the other, so nothing can be matched")
     # Missing lineages make links disagree, and wrong feature names make lineages seem missing, so both are reported.
     matching_doubt = _find_doubtful_links(link_test) or _find_doubtful_support(doubtful_shares, overlap.is_declared)
-    if not (doubts := [doubt for doubt in (find_doubtful_overlap(overlap), matching_doubt) if doubt]):
-        return Verdict()
-    cause, remedy = ". Also, ".join(doubt.cause for doubt in doubts), ". ".join(doubt.remedy for doubt in doubts)
-    if accept_inconclusive:
+    doubts = [doubt for doubt in (find_doubtful_overlap(overlap), matching_doubt) if doubt]
+    causes, remedy = [doubt.cause for doubt in doubts], ". ".join(doubt.remedy for doubt in doubts)
+    if doubts and not accept_inconclusive:
+        return Verdict(f"the quality check is inconclusive: {_SEPARATOR.join(causes)}. {remedy}; {_OVERRIDE}")
+    if cause := _SEPARATOR.join(filter(None, (*causes, find_skipped_check(overlap)))):
         return Verdict(warning=f"The quality check is inconclusive: {cause}. Confirm the result with known biology.")
-    return Verdict(f"the quality check is inconclusive: {cause}. {remedy}; {_OVERRIDE}")
+    return Verdict()

@@ -73,15 +73,15 @@ class CellChoices:
         self._candidates = search.candidates
         self._chunk_choices, self._means = self._choose_pairs(search)
 
-    def judge_cells(self, keeps_all: bool = False) -> tuple[Array, Array]:
+    def judge_cells(self, is_matched: Array) -> tuple[Array, Array]:
         """Return each cell's pair number, 0 if it is unmatched, and its code.
 
-        With `keeps_all`, every non-empty cell of the part is matched.
+        `is_matched` says for each population of the part whether its cells may be matched.
         """
         neighbors, populations = self._part.dataset.neighbors, self._part.dataset.metacell_populations
-        evidence = collect_evidence(self._state, self._table, self._means, keeps_all)
+        evidence = collect_evidence(self._state, self._table, self._means, is_matched)
         masks, offsets = self._dataset.cell_lineage_masks, self._dataset.metacell_offsets
-        if masks is None or keeps_all or not self._state["partner_lineages"].any():
+        if masks is None or not self._state["partner_lineages"].any():
             masks = np.zeros(0, np.uint16)
         pair_numbers = np.zeros(offsets[-1], np.min_scalar_type(len(self._pair_metacells)))
         reasons = self._part.reasons

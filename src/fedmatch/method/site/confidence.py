@@ -48,11 +48,11 @@ class Metacells(NamedTuple):
     populations: Array
 
 
-def collect_evidence(final_state: Arrays, table: Array, means: Array, keeps_all: bool) -> Evidence:
+def collect_evidence(final_state: Arrays, table: Array, means: Array, is_matched: Array) -> Evidence:
     support = final_state["support"]
     logits = METHOD.score_link_slope * final_state["link_similarities"] + METHOD.score_support_slope * support[:, None]
     logits += METHOD.score_intercept - _MIN_LOGIT + 0.5 / _CODES_PER_LOGIT
-    min_similarities = np.where(support > 0, 1, 2 * SIMILARITY_SCALE) * (not keeps_all)
+    min_similarities = np.where(is_matched, 1, 2 * SIMILARITY_SCALE)
     return Evidence(table, means, (_LOGIT_SCALE * logits).astype(np.int32), min_similarities)
 
 

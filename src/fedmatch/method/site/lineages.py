@@ -24,19 +24,25 @@ class LineageCalls:
     def find_unshared_metacells(self, partner: LineageHeader) -> Array:
         """Return the uint8 reason why each meta-cell has no lineage at the `partner`, or `MATCHED` if it has one.
 
-        If much of a dataset has none, its unclear meta-cells probably have none either.
+        It has none if a declared lineage that the partner lacks fits it as well as any other, as for every unknown
+        meta-cell. If much of a dataset has none, its unclear meta-cells probably have none either.
         """
         reasons = np.full(len(self.indices), MATCHED, np.uint8)
         if not self.header.is_callable or not (partner.is_declared or partner.is_callable):
             return reasons
         common = self.header.possible & partner.possible  # The partner leaves out a lineage that is only local here.
         is_missing, is_unclear = self.masks.likely & common == 0, self.masks.evident & common == 0
+        absent = (self.header.shared | self.header.unconfirmed) & ~partner.possible if self.header.is_declared else 0
+        is_ambiguous = self.masks.likely & absent != 0
+        reasons[is_ambiguous] = UNCLEAR_LINEAGE
         # Local meta-cells must not affect the decision on shared ones.
         for counted, decided in (
             (slice(self._shared_count), slice(None)),
             (slice(None), slice(self._shared_count, None)),
         ):
-            if np.count_nonzero(is_missing[counted]) >= METHOD.max_unshared_share * len(reasons[counted]):
+            if np.count_nonzero((is_missing | is_ambiguous)[counted]) >= METHOD.max_unshared_share * len(
+                reasons[counted]
+            ):
                 reasons[decided][is_unclear[decided]] = UNCLEAR_LINEAGE
         reasons[is_missing] = MISSING_LINEAGE
         return reasons

@@ -14,7 +14,7 @@ from fedmatch.method.schema import create_empty_summary
 from fedmatch.method.site.cells import CellChoices, Part
 from fedmatch.method.site.confidence import compute_code_scores
 from fedmatch.method.site.dataset import CalledDataset, Selection
-from fedmatch.method.site.filters import selects_same_types
+from fedmatch.method.site.filters import find_confirmed_populations
 from fedmatch.method.site.lineages import LineageCalls
 from fedmatch.method.site.restriction import Restriction
 from fedmatch.method.site.rounds import FAILED_STATE, Message, RoundModel, Steps, finish_round
@@ -87,26 +87,29 @@ class SiteModel:
         final_state = final_state | {"partner_vectors": decode_directions(final_state, "partner_")}
         choices = CellChoices(self._dataset, part, rounds.get_pair_metacells(final_state), final_state, self._executor)
         pair_metacells = self.get_pair_metacells(final_state)
-        sizes = np.diff(self._dataset.metacell_offsets)
-        return encode_segments(*self._judge_cells(choices, pair_metacells)) | {
+        sizes, populations = np.diff(self._dataset.metacell_offsets), _expand_populations(part)
+        return encode_segments(*self._judge_cells(choices, populations, final_state)) | {
             "compact_code_scores": compute_code_scores(),
             "compact_metacell_sizes": sizes.astype(np.min_scalar_type(sizes.max())),
             "compact_pivot_count": final_state["pivot_count"],
             "pair_metacells": pair_metacells,
-            "metacell_population": _expand_populations(part),
+            "metacell_population": populations,
             "embedding_mean": final_state["mean"],
             "embedding_loadings": final_state["loadings"] * final_state["weights"],
             "embedding_metacell_weight": np.array([METHOD.metacell_weight], np.float32),
         }
 
-    def _judge_cells(self, choices: CellChoices, pair_metacells: Array) -> tuple[Array, Array]:
-        """Return each cell's pair number and code under the run's filter."""
-        pair_numbers, codes = choices.judge_cells()
+    def _judge_cells(self, choices: CellChoices, populations: Array, final_state: Arrays) -> tuple[Array, Array]:
+        """Return each cell's pair number and code under the run's filter. `populations` are those of the meta-cells."""
+        is_matched = final_state["support"] > 0
         if self._selection is None:
-            return pair_numbers, codes
-        is_selected, pair_lineages = self._selection.cells, self._calls.indices[pair_metacells]
-        if selects_same_types(self._spec, self._side, pair_numbers[is_selected] > 0, pair_lineages):
-            pair_numbers, codes = choices.judge_cells(keeps_all=True)
+            return choices.judge_cells(is_matched)
+        is_selected, populations = (
+            self._selection.cells,
+            np.repeat(populations, np.diff(self._dataset.metacell_offsets)),
+        )
+        is_confirmed = find_confirmed_populations(self._dataset.cell_components, populations, is_selected, final_state)
+        pair_numbers, codes = choices.judge_cells(is_matched | is_confirmed)
         return pair_numbers * is_selected, np.where(is_selected, codes, np.uint8(FILTERED))
 
     @property

@@ -15,6 +15,7 @@ from fedmatch.method.parameters import METHOD
 from fedmatch.method.populations import (
     Populations,
     compare_links,
+    compute_lineage_kernel,
     decode_populations,
     encode_populations,
     find_selected_partners,
@@ -213,6 +214,10 @@ class RoundModel:
         support = np.minimum(measure_similarity(populations, partner, agreement), 1)
         support *= (support >= METHOD.min_support) & find_selected_partners(populations, partner, agreement)
         support[: len(shared_support)] = decode_values(shared_support, FRACTION_SCALE)
+        if not self._is_selected.all():
+            # A filter can select cells of a lineage but none of its meta-cells. They would choose another lineage.
+            is_offered = (populations.selection > 0) & (support > 0)
+            support *= (compute_lineage_kernel(populations) * is_offered).max(axis=1) > 0.5
         return encode_populations(partner) | {
             **{name: state[name] for name in ("mean", "loadings", "weights")},
             **get_packed_rows(assignment, "partner_direction", len(slots), CHOICE_DIMENSION_COUNT),

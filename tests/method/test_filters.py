@@ -1,0 +1,74 @@
+"""Which cells a filter leaves matched, on real tissue."""
+
+import numpy as np
+import pytest
+
+from fedmatch.protocol.unmatched import read_unmatched_shares
+from tests.method.harness import compute_result
+from tests.method.tissues import BLOOD, TUMOUR, match_tissues
+
+
+@pytest.fixture(scope="module")
+def blood(tissues):
+    return [tissues.prepare_tissue("teaseq", side, BLOOD) for side in ("protein", "rna")]
+
+
+def find_cells(tissue, *prefixes):
+    return np.array([label.startswith(prefixes) for label in tissue.labels])
+
+
+def get_matched_share(run, side, cells):
+    return (compute_result(run, side)["pair"][cells] >= 0).mean()
+
+
+def draw_region(tissue, other_share):
+    """Return a region with 90% of the B cells and `other_share` of the others."""
+    return np.random.default_rng(0).random(len(tissue.labels)) < np.where(find_cells(tissue, "B"), 0.9, other_share)
+
+
+@pytest.mark.parametrize("values", [("0", "1", "2", "3"), ("blood",)])
+def test_equal_filter_values_do_not_match_cells_without_a_selected_counterpart(blood, values):
+    protein, rna = blood
+    masks = {"protein": find_cells(protein, "T", "B.Naive"), "rna": find_cells(rna, "T", "Mono.CD14")}
+    run = match_tissues(protein, rna, values=(values, values), **masks)
+    for side, tissue, label in (("protein", protein, "B.Naive"), ("rna", rna, "Mono.CD14")):
+        assert get_matched_share(run, side, tissue.labels == label) < 0.03
+        assert get_matched_share(run, side, find_cells(tissue, "T")) > 0.9
+        expected_share = (tissue.labels[masks[side]] == label).mean()
+        assert read_unmatched_shares(run.reports)[side].excluded == pytest.approx(expected_share, abs=0.07)
+
+
+def test_a_selected_subtype_stays_unmatched_if_the_partner_excludes_it(blood):
+    protein, rna = blood
+    run = match_tissues(protein, rna, protein=find_cells(protein, "T.CD4"), rna=find_cells(rna, "T"))
+    assert get_matched_share(run, "rna", find_cells(rna, "T.CD8")) < 0.3
+
+
+def test_two_names_for_one_type_match_the_cells_that_carry_their_neighbors_markers(tissues):
+    protein, rna = (tissues.prepare_tissue("mibi_breast", side, TUMOUR) for side in ("protein", "rna"))
+    run = match_tissues(protein, rna, protein=protein.labels == "T/NK", rna=rna.labels == "T/NK")
+    assert get_matched_share(run, "protein", protein.labels == "T/NK") > 0.85
+
+
+def test_a_region_of_a_section_leaves_the_partner_matched(tissues):
+    name = "codex_spleen_stvea"
+    protein, rna = (tissues.prepare_tissue(name, side, (*BLOOD, "erythroid")) for side in ("protein", "rna"))
+    positions = protein.dataset.read_coordinates()[protein.dataset.cell_order, 0]
+    run = match_tissues(protein, rna, tissues.read_links(name), protein=positions < np.median(positions))
+    assert get_matched_share(run, "rna", rna.labels == "B") > 0.98
+
+
+def test_a_region_that_is_rich_in_one_lineage_keeps_the_others(blood):
+    protein, rna = blood
+    run = match_tissues(protein, rna, protein=draw_region(protein, 0.3))
+    assert get_matched_share(run, "rna", ~find_cells(rna, "B")) > 0.9
+    assert get_matched_share(run, "protein", draw_region(protein, 0.3)) > 0.95
+
+
+def test_selected_cells_without_a_paired_metacell_of_their_lineage_get_no_other_lineage(blood):
+    protein, rna = blood
+    region = draw_region(protein, 0.03)
+    run = match_tissues(protein, rna, protein=region)
+    assert get_matched_share(run, "protein", region & find_cells(protein, "T", "Mono")) < 0.05
+    run = match_tissues(protein, rna, rna=(region := draw_region(rna, 0.03)))
+    assert get_matched_share(run, "rna", region & find_cells(rna, "T", "Mono")) < 0.05

@@ -1,0 +1,93 @@
+"""The verdict on lineages that are missing, cannot be identified or are wrongly declared."""
+
+import numpy as np
+import pytest
+
+from fedmatch.lineages.overlap import read_overlap
+from tests.method.conftest import prepare_case
+from tests.method.harness import compute_result
+from tests.method.tissues import BLOOD, STROMA, TUMOUR, Tissue, match_tissues
+
+EPITHELIAL_LABELS = ["Epithelial", "Myoepithelial", "Tumour"]
+
+
+def remove_epithelium(cells):
+    return cells[~cells.obs["label"].isin([*EPITHELIAL_LABELS, "unlabelled"])]
+
+
+def remove_keratins(cells):
+    return cells[::3, ~cells.var_names.str.contains("CK5|CK7|ECAD|PanKRT|Keratin")]
+
+
+def scale_genes(cells):
+    counts, cells = cells.to_df().to_numpy(np.float32), cells.copy()
+    values = np.log1p(1e4 * counts / counts.sum(axis=1, keepdims=True))
+    cells.X = np.minimum((values - values.mean(axis=0)) / (values.std(axis=0) + 1e-9), 10)
+    return cells
+
+
+def test_a_missing_lineage_without_any_marker_makes_the_run_inconclusive(tissues):
+    protein = tissues.prepare_tissue("mibi_dcis", "protein", TUMOUR, remove_keratins)
+    rna = tissues.prepare_tissue("mibi_dcis", "rna", BLOOD + STROMA, remove_epithelium)
+    (report,) = match_tissues(protein, rna).reports
+    assert "the rna dataset lacks epithelial, and the protein dataset has no features" in report.failure
+
+
+def test_a_missing_lineage_whose_marker_is_dim_stays_unmatched(tissues):
+    protein = tissues.prepare_tissue("mibi_breast", "protein", TUMOUR, remove_keratins)  # It keeps CD138.
+    rna = tissues.prepare_tissue("mibi_breast", "rna", BLOOD + STROMA, remove_epithelium)
+    run = match_tissues(protein, rna)
+    assert (compute_result(run, "protein")["pair"][protein.labels == "Tumour"] >= 0).mean() < 0.2
+    assert "epithelial" in str(read_overlap(run.reports[0].metrics).describe_exclusions())
+
+
+def test_a_declared_lineage_that_only_doublets_show_makes_the_run_inconclusive(tissues):
+    protein = tissues.prepare_tissue("mibi_dcis", "protein", TUMOUR, lambda cells: cells[::3])
+    rna = tissues.prepare_tissue("mibi_dcis", "rna", TUMOUR, remove_epithelium)
+    (report,) = match_tissues(protein, rna).reports
+    assert "the rna dataset declares epithelial but has no distinct population" in report.failure
+
+
+def test_a_large_lineage_that_the_declaration_omits_makes_the_run_inconclusive(tissues):
+    protein = tissues.prepare_tissue("mibi_dcis", "protein", BLOOD + STROMA, lambda cells: cells[::3])
+    rna = tissues.prepare_tissue("mibi_dcis", "rna", BLOOD + STROMA, remove_epithelium)
+    (report,) = match_tissues(protein, rna).reports
+    assert "seem to be epithelial, which that dataset does not declare" in report.failure
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the check counts lineages, however few cells they have")
+def test_an_undeclared_run_gives_no_wrong_lineage_if_the_partner_has_few_cells_of_the_largest(tissues):
+    def reduce_tumour(cells):
+        return cells[(cells.obs["label"] != "Tumour") | (np.random.default_rng(0).random(len(cells)) < 0.05)]
+
+    protein = tissues.prepare_tissue("mibi_breast", "protein")
+    rna = tissues.prepare_tissue("mibi_breast", "rna", None, reduce_tumour)
+    run = match_tissues(protein, rna, tissues.read_links("mibi_breast"))
+    if not (run.reports[-1].failure or run.reports[-1].warning):
+        pairs, partners = compute_result(run, "protein")["pair"], compute_result(run, "rna")["pair_metacells"]
+        has_tumour = np.logical_or.reduceat(rna.labels == "Tumour", rna.dataset.metacell_offsets[:-1])
+        assert ((pairs >= 0) & ~has_tumour[partners[pairs]])[protein.labels == "Tumour"].mean() < 0.25
+
+
+def test_scaled_genes_are_checked_like_counts(tissues):
+    protein = tissues.prepare_tissue("mibi_breast", "protein", None, lambda cells: cells[::2])
+    rna = tissues.prepare_tissue("mibi_breast", "rna", None, lambda cells: scale_genes(remove_epithelium(cells)))
+    assert rna.dataset.value_scale == "scaled"
+    assert "of the protein meta-cells have no lineage" in match_tissues(protein, rna).reports[0].failure
+    report = match_tissues(protein, tissues.prepare_tissue("mibi_breast", "rna", None, scale_genes)).reports[-1]
+    assert (report.failure, report.warning) == (None, None)
+
+
+def test_a_run_whose_genes_identify_no_lineage_is_reported_as_inconclusive(tissues):
+    sites = (tissues.prepare_tissue("codex_pancreas", side) for side in ("protein", "rna"))
+    report = match_tissues(*sites, tissues.read_links("codex_pancreas")).reports[-1]
+    assert "too few rna meta-cells to check" in report.warning
+
+
+DIM_LINEAGE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a lineage's markers are too dim to detect")
+
+
+@pytest.mark.parametrize("seed", [1, pytest.param(33, marks=DIM_LINEAGE)])
+def test_undeclared_images_with_a_high_background_pass_the_lineage_check(tmp_path, seed):
+    report = match_tissues(*map(Tissue, *prepare_case(tmp_path, "imaging", 20_000, seed))).reports[-1]
+    assert (report.failure, report.warning) == (None, None)
