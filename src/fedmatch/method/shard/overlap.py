@@ -2,6 +2,7 @@
 
 from fedmatch.arrays import Arrays
 from fedmatch.errors import InputError
+from fedmatch.lineages.names import UNKNOWN_INDEX, pack_masks
 from fedmatch.lineages.overlap import Overlap
 from fedmatch.method.lineages import decode_header, has_too_few_metacells
 from fedmatch.method.parameters import METHOD
@@ -22,8 +23,9 @@ def measure_overlap(summaries: list[Arrays]) -> Metrics:
         if not counts.any() or unshared_counts.min() < 0 or (unshared_counts > counts).any():
             raise InputError("the received array 'lineage_counts' is empty or inconsistent")
         absent = ~decode_header(partner_summary).possible
+        unconfirmed = header.unconfirmed | header.shared & int(pack_masks(counts[:UNKNOWN_INDEX] == 0))
         metrics |= {
-            f"{side}_lineage_doubts": [header.untestable & absent, header.unconfirmed, header.omitted],
+            f"{side}_lineage_doubts": [header.untestable & absent, unconfirmed, header.omitted],
             f"{side}_lineages": [header.shared, header.is_declared, header.is_callable],
             f"{side}_lineage_shares": counts / counts.sum(),
             f"{side}_lineage_unshared": unshared_counts / counts.sum(),
@@ -53,7 +55,7 @@ def _find_unconfirmed_counterparts(overlap: Overlap, side: Side) -> Doubt | None
         for name, share in overlap.sites[partner].shares.items()
         if name in site.unconfirmed
         and name in overlap.common_lineages
-        and 0 < site.shares.get(name, 0) < METHOD.confirming_share_ratio * share
+        and site.shares.get(name, site.shares.get("unknown", 0)) < METHOD.confirming_share_ratio * share
     }
     if sum(shares.values()) < METHOD.max_unconfirmed_share:
         return None

@@ -1,0 +1,34 @@
+"""A dataset of release 0.3.0 regains its digest when it is prepared again after the loss of both copies."""
+
+import pytest
+
+from fedmatch.datasets.options import PrepareOptions
+from fedmatch.datasets.preparation.prepare import prepare_dataset
+
+
+@pytest.mark.parametrize(
+    ("name", "options", "digest"),
+    [
+        (
+            "codex_pancreas",
+            PrepareOptions("protein", value_scale="intensities"),
+            "98c42562c3e15aa539c85bf4b2cb0cd99cc2f535c44c911e3fd59602ae494cbd",
+        ),
+        (
+            "teaseq_shifted",
+            PrepareOptions("rna", lineages=("NK", "B", "myeloid")),
+            "5c7411011a3c1e2b61e5c1a24c5a2db89d9b5e371d6a7489fd8fc2573bc74d17",
+        ),
+        (
+            "cytof_marrow",
+            PrepareOptions("rna", lineages=("T", "B", "myeloid", "progenitor")),
+            "40d5659fd3e8ee3371be03d537dda1aec60053bdc7398410a8721f15df931ed2",
+        ),
+    ],
+)
+def test_the_expected_digest_selects_the_earlier_lineage_calls(shared_data, tmp_path, name, options, digest):
+    path = shared_data / name / f"{options.side}.h5ad"
+    assert prepare_dataset(path, tmp_path / "new", options, thread_count=1).digest != digest
+    assert (
+        prepare_dataset(path, tmp_path / "restored", options, thread_count=1, expected_digest=digest).digest == digest
+    )
