@@ -70,6 +70,13 @@ def wait_for_reason(cluster, run_id, state, text):
     return wait_until(find_status, 60)
 
 
+def test_only_a_shards_home_server_reports_itself_as_its_home(cluster):
+    def get_home_flags():
+        return {item.server: [shard.is_home for shard in item.shards] for item in cluster.client.get_overviews()}
+
+    wait_until(lambda: get_home_flags() == {"server-1": [True], "server-2": [False]}, 60)
+
+
 def test_runs_and_the_shard_leave_a_server_whose_volume_is_frozen(cluster, reference):
     with freeze_volume(cluster.nodes["server-1"]):
         run_id = submit_run(cluster)

@@ -129,7 +129,7 @@ class ResearcherApi:
                 return api.Overview(
                     self._scheduler.name,
                     tuple(self._get_site(researcher, name) for name in sorted(self._list_active_sites())),
-                    tuple(api.ShardInfo(shard.address.name, shard.is_busy) for shard in shards),
+                    tuple(api.ShardInfo(shard.address.name, shard.is_busy, shard.is_home) for shard in shards),
                 )
 
     def _get_status(self, exchange: Exchange) -> api.StatusReply:
