@@ -1,6 +1,7 @@
 """Fixed schedules that random ones rarely produce. Each passes, and fails once its safeguard is removed."""
 
 import asyncio
+import itertools
 from contextlib import closing
 from unittest.mock import patch
 
@@ -162,7 +163,14 @@ async def remove_the_confirming_server(scenario):
 
 
 async def remove_three_dead_servers_of_five(scenario):
-    await scenario.submit_runs(40)
+    """The cursors of the two servers that stay have passed a run that only the dead ones held."""
+    consortium, dead_servers = scenario.consortium, {"server-1", "server-2", "server-3"}
+    plans = (consortium.create_plan(f"moved-{index}", SITES[1], 2) for index in itertools.count())
+    get_holders = placement.Placement(consortium.list_names("server")).get_holders
+    plan = next(plan for plan in plans if get_holders(plan.run_id) == dead_servers)
+    await scenario.send_request(scenario.checker.submit_run, plan)
+    await scenario.call_client("wait_for_run", plan.run_id)
+    await scenario.submit_runs(20)
     await scenario.keep_running(*SITES, "server-4", "server-5")
     await scenario.change_servers([], ["server-1", "server-2", "server-3"])
     await asyncio.sleep(STEP_SECONDS)
