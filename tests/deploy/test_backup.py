@@ -147,7 +147,7 @@ def corrupt_file(path):
         "**/secrets/site",
         "key.pem",
         "policy.toml",
-        "catalog/*.json",
+        "**/catalog/*.json",
     ],
 )
 def test_backup_of_a_damaged_site_replaces_nothing(directory, backup_path, pattern, damage_file):
