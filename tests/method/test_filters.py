@@ -72,3 +72,16 @@ def test_selected_cells_without_a_paired_metacell_of_their_lineage_get_no_other_
     assert get_matched_share(run, "protein", region & find_cells(protein, "T", "Mono")) < 0.05
     run = match_tissues(protein, rna, rna=(region := draw_region(rna, 0.03)))
     assert get_matched_share(run, "rna", region & find_cells(rna, "T", "Mono")) < 0.05
+
+
+def test_a_filter_on_a_type_that_no_population_of_the_partner_chooses_fails(tissues):
+    protein, rna = (tissues.prepare_tissue("cytof_blood", side, BLOOD) for side in ("protein", "rna"))
+    run = match_tissues(protein, rna, tissues.read_links("cytof_blood"), protein=protein.labels == "pDC")
+    assert "nothing can be matched" in run.reports[-1].failure
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a meta-cell is selected only if most of its cells are")
+def test_a_region_with_a_tenth_of_a_lineage_matches_those_cells(blood):
+    protein, rna = blood
+    run = match_tissues(protein, rna, protein=(region := draw_region(protein, 0.1)))
+    assert get_matched_share(run, "protein", region & ~find_cells(protein, "B")) > 0.9

@@ -14,6 +14,8 @@ from fedmatch.numerics.embedding import DIMENSION_COUNT
 from fedmatch.numerics.vectors import compute_mean, compute_row_dots, transform_rows
 
 _CHOICE_SHARPNESS = 25
+_MIN_OFFER = 0.1
+"""If no population has more, the partner's filter selects a type that this site lacks."""
 _MIN_LINEAGE_SHARE, _MIN_SUBTYPE_SHARE = 0.003, 0.005
 _LEVEL_QUANTILE, _MIN_LEVEL = 0.8, 0.1
 _SUBTYPE_LINK_SHARE, _SUBTYPE_SHARPNESS, _SUBTYPE_ITERATION_COUNT = 0.4, 20, 4
@@ -191,4 +193,4 @@ def find_selected_partners(own: Populations, partner: Populations, agreement: Ar
     The limit is relative, because a filter that keeps a part of one population takes a small share of every choice.
     """
     offers = transform_rows(choose_partners(own, partner, agreement), partner.selection[:, None])[:, 0]
-    return 2 * offers > offers.max()
+    return offers > max(offers.max() / 2, np.float32(_MIN_OFFER))
