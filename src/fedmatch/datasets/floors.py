@@ -8,6 +8,8 @@ from fedmatch.numerics.kernels import compile_kernel
 
 MIN_CONTRIBUTOR_COUNT = 3
 """With two contributors, whoever knows one cell's value can subtract it and get the other's."""
+MAX_SHIFTED_BACKGROUND = 0.5
+"""A nonzero background below this can be a zero count that centring or a batch correction has shifted."""
 
 
 class Floors(msgspec.Struct, frozen=True):

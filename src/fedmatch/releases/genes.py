@@ -10,6 +10,7 @@ from itertools import groupby
 import numpy as np
 
 from fedmatch.arrays import Array, decode_arrays, describe_arrays, encode_arrays
+from fedmatch.datasets.floors import MAX_SHIFTED_BACKGROUND
 from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.links.resolve import GeneIndex
 from fedmatch.protocol.releases import MAX_GENE_COUNT, ReleaseContent, ReleaseRequest
@@ -48,7 +49,8 @@ def get_stored_means(dataset: PreparedDataset, genes: Sequence[str]) -> Array | 
     rows = np.array([dataset.linkable_features.index(gene) for gene in genes])
     means = dataset.linkable_values[rows][:, : dataset.shared_metacell_count]
     backgrounds = dataset.feature_backgrounds[:][[dataset.feature_names.index(gene) for gene in genes], None]
-    return None if ((means == backgrounds) & (backgrounds != 0)).any() else means
+    may_be_shifted = (backgrounds < MAX_SHIFTED_BACKGROUND) & (dataset.value_scale in ("log", "scaled"))
+    return None if (((means == backgrounds) | may_be_shifted) & (backgrounds != 0)).any() else means
 
 
 def authorize_release(request: ReleaseRequest, permissions: Permissions, dataset: PreparedDataset) -> None:

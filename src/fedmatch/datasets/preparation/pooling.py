@@ -13,7 +13,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fedmatch.arrays import Array
-from fedmatch.datasets.floors import MIN_CONTRIBUTOR_COUNT
+from fedmatch.datasets.floors import MAX_SHIFTED_BACKGROUND, MIN_CONTRIBUTOR_COUNT
 from fedmatch.datasets.preparation.blocks import (
     Block,
     compress_matrix,
@@ -30,6 +30,7 @@ from fedmatch.datasets.preparation.normalization import (
     read_normalized_blocks,
 )
 from fedmatch.datasets.preparation.workers import Workers
+from fedmatch.datasets.preparation.zero_levels import BlockReader, remove_zero_levels
 from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.datasets.sources.base import CellSource
 from fedmatch.numerics.kernels import compile_inlined, compile_kernel
@@ -303,6 +304,12 @@ def _average_deficits(
     return average_features(read_deficits, feature_indices, np.zeros_like(backgrounds), membership, workers).values
 
 
+def _center_means(values: Array, sizes: Array) -> Array:
+    """A source's centre includes suppressed and local cells, so the z-score of a zero count would reveal them."""
+    signals = values - values.min(axis=1, keepdims=True)
+    return signals - sum_rows(signals * sizes)[:, None] / sizes.sum()
+
+
 def pool_features(
     dataset: PreparedDataset,
     source: CellSource,
@@ -315,6 +322,7 @@ def pool_features(
     """Return float32[feature, shared meta-cell]: for any distinct features, what `linkable_values` would hold.
 
     Where that is a nonzero background, the pooled deficit is subtracted: a rare lineage can lack a ubiquitous gene.
+    The offsets of a batch correction are removed first, and z-scores are centred again on the pooled means.
     `donors` has the donor of each input row, for a dataset of format version 1, which does not store them.
     """
     workers = Workers(thread_count, report_progress)
@@ -336,13 +344,25 @@ def pool_features(
     backgrounds = np.zeros(len(dataset.feature_factors), np.float32)
     if dataset.feature_backgrounds is not None:
         backgrounds[:] = dataset.feature_backgrounds
-    read_blocks = partial(read_normalized_blocks, source, normalization, workers=workers)
+    read_blocks: BlockReader = partial(read_normalized_blocks, source, normalization, workers=workers)
+    is_centered = (backgrounds[feature_indices] < 0) & normalization.is_identity
+    if normalization.is_identity and donors is not None and dataset.floors.min_donor_count > 1:
+        # `get_stored_means` can answer for the other features, and a feature must have only one set of means.
+        is_candidate = (backgrounds != 0) & (backgrounds < MAX_SHIFTED_BACKGROUND)
+        is_candidate |= ~np.isin(source.feature_names, dataset.linkable_features)
+        candidates = feature_indices[is_candidate[feature_indices]]
+        shared_donors = np.where(membership.metacells >= 0, donors, -1)
+        read_blocks, shifted_indices = remove_zero_levels(read_blocks, candidates, shared_donors)
+        backgrounds[shifted_indices] = 0
+        is_centered |= np.isin(feature_indices, shifted_indices)
     values = average_features(read_blocks, feature_indices, backgrounds, membership, workers).values
     is_suppressed = values == backgrounds[feature_indices, None]
     if len(rows := np.flatnonzero(is_suppressed.any(axis=1) & (backgrounds[feature_indices] != 0))):
         deficits = _average_deficits(read_blocks, feature_indices[rows], backgrounds, membership, workers)
         minima = -np.inf if dataset.value_scale == "scaled" else np.minimum(values[rows], 0)  # Noise can overshoot.
         values[rows] = np.maximum(values[rows] - deficits * is_suppressed[rows], minima)
+    is_centered &= (dataset.value_scale == "scaled") | is_suppressed.all(axis=1)
+    values[is_centered] = _center_means(values[is_centered], np.bincount(membership.metacells + 1)[1:])
     return values
 
 

@@ -1,0 +1,26 @@
+# A batch correction let one donor's gene pass the contributor floor
+
+**Found by** an independent test of what leaves a site.
+
+**Symptom.** Only the B cells of one of eight donors expressed a gene. After each donor had been given the overall mean of each gene,
+the partner's B cells got another value than its other cells.
+
+**Cause.** The correction lowered that donor's zero counts, which became the background. Every zero count of the other donors then
+lay above it and counted as a contributor.
+
+**Fix.** Under a donor floor, a release of transformed values first finds each donor's zero level: a minimum that at least three of
+its cells share. If the donors' minima differ, and most cells of a donor are at a nonzero level, each level is subtracted before
+pooling. That restores the uncorrected gene, so the floors also hold for a gene that is shared in one type and private in another.
+Stored datasets are unchanged.
+
+**Test.** The `corrected` cases of `tests/privacy/test_transformed_genes.py`.
+
+**Cost.** One more pass over a source of logarithms or z-scores. Sparse genes are released without the source's offsets; the noise
+step removes the donors' deviations anyway.
+
+**Still open,** each with an expected failure in the same file:
+
+- Links read the stored means, which must stay reproducible for existing datasets. A linkable gene of one donor can therefore show
+  in a link. Applying the same reader in preparation needs a new dataset format.
+- A correction with several batches for a donor, or an offset for each cell, leaves no single zero level. Treating every frequent
+  value as one would erase the counts of 1 in logarithms without a size factor.
