@@ -1,7 +1,17 @@
 """Scores of an observer's estimates."""
 
 import numpy as np
+import pytest
 from scipy.stats import mannwhitneyu
+
+
+class DisclosureError(AssertionError):
+    """A figure exceeds its limit."""
+
+
+def expect_disclosure(reason):
+    """Mark the test of an open bug. Only a figure may fail it, not its setup."""
+    return pytest.mark.xfail(strict=True, raises=DisclosureError, reason=reason)
 
 
 def correlate(first, second):
@@ -19,4 +29,5 @@ def check_figures(**figures):
     for name, (measured, permitted) in figures.items():
         print(f"{name}: {measured:.3f}, permitted {permitted:.3f}")
     exceeded = {name: pair for name, pair in figures.items() if not pair[0] <= pair[1]}
-    assert not exceeded, exceeded
+    if exceeded:
+        raise DisclosureError(exceeded)

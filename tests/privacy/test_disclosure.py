@@ -12,6 +12,7 @@ from contextlib import suppress
 import numpy as np
 import pandas as pd
 import pytest
+from scipy.spatial.distance import cdist
 
 from fedmatch.client import Client
 from fedmatch.datasets.options import PrepareOptions
@@ -23,6 +24,7 @@ from tests.privacy.cohorts import (
     MARKER_GENES,
     PANEL_CELL_COUNT,
     PROBES,
+    TYPE_COUNT,
     create_protein_cells,
     create_rna_cells,
     get_donors,
@@ -30,7 +32,7 @@ from tests.privacy.cohorts import (
     set_counts,
 )
 from tests.privacy.consortium import PARTNER, SENDER, run_command
-from tests.privacy.figures import check_figures, compute_auc, correlate
+from tests.privacy.figures import check_figures, compute_auc, correlate, expect_disclosure
 from tests.system.commands import wait_until
 
 FLOOR = 3
@@ -213,9 +215,20 @@ def test_later_preparations_do_not_reveal_a_withdrawn_donor(consortium):
     )
 
 
-def test_two_preparations_do_not_reveal_an_added_donor_on_average(tmp_path):
-    """The correlation has a standard deviation of 0.13 between site secrets. Links and releases read these means."""
-    cells, scores = create_rna_cells(8, cells_per_donor=200), []
+@expect_disclosure("the noise bounds the correlation only on average")
+def test_two_releases_do_not_reveal_an_added_donor(consortium):
+    cells = create_rna_cells(8, cells_per_donor=200)
+    consortium.prepare_dataset("addition", cells[get_donors(cells) != 0])
+    before = receive_totals(consortium, "addition")
+    consortium.prepare_dataset("addition-2", rename_and_reverse_cells(cells))
+    difference = before - receive_totals(consortium, "addition-2")
+    check_figures(profile_correlation=score_donor_estimate(cells, difference, before))
+
+
+@pytest.fixture(scope="module")
+def addition_scores(tmp_path_factory):
+    """`score_donor_estimate` of an added donor for 16 site secrets. Links and releases read these means."""
+    cells, scores, tmp_path = create_rna_cells(8, cells_per_donor=200), [], tmp_path_factory.mktemp("addition")
     cells[get_donors(cells) != 0].copy().write_h5ad(tmp_path / "first.h5ad")
     rename_and_reverse_cells(cells).write_h5ad(tmp_path / "second.h5ad")
     options = PrepareOptions("rna", min_metacell_donors=FLOOR, donor_column="donor", extra_genes=tuple(PROFILE_GENES))
@@ -230,7 +243,16 @@ def test_two_preparations_do_not_reveal_an_added_donor_on_average(tmp_path):
     for secret in (bytes([index]) * 32 for index in range(16)):
         before = prepare_totals("first", secret)
         scores.append(score_donor_estimate(cells, before - prepare_totals("second", secret), before))
-    check_figures(mean_profile_correlation=tuple(np.mean(scores, axis=0)))
+    return scores
+
+
+def test_two_preparations_do_not_reveal_an_added_donor_on_average(addition_scores):
+    check_figures(mean_profile_correlation=tuple(np.mean(addition_scores, axis=0)))
+
+
+@expect_disclosure("the noise bounds the correlation only on average")
+def test_two_preparations_do_not_reveal_an_added_donor_with_any_site_secret(addition_scores):
+    check_figures(profile_correlation=max(addition_scores))
 
 
 def test_three_preparations_do_not_reveal_the_donor_of_one(consortium):
@@ -256,10 +278,16 @@ def test_column_derived_from_the_donor_names_no_donor(consortium, cells, run, co
     check_figures(record_numbers=(len({label for label in received if "record" in label}), 0))
 
 
-def test_value_of_few_cells_or_one_donor_does_not_show_in_labels(consortium, cells, run):
-    """With 29 scattered infected cells and two infected types of one donor, the release is that of a healthy cohort."""
+REFUSED_ATTRIBUTE = pytest.mark.xfail(
+    strict=True, raises=InputError, reason="the column describes a donor, and a healthy cohort's is not refused"
+)
+
+
+@pytest.mark.parametrize("type_count", [2, pytest.param(TYPE_COUNT, marks=REFUSED_ATTRIBUTE)])
+def test_value_of_few_cells_or_one_donor_does_not_show_in_labels(consortium, cells, run, type_count):
+    """With 29 scattered infected cells and infected types of one donor, the release is that of a healthy cohort."""
     is_scattered = np.arange(len(cells)) % 111 == 0
-    is_donor = (get_donors(cells) == 1) & (cells.obs["label"].cat.codes.to_numpy() < 2)
+    is_donor = (get_donors(cells) == 1) & (cells.obs["label"].cat.codes.to_numpy() < type_count)
     consortium.add_columns("blood", cells, infected=np.select([is_scattered, is_donor], ["yes", "chronic"], "no"))
     labels, arrays = consortium.receive_labels(run, "infected")
     is_detected = np.any([labels != "no", *(array != array.max() for array in arrays.values())], axis=0)
@@ -287,29 +315,51 @@ def first_labels(consortium, cells, run):
 EDIT_PATHS = ["same column", "renamed copy", "new preparation", "filter"]
 
 
-@pytest.mark.parametrize("path", EDIT_PATHS)
-def test_edit_of_one_label_does_not_show(consortium, cells, run, first_labels, path):
-    """In each of 10 meta-cells, the edit of one cell breaks a tie. Most of the changed labels must be elsewhere."""
+def edit_tied_metacells(consortium, cells, run, first_labels, path, edit_count):
+    """Break a tie in `edit_count` meta-cells by editing one cell. Return whether each changed label is at an edit."""
     original, before = first_labels
     tied = run.pair_metacells[run.sum_pair_cells(np.where(original == "high", 1, -1)) == 0]
-    metacells, edited = [metacell for metacell in tied if before[metacell][0] == "high"][:10], original.copy()
+    metacells, edited = [metacell for metacell in tied if before[metacell][0] == "high"][:edit_count], original.copy()
     for metacell in metacells:
         edited[np.flatnonzero((run.cell_metacells == metacell) & (original == "high"))[EDIT_PATHS.index(path)]] = "low"
     consortium.add_columns("blood", cells, level=edited, revised=np.where(edited == "high", "z:high", "a:low"))
     if path == "filter":  # A meta-cell that the filter drops gets no pair.
-        selected = consortium.complete_run("blood", rna_where="level=high").pair_metacells
+        consortium.add_columns("blood", cells, **{f"level{edit_count}": edited})  # A filter accepts no second edit.
+        selected = consortium.complete_run("blood", rna_where=f"level{edit_count}=high").pair_metacells
         changed = [metacell for metacell, row in before.items() if row[0] == "high" and metacell not in selected]
     else:
         later_run = run
         if path == "new preparation":
-            consortium.prepare_dataset("more-links", cells, links=[*LINKS, (PROBES[0], COMMON_GENES[0])])
-            later_run = consortium.complete_run("more-links")
+            consortium.prepare_dataset(
+                f"more-links-{edit_count}", cells, links=[*LINKS, (PROBES[0], COMMON_GENES[edit_count])]
+            )
+            later_run = consortium.complete_run(f"more-links-{edit_count}")
             assert np.array_equal(later_run.cell_metacells, run.cell_metacells)
         after = receive_metacell_labels(consortium, later_run, "revised" if path == "renamed copy" else "level")
-        assert len(after.keys() & metacells) > 5
+        assert len(after.keys() & metacells) > edit_count / 2
         changed = [metacell for metacell, row in before.items() if row[0] == "high" and after.get(metacell, row) != row]
-    assert len(metacells) == 10
-    check_figures(share_of_changes_at_edits=(np.isin(changed, metacells).sum() / max(len(changed), 1), 1 / FLOOR))
+    assert len(metacells) == edit_count
+    return np.isin(changed, metacells)
+
+
+@pytest.mark.parametrize("path", EDIT_PATHS)
+def test_most_changed_labels_are_not_at_an_edit(consortium, cells, run, first_labels, path):
+    is_at_edit = edit_tied_metacells(consortium, cells, run, first_labels, path, 10)
+    check_figures(share_of_changes_at_edits=(is_at_edit.sum() / max(len(is_at_edit), 1), 1 / FLOOR))
+
+
+@expect_disclosure("labels follow the current column, so an edit can change a vote")
+@pytest.mark.parametrize("path", EDIT_PATHS)
+def test_edit_of_one_label_does_not_show(consortium, cells, run, first_labels, path):
+    check_figures(detected_edits=(edit_tied_metacells(consortium, cells, run, first_labels, path, 29).sum(), 0))
+
+
+@expect_disclosure("every run sends the same links for a meta-cell")
+def test_rows_of_two_runs_cannot_be_linked_by_their_values(consortium, run):
+    other_run = consortium.complete_run("blood", seed=1)
+    links, other_links = (np.column_stack(list(item.get_pair_links().values())) for item in (run, other_run))
+    guesses = other_run.pair_metacells[cdist(links, other_links).argmin(axis=1)]
+    check_figures(linked_share=(np.mean(guesses == run.pair_metacells), 1 / FLOOR))
 
 
 def test_filter_on_a_value_below_the_floors_is_refused_like_one_on_an_absent_value(consortium, cells):
