@@ -362,6 +362,18 @@ def test_rows_of_two_runs_cannot_be_linked_by_their_values(consortium, run):
     check_figures(linked_share=(np.mean(guesses == run.pair_metacells), 1 / FLOOR))
 
 
+ACCEPTED_VERDICT = expect_disclosure("the researcher's option overrides the verdict, and no policy key forbids it")
+
+
+@pytest.mark.parametrize("accept_inconclusive", [False, pytest.param(True, marks=ACCEPTED_VERDICT)])
+def test_no_latent_score_leaves_after_an_inconclusive_round_0(consortium, cells, accept_inconclusive):
+    links = list(zip(dict(LINKS), np.random.default_rng(0).permutation(MARKER_GENES).tolist(), strict=True))
+    status = consortium.finish_plan(consortium.plan_run("blood", links, accept_inconclusive=accept_inconclusive))
+    names = [name for arrays in consortium.list_sent_arrays(status.run_id) for name in arrays]
+    assert "shuffled links" in (status.warning or status.reason) and "links" in names
+    check_figures(score_arrays=(np.isin(names, ["scores", "score_codes", "direction_codes"]).sum(), 0))
+
+
 def test_filter_on_a_value_below_the_floors_is_refused_like_one_on_an_absent_value(consortium, cells):
     panel = create_protein_cells(PANEL_CELL_COUNT)
     values = np.select([np.arange(len(panel)) < 2, get_donors(panel) == 2], ["cells", "donor"], "other")
