@@ -147,7 +147,7 @@ def match_datasets(
         for side, (_, lineage_counts) in inputs.items():
             print(f"The {side} cells:")
             print_lineage_table(lineage_counts)
-        for exclusion in status.unmatched_lineages:
+        for exclusion in status.unmatched_lineages + status.unmatched_populations:
             print(f"Unmatched: {exclusion}.")
         print(f"Matched in {status.rounds} rounds and {status.run_seconds:.2f} s; version {status.version}.")
         print(f"Wrote protein.h5ad, rna.h5ad and run.json to {output_directory}.")

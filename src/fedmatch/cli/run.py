@@ -38,7 +38,7 @@ app.command("report", epilog=report.EPILOG)(report.write_report)
 _CANCEL_WAIT_SECONDS = 3.0
 _STATUS_FIELDS = (
     *("run_id", "state", "datasets", "seed", "researcher", "rounds", "version", "run_seconds"),
-    *("common_lineages", "unmatched_lineages", "reason", "warning", "notice", "waiting_for"),
+    *("common_lineages", "unmatched_lineages", "unmatched_populations", "reason", "warning", "notice", "waiting_for"),
 )
 _DatasetName = Annotated[str | None, typer.Option(help="Needed only if the site publishes several datasets.")]
 
@@ -61,6 +61,7 @@ def _print_status(status: RunStatus, as_json: bool) -> None:
     fields["datasets"] = _describe_datasets(status)
     fields["common_lineages"] = ", ".join(status.common_lineages or ())
     fields["unmatched_lineages"] = "; ".join(status.unmatched_lineages)
+    fields["unmatched_populations"] = "; ".join(status.unmatched_populations)
     for name in _STATUS_FIELDS:
         if fields[name] not in (None, ""):
             print(f"{name}: {fields[name]}")

@@ -131,6 +131,7 @@ class RunStatus(msgspec.Struct, frozen=True):
     """See `RunRequest.get_dataset_name`."""
     common_lineages: tuple[str, ...] | None = None
     unmatched_lineages: tuple[str, ...] = ()
+    unmatched_populations: tuple[str, ...] = ()
 
     def __post_init__(self) -> None:
         if self.reason:  # It may quote another researcher's request.
