@@ -192,7 +192,7 @@ def match(
     for warning in filter(None, (results[side].uns["match"].get("filter_warning") for side in SIDES)):
         warnings.warn(warning, stacklevel=2)
     for side in SIDES:
-        copy_fields(results[side], objects[side], missing_label)
+        copy_fields(results.pop(side), objects[side], missing_label)
     return summary
 
 

@@ -48,6 +48,11 @@ def configure_allocator() -> None:
         ctypes.CDLL(None).mallopt(parameter, value)
 
 
+def release_free_memory() -> None:
+    """Return to the system what threads have freed in their own arenas, where no other thread reuses it."""
+    ctypes.CDLL(None).malloc_trim(0)
+
+
 def exit_with_parent() -> None:
     """Have Linux kill this process, even while it is stopped, when the thread that has started it ends."""
     ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL))

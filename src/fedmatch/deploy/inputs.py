@@ -1,8 +1,6 @@
 """Checks and prepares the two files of a custodian who holds both datasets."""
 
-import threading
 from collections.abc import Callable, Mapping
-from concurrent.futures import CancelledError, ThreadPoolExecutor
 from pathlib import Path
 
 import msgspec
@@ -14,7 +12,7 @@ from fedmatch.links.resolve import resolve_links
 from fedmatch.protocol.spec import MIN_LINK_COUNT, SIDES, CellFilter, Side
 from fedmatch.site.storage.catalog import PrepareOptions, Registration, ReportProgress, register_dataset
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.system import count_cores
+from fedmatch.system import count_cores, release_free_memory
 
 
 def check_names(
@@ -80,25 +78,12 @@ def register_inputs(
     options: Mapping[Side, PrepareOptions],
     report_progress: ReportProgress,
 ) -> dict[Side, Registration]:
-    """Prepare both files at once, so that each uses the cores during the other's serial steps."""
-    is_cancelled = threading.Event()
-
-    def report_unless_cancelled(stage: str, fraction: float) -> None:
-        if is_cancelled.is_set():
-            raise CancelledError
-        report_progress(stage, fraction)
-
-    with ThreadPoolExecutor(len(SIDES)) as executor:
-        try:
-            futures = {
-                side: executor.submit(
-                    _register_input, layouts[side], paths[side], options[side], report_unless_cancelled
-                )
-                for side in SIDES
-            }
-            return {side: future.result() for side, future in futures.items()}
-        finally:
-            is_cancelled.set()
+    """Prepare the files in turn, because two preparations of 3 million cells do not fit into 4 GiB."""
+    registrations = {}
+    for side in SIDES:
+        registrations[side] = _register_input(layouts[side], paths[side], options[side], report_progress)
+        release_free_memory()
+    return registrations
 
 
 def check_declarations(

@@ -99,6 +99,7 @@ def test_a_start_reads_only_the_files_that_are_newer_than_its_ledger(layout, tmp
         for record in records:
             ledger.store_records([record])
             time.sleep(0.02)  # The resolution of a file's timestamps.
+        ledger.store.get_paths(records[2].run_id)[0].touch()  # A rename can give the directory the later time.
         shutil.copytree(layout.data_directory, tmp_path / "backup")
         ledger.store_records([removed])
         restore_backup(ledger, layout.data_directory, tmp_path / "backup")

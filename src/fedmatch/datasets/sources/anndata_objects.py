@@ -37,6 +37,14 @@ def _convert_frame(frame: pd.DataFrame) -> pd.DataFrame:
     return pd.DataFrame(columns, pd.Index(frame.index.astype(str), dtype=object).rename(None))
 
 
+def _write_matrix(parent: h5py.Group, matrix: object) -> None:
+    """`write_elem` would load a backed matrix into memory."""
+    if isinstance(node := getattr(matrix, "group", matrix), h5py.HLObject):
+        parent.copy(node, "X")
+    else:
+        write_elem(parent, "X", matrix)
+
+
 def write_input(data: anndata.AnnData, path: Path, layer: str | None) -> None:
     """Write what the reader may use of `data`, which stays unchanged. A known `layer` is the only one written."""
     write_hdf5_file(path, partial(_write_elements, data, layer))
@@ -49,11 +57,12 @@ def _write_elements(data: anndata.AnnData, layer: str | None, file: h5py.File) -
     if layer in matrices and layer != "X":
         matrices = {layer: matrices[layer]}
     elif data.X is not None:
-        write_elem(file, "X", data.X)
+        _write_matrix(file, data.X)
     if "X" not in file or layer not in (None, "X", "raw", "raw/X"):  # An error lists the layers.
         write_elem(file, "layers", matrices)
     if data.raw is not None and layer in (None, "raw", "raw/X"):
-        write_elem(file, "raw", {"X": data.raw.X, "var": _convert_frame(data.raw.var)})
+        write_elem(file, "raw", {"var": _convert_frame(data.raw.var)})
+        _write_matrix(file["raw"], data.raw.X)
     tables = {
         key: _convert_frame(value) if isinstance(value, pd.DataFrame) else value
         for key, value in data.obsm.items()

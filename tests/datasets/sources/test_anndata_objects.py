@@ -1,0 +1,28 @@
+import tracemalloc
+
+import anndata
+import h5py
+import numpy as np
+import pytest
+from scipy.sparse import csr_matrix
+
+from fedmatch.datasets.sources.anndata_objects import write_input
+
+
+@pytest.mark.parametrize("convert_matrix", [np.asarray, csr_matrix])
+def test_backed_matrices_are_copied_without_loading_them(tmp_path, convert_matrix):
+    values = np.random.default_rng(0).random((2000, 1000), np.float32)
+    data = anndata.AnnData(convert_matrix(values))
+    data.raw = data
+    data.write_h5ad(tmp_path / "source.h5ad")
+    backed = anndata.read_h5ad(tmp_path / "source.h5ad", backed="r")
+    tracemalloc.start()
+    try:
+        write_input(backed, tmp_path / "copy.h5ad", None)
+        assert tracemalloc.get_traced_memory()[1] < values.nbytes / 2
+    finally:
+        tracemalloc.stop()
+        backed.file.close()
+    with h5py.File(tmp_path / "copy.h5ad") as file:
+        for name in ("X", "raw/X"):
+            np.testing.assert_array_equal(csr_matrix(anndata.io.read_elem(file[name])).toarray(), values)
