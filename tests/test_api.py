@@ -144,6 +144,12 @@ def test_invalid_argument_is_named_and_leaves_nothing(objects, options, expected
     assert list(tmp_path.iterdir()) == []
 
 
+def test_misspelled_filter_value_is_refused_before_the_preparation(objects, monkeypatch):
+    monkeypatch.setattr("fedmatch.deploy.in_process.register_inputs", lambda *_: pytest.fail("preparation started"))
+    with pytest.raises(InputError, match=r"no value 'B naiv'.*B naive"):
+        fedmatch.match(*objects, rna_where="rna_type=B memory,B naiv")
+
+
 def test_selected_cells_that_stay_unmatched_cause_a_warning(objects):
     protein, rna = objects
     for data in objects:

@@ -44,9 +44,13 @@ class SourceNames(NamedTuple):
     columns: tuple[str, ...]
     shared_labels: tuple[str, ...]
     """The label columns that exist, and in which enough cells share a value for a release."""
+    filter_values: frozenset[str]
+    """The values of the filter's column, if it exists."""
 
 
-def read_source_names(path: Path, options: PrepareOptions, label_columns: Sequence[str]) -> SourceNames:
+def read_source_names(
+    path: Path, options: PrepareOptions, label_columns: Sequence[str], filter_column: str | None = None
+) -> SourceNames:
     """Return the names in a file of `match`, whose --min-counts applies only to the RNA side."""
     try:
         source = open_source(path, options.side, options.source)
@@ -61,7 +65,8 @@ def read_source_names(path: Path, options: PrepareOptions, label_columns: Sequen
             if column in source.column_names
             and (source.read_column(column).value_counts() >= options.min_metacell_size).any()
         )
-        return SourceNames(source.feature_names, source.column_names, shared_labels)
+        values = source.read_column(filter_column).categories if filter_column in source.column_names else ()
+        return SourceNames(source.feature_names, source.column_names, shared_labels, frozenset(map(str, values)))
 
 
 def _list_links(markers: Sequence[str], marker_genes: dict[str, tuple[str, ...]]) -> dict[str, tuple[str, ...]]:

@@ -14,6 +14,8 @@ from fedmatch.site.storage.catalog import PrepareOptions, Registration, ReportPr
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.system import count_cores, release_free_memory
 
+_MAX_LISTED_VALUE_COUNT = 40
+
 
 def check_names(
     paths: Mapping[Side, Path],
@@ -30,13 +32,22 @@ def check_names(
     from fedmatch.datasets.inspection import read_source_names
     from fedmatch.releases.genes import find_gene_indices
 
-    names = {side: read_source_names(paths[side], options[side], label_columns) for side in SIDES}
+    filter_columns = {side: cell_filter.column for side, cell_filter in filters.items() if cell_filter}
+    names = {
+        side: read_source_names(paths[side], options[side], label_columns, filter_columns.get(side)) for side in SIDES
+    }
     markers, genes = names["protein"].features, names["rna"].features
     find_gene_indices(genes, imputed_genes)
     for side, cell_filter in filters.items():
         if cell_filter is not None and cell_filter.column not in names[side].columns:
             columns = ", ".join(names[side].columns) or "none"
             raise InputError(f"the {side} file has no annotation column {cell_filter.column!r}; it has: {columns}")
+        if cell_filter is not None and (absent := sorted(set(cell_filter.values) - names[side].filter_values)):
+            values = sorted(names[side].filter_values)
+            raise InputError(
+                f"column {cell_filter.column!r} cannot be used for the {side} filter, because it has no value "
+                f"{absent[0]!r}; its {len(values):,} values include: {', '.join(values[:_MAX_LISTED_VALUE_COUNT])}"
+            )
     label_senders = [
         (side, column) for column in label_columns for side in SIDES if column in names[side].shared_labels
     ]
