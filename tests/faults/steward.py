@@ -109,8 +109,9 @@ class Steward:
         if kill_operation:
             self._run_fedmatch(site, *arguments, kill_operation=kill_operation)
         code, output = self._run_fedmatch(site, *arguments)
-        # An error about other, unreadable datasets leaves the withdrawal from this one complete.
-        fields["is_complete"] = code == 0 or "that could not be searched" in output
+        # An error about the confirmation or about other datasets leaves the withdrawal from this one complete.
+        has_other_error = code in (2, 3) and bool(re.search("too few servers|that could not be searched", output))
+        fields["is_complete"] = code == 0 or (has_other_error and "deletion is incomplete" not in output)
         fields["is_confirmed"] = fields["is_complete"] and "too few servers" not in output
         self._writer.write_event("withdrawal", **fields, code=code, text=output[-2000:])
         return fields["is_confirmed"]
