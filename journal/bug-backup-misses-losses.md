@@ -9,3 +9,5 @@
   by the function that `check` uses. A missing registration or filter is excused only by the erasure of its own dataset.
 - **Test.** The first four tests of `tests/deploy/test_backup_losses.py`.
 - **Cost.** A backup reads the headers of all releases once more.
+- **A fault of this fix,** from its independent test: a corrupt segment in the earlier backup gave a traceback. It is now
+  named; see `tests/deploy/test_restored_copies.py`.

@@ -9,3 +9,5 @@
 - **Test.** `test_restored_site_reads_no_result_until_its_steward_confirms` in `tests/deploy/test_backup_losses.py`.
   Tests that export from a restored site without servers now confirm first, and compare the same values.
 - **Cost.** A restored site without servers needs one more command.
+- **A second case,** from an independent test of this fix: a copy without the data directory still exported. The mirror's
+  stamp now shows it; see `tests/deploy/test_restored_copies.py`.

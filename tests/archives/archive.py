@@ -42,6 +42,7 @@ class Archive:
     run_ids: dict[str, str]
     versions: dict[str, str | None]
     links: list[tuple[str, str]]
+    release: str
 
     def get_node_directory(self, name):
         return get_node_directory(self.directory, name)
@@ -72,7 +73,9 @@ def extract_archive(directory, release="0.1.0"):
     _replace_ports(directory)
     _renew_certificates(directory, description["roles"])
     _write_manifest(directory, description["roles"])
-    return Archive(directory, description["run_ids"], description["versions"], list(map(tuple, description["links"])))
+    return Archive(
+        directory, description["run_ids"], description["versions"], list(map(tuple, description["links"])), release
+    )
 
 
 def _replace_ports(directory):

@@ -14,8 +14,6 @@ from fedmatch.errors import InputError, UnavailableError
 from fedmatch.protocol.records import RunRequest
 from fedmatch.protocol.spec import SIDES
 from fedmatch.site.export import load_result
-from fedmatch.site.storage.catalog import find_registration
-from fedmatch.site.storage.layout import load_layout
 from tests.archives.archive import RELEASES, extract_archive
 from tests.archives.exports import assert_same_export
 from tests.system.commands import run_command, wait_until
@@ -87,7 +85,7 @@ def prepare_datasets(archive):
 
 def test_datasets_prepared_again_serve_new_runs_and_leave_the_old_results(archive, client):
     outdated_plan = client.plan_run(*SIDES)
-    is_outdated = not find_registration(load_layout(archive.get_node_directory("rna")), "cells").is_reproducible
+    is_outdated = archive.release in ("0.1.0", "0.2.0")
     prepare_datasets(archive)
 
     def is_published(side):

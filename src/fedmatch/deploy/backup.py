@@ -228,7 +228,8 @@ def restore_backup(
         if manifest.role == "site":
             complete_erasures(layout)
     finally:  # Without node.toml, no command accepts the directory. The site retries a failed erasure.
-        write_node_config(directory, config)
+        if not (directory / CONFIG_FILE).exists():  # A repetition keeps the operator's edits.
+            write_node_config(directory, config)
     marker_path.replace(directory / _COMPLETION_NAME)
     sync_path(directory)
     return manifest

@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 from contextlib import closing
 from pathlib import Path, PurePosixPath
+from zipfile import BadZipFile
 
 from fedmatch.deploy.backup_format import Manifest, get_checksums, open_archive
 from fedmatch.deploy.lost_results import list_incomplete_runs
@@ -100,7 +101,10 @@ def _list_shortened_segments(layout: SiteLayout, previous_path: Path, current: M
     with open_archive(previous_path) as archive, create_temporary_directory(previous_path.parent) as directory:
         for member, checksum in get_checksums(archive).items():
             if PurePosixPath(member).match("*/audit/*") and current.checksums.get(member, checksum) != checksum:
-                path = Path(archive.extract(member, directory))
+                try:
+                    path = Path(archive.extract(member, directory))
+                except BadZipFile as error:
+                    raise InputError(f"{previous_path} is damaged: {error}; choose another output") from error
                 if set(store.read_copy(path) or ()).difference(store.read_file(path.name) or ()):
                     yield f"some entries of audit/{path.name}"
 

@@ -18,16 +18,10 @@ from fedmatch.site.storage.mirror import HEX_NAME_PATTERN, MirroredStore, create
 class ReleaseHeader(msgspec.Struct, frozen=True):
     request: ReleaseRequest
     received_at: float
-    """It rises whenever the content of the request changes, even if the clock does not."""
-    delivered_at: float = 0.0
-    """It orders a run's deliveries of labels, also of unchanged ones. Releases up to 0.3.0 did not store it."""
-
-    @property
-    def last_delivery_time(self) -> float:
-        return max(self.received_at, self.delivered_at)
+    """It rises whenever a delivery changes the export, even if the clock does not."""
 
 
-class StoredRelease(ReleaseHeader, frozen=True, kw_only=True):
+class StoredRelease(ReleaseHeader, frozen=True):
     content: ReleaseContent
 
 
@@ -38,7 +32,7 @@ def create_release_store(layout: SiteLayout) -> MirroredStore[ReleaseHeader]:
         "releases",
         ReleaseHeader,
         pattern=f"{HEX_NAME_PATTERN}/{HEX_NAME_PATTERN}",
-        merge_copies=lambda first, last: max(last, first, key=lambda copy: (copy.received_at, copy.delivered_at)),
+        merge_copies=lambda first, last: first if first.received_at > last.received_at else last,
     )
 
 
@@ -49,18 +43,16 @@ def write_release(
     store, name = create_release_store(layout), f"{request.run_id}/{request.digest}"
     status = store.verify_file(name)
     stored_at = status.content.received_at if status.content else 0.0
+    if request.kind == "labels":  # The last column becomes `match_label`, so repeating an earlier one is a change.
+        headers = find_releases(layout, request.run_id, request.version)
+        last_received_at = max([last_received_at, *(h.received_at for h in headers if h.request.kind == "labels")])
     received_at = max(time.time(), math.nextafter(max(stored_at, last_received_at), math.inf))
     if stored_at >= last_received_at and (path := store.find_intact_path(status)):
         stored = read_content(path, StoredRelease)
         if stored is not None and stored.content == content:  # A repetition must not outdate the backups.
             received_at = stored.received_at
-    delivered_at = 0.0
-    if request.kind == "labels":  # The last column becomes `match_label`.
-        headers = find_releases(layout, request.run_id, request.version)
-        times = [header.last_delivery_time for header in headers if header.request != request]
-        delivered_at = math.nextafter(max([received_at, *times]), math.inf)
-    store.write_file(name, StoredRelease(request, received_at, delivered_at, content=content))
-    return ReleaseHeader(request, received_at, delivered_at)
+    store.write_file(name, StoredRelease(request, received_at, content))
+    return ReleaseHeader(request, received_at)
 
 
 def _read_release_content(path: Path) -> ReleaseContent:
@@ -76,7 +68,7 @@ def find_releases(layout: SiteLayout, run_id: str, version: str) -> dict[Release
         header, path = status.content, store.find_intact_path(status)
         if header and path and header.request.version == version:
             releases[header] = ReceivedRelease(header.request, partial(_read_release_content, path))
-    return dict(sorted(releases.items(), key=lambda item: -item[0].last_delivery_time))
+    return dict(sorted(releases.items(), key=lambda item: -item[0].received_at))
 
 
 def read_releases(layout: SiteLayout, run_id: str, version: str) -> list[ReceivedRelease]:
