@@ -15,11 +15,13 @@ from playwright.sync_api import expect
 from fedmatch.client import RunPlan
 from fedmatch.deploy.local import LocalCluster
 from fedmatch.errors import UnavailableError
+from fedmatch.links.resolve import resolve_links
 from fedmatch.protocol.api import Overview, ShardInfo, SiteInfo
 from fedmatch.protocol.messages import DatasetInfo
 from fedmatch.report import dashboard
 from fedmatch.report.monitor import Server, merge_overviews
 from fedmatch.transport.config import NodeConfig
+from fedmatch.transport.quorum_client import IncompleteListError
 from tests.report.samples import MARKUP, create_status, list_clipped_elements, read_rows
 
 RUN_ID = create_status("running").run_id
@@ -256,3 +258,84 @@ def test_repeating_an_unconfirmed_submission_sends_the_same_plan(url, client):
     for seed in "001":
         assert send_request(f"{url}runs", "POST", json.dumps(fields | {"seed": seed}))[0].status == 503
     assert submitted_ids[0] == submitted_ids[1] != submitted_ids[2]
+
+
+def test_incomplete_list_shows_the_known_runs_with_a_warning(page, url, client):
+    def list_known_runs(count, include_unfinished):
+        raise IncompleteListError("the list of runs may be incomplete: server-2 is down", client.runs)
+
+    client.overviews, client.list_runs = [Overview("server-1", (), ())], list_known_runs
+    page.goto(url)
+    expect(page.locator("#server-count")).to_have_text("1 of 2")
+    expect(page.locator("#connection")).to_contain_text("The list of runs cannot be updated")
+    client.runs = [create_status("running")]
+    expect(page.locator("#runs tr")).to_have_count(1)
+    expect(page.locator("#runs-warning")).to_contain_text("may be incomplete: server-2")
+    expect(page.locator("#connection")).to_be_hidden()
+    del client.list_runs
+    expect(page.locator("#runs-warning")).to_be_hidden()
+
+
+def test_filter_matches_the_text_that_a_row_shows(page, url, client):
+    states = ["paused", "cancelled", *["succeeded"] * 38]
+    client.runs = [create_status(state, seed, seed=seed, rna_dataset="pbmc") for seed, state in enumerate(states)]
+    page.goto(url)
+    expect(page.locator("#runs tr")).to_have_count(40)
+    row_text = " ".join(page.locator("#runs tr").nth(7).inner_text().split())
+    for text, seeds in (("seed 1", [1]), ("Seed  8 rna-1", [8]), ("seed 40", []), (row_text, [7]), ("cancel", [1])):
+        page.fill("#filter", text)
+        assert page.locator("#runs [data-field=seed]").all_inner_texts() == [f"seed {seed}" for seed in seeds]
+
+
+def submit_without_confirmation(page, url, client):
+    """Return the list of the client's plans. Each has its index as its run id."""
+    plans = []
+
+    def plan_run(*sites, **options):
+        plans.append(RunPlan(f"{len(plans):024x}", None, resolve_links(["CD4"], ["CD4"], None, {})))
+        return plans[-1]
+
+    def fail_submission(plan):
+        raise UnavailableError("the submission is not confirmed")
+
+    client.plan_run, client.submit_plan = plan_run, fail_submission
+    client.overviews = [Overview("server-1", (create_site("protein-1"), create_site("rna-1", False)), ())]
+    page.goto(url)
+    expect(page.locator("#site-count")).to_have_text("1 of 2")
+    page.get_by_role("button", name="Submit").click()
+    expect(page.locator("#message")).to_contain_text("is not confirmed")
+    return plans
+
+
+@pytest.mark.parametrize(
+    ("first_status", "expected_index", "expected_text"),
+    [
+        (create_status("cancelled"), 1, "links. Markers"),
+        (create_status("paused", is_cancel_requested=True), 1, "links. Markers"),
+        (create_status("succeeded", notice="the researcher has removed the run"), 1, "links. Markers"),
+        (create_status("running"), 0, "links. Markers"),
+        (create_status("refused"), 0, "already ended as refused"),
+    ],
+)
+def test_equal_submission_starts_a_new_run_only_if_the_first_was_discarded(
+    page, url, client, first_status, expected_index, expected_text
+):
+    plans = submit_without_confirmation(page, url, client)
+    client.submit_plan = lambda plan: first_status if plan is plans[0] else create_status("queued", 1)
+    page.get_by_role("button", name="Submit").click()
+    expect(page.locator("#message")).to_contain_text(f"Submitted run {expected_index:024x}")
+    assert expected_text in page.locator("#message").inner_text()
+
+
+@pytest.mark.parametrize("recovered_name", ["rna-1", "the connection"])
+def test_error_of_an_unconfirmed_submission_is_replaced_after_recovery(page, url, client, recovered_name):
+    submit_without_confirmation(page, url, client)
+    if recovered_name == "rna-1":
+        client.overviews = [Overview("server-1", (create_site("protein-1"), create_site("rna-1")), ())]
+    else:
+        client.error = "unreachable"
+        expect(page.locator("#connection")).to_contain_text("No server answers")
+        assert "is not confirmed" in page.locator("#message").inner_text()
+        client.error = None
+    expect(page.locator("#message")).to_contain_text(f"Available again: {recovered_name}.")
+    assert "is not confirmed" not in page.locator("#message").inner_text()

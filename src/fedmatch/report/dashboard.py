@@ -24,6 +24,7 @@ from fedmatch.client import Client, RunPlan
 from fedmatch.errors import FedmatchError, InputError, NotFoundError, UnavailableError
 from fedmatch.links.resolve import read_links
 from fedmatch.pki.signatures import read_identity
+from fedmatch.protocol.api import RunStatus
 from fedmatch.report import page
 from fedmatch.report.monitor import RUN_COUNT, Monitor, fetch_runs, merge_overviews
 from fedmatch.report.summary import fetch_summary
@@ -72,7 +73,7 @@ class _Dashboard:
         )
         self._submission_lock = asyncio.Lock()
         self._recent_plans: dict[_Submission, tuple[RunPlan, float]] = {}
-        """Each plan with its expiry time. Until then, an equal submission repeats it and so starts no second run."""
+        """Each plan with its expiry time. Until then, an equal submission repeats it, unless its run was discarded."""
 
     def create_application(self) -> web.Application:
         application = web.Application(middlewares=[self._authorize_request, _convert_errors])
@@ -117,17 +118,26 @@ class _Dashboard:
         except msgspec.DecodeError as error:
             raise InputError(f"invalid run request: {error}") from error
         async with self._submission_lock:
-            plans = self._recent_plans = {
+            self._recent_plans = {
                 key: entry for key, entry in self._recent_plans.items() if entry[1] > time.monotonic()
             }
-            plan = plans[submission][0] if submission in plans else await asyncio.to_thread(self._plan_run, submission)
-            try:
-                status = await asyncio.to_thread(self._client.submit_plan, plan)
-            except UnavailableError:
-                plans[submission] = plan, time.monotonic() + _UNCONFIRMED_SECONDS  # It may have been stored.
-                raise
-            plans[submission] = plan, time.monotonic() + _REPETITION_SECONDS
+            status = None
+            if submission in self._recent_plans:
+                plan = self._recent_plans[submission][0]
+                status = await self._submit_plan(submission, plan)
+            if status is None or status.state == "cancelled" or status.is_cancel_requested or status.notice:
+                plan = await asyncio.to_thread(self._plan_run, submission)
+                status = await self._submit_plan(submission, plan)
         return _create_json_response({"run": status, "links": plan.links})
+
+    async def _submit_plan(self, submission: _Submission, plan: RunPlan) -> RunStatus:
+        try:
+            status = await asyncio.to_thread(self._client.submit_plan, plan)
+        except UnavailableError:
+            self._recent_plans[submission] = plan, time.monotonic() + _UNCONFIRMED_SECONDS  # It may have been stored.
+            raise
+        self._recent_plans[submission] = plan, time.monotonic() + _REPETITION_SECONDS
+        return status
 
     def _plan_run(self, submission: _Submission) -> RunPlan:
         return self._client.plan_run(

@@ -12,6 +12,7 @@ from fedmatch.client import Client
 from fedmatch.errors import FedmatchError
 from fedmatch.protocol.api import Overview
 from fedmatch.protocol.spec import Side
+from fedmatch.transport.quorum_client import IncompleteListError
 
 RUN_COUNT = 200
 _Value = TypeVar("_Value")
@@ -50,6 +51,12 @@ class Nodes(msgspec.Struct, frozen=True):
     shards: list[Shard]
 
 
+class Runs(msgspec.Struct, frozen=True):
+    statuses: list[dict[str, object]]
+    warning: str | None
+    """Why `statuses` may be incomplete."""
+
+
 class Snapshot(msgspec.Struct, Generic[_Value], frozen=True):
     value: _Value | None
     """The result of the last query that succeeded."""
@@ -85,10 +92,15 @@ class Monitor(Generic[_Value]):
         await asyncio.sleep(start_time + self._interval_seconds - time.monotonic())
 
 
-def fetch_runs(client: Client) -> list[dict[str, object]]:
+def fetch_runs(client: Client) -> Runs:
     """Return the newest runs, and every older one that has not ended. JavaScript would round a seed as a number."""
-    statuses = client.list_runs(RUN_COUNT, include_unfinished=True)
-    return [msgspec.structs.asdict(status) | {"seed": str(status.seed)} for status in statuses]
+    try:
+        statuses, warning = client.list_runs(RUN_COUNT, include_unfinished=True), None
+    except IncompleteListError as error:
+        if not error.statuses:
+            raise  # The page keeps the last known list.
+        statuses, warning = list(error.statuses), str(error)
+    return Runs([msgspec.structs.asdict(status) | {"seed": str(status.seed)} for status in statuses], warning)
 
 
 def merge_overviews(server_names: Sequence[str], overviews: Sequence[Overview]) -> Nodes:

@@ -10,15 +10,20 @@ const UNREACHABLE = "The dashboard process does not answer. If it has ended, sta
 const getElement = (id) => document.getElementById(id);
 const compareNames = new Intl.Collator("en", { numeric: true }).compare;
 const timeFormat = new Intl.DateTimeFormat(undefined, { month: "short", day: "numeric", hour: "2-digit", minute: "2-digit", hourCycle: "h23" });
+const listRunSites = (run) => [run.protein_site, run.rna_site];
 const form = getElement("submission");
 let latestState = null;
 let latestStateTime = null;
+/** While the message shows an UnavailableError: the request's `sites`, and the `outages` of the last poll. */
+let unconfirmedRequest = null;
+
+class UnavailableError extends Error {}
 
 async function sendRequest(path, options, timeoutMilliseconds = COMMAND_TIMEOUT_MILLISECONDS) {
-  const reportUnreachable = () => Promise.reject(new Error(UNREACHABLE));
+  const reportUnreachable = () => Promise.reject(new UnavailableError(UNREACHABLE));
   const response = await fetch(path, { ...options, signal: AbortSignal.timeout(timeoutMilliseconds) }).catch(reportUnreachable);
   const text = await response.text().catch(reportUnreachable);
-  if (!response.ok) throw new Error(text);
+  if (!response.ok) throw response.status === 503 ? new UnavailableError(text) : new Error(text);
   return JSON.parse(text);
 }
 
@@ -48,29 +53,34 @@ function updateChildren(parent, items, createChild, updateChild) {
   }
 }
 
-/** Returns a test for rows. A term that is the name of a node matches whole words only, so rna-1 excludes rna-10. */
+/** Returns a test for the text of a row. A node's name or a seed matches only as a whole, so rna-1 excludes rna-10. */
 function createFilter() {
   const { sites = [], shards = [] } = latestState.nodes.value ?? {};
-  const runSites = (latestState.runs.value ?? []).flatMap((run) => [run.protein_site, run.rna_site]);
+  const runSites = (latestState.runs.value?.statuses ?? []).flatMap(listRunSites);
   const names = new Set([...latestState.server_names, ...runSites, ...[...sites, ...shards].map(({ name }) => name)]);
-  const terms = getElement("filter").value.toLowerCase().split(/\s+/);
-  return (row) => {
-    const text = Object.values(row).join(" ").toLowerCase();
-    return terms.every((term) => (names.has(term) ? text.split(/[^\w-]+/) : text).includes(term));
+  const terms = getElement("filter").value.toLowerCase().replace(/\s+/g, " ").match(/seed \d+|\S+/g) ?? [];
+  return (text) => {
+    const words = text.match(/seed \d+|[\w-]+/g) ?? [];
+    return terms.every((term) => (names.has(term) || term.startsWith("seed ") ? words : text).includes(term));
   };
 }
 
 /** Shows the `rows` that match the filter. A row maps each data-field of the table's template to its text. */
 function renderTable(id, rows) {
-  const createRow = (row) => {
-    const element = getElement(`${id}-row`).content.firstElementChild.cloneNode(true);
-    element.querySelector("a")?.setAttribute("href", `runs/${encodeURIComponent(row.id)}/report`);
-    return element;
-  };
-  updateChildren(getElement(id), rows.filter(createFilter()), createRow, (element, row) => {
+  const createRow = () => getElement(`${id}-row`).content.firstElementChild.cloneNode(true);
+  const updateRow = (element, row) => {
     for (const field of element.querySelectorAll("[data-field]")) setText(field, String(row[field.dataset.field]));
     element.querySelector(".badge").dataset.state = row.warning ? "inconclusive" : row.state;
-  });
+    element.querySelector("a")?.setAttribute("href", `runs/${encodeURIComponent(row.id)}/report`);
+  };
+  const scratchRow = createRow();
+  for (const button of scratchRow.querySelectorAll("button")) button.remove();
+  const getRowText = (row) => {
+    updateRow(scratchRow, row);
+    return [...scratchRow.cells].map((cell) => cell.textContent).join(" ").toLowerCase();
+  };
+  const matchesFilter = createFilter();
+  updateChildren(getElement(id), rows.filter((row) => matchesFilter(getRowText(row))), createRow, updateRow);
 }
 
 /** Returns `items` with those in one of `states` first. Both groups keep their order. */
@@ -157,7 +167,8 @@ function renderServers(servers) {
 }
 
 function renderState({ runs, nodes, server_names }) {
-  if (runs.value) renderRuns(runs.value);
+  if (runs.value) renderRuns(runs.value.statuses);
+  showNotice("runs-warning", "partial", runs.value?.warning && !runs.error ? `Warning: ${runs.value.warning}` : "");
   if (nodes.value) renderNodes(nodes.value);
   if (nodes.error) renderServers(server_names.map((name) => ({ name, state: "offline" })));
   else if (nodes.value) renderServers(nodes.value.servers);
@@ -172,8 +183,32 @@ function describeConnectionProblem({ runs, nodes }) {
   const error = nodes.error ?? runs.error;
   const ageSeconds = Math.max(runs.age_seconds ?? 0, nodes.age_seconds ?? 0);
   const staleness = ageSeconds ? ` The tables are up to ${formatDuration(ageSeconds)} old.` : "";
-  if (error) return `No server answers; retrying.${staleness}\n${error}`;
+  const subject = nodes.error ? "No server answers" : "The list of runs cannot be updated";
+  if (error) return `${subject}; retrying.${staleness}\n${error}`;
   return ageSeconds > STALE_SECONDS ? `Waiting for the servers.${staleness}` : "";
+}
+
+/** Returns what is unreachable among the things that a request for `sites` can depend on. */
+function listOutages(sites) {
+  const { servers = [], sites: knownSites = [] } = latestState.nodes.value ?? {};
+  const nodes = [...servers, ...knownSites.filter(({ name }) => sites.includes(name))];
+  const names = nodes.filter(({ state }) => state !== "online").map(({ name }) => name);
+  return getElement("connection").hidden ? names : [...names, "the connection"];
+}
+
+function replaceOutdatedError() {
+  if (!unconfirmedRequest) return;
+  const outages = listOutages(unconfirmedRequest.sites);
+  const recovered = unconfirmedRequest.outages.filter((name) => !outages.includes(name));
+  unconfirmedRequest.outages = outages;
+  if (recovered.length > 0) {
+    showMessage("partial", `Available again: ${recovered.join(", ")}. Repeat your last request unless the list shows its effect.`);
+  }
+}
+
+function showMessage(state, text) {
+  unconfirmedRequest = null;
+  showNotice("message", state, text);
 }
 
 async function pollState() {
@@ -189,18 +224,22 @@ async function pollState() {
     showConnectionProblem(error.message + (age ?? ""));
     for (const tile of document.querySelectorAll(".tiles dd")) setText(tile, "–");
   }
+  replaceOutdatedError();
   const isLoading = latestState && [latestState.runs, latestState.nodes].some(({ value, error }) => !value && !error);
   setTimeout(pollState, isLoading ? POLL_MILLISECONDS / 5 : POLL_MILLISECONDS);
 }
 
-/** Disables `button` while `action` runs, then shows the text that it returns or its error. */
-async function performAction(button, action) {
+/** Disables `button` while `action` runs, then shows the text that it returns or its error. It concerns `sites`. */
+async function performAction(button, sites, action) {
   button.disabled = true;
-  showNotice("message", "running", "Waiting for the servers…");
+  showMessage("running", "Waiting for the servers…");
   try {
-    showNotice("message", "running", await action());
+    showMessage("running", await action());
   } catch (error) {
-    showNotice("message", "failed", error.message);
+    const isUnconfirmed = error instanceof UnavailableError;
+    const advice = `\nThis request failed on ${timeFormat.format(Date.now())} and is not repeated automatically.`;
+    showMessage("failed", error.message + (isUnconfirmed ? advice : ""));
+    if (isUnconfirmed) unconfirmedRequest = { sites, outages: listOutages(sites) };
   }
   button.disabled = false;
 }
@@ -227,7 +266,8 @@ async function submitRun() {
   });
   const { run, links } = await sendRequest("runs", { method: "POST", body });
   const unlinkedMarkers = links.unlinked_markers.join(", ") || "none";
-  return `Submitted run ${run.run_id} with ${links.links.length} links. Markers left unlinked: ${unlinkedMarkers}.`;
+  const ending = UNFINISHED_STATES.includes(run.state) ? "" : ` It has already ended as ${run.state}.`;
+  return `Submitted run ${run.run_id} with ${links.links.length} links.${ending} Markers left unlinked: ${unlinkedMarkers}.`;
 }
 
 async function commandRun(runId, action) {
@@ -239,15 +279,17 @@ async function commandRun(runId, action) {
 
 form.addEventListener("submit", (event) => {
   event.preventDefault();
-  performAction(form.querySelector("button"), submitRun);
+  const sites = ["protein", "rna"].map((side) => form.elements[side].value.split("/")[0]);
+  performAction(form.querySelector("button"), sites, submitRun);
 });
 getElement("runs").addEventListener("click", ({ target }) => {
   const { action } = target.dataset;
   const runId = target.closest("tr")?.dataset.id;
   if (action === "resume" || (action === "cancel" && confirm(`Cancel run ${runId}? This cannot be undone.`))) {
-    performAction(target, () => commandRun(runId, action));
+    const run = latestState.runs.value.statuses.find(({ run_id }) => run_id === runId);
+    performAction(target, listRunSites(run), () => commandRun(runId, action));
   }
 });
-getElement("dismiss").addEventListener("click", () => showNotice("message", "", ""));
+getElement("dismiss").addEventListener("click", () => showMessage("", ""));
 getElement("filter").addEventListener("input", () => latestState && renderState(latestState));
 pollState();
