@@ -85,3 +85,11 @@ def test_degenerate_positions_and_no_matched_cell(value, panel_count):
     assert (len(maps.tissue), maps.thumbnails) == (panel_count, [])
     assert [name for name, _ in maps.embedding.legend] == ["no label"]
     assert summarize_cells(cells).total.mean_score is None
+
+
+def test_label_keeps_its_color_if_frequencies_or_other_labels_change():
+    first, second = (
+        dict(draw_maps(create_matched_cells(labels)).embedding.legend)
+        for labels in (["T", "T", "B"], ["NK"] * 3 + ["B", "B", "T"])
+    )
+    assert first == {name: second[name] for name in ("T", "B")}

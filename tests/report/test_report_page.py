@@ -5,8 +5,9 @@ import pytest
 from msgspec import msgpack
 from msgspec.structs import replace
 
+from fedmatch.lineages.names import CALL_NAMES
 from fedmatch.protocol.records import OutcomeStage, Signed, SiteNotice
-from fedmatch.protocol.spec import Link
+from fedmatch.protocol.spec import SIDES, CellFilter, Link
 from fedmatch.report.cells import summarize_cells
 from fedmatch.report.maps import draw_maps
 from fedmatch.report.page import render_report
@@ -145,3 +146,59 @@ def test_run_that_stewards_removed_is_not_said_to_exist(open_report, sites, head
     verdict = open_report(render_report(summarize_run(record))).locator("#verdict")
     assert verdict.locator("h2").inner_text() == heading
     assert "Both sites hold" not in verdict.inner_text()
+
+
+@pytest.mark.parametrize(("kind", "is_outdated"), [("removed", False), ("withdrawn", True)])
+def test_only_a_withdrawal_is_said_to_outdate_exports(open_report, kind, is_outdated):
+    record = SUCCEEDED.add_notice(Signed(msgpack.encode(SiteNotice(SUCCEEDED.run_id, "rna-1", kind)), b"", b""))
+    text = open_report(render_report(summarize_run(record))).locator("#verdict").inner_text()
+    assert ("out of date" in text, "exports of rna-1" in text) == (is_outdated, is_outdated)
+
+
+@pytest.mark.parametrize(("p_value", "link_result"), [(0.0005, "passed"), (0.9, "failed")])
+def test_quality_section_names_the_part_that_failed(open_report, p_value, link_result):
+    failure = "41% of the protein meta-cells have no lineage that was found in the rna dataset"
+    record = create_record("failed", create_reports(failure, p_value), failure)
+    text = open_report(render_report(summarize_run(record))).locator("#quality").inner_text()
+    assert f"Not passed: {failure}" in text
+    assert f"shuffled links, which {link_result}" in text
+
+
+def test_explanations_allow_for_growing_samples_and_define_a_pivot_cell_fully(open_report):
+    cells = create_cells(["pivot"], [1])
+    page = open_report(render_report(summarize_run(SUCCEEDED), summarize_cells(cells), draw_maps(cells)))
+    assert "can jump at each step" in page.locator("#convergence").inner_text()
+    assert "chose the pair of its own meta-cell" in page.locator("#populations").inner_text()
+
+
+@pytest.mark.parametrize(
+    ("is_declared", "count", "expected_texts"),
+    [
+        (1, 2000, ["4,000", "2,000", "1,200", "840", "30.0%"]),
+        (1, 30_000, ["about 60,000", "about 30,000", "1,200", "840", "2.0%"]),
+        (0, 2000, ["2,000", "1,200", "840", "60.0%"]),
+    ],
+)
+def test_coverage_includes_the_metacells_that_declared_lineages_exclude(
+    open_report, is_declared, count, expected_texts
+):
+    zeros = (0,) * (len(CALL_NAMES) - 2)
+    values = {
+        "lineages": (3, is_declared, 1),
+        "lineage_shares": (0.5, 0.5, *zeros),
+        "lineage_unshared": (0, 0.5, *zeros),
+    }
+    metrics = {f"{side}_{name}": value for side in SIDES for name, value in values.items()}
+    reports = [replace(report, metrics=metrics | {"metacell_counts": (count, count)}) for report in create_reports()]
+    page = open_report(render_report(summarize_run(create_record("succeeded", reports))))
+    assert read_rows(page.locator("#coverage"))[0][1:] == expected_texts
+
+
+def test_filtered_run_without_a_recorded_selection_claims_no_match(open_report):
+    values = {"shares": (0.9, 0.1), "partners": (1, 0), "support": (0.9, 0.05), "matched": (1, 0), "links": (0, 1)}
+    metrics = {f"protein_population_{name}": value for name, value in values.items()}
+    reports = [replace(report, metrics=metrics) for report in create_reports()]
+    record = create_record("succeeded", reports, protein_where=CellFilter("type", ("B",)), algorithm_version=3)
+    support = open_report(render_report(summarize_run(record))).locator("#support")
+    assert "at least 1 of 2 populations unmatched" in support.inner_text()
+    assert [row[4] for row in read_rows(support)] == ["unmatched", "matched if selected"]

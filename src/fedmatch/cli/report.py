@@ -15,9 +15,12 @@ from fedmatch.report.summary import RunSummary, fetch_summary, summarize_run
 from fedmatch.storage.files import write_file
 
 if TYPE_CHECKING:
+    import pandas as pd
+
     from fedmatch.report.cells import SiteCells
 
 EPILOG = "Example: fedmatch run report RUN_ID --site-directory site --label-column cell_type --output report.html"
+_MAX_CANDIDATE_COLUMN_COUNT = 30
 
 
 def write_report(
@@ -34,9 +37,7 @@ def write_report(
     ] = None,
     field_columns: Annotated[
         list[str] | None,
-        typer.Option(
-            "--field-column", help="A column that identifies a field of view; repeatable. Default: found by its name."
-        ),
+        typer.Option("--field-column", help="A column that identifies a field of view; repeatable. Default: detected."),
     ] = None,
     output_path: Annotated[Path | None, typer.Option("--output", help="Default: report-RUN_ID.html.")] = None,
     as_json: JsonFlag = False,
@@ -53,11 +54,11 @@ def write_report(
     is_removed = run.is_removed or is_removed_here
     cell_summary = maps = None
     if site_directory is not None and run.state == "succeeded" and not is_removed:
-        from fedmatch.report.cells import summarize_cells
+        from fedmatch.report.cells import summarize_cells, update_populations
         from fedmatch.report.maps import draw_maps
 
         cells = _load_cells(site_directory, run.run_id, label_column, field_columns or [])
-        cell_summary, maps = summarize_cells(cells), draw_maps(cells)
+        run, cell_summary, maps = update_populations(run, cells), summarize_cells(cells), draw_maps(cells)
     output_path = output_path or Path(f"report-{run.run_id}.html")
     mode = 0o666 if site_directory is None else 0o600
     write_file(output_path, render_report(run, cell_summary, maps).encode(), mode=mode)
@@ -96,26 +97,43 @@ def _load_cells(directory: Path, run_id: str, label_column: str | None, field_co
     from fedmatch.datasets.sources.vocabulary import is_acquisition_name
     from fedmatch.pki.signatures import read_identity
     from fedmatch.report.cells import SiteCells
+    from fedmatch.report.fields_of_view import arrange_fields, find_colliding_cells, separates_collisions
     from fedmatch.site.export import load_result
     from fedmatch.site.storage.results import load_stored_result
     from fedmatch.site.storage.sources import read_source_columns
 
     result = load_result(directory, run_id, accept_lost_releases=True)
-    print_warning(result.uns["match"].get("lost_releases"))
+    warnings = tuple(filter(None, map(result.uns["match"].get, ("filter_warning", "lost_releases"))))
+    for warning in warnings:
+        print_warning(warning)
     label_columns = [] if label_column is None else [label_column]
     infers_fields = "spatial" in result.obsm and not field_columns
-    donor_column = load_stored_result(directory, run_id).dataset.options.donor_column
+    dataset = load_stored_result(directory, run_id).dataset
+    donor_column = dataset.options.donor_column
 
     def select_fields(names: Iterable[str]) -> list[str]:
         return field_columns or [name for name in names if name == donor_column or is_acquisition_name(name)]
 
+    def select_candidates(names: Iterable[str]) -> list[str]:
+        return [name for name in names if name not in fields][:_MAX_CANDIDATE_COLUMN_COUNT]
+
     columns, field_warning = {}, None
+    fields: dict[str, pd.Series] = {}
     try:
         if label_columns or field_columns or infers_fields:
             with show_progress() as report_progress:
                 columns = read_source_columns(
                     directory, run_id, lambda names: [*label_columns, *select_fields(names)], report_progress
                 )
+            fields = {name: columns[name] for name in select_fields(columns)}
+        positions = arrange_fields(result.obsm["spatial"], list(fields.values()))[0] if infers_fields else None
+        if positions is not None and len(collisions := find_colliding_cells(positions)):
+            with show_progress() as report_progress:
+                candidates = read_source_columns(directory, run_id, select_candidates, report_progress)
+            found = {name: column for name, column in candidates.items() if separates_collisions(collisions, column)}
+            fields |= found
+            if not found:
+                field_warning = "Cells overlap. If they are of several images, name their column with --field-column."
     except FedmatchError as error:
         if label_columns or field_columns:
             raise
@@ -128,6 +146,8 @@ def _load_cells(directory: Path, run_id: str, label_column: str | None, field_co
         coordinates=result.obsm.get("spatial"),
         source_labels=None if label_column is None else columns[label_column],
         transferred_column=result.uns["match"].get("label_column"),
-        field_columns=tuple(columns[name] for name in select_fields(columns)),
+        field_columns=tuple(fields.values()),
         field_warning=field_warning,
+        side=dataset.side,
+        warnings=warnings,
     )

@@ -8,6 +8,8 @@ import pandas as pd
 
 from fedmatch.arrays import Array
 from fedmatch.errors import InputError
+from fedmatch.protocol.spec import Side
+from fedmatch.report.summary import PopulationSupport, RunSummary
 
 MAX_POPULATION_COUNT = 1000
 
@@ -28,6 +30,9 @@ class SiteCells(NamedTuple):
     """The columns of the source file that may identify a field of view."""
     field_warning: str | None = None
     """Why `field_columns` may be incomplete."""
+    side: Side = "protein"
+    warnings: tuple[str, ...] = ()
+    """Those of the site's export that the run record does not hold."""
 
     @property
     def transferred_labels(self) -> pd.Series | None:
@@ -60,6 +65,27 @@ class CellSummary(msgspec.Struct, frozen=True):
     lineages: list[Population]
     unmatched_reasons: dict[str, int]
     """The number of unmatched cells with each value of match_reason."""
+    side: Side
+    warnings: tuple[str, ...]
+
+
+def update_populations(run: RunSummary, cells: SiteCells) -> RunSummary:
+    """Return `run` with the results of the site's populations taken from its cells instead of its meta-cells."""
+    annotations = cells.annotations
+    if "match_population" not in annotations:
+        return run
+    populations = annotations["match_population"]
+    matched = set(populations[annotations["match_status"] != "unmatched"].unique())
+    if "match_reason" in annotations:
+        populations = populations[annotations["match_reason"] != "filtered"]
+    selected, has_filter = set(populations.unique()), run.spec.get_filter(cells.side) is not None
+
+    def update_row(row: PopulationSupport) -> PopulationSupport:
+        is_selected = row.population in selected or not has_filter
+        return msgspec.structs.replace(row, is_matched=row.population in matched, is_selected=is_selected)
+
+    rows = [update_row(row) if row.side == cells.side else row for row in run.populations]
+    return msgspec.structs.replace(run, populations=rows)
 
 
 def summarize_cells(cells: SiteCells) -> CellSummary:
@@ -77,6 +103,8 @@ def summarize_cells(cells: SiteCells) -> CellSummary:
         field_warning=cells.field_warning,
         lineages=[] if lineages is None else _list_populations(cells.annotations, lineages, transferred),
         unmatched_reasons={str(reason): count for reason, count in reason_counts.items() if count},
+        side=cells.side,
+        warnings=cells.warnings,
     )
 
 

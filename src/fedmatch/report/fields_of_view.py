@@ -2,15 +2,50 @@
 
 import math
 from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
 import pandas as pd
+from scipy.spatial import KDTree
 
 from fedmatch.arrays import Array
 
 _MAX_AREA_RATIO = 1.02
 """Bounding boxes overlap if their areas add up to more than this multiple of the area of their common box."""
 _GAP_FRACTION = 0.06
+_MIN_SAMPLE_SIZE, _MAX_SAMPLE_SIZE = 100, 40_000
+"""Collisions are sought among the most central cells. A random sample would lose their neighbours."""
+_MAX_COLLISION_RATIO = 0.25
+"""The 1% quantile of the distances to the nearest cell over their median: about 0.5 in one image, 0.12 in several."""
+_MIN_EXPECTED_COUNT, _MAX_OBSERVED_RATIO = 10, 0.2
+
+
+class Field(NamedTuple):
+    name: str
+    corner: Array
+    """The lowest x and y of its position in the grid."""
+    width: float
+
+
+def find_colliding_cells(coordinates: Array) -> Array:
+    """Return the closest tenth of the pairs of nearest cells, or no pair if cells keep apart as in one image."""
+    cells = np.flatnonzero(np.isfinite(coordinates).all(axis=1))
+    if len(cells) >= _MIN_SAMPLE_SIZE:
+        offsets = np.abs(coordinates[cells] - np.median(coordinates[cells], axis=0)).max(axis=1)
+        cells = cells[np.argsort(offsets, kind="stable")[:_MAX_SAMPLE_SIZE]]
+        distances, pairs = KDTree(coordinates[cells]).query(coordinates[cells], 2)
+        low, limit, median = np.quantile(distances[:, 1], [0.01, 0.1, 0.5])
+        if low <= _MAX_COLLISION_RATIO * median:
+            return cells[np.unique(np.sort(pairs[distances[:, 1] <= limit]), axis=0)]
+    return np.zeros((0, 2), np.intp)
+
+
+def separates_collisions(collisions: Array, column: pd.Series) -> bool:
+    """Return whether the two cells of a collision have the same value of `column` far less often than by chance."""
+    codes = column.cat.codes.to_numpy()[collisions].astype(np.int64) + 1
+    expected_count = len(codes) * np.square(np.bincount(codes.ravel()) / max(codes.size, 1)).sum()
+    observed_count = np.count_nonzero(codes[:, 0] == codes[:, 1])
+    return bool(expected_count >= _MIN_EXPECTED_COUNT and observed_count <= _MAX_OBSERVED_RATIO * expected_count)
 
 
 def _index_groups(columns: Sequence[pd.Series], cell_count: int) -> Array:
@@ -37,11 +72,11 @@ def _has_overlap(positions: Array, fields: Array, merged_fields: Array) -> bool:
     return bool((area_sums > _MAX_AREA_RATIO * _find_boxes(positions, merged_fields)[1].prod(axis=1)).any())
 
 
-def arrange_fields(coordinates: Array, columns: Sequence[pd.Series]) -> tuple[Array, list[str]]:
-    """Move overlapping fields of view into a grid. Return the coordinates, and the fields' names row by row.
+def arrange_fields(coordinates: Array, columns: Sequence[pd.Series]) -> tuple[Array, list[Field]]:
+    """Move overlapping fields of view into a grid. Return the coordinates, and the fields row by row.
 
     The categorical `columns` together identify a field. One is ignored if the cells of its values lie side by side
-    already, like the tiles of a stitched slide. If that holds for all, the coordinates stay and there are no names.
+    already, like the tiles of a stitched slide. If that holds for all, the coordinates stay and there are no fields.
     """
     cells = np.flatnonzero(np.isfinite(coordinates).all(axis=1))
     positions, selected = coordinates[cells].astype(np.float64), [column.iloc[cells] for column in columns]
@@ -57,6 +92,7 @@ def arrange_fields(coordinates: Array, columns: Sequence[pd.Series]) -> tuple[Ar
     width, height = pitch = sizes.max(axis=0) + _GAP_FRACTION * sizes.max()
     rows_and_columns = np.divmod(np.arange(len(sizes)), math.ceil(math.sqrt(len(sizes) * height / width)))
     arranged = np.full(coordinates.shape, np.nan)
-    arranged[cells] = positions + (np.column_stack(rows_and_columns[::-1]) * pitch - corners)[fields]
+    grid_corners = np.column_stack(rows_and_columns[::-1]) * pitch
+    arranged[cells] = positions + (grid_corners - corners)[fields]
     names = [", ".join(f"{column.name} {column.iloc[cell]}" for column in selected) for cell in first_cells]
-    return arranged, names
+    return arranged, [Field(name, corner, width) for name, corner in zip(names, grid_corners, strict=True)]

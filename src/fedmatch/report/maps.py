@@ -5,6 +5,7 @@ appear only in the HTML legend.
 """
 
 import io
+import zlib
 from typing import NamedTuple
 
 import numpy as np
@@ -16,7 +17,7 @@ from scipy.ndimage import distance_transform_edt
 
 from fedmatch.arrays import Array
 from fedmatch.report.cells import SiteCells, index_labels
-from fedmatch.report.fields_of_view import arrange_fields
+from fedmatch.report.fields_of_view import Field, arrange_fields
 
 _MAP_PIXELS, _GRID_PIXELS = 800, 1400
 _MAX_DOT_RADIUS = 4
@@ -47,12 +48,21 @@ class MapPanel(NamedTuple):
     """Names and colours."""
 
 
+class FieldCaption(NamedTuple):
+    """The position and the largest width are fractions of the image's size."""
+
+    name: str
+    left: float
+    top: float
+    max_width: float
+
+
 class CellMaps(NamedTuple):
     embedding: MapPanel
     tissue: list[MapPanel]
     thumbnails: list[tuple[str, bytes]]
     """Each frequent label by itself: on the tissue if there is one, else in the embedding."""
-    field_names: list[str]
+    field_captions: list[FieldCaption]
     """The fields of view, row by row, if the tissue maps show several."""
 
 
@@ -68,6 +78,11 @@ class _Raster:
         columns, rows = (((values - values.min()) * scale).astype(np.int32) + margin for values in (x, y))
         self._shape = rows.max() + 1 + margin, columns.max() + 1 + margin
         self._pixels = rows * self._shape[1] + columns
+        self._scale, self._origin = scale, np.array([x.min(), y.min()]) - margin / scale
+
+    def create_caption(self, field: Field) -> FieldCaption:
+        left, top = (field.corner - self._origin) * self._scale / self._shape[::-1]
+        return FieldCaption(field.name, left, top, min(field.width * self._scale / self._shape[1], 1 - left))
 
     def draw_colorings(self, colorings: list[Coloring]) -> list[bytes]:
         # Input order often follows donors or cell types, so each pixel shows a random one of its cells.
@@ -102,12 +117,23 @@ def _encode_png(pixels: Array, colors: list[str]) -> bytes:
     return buffer.getvalue()
 
 
+def _assign_colors(names: list[str]) -> list[str]:
+    """Return distinct colours that do not depend on the order of `names`: the first free one from each hash."""
+    indices: dict[str, int] = {}
+    for name in sorted(names):
+        index = zlib.crc32(name.encode()) % len(_LABEL_COLORS)
+        while index in indices.values():
+            index = (index + 1) % len(_LABEL_COLORS)
+        indices[name] = index
+    return [_LABEL_COLORS[indices[name]] for name in names]
+
+
 def _color_by_label(labels: pd.Series) -> Coloring:
     names, indices = index_labels(labels)
     count = min(len(names), len(_LABEL_COLORS))
     return Coloring(
         [*names[:count], f"{len(names) - count} rarer labels", "no label"],
-        [*_LABEL_COLORS[:count], _OTHER_COLOR, _MISSING_COLOR],
+        [*_assign_colors(names[:count]), _OTHER_COLOR, _MISSING_COLOR],
         np.where(indices == len(names), count + 1, np.minimum(indices, count)),
     )
 
@@ -156,11 +182,12 @@ def draw_maps(cells: SiteCells) -> CellMaps:
         caption = f"{subject}: component {axes[0] + 1} (horizontal) and {axes[1] + 1} (vertical)"
         images.append((caption, _Raster(projections[-1], _MAP_PIXELS).draw_colorings([coloring])[0]))
 
-    tissue, positions, field_names = [], projections[0], list[str]()
+    tissue, positions, captions = [], projections[0], list[FieldCaption]()
     if cells.coordinates is not None and np.isfinite(cells.coordinates).all(axis=1).any():
-        positions, field_names = arrange_fields(cells.coordinates, cells.field_columns)
+        positions, fields = arrange_fields(cells.coordinates, cells.field_columns)
         scores = _color_by_score(cells.annotations["match_score"].to_numpy())
-        raster = _Raster(positions, _GRID_PIXELS if field_names else _MAP_PIXELS)
+        raster = _Raster(positions, _GRID_PIXELS if fields else _MAP_PIXELS)
+        captions = [raster.create_caption(field) for field in fields]
         label_image, score_image = raster.draw_colorings([coloring, scores])
         tissue.append(MapPanel([(subject, label_image)], legend))
         tissue.append(MapPanel([("Match score", score_image)], _create_legend(scores)))
@@ -168,4 +195,4 @@ def draw_maps(cells: SiteCells) -> CellMaps:
     names = [] if labels is None else coloring.names[:-2]
     size = int(np.clip(0.7 * np.sqrt(len(positions)), *_THUMBNAIL_PIXEL_RANGE))
     thumbnails = _Raster(positions, size).draw_densities(coloring.indices, len(names))
-    return CellMaps(MapPanel(images, legend), tissue, list(zip(names, thumbnails, strict=True)), field_names)
+    return CellMaps(MapPanel(images, legend), tissue, list(zip(names, thumbnails, strict=True)), captions)

@@ -11,6 +11,8 @@ from fedmatch.protocol.spec import SIDES, RoundReport, Side, Spec
 from fedmatch.protocol.unmatched import describe_unmatched_populations, read_unmatched_shares
 
 _MAX_UNMATCHED_SHARE = 0.1
+_MAX_METRIC_ERROR = 5e-5
+"""The metrics of a `RoundReport` are rounded to four decimals."""
 
 
 class QualityCheck(msgspec.Struct, frozen=True):
@@ -33,8 +35,13 @@ class LinkAgreement(msgspec.Struct, frozen=True):
 class MetacellCoverage(msgspec.Struct, frozen=True):
     side: Side
     metacell_count: int
+    """All shared meta-cells, also those that a filter or the lineages leave out."""
     pair_count: int
     pivot_count: int
+    excluded_count: int
+    """The meta-cells without a common lineage."""
+    is_exact: bool
+    """Whether the record's rounded lineage shares determine `metacell_count` and `excluded_count` exactly."""
 
 
 class PopulationSupport(msgspec.Struct, frozen=True):
@@ -48,6 +55,8 @@ class PopulationSupport(msgspec.Struct, frozen=True):
     """The most similar population of the other site."""
     support: float
     is_matched: bool
+    is_selected: bool | None
+    """Whether its site's filter, if any, selects a part of it. None if the run has not recorded that."""
 
 
 class LineageShare(msgspec.Struct, frozen=True):
@@ -76,6 +85,8 @@ class RunSummary(msgspec.Struct, frozen=True):
     """Whether the researcher, or the stewards of both sites, have removed the run."""
     removed_sites: tuple[str, ...]
     """The sites whose stewards have removed their result."""
+    withdrawal_sites: tuple[str, ...]
+    """The sites that have withdrawn a donor from the run's dataset."""
     is_verdict_passed: bool | None
     """None until the final round is committed."""
     quality_check: QualityCheck | None
@@ -122,6 +133,7 @@ def summarize_run(record: RunRecord, status: RunStatus | None = None, removed_si
     outcome = record.outcome if record.is_settled or record.has_result else None
     state_source = outcome or status
     removing_sites = {removed_site, *(notice.site for notice in record.notices if notice.kind == "removed")}
+    withdrawal_sites = {notice.site for notice in record.notices if notice.kind == "withdrawn"}
     overlap = read_overlap(reports[0].metrics) if reports else None
     return RunSummary(
         run_id=record.run_id,
@@ -136,6 +148,7 @@ def summarize_run(record: RunRecord, status: RunStatus | None = None, removed_si
         is_cancel_requested=record.cancellation is not None,
         is_removed=record.tombstone is not None or removing_sites.issuperset(request.sites),
         removed_sites=tuple(site for site in request.sites if site in removing_sites),
+        withdrawal_sites=tuple(site for site in request.sites if site in withdrawal_sites),
         is_verdict_passed=final_report.failure is None if final_report else None,
         quality_check=_find_quality_check(reports),
         researcher=request.researcher,
@@ -147,7 +160,7 @@ def summarize_run(record: RunRecord, status: RunStatus | None = None, removed_si
         spec=request.spec,
         round_reports=reports,
         links=_list_links(request.spec, final_report),
-        coverage=_list_coverage(reports[-1]) if outcome and outcome.state == "succeeded" else [],
+        coverage=_list_coverage(reports[-1], overlap) if outcome and outcome.state == "succeeded" else [],
         populations=[row for side in SIDES for row in _list_populations(request.spec, final_report, side)],
         lineages=_list_lineages(overlap) if overlap else [],
         common_lineages=overlap.common_lineages if overlap and overlap.is_declared else None,
@@ -187,6 +200,10 @@ def _list_populations(spec: Spec, final_report: RoundReport | None, side: Side) 
         metrics.get(f"{side}_population_{name}", ()) for name in ("shares", "partners", "support", "matched", "links")
     )
     markers, width = [spec.links[int(index)].protein for index in links], len(links) // max(len(shares), 1)
+    flags = metrics.get(f"{side}_population_selected")
+    selected = [
+        bool(flags[index]) if flags else None if spec.get_filter(side) else True for index in range(len(shares))
+    ]
     populations = (
         PopulationSupport(
             side=side,
@@ -195,15 +212,21 @@ def _list_populations(spec: Spec, final_report: RoundReport | None, side: Side) 
             markers=tuple(markers[index * width : (index + 1) * width]),
             partner=int(partners[index]),
             support=supports[index],
-            is_matched=bool(matched[index]),
+            is_matched=bool(matched[index]) and selected[index] is not False,
+            is_selected=selected[index],
         )
         for index, share in enumerate(shares)
     )
     return sorted(populations, key=lambda population: population.support)
 
 
-def _list_coverage(report: RoundReport) -> list[MetacellCoverage]:
-    return [
-        MetacellCoverage(side, int(count), report.pair_count, report.pivot_count)
-        for side, count in zip(SIDES, report.metrics.get("metacell_counts", ()), strict=False)
-    ]
+def _list_coverage(report: RoundReport, overlap: Overlap | None) -> list[MetacellCoverage]:
+    """`report` counts only the meta-cells of common lineages, so the others are added from their shares."""
+    rows = []
+    for side, count in zip(SIDES, map(int, report.metrics.get("metacell_counts", ())), strict=False):
+        excluded_shares = overlap.sites[side].unshared if overlap and overlap.is_declared else {}
+        included_share = max(1 - sum(excluded_shares.values()), _MAX_METRIC_ERROR)
+        total = round(count / included_share)
+        is_exact = total * len(excluded_shares) * _MAX_METRIC_ERROR < 0.5 * included_share
+        rows.append(MetacellCoverage(side, total, report.pair_count, report.pivot_count, total - count, is_exact))
+    return rows
