@@ -78,17 +78,19 @@ def run(tmp_path):
 
 
 def test_replay_without_the_mask_gives_the_original_result_or_a_final_error(run):
-    run.restart_without("data", "mirror")
+    run.restart_without("data", "mirror", "columns")
     pd.testing.assert_frame_equal(run.wait_for_result(), run.expected)
     run.edit_column()
     run.restart_without("data", "mirror")
+    pd.testing.assert_frame_equal(run.wait_for_result(), run.expected)
+    run.restart_without("data", "mirror", "columns")
     with pytest.raises(InputError, match="round 0 differs"):
         run.wait_for_result()
 
 
 def test_final_checkpoint_is_not_combined_with_another_mask(run):
     run.edit_column()
-    run.restart_without("*/columns", "*/results")
+    run.restart_without("columns", "*/columns", "*/results")
     with pytest.raises(InputError, match="cell mask was lost"):
         run.wait_for_result()
 

@@ -77,11 +77,13 @@ def prepare_file(
     from fedmatch.datasets.sources.samples import collect_samples
     from fedmatch.links.resolve import read_links
     from fedmatch.site.governance.policy import Policy, load_policy
+    from fedmatch.site.governance.staleness import check_site_is_current
     from fedmatch.site.storage.catalog import register_dataset
     from fedmatch.site.storage.datasets import open_dataset
     from fedmatch.site.storage.layout import load_layout
 
     layout = load_layout(directory)
+    check_site_is_current(layout)
     try:
         policy = load_policy(layout.policy_path) if layout.policy_path.exists() else Policy()
     except PolicyError as error:
@@ -150,7 +152,7 @@ def _print_dataset(name: str, dataset: "PreparedDataset") -> None:
             f"{local_count:,} cells ({local_count / dataset.cell_count:.1%}) stay local, because too few donors have "
             "similar cells. Such a cell is matched only if it resembles a shared meta-cell."
         )
-    for warning in composition.warnings:
+    for warning in (*(dataset.interpretation.warnings if dataset.interpretation else ()), *composition.warnings):
         print_warning(warning)
 
 

@@ -11,6 +11,7 @@ import msgspec
 import numpy as np
 
 from fedmatch.arrays import Array
+from fedmatch.checksums import append_checksum, has_invalid_checksum
 from fedmatch.datasets.floors import Floors
 from fedmatch.datasets.options import PrepareOptions
 from fedmatch.datasets.sources.base import Interpretation
@@ -200,6 +201,24 @@ def write_array(directory: Path, name: str, array: Array) -> str:
     return _compute_checksum(array)
 
 
+def _store_manifest(directory: Path, manifest: _Manifest) -> None:
+    """The checksum also covers what the digest does not: the source's path, the options and the interpretation."""
+    write_file(directory / MANIFEST_NAME, append_checksum(msgspec.json.format(msgspec.json.encode(manifest))))
+
+
+def _read_manifest(directory: Path) -> _Manifest:
+    data = (directory / MANIFEST_NAME).read_bytes()
+    format_version = msgspec.json.decode(data, type=_Header).format_version
+    if not 1 <= format_version <= FORMAT_VERSION:
+        raise ValueError(f"its format version is {format_version}, expected 1 to {FORMAT_VERSION}")
+    manifest = msgspec.json.decode(data, type=_Manifest)
+    if manifest.description.compute_digest(manifest.secret, format_version) != manifest.digest:
+        raise ValueError("its manifest does not match its digest")
+    if has_invalid_checksum(data):
+        raise ValueError("its manifest fails its checksum")
+    return manifest
+
+
 def write_manifest(
     directory: Path,
     description: Description,
@@ -212,20 +231,20 @@ def write_manifest(
     manifest = _Manifest(
         FORMAT_VERSION, digest, secret, description, str(source_path.absolute()), options, interpretation
     )
-    write_file(directory / MANIFEST_NAME, msgspec.json.format(msgspec.json.encode(manifest)))
+    _store_manifest(directory, manifest)
 
 
 def write_edited_manifest(
     dataset: PreparedDataset, directory: Path, options: PrepareOptions | None = None, **description_fields: Any
 ) -> None:
     """Write the manifest of `dataset` to `directory`, with `options`, `description_fields` and the resulting digest."""
-    manifest = msgspec.json.decode((dataset.directory / MANIFEST_NAME).read_bytes(), type=_Manifest)
+    manifest = _read_manifest(dataset.directory)
     description = msgspec.structs.replace(manifest.description, **description_fields)
     digest = description.compute_digest(manifest.secret, manifest.format_version)
     manifest = msgspec.structs.replace(
         manifest, description=description, digest=digest, options=options or manifest.options
     )
-    write_file(directory / MANIFEST_NAME, msgspec.json.format(msgspec.json.encode(manifest)))
+    _store_manifest(directory, manifest)
 
 
 def load_dataset(directory: Path, open_array: Callable[[str, str], Any] | None = None) -> PreparedDataset:
@@ -238,14 +257,8 @@ def load_dataset(directory: Path, open_array: Callable[[str, str], Any] | None =
         return np.asarray(np.load(directory / f"{name}.npy", mmap_mode="r"))
 
     try:
-        data = (directory / MANIFEST_NAME).read_bytes()
-        format_version = msgspec.json.decode(data, type=_Header).format_version
-        if not 1 <= format_version <= FORMAT_VERSION:
-            raise ValueError(f"its format version is {format_version}, expected 1 to {FORMAT_VERSION}")
-        manifest = msgspec.json.decode(data, type=_Manifest)
-        description = manifest.description
-        if description.compute_digest(manifest.secret, format_version) != manifest.digest:
-            raise ValueError("its manifest does not match its digest")
+        manifest = _read_manifest(directory)
+        format_version, description = manifest.format_version, manifest.description
         arrays = {name: (open_array or map_array)(name, checksum) for name, checksum in description.checksums.items()}
     except (OSError, EOFError, ValueError, msgspec.DecodeError) as error:
         raise InputError(f"cannot load the prepared dataset {directory}: {error}; prepare it again") from error

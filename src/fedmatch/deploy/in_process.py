@@ -32,6 +32,7 @@ from fedmatch.results.encoding import expand_cells
 from fedmatch.results.export import build_anndata
 from fedmatch.results.fields import ResultFields
 from fedmatch.results.stored import StoredResult
+from fedmatch.site.storage.catalog import list_registrations
 from fedmatch.site.storage.datasets import open_dataset
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.releases import read_releases, write_release
@@ -89,10 +90,15 @@ def _compute_run(spec: Spec, models: Mapping[Side, SiteModel]) -> tuple[RunRecor
     return msgspec.structs.replace(record, outcome=outcome, outcome_stage=OutcomeStage.SETTLED), arrays
 
 
+def _create_sender(layout: SiteLayout, dataset: PreparedDataset) -> DatasetSender:
+    (registration,) = list_registrations(layout)
+    return DatasetSender(layout, registration, dataset)
+
+
 def _resolve_filter(layout: SiteLayout, dataset: PreparedDataset, cell_filter: CellFilter | None) -> Selection | None:
     if cell_filter is None:
         return None
-    column = DatasetSender(layout, dataset).label_column(cell_filter.column)
+    column = _create_sender(layout, dataset).label_column(cell_filter.column)
     return Selection(*select_cells(cell_filter, column, dataset.metacell_count))
 
 
@@ -106,7 +112,7 @@ def _export_results(
     run_id, version = record.run_id, record.commits[-1].version
     for side, kind, names in releases:
         request, dataset = create_release_request(run_id, version, side, kind, names), results[side].dataset
-        sender, pair_metacells = DatasetSender(layouts[side], dataset), results[side].get_pair_metacells()
+        sender, pair_metacells = _create_sender(layouts[side], dataset), results[side].get_pair_metacells()
         content = KINDS[kind].compute_release(request, sender, dataset, pair_metacells)
         write_release(layouts[PARTNER_SIDES[side]], request, content)
     return {

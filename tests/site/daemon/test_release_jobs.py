@@ -6,7 +6,8 @@ from fedmatch.protocol.instructions import RejectionError
 from fedmatch.protocol.releases import ReleaseContent, ReleaseRequest
 from fedmatch.releases.kinds import KINDS
 from fedmatch.site.daemon import release_jobs
-from fedmatch.site.daemon.release_jobs import JobQueues, QueueKey, ReleaseJob
+from fedmatch.site.daemon.release_jobs import JobOutput, JobQueues, QueueKey, ReleaseJob
+from tests.site.sites import create_site
 
 
 class BlockedQueues(JobQueues):
@@ -15,7 +16,7 @@ class BlockedQueues(JobQueues):
     async def _run_worker(self, job, state):
         if len(job.request.names) == 100:
             await asyncio.Event().wait()
-        return ReleaseContent(b"")
+        return JobOutput(ReleaseContent(b""))
 
 
 def test_small_releases_pass_a_full_queue_of_large_ones(tmp_path, monkeypatch):
@@ -23,11 +24,11 @@ def test_small_releases_pass_a_full_queue_of_large_ones(tmp_path, monkeypatch):
 
     async def poll_job(queues, kind, names):
         request = ReleaseRequest("0" * 24, "0" * 64, "rna", kind, tuple(names))
-        result = await queues.poll_job(ReleaseJob("", request, 3), QueueKey(kind, KINDS[kind].is_large(request)))
+        result = await queues.poll_job(ReleaseJob("", "", request, 3), QueueKey(kind, KINDS[kind].is_large(request)))
         return isinstance(result, ReleaseContent)
 
     async def check_queues():
-        queues = BlockedQueues(tmp_path)
+        queues = BlockedQueues(create_site(tmp_path).directory)
         for start in range(16):
             assert not await poll_job(queues, "genes", map(str, range(start, start + 100)))
         with pytest.raises(RejectionError, match="queued"):

@@ -47,3 +47,18 @@ def test_full_pass_reaches_every_file(stores):
     scrubber = Scrubber(stores)
     scrubber.scan_files()
     assert [scrubber.verify_next_files() for _ in range(21)] == [True] * 20 + [False]
+
+
+def test_volume_that_is_mounted_late_is_verified_although_no_file_has_changed(stores, tmp_path, monkeypatch):
+    stores[1].get_paths("5")[1].write_bytes(b"corrupt")
+    (tmp_path / "mirror").rename(tmp_path / "volume")
+    later_time = time.time() + 3600
+    monkeypatch.setattr(time, "time", lambda: later_time)
+    scrubber = Scrubber(stores)
+    scrubber.restore_missing_copies()
+    scrubber.scan_files()
+    assert not any(scrubber.verify_next_files() for _ in range(20))
+    (tmp_path / "mirror").rename(tmp_path / "hidden")
+    (tmp_path / "volume").rename(tmp_path / "mirror")
+    scrubber.scan_files()
+    assert sum(scrubber.verify_next_files() for _ in range(20)) == 1

@@ -205,7 +205,7 @@ def test_successor_accepts_its_source_with_and_without_the_donor(new_layout):
     withdraw_site_donor(new_layout.directory, "blood", "P3")
     successor = open_dataset(new_layout, find_registration(new_layout, "blood").info.digest)
     for _ in range(2):
-        with open_verified_source(new_layout, successor) as source:
+        with open_verified_source(new_layout, find_registration(new_layout, "blood"), successor) as source:
             assert source.cell_count == np.count_nonzero(DONORS != "P3")
         data = anndata.read_h5ad(path)
         data[data.obs["donor"] != "P3"].copy().write_h5ad(path)

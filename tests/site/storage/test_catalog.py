@@ -4,7 +4,7 @@ import pytest
 
 from fedmatch.datasets.options import PrepareOptions
 from fedmatch.errors import InputError
-from fedmatch.site.storage.catalog import get_registration_path, read_registration, register_dataset
+from fedmatch.site.storage.catalog import find_registration, get_registration_path, register_dataset
 from fedmatch.site.storage.datasets import open_dataset
 from fedmatch.site.storage.sources import open_verified_source
 from fedmatch.synthetic.sites import SyntheticSite
@@ -16,10 +16,11 @@ def test_a_synthetic_source_without_a_generator_version_is_generated_as_it_was_p
     registration = register_dataset(layout, "synthetic", site, PrepareOptions("rna"), thread_count=1)
     path = get_registration_path(layout, "synthetic")
     fields = json.loads(path.read_text())
-    del fields["source"]["generator_version"]
+    del fields["source"]["generator_version"], fields["crc32"]
+    (layout.mirror_directory / "catalog" / path.name).unlink()
     path.write_text(json.dumps(fields))
-    assert read_registration(path) == registration
-    with open_verified_source(layout, open_dataset(layout, registration.info.digest)) as source:
+    assert find_registration(layout, "synthetic") == registration
+    with open_verified_source(layout, registration, open_dataset(layout, registration.info.digest)) as source:
         assert len(source.feature_names) == 5000
 
 

@@ -19,6 +19,7 @@ from fedmatch.site.storage import sources
 from fedmatch.site.storage.catalog import list_registrations, register_dataset
 from fedmatch.site.storage.columns import ColumnStore
 from fedmatch.site.storage.datasets import delete_columns, open_dataset
+from fedmatch.site.storage.fingerprints import read_source_state
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.sender import DatasetSender, apply_donor_floor
 
@@ -44,14 +45,15 @@ class Site:
         options = PrepareOptions(
             "rna", min_metacell_donors=3, donor_column="donor", value_scale="log", extra_genes=GENES
         )
-        digest = register_dataset(self.layout, "cells", str(self.path), options, thread_count=1).info.digest
-        self.dataset, self.store = open_dataset(self.layout, digest), ColumnStore(self.layout, digest)
-        self.sender = DatasetSender(self.layout, self.dataset)
+        self.registration = register_dataset(self.layout, "cells", str(self.path), options, thread_count=1)
+        digest = self.registration.info.digest
+        self.dataset, self.store = open_dataset(self.layout, digest), ColumnStore(self.layout, digest, "cells")
+        self.sender = DatasetSender(self.layout, self.registration, self.dataset)
 
     def write_columns(self, **columns):
         self.cells.obs = self.cells.obs.assign(**columns)
         self.cells.write_h5ad(self.path)
-        while sources.compute_fingerprint(self.path, PrepareOptions("rna").source) is None:
+        while not read_source_state(str(self.path), PrepareOptions("rna").source).is_settled:
             time.sleep(0.01)
 
     def compute_release(self, kind, *names, pair_metacells=slice(None)):
@@ -131,20 +133,19 @@ def test_filter_keeps_its_cells_while_a_transfer_follows_a_correction(site):
     assert site.compute_release("labels", "type").label_names == ("B", "T")
 
 
-def test_filter_stays_usable_after_an_edit_of_other_values_and_without_the_source(site):
+def test_filter_stays_usable_after_an_edit_of_other_values(site):
     site.sender.freeze_filter(FILTER)
     site.write_columns(type=site.cells.obs["type"].astype(str).replace({"NK": "B"}))
-    fingerprint = sources.compute_source_fingerprint(site.layout, site.dataset)
+    fingerprint = site.registration.read_source_state().fingerprint
     assert not site.store.are_masks_current(FILTER, fingerprint)
     site.sender.freeze_filter(FILTER)
     assert site.store.are_masks_current(FILTER, fingerprint)
-    site.path.unlink()
-    site.sender.freeze_filter(FILTER)
-    assert site.store.are_masks_current(FILTER, None)
+    assert not site.store.are_masks_current(FILTER, None)
 
 
 def test_dry_run_stores_no_labels(site):
-    assert DatasetSender(site.layout, site.dataset, is_dry_run=True).label_column("type").values == ("B", "NK", "T")
+    sender = DatasetSender(site.layout, site.registration, site.dataset, is_dry_run=True)
+    assert sender.label_column("type").values == ("B", "NK", "T")
     assert not list(site.layout.directory.rglob("_labels-*"))
     site.sender.label_column("type")
     assert len(list(site.layout.directory.rglob("_labels-*"))) == 1
@@ -152,12 +153,13 @@ def test_dry_run_stores_no_labels(site):
 
 def test_dataset_of_version_1_releases_under_the_donor_floor_of_its_first_release(archive):
     layout = load_layout(archive.get_node_directory("rna"))
-    dataset = open_dataset(layout, list_registrations(layout)[0].info.digest)
+    (registration,) = list_registrations(layout)
+    dataset = open_dataset(layout, registration.info.digest)
     assert dataset.floors.min_donor_count < 5
     with pytest.raises(PolicyError, match="has fewer"):
-        DatasetSender(layout, apply_donor_floor(layout, dataset, 100)).label_column("label")
-    sender = DatasetSender(layout, apply_donor_floor(layout, dataset, 5))
-    unpooled = DatasetSender(layout, dataset, is_dry_run=True).label_column("label")
+        DatasetSender(layout, registration, apply_donor_floor(layout, dataset, 100)).label_column("label")
+    sender = DatasetSender(layout, registration, apply_donor_floor(layout, dataset, 5))
+    unpooled = DatasetSender(layout, registration, dataset, is_dry_run=True).label_column("label")
     assert (sender.label_column("label").metacell_codes != unpooled.metacell_codes).any()
     assert apply_donor_floor(layout, dataset, 1).floors.min_donor_count == 5
     with pytest.raises(PolicyError, match="has released with 5"):

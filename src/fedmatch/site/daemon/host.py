@@ -4,6 +4,7 @@ import logging
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import partial
 from typing import Any
 
 from msgspec.structs import replace
@@ -54,12 +55,28 @@ class SiteHost:
     """Needed only for runs with a filter."""
     replays: ReplayQueue = field(default_factory=ReplayQueue)
     disk_timer: OperationTimer = field(default_factory=OperationTimer)
+    _failed_repairs: list[Callable[[], None]] = field(default_factory=list)
 
     def __post_init__(self) -> None:
         result_run_ids = self.ledger.list_result_run_ids()
-        for run_id in sorted(self.storage.recover_files() - result_run_ids):
-            self._discard_files_of_ended_run(run_id)
+        self.storage.recover_files()
+        for run_id in sorted(self.storage.list_run_ids() - result_run_ids):
+            self.run_repair(partial(self._discard_files_of_ended_run, run_id))
         self._queue_replays(result_run_ids - self.storage.list_results())
+
+    def run_repair(self, repair: Callable[[], None]) -> None:
+        """Run a repair of the start. If a disk is full or read-only, the site serves anyway and retries it."""
+        try:
+            repair()
+        except OSError as error:
+            _LOGGER.error("cannot complete a repair of the data directory or the mirror; it is retried: %s", error)
+            self._failed_repairs.append(repair)
+
+    def _retry_repairs(self) -> None:
+        for repair in list(self._failed_repairs):
+            with suppress(OSError, LedgerError):
+                repair()
+                self._failed_repairs.remove(repair)
 
     def _discard_files_of_ended_run(self, run_id: str) -> None:
         """Repeat a deletion that a crash interrupted, or that a pull on another thread made before a write ended."""
@@ -78,6 +95,7 @@ class SiteHost:
 
     def poll_replay_requests(self) -> None:
         """Follow what the site's commands have done: found a result lost, or removed a run."""
+        self._retry_repairs()
         with suppress(LedgerError):  # The next export or start repeats the request.
             self._queue_replays(self.storage.pop_replay_requests())
         while removed_run_ids := list(filter(self.storage.is_removed, self.replays.list_due_runs())):
@@ -86,6 +104,7 @@ class SiteHost:
 
     def handle_message(self, context: RunContext, message: messages.RunMessage, server: str) -> messages.SiteToServer:
         """Run the state machine on `message` and return the reply, authorized for `server`."""
+        self.replays.extend_offer(context.participant.record.run_id)
         try:
             if not isinstance(message, messages.Step):
                 self.verifier.verify_record(message.record, self.site)
@@ -137,7 +156,7 @@ class SiteHost:
             case instructions.StoreRecord(record):
                 return self.store_records([record], is_pushed=True)[0]
             case instructions.CheckRequest(record):
-                return self._check_request(record, is_new=not record.commits)
+                return self._check_request(record)
             case instructions.StartRound(record, round_index, state):
                 (model := self._get_model(context, record)).start_round(round_index, state)
                 return model
@@ -158,7 +177,7 @@ class SiteHost:
             self.storage.delete_run_files(run_id)  # The steward's command has missed a write that overlapped it.
             raise RejectionError("failed", "the site's steward has removed the run")
 
-    def _check_request(self, record: RunRecord, *, is_new: bool = False) -> None:
+    def _check_request(self, record: RunRecord) -> None:
         algorithm_version = record.request.spec.algorithm_version
         if algorithm_version < ALGORITHM_VERSION:
             raise RejectionError("failed", messages.describe_outdated_run(algorithm_version))
@@ -168,7 +187,10 @@ class SiteHost:
             raise RejectionError("failed", record.notice_text)
         self._check_not_removed(record.run_id)
         self._check_researcher(record)
-        self._get_selection(record, self.registry.authorize_run(record.request), is_new=is_new)
+        self.registry.authorize_run(record.request)
+        if not (record.commits or record.outcome or record.is_stopped):
+            self._admit_run(record)
+        self._get_selection(record)
 
     def _check_researcher(self, record: RunRecord) -> None:
         """A revocation ends an unfinished run. A replay goes on: it restores a site's result from the same messages."""
@@ -183,19 +205,35 @@ class SiteHost:
     def _is_removal_refused(self, record: RunRecord) -> bool:
         return self.verifier.has_revoked_tombstone(record) and self.storage.has_result(record.run_id)
 
-    def _get_selection(self, record: RunRecord, dataset: PreparedDataset, *, is_new: bool = False) -> Selection | None:
+    def _admit_run(self, record: RunRecord) -> None:
+        """Check a new run once. After this site has computed for it, a refusal could no longer end it."""
+        request = record.request
+        if not self.storage.is_admitted(record.run_id):
+            self.registry.check_not_superseded(request)
+            if cell_filter := request.spec.get_filter(request.get_side(self.site)):
+                assert self.selections is not None
+                mask = self.selections.check_filter(self.registry.find_registration(request), cell_filter)
+                with self.disk_timer.track_operation():
+                    self.storage.write_metacell_mask(record.run_id, mask)
+        with self.disk_timer.track_operation():
+            self.storage.mark_admitted(record.run_id)
+            self._discard_files_of_ended_run(record.run_id)
+
+    def _get_selection(self, record: RunRecord) -> Selection | None:
         if (cell_filter := record.request.spec.get_filter(record.request.get_side(self.site))) is None:
             return None
         assert self.selections is not None
-        if is_new:
-            self.selections.check_filter(dataset, cell_filter)
-        return self.selections.resolve_filter(dataset, cell_filter)
+        cells, first_metacells = self.selections.resolve_filter(
+            self.registry.find_registration(record.request), cell_filter
+        )
+        metacells = self.storage.read_metacell_mask(record.run_id)
+        return Selection(cells, first_metacells if metacells is None else metacells)
 
     def _get_model(self, context: RunContext, record: RunRecord) -> RunModel:
         if context.model is None:
             self._check_request(record)
             dataset = self.registry.authorize_run(record.request)
-            context.model = self.create_model(dataset, record.request.spec, self._get_selection(record, dataset))
+            context.model = self.create_model(dataset, record.request.spec, self._get_selection(record))
         return context.model
 
     def _write_result(self, context: RunContext, record: RunRecord, checkpoint: instructions.Checkpoint) -> None:
@@ -205,6 +243,8 @@ class SiteHost:
         with self.disk_timer.track_operation():
             if result is not None:
                 self.storage.write_result(record.run_id, checkpoint.version, result)
+            else:  # An earlier attempt may have written only the first copy.
+                self.storage.result_store.repair_file(record.run_id)
             if record.has_result:  # A replay also restores whichever copy of the final checkpoint was lost.
                 self.storage.write_checkpoint(record.run_id, checkpoint)
                 self.storage.discard_obsolete_files(record)

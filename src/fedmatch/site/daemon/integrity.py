@@ -11,12 +11,13 @@ from pathlib import Path
 
 from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.datasets.verified import DamagedDatasetError, VerifiedDataset
-from fedmatch.errors import FedmatchError
+from fedmatch.errors import FedmatchError, NotFoundError
 from fedmatch.site.governance.erasure import is_redacted
-from fedmatch.site.storage.catalog import Registration, restore_dataset
+from fedmatch.site.storage.catalog import Registration, list_all_registrations, restore_dataset
 from fedmatch.site.storage.dataset_loss import record_preparation_failure
 from fedmatch.site.storage.datasets import get_dataset_directories, open_copies, repair_dataset
 from fedmatch.site.storage.layout import SiteLayout
+from fedmatch.site.storage.migration import migrate_dataset
 
 _LOGGER = logging.getLogger(__name__)
 _POLL_SECONDS = 1.0
@@ -30,8 +31,8 @@ class _State:
     directories: Sequence[Path]
     dataset: VerifiedDataset | None = None
     is_lost: bool = False
-    is_suspect: bool = False
-    """Whether a read has found damage since the last repair began."""
+    is_suspect: threading.Event = field(default_factory=threading.Event)
+    """Whether a read has found damage since the last repair began. `dataset` refers to it, so there is no cycle."""
     file_stats: set[tuple[object, ...]] = field(default_factory=set)
     next_repair_time: float = 0.0
     retry_delay_seconds: float = 0.0
@@ -76,7 +77,7 @@ class IntegrityMonitor:
     @staticmethod
     def _open_dataset(state: _State) -> VerifiedDataset:
         if state.dataset is None:
-            state.dataset = open_copies(state.directories, lambda: setattr(state, "is_suspect", True))
+            state.dataset = open_copies(state.directories, state.is_suspect.set)
         return state.dataset
 
     def get_dataset(self, digest: str) -> PreparedDataset | None:
@@ -88,7 +89,7 @@ class IntegrityMonitor:
 
     def report_damage(self, digest: str) -> None:
         """Have the dataset verified, because a read in another process has failed."""
-        self._get_state(digest).is_suspect = True
+        self._get_state(digest).is_suspect.set()
 
     def start_thread(self) -> None:
         threading.Thread(target=self._repair_continuously, daemon=True).start()
@@ -112,10 +113,11 @@ class IntegrityMonitor:
         ):
             return  # A withdrawal is replacing its files.
         file_stats = _read_file_stats(state.directories)
-        has_new_damage = state.is_suspect and not state.retry_delay_seconds
+        has_new_damage = state.is_suspect.is_set() and not state.retry_delay_seconds
         if not (has_new_damage or file_stats != state.file_stats or time.monotonic() >= state.next_repair_time):
             return
-        state.is_suspect, state.file_stats = False, file_stats
+        state.is_suspect.clear()
+        state.file_stats = file_stats
         try:
             self._repair_dataset(registration, state)
             state.retry_delay_seconds = 0.0
@@ -131,9 +133,20 @@ class IntegrityMonitor:
         except DamagedDatasetError as error:
             state.is_lost = True
             _LOGGER.warning("%s; preparing dataset %s again from its source", error, registration.info.name)
-            with record_preparation_failure(self._layout, registration):
-                restore_dataset(self._layout, registration, thread_count=self._thread_count)
+            self._restore_dataset(registration.info.digest)
         except OSError:
             state.is_lost = False  # A copy cannot be written. Runs can still read the other one.
             raise
         state.is_lost = False
+        migrate_dataset(self._layout, registration.info.digest)
+
+    def _restore_dataset(self, digest: str) -> None:
+        """Try the source of each name that has `digest`. The catalog is read again: it may have been removed."""
+        errors = []
+        for registration in [item for item in list_all_registrations(self._layout) if item.info.digest == digest]:
+            try:
+                with record_preparation_failure(self._layout, registration):
+                    return restore_dataset(self._layout, registration, thread_count=self._thread_count)
+            except FedmatchError as error:
+                errors.append(error)
+        raise errors[0] if errors else NotFoundError(f"dataset {digest} has been removed")

@@ -3,13 +3,13 @@
 import logging
 import threading
 import time
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 
 from msgspec.structs import replace
 
 from fedmatch.datasets.prepared import FORMAT_VERSION, PreparedDataset
-from fedmatch.errors import FedmatchError, PolicyError
+from fedmatch.errors import FedmatchError, NotFoundError, PolicyError, is_transient_error
 from fedmatch.protocol.instructions import RejectionError
 from fedmatch.protocol.messages import Catalog, DatasetInfo
 from fedmatch.protocol.records import RunRequest
@@ -18,7 +18,7 @@ from fedmatch.site.daemon.changes import POLL_SECONDS, ChangeDetector
 from fedmatch.site.daemon.integrity import IntegrityMonitor
 from fedmatch.site.governance.inventory import list_required_actions
 from fedmatch.site.governance.policy import Policy, Rules, load_policy
-from fedmatch.site.storage.catalog import Registration, list_registrations
+from fedmatch.site.storage.catalog import Registration, create_catalog_store, find_run_registration, list_registrations
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.tombstones import list_withdrawals
 
@@ -32,6 +32,8 @@ class DatasetRegistry:
     def __init__(self, layout: SiteLayout, site: str, thread_count: int) -> None:
         self._layout, self._site = layout, site
         self._registrations = list_registrations(layout)
+        self._catalog_changes = ChangeDetector(create_catalog_store(layout).roots)
+        self._reload_lock = threading.Lock()
         self._monitor = IntegrityMonitor(layout, self._list_versions, thread_count)
         self.suspended_digests: set[str] = set()
         """Datasets from which, according to a run record, a donor was withdrawn after the site's last backup."""
@@ -44,7 +46,7 @@ class DatasetRegistry:
         self._monitor.start_thread()
 
     def _follow_catalog(self, on_change: Callable[[], None]) -> None:
-        changes = ChangeDetector([self._layout.catalog_directory, self._layout.policy_path])
+        changes = ChangeDetector([*create_catalog_store(self._layout).roots, self._layout.policy_path])
         while True:
             if changes.poll_paths():
                 try:
@@ -55,7 +57,8 @@ class DatasetRegistry:
             time.sleep(POLL_SECONDS)
 
     def reload_catalog(self) -> None:
-        self._registrations = list_registrations(self._layout)
+        with self._reload_lock:
+            self._registrations = list_registrations(self._layout)
         load_policy(self._layout.policy_path)
 
     def _list_versions(self) -> list[Registration]:
@@ -72,7 +75,13 @@ class DatasetRegistry:
         return self._monitor.close_erased_datasets()
 
     def read_policy(self) -> Policy:
-        return load_policy(self._layout.policy_path)
+        """Raise `PolicyError` for a missing or invalid file, and `OSError` for a read error, which must end no run."""
+        try:
+            return load_policy(self._layout.policy_path)
+        except PolicyError as error:
+            if error.__cause__ and is_transient_error(error.__cause__):
+                raise error.__cause__ from None
+            raise
 
     def get_catalog(self) -> Catalog:
         """Return the datasets and features that the policy publishes, and to whom."""
@@ -80,22 +89,45 @@ class DatasetRegistry:
             policy = load_policy(self._layout.policy_path)
         except PolicyError:
             policy = Policy()
+        published = [item for item in self._registrations if policy.is_published(item.info.name)]
         infos = []
-        for info in (item.info for item in self._registrations if policy.is_published(item.info.name)):
+        for info in (item.info for item in published):
             features = policy.get_rules(info.name).select_linkable_features(info.side, info.linkable_features)
             marker_genes = {marker: genes for marker, genes in info.marker_genes.items() if marker in features}
             infos.append(replace(info, linkable_features=features, marker_genes=marker_genes))
-        listed = {info.name: policy.get_rules(info.name).researchers for info in infos}
-        return Catalog(tuple(infos), tuple(sorted(set(policy.researchers).union(*listed.values()))), listed)
+        retired_digests = {
+            item.info.name: tuple(version.info.digest for version in item.predecessors)
+            for item in published
+            if item.predecessors
+        }
+        listed = {item.info.name: policy.get_rules(item.info.name).researchers for item in published}
+        researchers = tuple(sorted(set(policy.researchers).union(*listed.values())))
+        return Catalog(tuple(infos), researchers, listed, retired_digests=retired_digests)
 
-    def _find_info(self, policy: Policy, request: RunRequest) -> DatasetInfo:
-        """Return the run's dataset. Of several names of one digest, the oldest published one has its rules applied."""
+    def _find_registration(self, policy: Policy, request: RunRequest) -> Registration:
         side = request.get_side(self._site)
-        digest = request.spec.get_dataset(side)
-        infos = [item.info for item in self._list_versions() if (item.info.digest, item.info.side) == (digest, side)]
-        if not infos:
-            raise PolicyError(f"no {side} dataset has digest {digest}")
-        return max(infos, key=lambda info: policy.is_published(info.name))
+        try:
+            return find_run_registration(self._list_versions(), request, side, policy.is_published)
+        except NotFoundError as error:
+            raise PolicyError(str(error)) from error
+
+    def find_registration(self, request: RunRequest) -> Registration:
+        with _convert_policy_error():
+            return self._find_registration(self.read_policy(), request)
+
+    def check_parties(self, request: RunRequest) -> None:
+        """Raise `PolicyError` unless the policy lists the run's dataset, researcher and partner."""
+        policy = self.read_policy()
+        policy.check_parties(request, self._site, self._find_registration(policy, request).info.name)
+
+    def check_not_superseded(self, request: RunRequest) -> None:
+        """Raise `RejectionError` for a new run that was planned with an outdated catalog."""
+        with self._reload_lock, suppress(FedmatchError):  # `_follow_catalog` logs it.
+            if self._catalog_changes.poll_paths():
+                self._registrations = list_registrations(self._layout)
+        registration = self.find_registration(request)
+        if all(item.key != registration.key for item in self._registrations):
+            raise RejectionError("refused", _describe_superseded(registration.info))
 
     def get_metacell_count(self, request: RunRequest) -> int:
         """Return the size of the run's dataset, or 0 if it is unknown. This reads no file."""
@@ -104,7 +136,7 @@ class DatasetRegistry:
 
     def get_rules(self, request: RunRequest) -> Rules:
         policy = self.read_policy()
-        return policy.get_rules(self._find_info(policy, request).name)
+        return policy.get_rules(self._find_registration(policy, request).info.name)
 
     def authorize_run(self, request: RunRequest, *, is_finished: bool = False) -> PreparedDataset:
         """Return the run's dataset, or raise `RejectionError` if this site may not or cannot compute for the run.
@@ -112,9 +144,9 @@ class DatasetRegistry:
         A release of a run that `is_finished` does not use its links or its filter, so they are not checked.
         """
         side = request.get_side(self._site)
-        try:
-            policy = load_policy(self._layout.policy_path)
-            info = self._find_info(policy, request)
+        with _convert_policy_error():
+            policy = self.read_policy()
+            info = self._find_registration(policy, request).info
             if is_finished:
                 policy.check_parties(request, self._site, info.name)
             else:
@@ -125,8 +157,6 @@ class DatasetRegistry:
             if is_finished and dataset.format_version == 1 and dataset.options.donor_column:
                 rules = replace(rules, min_metacell_donors=1)  # `apply_donor_floor` pools the release up to the floor.
             _check_floors(rules, info.name, dataset)
-        except PolicyError as error:
-            raise RejectionError("refused", str(error)) from error
         return dataset
 
     def _open_dataset(self, info: DatasetInfo, spec: Spec) -> PreparedDataset:
@@ -141,7 +171,7 @@ class DatasetRegistry:
             raise RejectionError("unavailable", f"dataset {info.name} is lost and has to be prepared again")
         if dataset.format_version < min(spec.algorithm_version, FORMAT_VERSION):
             if all(item.info.digest != info.digest for item in self._registrations):
-                raise PolicyError(f"dataset {info.name} has been prepared again since; submit the run again")
+                raise PolicyError(_describe_superseded(info))
             raise PolicyError(
                 f"dataset {info.name} has format version {dataset.format_version}, which serves only its finished "
                 f"runs; {_REMEDY}"
@@ -149,9 +179,21 @@ class DatasetRegistry:
         return dataset
 
 
+@contextmanager
+def _convert_policy_error() -> Iterator[None]:
+    try:
+        yield
+    except PolicyError as error:
+        raise RejectionError("refused", str(error)) from error
+
+
+def _describe_superseded(info: DatasetInfo) -> str:
+    return f"dataset {info.name} has been prepared again since; submit the run again"
+
+
 def _check_floors(rules: Rules, name: str, dataset: PreparedDataset) -> None:
     try:
-        rules.check_floors(dataset.min_metacell_size, dataset.min_metacell_donors)
+        rules.check_floors(dataset.floors.min_cell_count, dataset.floors.min_donor_count)
     except PolicyError as error:
         raise PolicyError(f"{error}, which dataset {name} does not have; {_REMEDY}") from error
 

@@ -9,20 +9,27 @@ from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
+import psutil
 
+from fedmatch.errors import FedmatchError
 from fedmatch.protocol.instructions import RejectionError
 from fedmatch.protocol.messages import Rejected, ReleasePending
 from fedmatch.protocol.releases import ReleaseContent, ReleaseRequest
 from fedmatch.protocol.spec import CellFilter
+from fedmatch.site.storage.catalog import find_version
+from fedmatch.site.storage.layout import load_layout
 
 _WAIT_SECONDS = 1.0
 _MAX_QUEUE_LENGTH = 16
 _RETENTION_SECONDS = 60.0
 """How long a result waits for the next poll."""
 _NICENESS, _LARGE_NICENESS = 5, 15
+_MIN_STALL_TIMEOUT_SECONDS = 10.0
+"""A worker that uses no CPU time for this long, and for the round deadline, is stopped or blocked."""
 
 
 class ReleaseJob(msgspec.Struct, frozen=True, tag=True):
+    dataset_name: str
     dataset_digest: str
     request: ReleaseRequest
     min_donor_count: int
@@ -32,12 +39,19 @@ class ReleaseJob(msgspec.Struct, frozen=True, tag=True):
 class FilterJob(msgspec.Struct, frozen=True, tag=True):
     """Freezes a filter; its result is None."""
 
+    dataset_name: str
     dataset_digest: str
     cell_filter: CellFilter
 
 
 Job = ReleaseJob | FilterJob
 JobResult = ReleaseContent | Rejected | None
+
+
+class JobOutput(msgspec.Struct, frozen=True):
+    result: JobResult
+    source_digest: str | None = None
+    """That of the `SourceState` before the job read the source. None if the result does not depend on the source."""
 
 
 class QueueKey(NamedTuple):
@@ -50,7 +64,7 @@ class QueueKey(NamedTuple):
 @dataclass
 class _JobState:
     queue: QueueKey
-    task: asyncio.Task[JobResult] = field(init=False)
+    task: asyncio.Task[JobOutput] = field(init=False)
     progress: float = 0.0
 
 
@@ -58,12 +72,15 @@ class JobQueues:
     """Runs jobs in low-priority processes, outside the queue of the runs."""
 
     def __init__(self, directory: Path) -> None:
-        self._directory = directory
+        self._layout = load_layout(directory)
         self._states: dict[Job, _JobState] = {}
         self._locks: defaultdict[QueueKey, asyncio.Lock] = defaultdict(asyncio.Lock)
 
     async def poll_job(self, job: Job, queue: QueueKey) -> ReleaseContent | ReleasePending | None:
-        """Start `job` unless it has been started, and wait briefly. Raise `RejectionError` if it has failed."""
+        """Start `job` unless it has been started, and wait briefly. Raise `RejectionError` if it has failed.
+
+        An abandoned request may have started the job, so a result from before an edit of the source is discarded.
+        """
         state = self._states.get(job) or self._start_job(job, queue)
         await asyncio.wait([state.task], timeout=_WAIT_SECONDS)
         if not state.task.done():
@@ -71,9 +88,20 @@ class JobQueues:
         self._forget_job(job, state)
         if state.task.cancelled():
             raise RejectionError("failed", "the dataset has been removed, or a donor has been withdrawn from it")
-        if isinstance(result := state.task.result(), Rejected):
+        if not await asyncio.to_thread(self._is_current, job, output := state.task.result()):
+            return ReleasePending(0.0)
+        if isinstance(result := output.result, Rejected):
             raise RejectionError(result.kind, result.reason)
         return result
+
+    def _is_current(self, job: Job, output: JobOutput) -> bool:
+        if output.source_digest is None:
+            return True
+        try:
+            registration = find_version(self._layout, job.dataset_name, job.dataset_digest)
+            return registration.read_source_state().digest == output.source_digest
+        except (FedmatchError, OSError):  # The next worker reports it.
+            return False
 
     def cancel_jobs(self, dataset_digests: set[str]) -> None:
         """Kill the workers of these datasets, and discard their results."""
@@ -93,25 +121,48 @@ class JobQueues:
         if self._states.get(job) is state:
             del self._states[job]
 
-    async def _run_in_turn(self, job: Job, state: _JobState) -> JobResult:
+    async def _run_in_turn(self, job: Job, state: _JobState) -> JobOutput:
         async with self._locks[state.queue]:
             return await self._run_worker(job, state)
 
-    async def _run_worker(self, job: Job, state: _JobState) -> JobResult:
-        arguments = (str(self._directory), str(_LARGE_NICENESS if state.queue.is_large else _NICENESS))
+    async def _run_worker(self, job: Job, state: _JobState) -> JobOutput:
+        arguments = (str(self._layout.directory), str(_LARGE_NICENESS if state.queue.is_large else _NICENESS))
         command = (sys.executable, "-P", "-m", "fedmatch.site.daemon.release_worker", *arguments)
         pipe = asyncio.subprocess.PIPE
         worker = await asyncio.create_subprocess_exec(*command, stdin=pipe, stdout=pipe)
-        assert worker.stdin and worker.stdout
+        timeout_seconds = max(self._layout.config.round_deadline_seconds, _MIN_STALL_TIMEOUT_SECONDS)
+        output = asyncio.create_task(_exchange_messages(worker, job, state))
+        stall = asyncio.create_task(_wait_for_stall(worker.pid, timeout_seconds))
         try:
-            worker.stdin.write(msgspec.msgpack.encode(job))
-            worker.stdin.close()
-            while line := (await worker.stdout.readline()).strip():
-                state.progress = float(line)
-            data = await worker.stdout.read()
-            if await worker.wait():
-                return Rejected("unavailable", f"the release worker exited with code {worker.returncode}")
+            await asyncio.wait([output, stall], return_when=asyncio.FIRST_COMPLETED)
+            if output.done():
+                return output.result()
+            return JobOutput(Rejected("unavailable", f"reading the source has stalled for {timeout_seconds:g} s"))
         finally:
+            output.cancel()
+            stall.cancel()
             with suppress(ProcessLookupError):
                 worker.kill()
-        return msgspec.msgpack.decode(data, type=JobResult)
+
+
+async def _exchange_messages(worker: asyncio.subprocess.Process, job: Job, state: _JobState) -> JobOutput:
+    assert worker.stdin and worker.stdout
+    worker.stdin.write(msgspec.msgpack.encode(job))
+    worker.stdin.close()
+    while line := (await worker.stdout.readline()).strip():
+        state.progress = float(line)
+    data = await worker.stdout.read()
+    if await worker.wait():
+        return JobOutput(Rejected("unavailable", f"the release worker exited with code {worker.returncode}"))
+    return msgspec.msgpack.decode(data, type=JobOutput)
+
+
+async def _wait_for_stall(process_id: int, timeout_seconds: float) -> None:
+    """Return once the process has used no CPU time for `timeout_seconds`. Opening a source reports no progress."""
+    cpu_seconds, idle_seconds = 0.0, 0.0
+    while idle_seconds < timeout_seconds:
+        await asyncio.sleep(_WAIT_SECONDS)
+        previous_seconds = cpu_seconds
+        with suppress(psutil.NoSuchProcess):
+            cpu_seconds = sum(psutil.Process(process_id).cpu_times()[:2])
+        idle_seconds = idle_seconds + _WAIT_SECONDS if cpu_seconds == previous_seconds else 0.0

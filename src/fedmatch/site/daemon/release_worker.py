@@ -1,7 +1,7 @@
 """Runs one job that reads a source, so that the file readers hold neither the serving site's memory nor its GIL.
 
 The arguments are the site's directory and the niceness, and the `Job` is on standard input. Standard output gets lines
-with the completed fraction, an empty line, and then the `JobResult`.
+with the completed fraction, an empty line, and then the `JobOutput`.
 """
 
 import os
@@ -10,12 +10,12 @@ from pathlib import Path
 
 import msgspec
 
-from fedmatch.datasets.verified import DamagedDatasetError
 from fedmatch.errors import FedmatchError, PolicyError, UnavailableError
 from fedmatch.protocol.messages import Rejected
 from fedmatch.releases.interfaces import ReleaseError
 from fedmatch.releases.kinds import KINDS
-from fedmatch.site.daemon.release_jobs import FilterJob, Job, JobResult
+from fedmatch.site.daemon.release_jobs import FilterJob, Job, JobOutput, JobResult
+from fedmatch.site.storage.catalog import Registration, find_version
 from fedmatch.site.storage.datasets import open_dataset
 from fedmatch.site.storage.layout import SiteLayout, load_layout
 from fedmatch.site.storage.results import read_record, read_stored_result
@@ -26,35 +26,43 @@ def _print_progress(stage: str, fraction: float) -> None:
     print(fraction, flush=True)
 
 
-def _run_job(layout: SiteLayout, job: Job) -> JobResult:
+def _run_job(layout: SiteLayout, registration: Registration, job: Job) -> JobResult:
     dataset = open_dataset(layout, job.dataset_digest)
     if isinstance(job, FilterJob):
-        DatasetSender(layout, dataset, _print_progress).freeze_filter(job.cell_filter)
+        DatasetSender(layout, registration, dataset, _print_progress).freeze_filter(job.cell_filter)
         return None
-    sender = DatasetSender(layout, apply_donor_floor(layout, dataset, job.min_donor_count), _print_progress)
+    sender = DatasetSender(
+        layout, registration, apply_donor_floor(layout, dataset, job.min_donor_count), _print_progress
+    )
     pair_metacells = read_stored_result(layout, read_record(layout, job.request.run_id), dataset).get_pair_metacells()
     return KINDS[job.request.kind].compute_release(job.request, sender, dataset, pair_metacells)
 
 
-def _report_errors(directory: Path, job: Job) -> JobResult:
-    try:
-        return _run_job(load_layout(directory), job)
-    except ReleaseError as error:
+def _convert_error(job: Job, error: FedmatchError | OSError) -> Rejected:
+    if isinstance(error, ReleaseError):
         return Rejected("failed", str(error))
-    except PolicyError as error:
+    if isinstance(error, PolicyError):
         return Rejected("refused", str(error))
+    print(f"cannot read dataset {job.dataset_name} for a release or a filter: {error}", file=sys.stderr)
+    if isinstance(error, UnavailableError | OSError):
+        return Rejected("unavailable", "the source, the dataset or the result cannot be read now; see the site's log")
+    return Rejected("failed", "the source file is unreadable or differs from the prepared one; see the site's log")
+
+
+def compute_output(directory: Path, job: Job) -> JobOutput:
+    source_digest = None
+    try:
+        registration = find_version(layout := load_layout(directory), job.dataset_name, job.dataset_digest)
+        source_digest = registration.read_source_state().digest
+        return JobOutput(_run_job(layout, registration, job), source_digest)
     except (FedmatchError, OSError) as error:
-        print(f"cannot read dataset {job.dataset_digest} for a release or a filter: {error}", file=sys.stderr)
-        if isinstance(error, UnavailableError | DamagedDatasetError | OSError):
-            return Rejected(
-                "unavailable", "the source, the dataset or the result cannot be read now; see the site's log"
-            )
-        return Rejected("failed", "the source file is unreadable or differs from the prepared one; see the site's log")
+        rejection = _convert_error(job, error)
+        return JobOutput(rejection, None if rejection.kind == "unavailable" else source_digest)
 
 
 if __name__ == "__main__":
     os.nice(int(sys.argv[2]))
-    result = _report_errors(Path(sys.argv[1]), msgspec.msgpack.decode(sys.stdin.buffer.read(), type=Job))
-    sys.stdout.buffer.write(b"\n" + msgspec.msgpack.encode(result))
+    output = compute_output(Path(sys.argv[1]), msgspec.msgpack.decode(sys.stdin.buffer.read(), type=Job))
+    sys.stdout.buffer.write(b"\n" + msgspec.msgpack.encode(output))
     sys.stdout.buffer.flush()
     os._exit(0)  # Unloading the libraries takes a tenth of a small job's time.

@@ -4,6 +4,7 @@ import asyncio
 import logging
 import threading
 from collections import OrderedDict
+from functools import partial
 
 import msgspec
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
@@ -77,6 +78,8 @@ class ReleaseHandler:
             raise RejectionError("failed", f"{request.version} is not the final version of run {record.run_id}")
         if is_sender != (record.request.get_site(request.sender) == self._host.site):
             raise RejectionError("failed", f"this site is not the release's {'sender' if is_sender else 'receiver'}")
+        if not is_sender:
+            self._host.registry.check_parties(record.request)
         return request, record
 
     def _get_partner(self, record: RunRecord) -> Identity:
@@ -84,11 +87,11 @@ class ReleaseHandler:
 
     def _authorize_request(self, signed_release: Signed, signed_key: Signed) -> tuple[ReleaseJob, RunRecord]:
         request, record = self._verify_request(signed_release, is_sender=True)
-        dataset = self._host.egress.authorize_release(request, record)
+        self._host.egress.authorize_release(request, record)
         verify_recipient_key(self._layout.directory, signed_key, self._get_partner(record), request.digest)
-        return ReleaseJob(
-            dataset.digest, request, self._host.registry.get_rules(record.request).min_metacell_donors
-        ), record
+        registry = self._host.registry
+        info, rules = registry.find_registration(record.request).info, registry.get_rules(record.request)
+        return ReleaseJob(info.name, info.digest, request, rules.min_metacell_donors), record
 
     async def _send_release(self, signed_release: Signed, signed_key: Signed, server: str) -> messages.SiteToServer:
         job, record = await asyncio.to_thread(self._authorize_request, signed_release, signed_key)
@@ -134,10 +137,12 @@ class ReleaseHandler:
     def _recover_releases(self) -> None:
         """List in their records the releases that a kill or an earlier release of fedmatch left without a time."""
         for run_id, digests in list_release_digests(self._layout).items():
-            record = self._host.ledger.read_record(run_id)
-            if record is None:
-                continue
-            self._host.storage.discard_obsolete_files(record)  # A removal may have overlapped the copy.
-            if record.has_result and digests - {item.digest for item in record.deliveries if item.received_at}:
-                headers = find_releases(self._layout, run_id, record.commits[-1].version)
-                self._host.store_records([add_deliveries(record, headers)])
+            self._host.run_repair(partial(self._recover_run_releases, run_id, digests))
+
+    def _recover_run_releases(self, run_id: str, digests: set[str]) -> None:
+        if (record := self._host.ledger.read_record(run_id)) is None:
+            return
+        self._host.storage.discard_obsolete_files(record)  # A removal may have overlapped the copy.
+        if record.has_result and digests - {item.digest for item in record.deliveries if item.received_at}:
+            headers = find_releases(self._layout, run_id, record.commits[-1].version)
+            self._host.store_records([add_deliveries(record, headers)])

@@ -1,8 +1,9 @@
 """The succeeded runs whose result a site has lost, in the order in which it asks the servers to replay them."""
 
+import math
 import threading
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from itertools import islice
 
 from fedmatch.protocol.messages import Rejected
@@ -12,12 +13,18 @@ _MIN_RETRY_SECONDS = 0.5
 _MAX_RETRY_SECONDS = 30.0
 _MAX_FAILED_RETRY_SECONDS = 600.0
 """After a rejection that would have ended an unfinished run, and that is thus likely to be permanent."""
+_OFFER_TIMEOUT_SECONDS = 10.0
+"""A run for which no server has sent a request in this time makes way for the next: its servers may all be down."""
+_ATTEMPT_TIMEOUT_SECONDS = 600.0
+"""The same after a request. It has to exceed a solve, because a server stops the replay of a run that is not listed."""
 
 
 @dataclass
 class _Replay:
     delay_seconds: float = 0.0
     retry_time: float = 0.0
+    offer_deadline: float = math.inf
+    """Finite while the run is listed."""
 
 
 class ReplayQueue:
@@ -52,13 +59,24 @@ class ReplayQueue:
                 self._replays[partner][run_id] = _Replay(delay_seconds, time.monotonic() + delay_seconds)
                 self._rejections[run_id] = rejection
 
+    def extend_offer(self, run_id: str) -> None:
+        """Keep listing the run, because a server has sent a request for it."""
+        with self._lock:
+            if partner := self._partners.get(run_id):
+                self._replays[partner][run_id].offer_deadline = time.monotonic() + _ATTEMPT_TIMEOUT_SECONDS
+
     def list_due_runs(self) -> tuple[str, ...]:
         """Return the first few runs of each partner that are not in a backoff."""
         now, run_ids = time.monotonic(), list[str]()
         with self._lock:
             for _, replays in sorted(self._replays.items()):
+                for run_id in [run_id for run_id, replay in replays.items() if replay.offer_deadline <= now]:
+                    replays[run_id] = replace(replays.pop(run_id), offer_deadline=math.inf)
                 due_ids = (run_id for run_id, replay in replays.items() if replay.retry_time <= now)
-                run_ids += islice(due_ids, _MAX_REPLAYS_PER_PARTNER)
+                for run_id in islice(due_ids, _MAX_REPLAYS_PER_PARTNER):
+                    run_ids.append(run_id)
+                    if replays[run_id].offer_deadline == math.inf:
+                        replays[run_id].offer_deadline = now + _OFFER_TIMEOUT_SECONDS
         return tuple(run_ids)
 
     def get_rejections(self) -> dict[str, Rejected]:

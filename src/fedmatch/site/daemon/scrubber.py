@@ -6,6 +6,8 @@ import threading
 import time
 from collections import OrderedDict
 from collections.abc import Callable, Sequence
+from contextlib import suppress
+from pathlib import Path
 from typing import Any, NamedTuple
 
 from fedmatch.errors import FedmatchError
@@ -42,9 +44,20 @@ def _read_change(store: MirroredStore[Any], name: str) -> _Change:
     return _Change(max(times) - min(times) > _TIMESTAMP_RESOLUTION_SECONDS, max(times))
 
 
+def _read_root_ids(store: MirroredStore[Any]) -> dict[Path, tuple[int, int]]:
+    """Return the device and inode of each root that exists. A mount changes them, but no file's timestamp."""
+    root_ids = {}
+    for root in store.roots:
+        with suppress(OSError):
+            root_ids[root] = (status := root.stat()).st_dev, status.st_ino
+    return root_ids
+
+
 class Scrubber:
     def __init__(self, stores: Sequence[MirroredStore[Any]]) -> None:
         self._stores = stores
+        self._root_ids: list[dict[Path, tuple[int, int]]] = [{} for _ in stores]
+        """For each store, what its roots were when they last existed."""
         self._failed_files: set[_File] = set()
         """Those whose last repair raised an error."""
         self._changed_files = OrderedDict[_File, None]()
@@ -71,24 +84,26 @@ class Scrubber:
             time.sleep(max(next_scan_time - time.monotonic(), 0))
 
     def scan_files(self) -> None:
-        """Queue the files that have changed since the last scan, and all files at the start and once a day."""
+        """Queue the changed files, those of a store with a replaced root, and all at the start and once a day."""
+        root_ids = [known | _read_root_ids(store) for known, store in zip(self._root_ids, self._stores, strict=True)]
+        is_replaced = [not old.items() <= new.items() for old, new in zip(self._root_ids, root_ids, strict=True)]
         since_time, start_time = self._scan_time - _TIMESTAMP_RESOLUTION_SECONDS, time.time()
         is_full = not self._full_pass_files and start_time > self._full_pass_time + _FULL_PASS_INTERVAL_SECONDS
         changes = sorted(
             (change, _File(index, name))
             for index, store in enumerate(self._stores)
             for name in store.list_names()
-            if (change := _read_change(store, name)).time >= since_time or is_full
+            if (change := _read_change(store, name)).time >= since_time or is_full or is_replaced[index]
         )
         self._changed_files.update(dict.fromkeys(self._failed_files))
         for change, file in changes:
-            if change.time >= since_time and file not in self._failed_files:
+            if (change.time >= since_time or is_replaced[file.store_index]) and file not in self._failed_files:
                 self._changed_files[file] = None
                 if change.is_partial:
                     self._changed_files.move_to_end(file, last=False)
         if is_full:
             self._full_pass_files, self._full_pass_time = [file for _, file in changes], start_time
-        self._scan_time = start_time
+        self._scan_time, self._root_ids = start_time, root_ids
 
     def verify_next_files(self) -> bool:
         """Verify one file of each queue, so that neither starves the other. Return whether a copy has been replaced."""

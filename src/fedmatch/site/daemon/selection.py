@@ -2,15 +2,14 @@
 
 import asyncio
 
-from fedmatch.datasets.prepared import PreparedDataset
-from fedmatch.errors import InputError
+from fedmatch.arrays import Array
 from fedmatch.method.site.dataset import Selection
 from fedmatch.protocol.instructions import RejectionError
 from fedmatch.protocol.spec import CellFilter
 from fedmatch.site.daemon.release_jobs import FilterJob, JobQueues, QueueKey
+from fedmatch.site.storage.catalog import Registration
 from fedmatch.site.storage.columns import ColumnStore
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.site.storage.sources import compute_source_fingerprint
 
 _TIMEOUT_SECONDS = 5.0
 
@@ -21,8 +20,9 @@ class SelectionResolver:
     def __init__(self, layout: SiteLayout, jobs: JobQueues) -> None:
         self._layout, self._jobs, self._loop = layout, jobs, asyncio.get_running_loop()
 
-    def _freeze_filter(self, dataset: PreparedDataset, cell_filter: CellFilter) -> None:
-        poll = self._jobs.poll_job(FilterJob(dataset.digest, cell_filter), QueueKey("filters"))
+    def _freeze_filter(self, registration: Registration, cell_filter: CellFilter) -> None:
+        job = FilterJob(registration.info.name, registration.info.digest, cell_filter)
+        poll = self._jobs.poll_job(job, QueueKey("filters"))
         try:
             is_frozen = asyncio.run_coroutine_threadsafe(poll, self._loop).result(_TIMEOUT_SECONDS) is None
         except TimeoutError:
@@ -32,19 +32,18 @@ class SelectionResolver:
         if not is_frozen:
             raise RejectionError("busy", f"column {cell_filter.column!r} is being read")
 
-    def check_filter(self, dataset: PreparedDataset, cell_filter: CellFilter) -> None:
-        """Raise `RejectionError` for a new run if `cell_filter` now selects other cells than at its first use."""
-        store = ColumnStore(self._layout, dataset.digest)
-        try:
-            # A poll can return the result of a job that ended before the edit.
-            while not store.are_masks_current(cell_filter, compute_source_fingerprint(self._layout, dataset)):
-                self._freeze_filter(dataset, cell_filter)
-        except InputError as error:
-            raise RejectionError("unavailable", "the registration of the dataset cannot be read") from error
+    def check_filter(self, registration: Registration, cell_filter: CellFilter) -> Array:
+        """Return a new run's meta-cell mask; raise `RejectionError` unless the filter's cells are still its first."""
+        store = ColumnStore(self._layout, registration.info.digest, registration.info.name)
+        if not store.are_masks_current(cell_filter, registration.read_source_state().fingerprint):
+            self._freeze_filter(registration, cell_filter)
+        while (metacells := store.read_current_metacells(cell_filter)) is None:
+            self._freeze_filter(registration, cell_filter)
+        return metacells
 
-    def resolve_filter(self, dataset: PreparedDataset, cell_filter: CellFilter) -> Selection:
+    def resolve_filter(self, registration: Registration, cell_filter: CellFilter) -> Selection:
         """Return what the authorized `cell_filter` selected at its first use, or raise `RejectionError`."""
-        store = ColumnStore(self._layout, dataset.digest)
+        store = ColumnStore(self._layout, registration.info.digest, registration.info.name)
         while (masks := store.read_masks(cell_filter)) is None:
-            self._freeze_filter(dataset, cell_filter)
+            self._freeze_filter(registration, cell_filter)
         return Selection(*masks)

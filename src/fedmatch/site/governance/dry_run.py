@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from fedmatch.arrays import Array, encode_arrays
 from fedmatch.datasets.prepared import PreparedDataset
-from fedmatch.errors import NotFoundError, PolicyError
+from fedmatch.errors import PolicyError
 from fedmatch.links.table import index_genes, infer_species, normalize_gene_name
 from fedmatch.method.in_process import run_rounds
 from fedmatch.method.site.model import SiteModel
@@ -24,7 +24,7 @@ from fedmatch.releases.kinds import KINDS
 from fedmatch.site.daemon.registry import DatasetRegistry
 from fedmatch.site.governance.audit import AuditEntry
 from fedmatch.site.governance.egress import Egress
-from fedmatch.site.storage.catalog import ReportProgress, list_registrations
+from fedmatch.site.storage.catalog import ReportProgress, find_registration
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.sender import DatasetSender
 
@@ -87,9 +87,7 @@ def simulate_run(
     site, log = read_identity(layout.directory).name, _MemoryLog()
     registry = DatasetRegistry(layout, site, thread_count=1)
     registry.reload_catalog()
-    infos = {registration.info.name: registration.info for registration in list_registrations(layout)}
-    if (info := infos.get(dataset_name)) is None:
-        raise NotFoundError(f"this site has no dataset {dataset_name}; it has: {', '.join(infos) or 'none'}")
+    info = (registration := find_registration(layout, dataset_name)).info
     if partner == site:
         raise PolicyError(f"site {site} cannot be its own partner")
     features = (
@@ -98,7 +96,8 @@ def simulate_run(
     links = _create_links(info.side, features)
     spec = Spec(info.digest, info.digest, links[:MAX_LINK_COUNT], Parameters(accept_inconclusive=True))
     sites = (site, partner) if info.side == "protein" else (partner, site)
-    record = RunRecord(_wrap_statement(RunRequest("dry run", researcher, *sites, spec)), submitted_at=0.0)
+    run_request = RunRequest("dry run", researcher, *sites, spec, (dataset_name, dataset_name))
+    record = RunRecord(_wrap_statement(run_request), submitted_at=0.0)
     requests = [create_release_request(record.run_id, _VERSION, info.side, kind, names) for kind, names in releases]
     egress = Egress(layout.directory, site, registry, log)
 
@@ -114,7 +113,7 @@ def simulate_run(
         reports, pair_metacells = _run_rounds(dataset, record, send_output)
         report_progress("Matching", 1.0)
         finished = replace(record, commits=tuple(Commit(_VERSION, report) for report in reports))
-        sender = DatasetSender(layout, dataset, report_progress, is_dry_run=True)
+        sender = DatasetSender(layout, registration, dataset, report_progress, is_dry_run=True)
         for request in requests:
             content = KINDS[request.kind].compute_release(request, sender, dataset, pair_metacells)
             egress.audit_release(request, content, _SERVER, finished)

@@ -1,6 +1,5 @@
 """What a site stores of each dataset, and what keeps new runs from using it."""
 
-import shlex
 from contextlib import suppress
 from typing import Literal
 
@@ -12,6 +11,7 @@ from fedmatch.datasets.verified import DamagedDatasetError
 from fedmatch.errors import PolicyError
 from fedmatch.protocol.spec import Side
 from fedmatch.site.governance.policy import Policy
+from fedmatch.site.governance.prepare_command import format_prepare_command
 from fedmatch.site.governance.removal import list_runs, select_dataset_runs
 from fedmatch.site.storage.catalog import Registration, list_registrations
 from fedmatch.site.storage.datasets import (
@@ -23,6 +23,7 @@ from fedmatch.site.storage.datasets import (
     open_dataset,
 )
 from fedmatch.site.storage.layout import SiteLayout
+from fedmatch.site.storage.migration import have_conflicting_manifests
 from fedmatch.site.storage.tombstones import list_withdrawals
 
 
@@ -48,29 +49,16 @@ def _get_source_name(registration: Registration) -> str:
     return registration.source if isinstance(registration.source, str) else "synthetic"
 
 
-def _format_prepare_command(layout: SiteLayout, registration: Registration, policy: Policy) -> str:
-    info, column = registration.info, registration.options.donor_column
-    words = ["fedmatch", "site", "prepare", _get_source_name(registration), "--directory", str(layout.directory)]
-    words += ["--side", info.side, "--name", info.name]
-    if column is not None or policy.get_rules(info.name).min_metacell_donors > 1:
-        words += ["--donor-column", column or "COLUMN"]
-    lineages = registration.options.lineages
-    words += ["--lineages", "NAME,..." if lineages is None else ",".join(lineages) or "none"]
-    return (
-        f"prepare it again under the same name, with its lineages and any other option that it had: {shlex.join(words)}"
-    )
-
-
 def _find_obstacle(layout: SiteLayout, registration: Registration, policy: Policy) -> str | None:
     """Return why the current dataset `registration` has to be prepared again, and how. This reads no large array."""
-    info, command = registration.info, _format_prepare_command(layout, registration, policy)
+    info, command = registration.info, format_prepare_command(layout, registration, policy)
     if list_withdrawals(layout, info.digest):
         return f"a donor has been withdrawn and it has no successor yet; repeat `fedmatch site withdraw`, or {command}"
     dataset = open_dataset(layout, info.digest)
     if registration.format_version < FORMAT_VERSION:
         return f"it has format version {registration.format_version}, which serves only its finished runs; {command}"
     try:
-        policy.get_rules(info.name).check_floors(dataset.min_metacell_size, dataset.min_metacell_donors)
+        policy.get_rules(info.name).check_floors(dataset.floors.min_cell_count, dataset.floors.min_donor_count)
     except PolicyError as error:
         return f"it does not meet the floors: {error}; {command}"
     return None
@@ -88,6 +76,8 @@ def _find_damage(layout: SiteLayout, registration: Registration) -> str | None:
         return _describe_loss(layout, registration)
     if paths := [path for status in statuses for path in status.damaged_paths]:
         return f"{len(paths)} file(s), such as {paths[0]}, are missing or damaged; a serving site repairs them"
+    if have_conflicting_manifests(directories):
+        return "one copy of its manifest is damaged; a serving site repairs it if the source is unchanged"
     return None
 
 

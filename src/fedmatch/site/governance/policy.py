@@ -109,7 +109,7 @@ class Rules(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             )
 
     def check_floors(self, min_metacell_size: int, min_metacell_donors: int) -> None:
-        """Raise `PolicyError` unless a dataset with these minima meets the floors. A donor count of 0 is unknown."""
+        """Raise `PolicyError` unless a dataset prepared with these floors meets them. A donor count of 0 is unknown."""
         if min_metacell_size < self.min_metacell_size:
             raise PolicyError(f"the policy requires meta-cells of at least {self.min_metacell_size} cells")
         if max(min_metacell_donors, 1) < self.min_metacell_donors:

@@ -45,7 +45,10 @@ def read_source_donors(layout: SiteLayout, dataset: PreparedDataset, column: str
     """Return each input row's index into the donor ids, and those ids, for a dataset that does not store them."""
     from fedmatch.site.storage.sources import open_verified_source
 
-    with open_verified_source(layout, dataset) as source:
+    registration = next((item for item in list_all_registrations(layout) if item.info.digest == dataset.digest), None)
+    if registration is None:
+        raise InputError(f"dataset {dataset.digest} is no longer registered at this site")
+    with open_verified_source(layout, registration, dataset) as source:
         codes, donors = source.read_column(dataset.options.donor_column or column).factorize()
     return codes, tuple(map(str, donors))
 

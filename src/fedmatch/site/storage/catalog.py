@@ -1,27 +1,38 @@
-"""Dataset registrations: the name, source and options of each prepared dataset."""
+"""Dataset registrations: the name, source and options of each prepared dataset.
+
+A digest identifies arrays and covers no annotation, so several names with different sources can have one digest.
+Whatever concerns a source or a policy is therefore looked up by name and digest.
+"""
 
 import json
+import math
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import Any, Literal
 
 import msgspec
 from msgspec.structs import replace
 
+from fedmatch.checksums import append_checksum, has_invalid_checksum, has_valid_checksum
 from fedmatch.datasets.options import PrepareOptions
 from fedmatch.datasets.prepared import FORMAT_VERSION, PreparedDataset
-from fedmatch.errors import InputError, NotFoundError
+from fedmatch.datasets.sources.base import Interpretation
+from fedmatch.datasets.verified import DamagedDatasetError
+from fedmatch.errors import InputError, NotFoundError, convert_read_error
 from fedmatch.pki.identity import validate_name
 from fedmatch.protocol.messages import DatasetInfo
-from fedmatch.site.storage.datasets import lock_datasets, stage_dataset
-from fedmatch.site.storage.fingerprints import compute_fingerprint, mark_verified
+from fedmatch.protocol.records import RunRequest
+from fedmatch.protocol.spec import Side
+from fedmatch.site.storage.datasets import lock_datasets, open_dataset, stage_dataset
+from fedmatch.site.storage.fingerprints import SourceState, mark_verified, read_source_state
 from fedmatch.site.storage.layout import SiteLayout
+from fedmatch.site.storage.mirror import MirroredStore
 from fedmatch.site.storage.scratch import create_scratch_directory
 from fedmatch.site.storage.secret import load_site_secret
 from fedmatch.site.storage.suppression import check_no_withdrawn_cells, exclude_withdrawn_donors
 from fedmatch.site.storage.tombstones import DatasetRemoval, RegistrationKey, list_withdrawals, read_tombstones
-from fedmatch.storage.files import create_directory, delete_path, write_file
 from fedmatch.synthetic.sites import SyntheticSite
 
 Source = str | SyntheticSite
@@ -39,6 +50,8 @@ class Registration(msgspec.Struct, frozen=True):
     """Also the format version of the dataset. New runs need version 3."""
     predecessors: tuple["Registration", ...] = ()
     """The datasets that an upgrade, a withdrawal, a raised floor or a new declaration superseded, oldest first."""
+    interpretation: Interpretation | None = None
+    """How `source` was read. None in a predecessor with a withdrawal, and if a release up to 0.3.0 wrote the file."""
 
     @property
     def key(self) -> RegistrationKey:
@@ -54,6 +67,24 @@ class Registration(msgspec.Struct, frozen=True):
         own, others = ({sample.path for sample in item.options.source.samples} or {""} for item in (self, other))
         return self.source == other.source and not own.isdisjoint(others)
 
+    def drop_deleted_samples(self) -> "Registration":
+        """Return it without the missing files, if they may be those of withdrawn donors. The source's hash decides."""
+        options, interpretation = self.options.source, self.interpretation
+        if not (isinstance(self.source, str) and any(item.is_withdrawal for item in options.exclusions)):
+            return self
+        indices = [index for index, sample in enumerate(options.samples) if Path(self.source, sample.path).exists()]
+        if not indices:
+            return self
+        options = replace(options, samples=tuple(options.samples[index] for index in indices))
+        if interpretation is not None:
+            choices = tuple(interpretation.file_choices[index] for index in indices)
+            headers = interpretation.header_indices and tuple(interpretation.header_indices[i] for i in indices)
+            interpretation = replace(interpretation, file_choices=choices, header_indices=headers)
+        return replace(self, options=replace(self.options, source=options), interpretation=interpretation)
+
+    def read_source_state(self) -> SourceState:
+        return read_source_state(self.source, self.drop_deleted_samples().options.source)
+
     def list_versions(self) -> list["Registration"]:
         """Return the predecessors and then this registration, none of them with predecessors of its own."""
         return [*self.predecessors, replace(self, predecessors=())]
@@ -68,17 +99,64 @@ def _add_generator_version(fields: dict[str, Any]) -> dict[str, Any]:
     return {"generator_version": 1} | fields if isinstance(fields.get("biology_seed"), int) else fields
 
 
-def read_registration(path: Path) -> Registration:
+def _decode_registration(data: bytes) -> Registration:
+    return msgspec.convert(json.loads(data, object_hook=_add_generator_version), Registration)
+
+
+class _FileTimes(msgspec.Struct, frozen=True):
+    registered_at: float
+    written_at: float = 0.0
+    """Rises with every write. Releases up to 0.3.0 stored none."""
+
+
+def _get_write_time(data: bytes) -> float:
+    times = msgspec.json.decode(data, type=_FileTimes)
+    return max(times.registered_at, times.written_at)
+
+
+def _read_copy(path: Path) -> bytes | None:
+    if has_valid_checksum(data := path.read_bytes()):
+        return data
     try:
-        return msgspec.convert(json.loads(path.read_bytes(), object_hook=_add_generator_version), Registration)
+        _decode_registration(data)
+    except (InputError, ValueError, msgspec.DecodeError):
+        return None
+    return None if has_invalid_checksum(data) else data
+
+
+def create_catalog_store(layout: SiteLayout) -> MirroredStore[bytes]:
+    """Of two intact copies, the one that was written later counts."""
+    return MirroredStore(
+        "catalog",
+        (layout.catalog_directory, layout.mirror_directory / layout.catalog_directory.name),
+        layout.directory / "catalog.lock",
+        _read_copy,
+        encode_copy=lambda data: (data,),
+        pattern="[!.]*.json",
+        merge_copies=lambda first, last: max(first, last, key=_get_write_time),
+    )
+
+
+def _read_registration(store: MirroredStore[bytes], file_name: str) -> Registration | None:
+    message = f"cannot read the dataset registration {store.get_paths(file_name)[0]}"
+    try:
+        status = store.verify_file(file_name)
+        if status.is_lost:  # A first write may have overlapped the read.
+            status = store.verify_file(file_name)
+        if status.is_lost:
+            raise InputError(f"{message}: no copy is intact; restore it from a backup")
+        return None if status.content is None else _decode_registration(status.content)
     except (OSError, ValueError, msgspec.DecodeError) as error:
-        raise InputError(f"cannot read the dataset registration {path}: {error}") from error
+        raise convert_read_error(error, f"{message}: {error}") from error
 
 
 def write_registration(layout: SiteLayout, registration: Registration) -> None:
-    create_directory(layout.catalog_directory)
-    path = get_registration_path(layout, registration.info.name)
-    write_file(path, msgspec.json.format(msgspec.json.encode(registration)))
+    """Call it with `lock_datasets` held."""
+    store, file_name = create_catalog_store(layout), get_registration_path(layout, registration.info.name).name
+    previous_time = _get_write_time(data) if (data := store.read_file(file_name)) else 0.0
+    written_at = max(time.time(), math.nextafter(max(previous_time, registration.registered_at), math.inf))
+    fields = msgspec.structs.asdict(registration) | {"written_at": written_at}
+    store.write_file(file_name, append_checksum(msgspec.json.format(msgspec.json.encode(fields))))
 
 
 def list_removed_keys(layout: SiteLayout) -> set[RegistrationKey]:
@@ -87,27 +165,22 @@ def list_removed_keys(layout: SiteLayout) -> set[RegistrationKey]:
 
 def list_removed_registration_names(layout: SiteLayout) -> list[str]:
     """Return the names whose current dataset has been removed, and whose file `delete_registration` has not deleted."""
-    keys = list_removed_keys(layout)
-    paths = {key.name: get_registration_path(layout, key.name) for key in keys}
-    return [name for name, path in paths.items() if path.exists() and read_registration(path).key in keys]
+    store, keys = create_catalog_store(layout), list_removed_keys(layout)
+    file_names = sorted({get_registration_path(layout, key.name).name for key in keys})
+    registrations = (_read_registration(store, file_name) for file_name in file_names)
+    return [item.info.name for item in registrations if item and item.key in keys]
 
 
 def delete_registration(layout: SiteLayout, name: str) -> None:
     """Call it with `lock_datasets` held."""
-    delete_path(get_registration_path(layout, name))
+    create_catalog_store(layout).delete_file(get_registration_path(layout, name).name)
 
 
 def list_registrations(layout: SiteLayout) -> list[Registration]:
     """Return the current dataset of each name, oldest first, without whatever has been removed."""
-    removed_keys, registrations = list_removed_keys(layout), []
-    for path in layout.catalog_directory.glob("*.json"):
-        try:
-            registration = read_registration(path)
-        except InputError:
-            if path.exists():
-                raise
-            continue
-        if registration.key not in removed_keys:
+    store, removed_keys, registrations = create_catalog_store(layout), list_removed_keys(layout), []
+    for file_name in store.list_names():
+        if (registration := _read_registration(store, file_name)) and registration.key not in removed_keys:
             predecessors = tuple(item for item in registration.predecessors if item.key not in removed_keys)
             registrations.append(replace(registration, predecessors=predecessors))
     return sorted(registrations, key=lambda registration: registration.registered_at)
@@ -123,6 +196,26 @@ def find_registration(layout: SiteLayout, name: str) -> Registration:
     if name not in registrations:
         raise NotFoundError(f"this site has no dataset {name}; it has: {', '.join(registrations) or 'none'}")
     return registrations[name]
+
+
+def find_version(layout: SiteLayout, name: str, digest: str) -> Registration:
+    for version in list_all_registrations(layout):
+        if (version.info.name, version.info.digest) == (name, digest):
+            return version
+    raise NotFoundError(f"dataset {name} with digest {digest} is no longer registered at this site")
+
+
+def find_run_registration(
+    versions: Sequence[Registration], request: RunRequest, side: Side, is_published: Callable[[str], bool]
+) -> Registration:
+    """Return the run's dataset among `versions`. A nameless request of 0.1.0 gets the oldest published."""
+    digest, name = request.spec.get_dataset(side), request.get_dataset_name(side)
+    versions = [item for item in versions if (item.info.digest, item.info.side) == (digest, side)]
+    if not versions:
+        raise NotFoundError(f"no {side} dataset has digest {digest}")
+    if not (versions := [item for item in versions if not request.dataset_names or item.info.name == name]):
+        raise NotFoundError(f"no {side} dataset has the name {name} and digest {digest}")
+    return min(versions, key=lambda item: (not is_published(item.info.name), item.registered_at))
 
 
 def describe_dataset(name: str, dataset: PreparedDataset) -> DatasetInfo:
@@ -154,6 +247,23 @@ def _corrects_lineages(current: Registration, new: Registration) -> bool:
     """Return whether `new` has the source path and the options of `current`, except for other lineages."""
     corrected_options = replace(current.options, lineages=new.options.lineages)
     return current.source == new.source and current.options != new.options == corrected_options
+
+
+def _update_predecessors(layout: SiteLayout, registration: Registration, source_hash: bytes) -> Registration:
+    """Let the predecessors with the content `source_hash` follow a moved source or a corrected sample sheet."""
+
+    def update_version(version: Registration) -> Registration:
+        if list_withdrawals(layout, version.info.digest):
+            return replace(version, interpretation=None)  # It releases nothing, and each one can take a megabyte.
+        with suppress(DamagedDatasetError):
+            has_donors = version.options.donor_column in (None, registration.options.donor_column)
+            if has_donors and open_dataset(layout, version.info.digest).source_hash == source_hash:
+                options = replace(version.options, source=registration.options.source)
+                source, interpretation = registration.source, registration.interpretation
+                return replace(version, source=source, options=options, interpretation=interpretation)
+        return version
+
+    return replace(registration, predecessors=tuple(map(update_version, registration.predecessors)))
 
 
 def _link_registration(layout: SiteLayout, new: Registration) -> Registration:
@@ -199,7 +309,7 @@ def register_dataset(
 
     validate_name(name)
     options.check_limits()
-    fingerprint = compute_fingerprint(Path(source), options.source) if isinstance(source, str) else None
+    source_state = read_source_state(source, options.source)
     while True:
         with create_scratch_directory(layout) as scratch_directory:
             path, withdrawals = materialize_source(source, scratch_directory, thread_count), list_withdrawals(layout)
@@ -217,10 +327,11 @@ def register_dataset(
                 if list_withdrawals(layout) != withdrawals:
                     continue  # A withdrawal has ended meanwhile.
                 registration = Registration(info, source, dataset.options, dataset.value_scale, time.time())
-                registration = _link_registration(layout, registration)
+                registration = _link_registration(layout, replace(registration, interpretation=dataset.interpretation))
+                registration = _update_predecessors(layout, registration, dataset.source_hash)
                 install_copies(info.digest)
                 write_registration(layout, registration)
-                mark_verified(layout, info.digest, fingerprint)
+                mark_verified(layout, info.digest, source_state, dataset.interpretation)
                 return registration
 
 
@@ -228,7 +339,7 @@ def restore_dataset(layout: SiteLayout, registration: Registration, *, thread_co
     """Prepare a dataset again after the loss of both copies; raise `InputError` unless that gives the same digest."""
     from fedmatch.datasets.preparation.prepare import prepare_dataset
 
-    info = registration.info
+    info, registration = registration.info, registration.drop_deleted_samples()
     if not registration.is_reproducible or list_withdrawals(layout, info.digest):
         raise InputError(f"dataset {info.name} cannot be prepared again from its source; restore it from a backup")
     with create_scratch_directory(layout) as scratch_directory:
@@ -238,6 +349,7 @@ def restore_dataset(layout: SiteLayout, registration: Registration, *, thread_co
             registration.options,
             thread_count=thread_count,
             linkable_features=info.linkable_features,
+            interpretation=registration.interpretation,
             site_secret=_select_secret(layout, registration.source, registration.options),
         )
         if dataset.digest != info.digest:

@@ -1,9 +1,11 @@
 """What a site keeps of a dataset's annotation columns.
 
 The masks of a filter, and the donors of a dataset of format version 1, cannot be recomputed once the source has been
-edited, so they are mirrored. The labels of a column are only cached, until the source changes.
+edited. A replay after the loss of both disks needs them, so the node directory has a third copy. The labels of a column
+are only cached, until the source changes.
 """
 
+from dataclasses import replace
 from pathlib import Path
 
 import msgspec
@@ -31,23 +33,27 @@ class _CachedColumn(msgspec.Struct, frozen=True):
 
 class _Comparison(msgspec.Struct, frozen=True):
     source_fingerprint: str | None
+    arrays: bytes
 
 
 def create_column_store(layout: SiteLayout) -> MirroredStore[_FrozenArrays]:
-    return create_content_store(layout, "columns", _FrozenArrays, pattern="[0-9a-f]*/[dm]*")  # donors and masks-*
+    store = create_content_store(layout, "columns", _FrozenArrays, pattern="[0-9a-f]*/[dm]*")  # donors and masks-*
+    return replace(store, roots=layout.column_directories)
 
 
 class ColumnStore:
     """Hold `lock_datasets` for every write. A withdrawal or a removal deletes the files under the same lock."""
 
-    def __init__(self, layout: SiteLayout, digest: str) -> None:
+    def __init__(self, layout: SiteLayout, digest: str, dataset_name: str | None) -> None:
+        """Releases up to 0.3.0 stored masks without a `dataset_name`. The donors do not depend on it."""
         self._files, self._digest = create_column_store(layout), digest
+        self._key_suffix = () if dataset_name is None else (dataset_name,)
 
-    def _get_name(self, prefix: str, key: object) -> str:
-        return f"{self._digest}/{prefix}-{compute_digest(msgspec.msgpack.encode(key))}"
+    def _get_name(self, prefix: str, *key: object) -> str:
+        return f"{self._digest}/{prefix}-{compute_digest(msgspec.msgpack.encode(key + self._key_suffix))}"
 
     def _get_masks_name(self, cell_filter: CellFilter, prefix: str = "masks") -> str:
-        return self._get_name(prefix, (cell_filter.column, sorted(set(cell_filter.values))))
+        return self._get_name(prefix, cell_filter.column, sorted(set(cell_filter.values)))
 
     def _get_comparison_path(self, cell_filter: CellFilter) -> Path:
         return self._files.roots[0] / self._get_masks_name(cell_filter, "_compared")
@@ -79,17 +85,31 @@ class ColumnStore:
         masks = _FrozenArrays(encode_arrays({"cells": cells, "metacells": metacells}))
         self._files.write_file(self._get_masks_name(cell_filter), masks)
 
-    def are_masks_current(self, cell_filter: CellFilter, source_fingerprint: str | None) -> bool:
-        """Return whether `mark_masks_current` was last called with `source_fingerprint`."""
-        return read_content(self._get_comparison_path(cell_filter), _Comparison) == _Comparison(source_fingerprint)
+    def repair_masks(self, cell_filter: CellFilter) -> None:
+        """Raise `OSError` unless every copy is durable afterwards. A failed write may have left only the first."""
+        self._files.repair_file(self._get_masks_name(cell_filter))
 
-    def mark_masks_current(self, cell_filter: CellFilter, source_fingerprint: str | None) -> None:
-        write_content(self._get_comparison_path(cell_filter), _Comparison(source_fingerprint))
+    def are_masks_current(self, cell_filter: CellFilter, source_fingerprint: str | None) -> bool:
+        """Return whether `mark_masks_current` was last called with `source_fingerprint`, and that is not None."""
+        comparison = read_content(self._get_comparison_path(cell_filter), _Comparison)
+        return bool(source_fingerprint and comparison and comparison.source_fingerprint == source_fingerprint)
+
+    def mark_masks_current(self, cell_filter: CellFilter, source_fingerprint: str | None, metacells: Array) -> None:
+        """The source gives the stored cells, and `metacells`. An edit of any value can change a meta-cell's label."""
+        comparison = _Comparison(source_fingerprint, encode_arrays({"metacells": metacells}))
+        write_content(self._get_comparison_path(cell_filter), comparison)
+
+    def read_current_metacells(self, cell_filter: CellFilter) -> Array | None:
+        comparison = read_content(self._get_comparison_path(cell_filter), _Comparison)
+        return None if comparison is None else decode_arrays(comparison.arrays)["metacells"]
 
     def read_donors(self) -> tuple[Array, int] | None:
         """Return the donor codes of a dataset of format version 1, in stored order, and its releases' donor floor."""
         donors = self._files.read_file(f"{self._digest}/donors")
         return None if donors is None else (decode_arrays(donors.arrays)["codes"], donors.min_donor_count)
+
+    def repair_donors(self) -> None:
+        self._files.repair_file(f"{self._digest}/donors")
 
     def write_donors(self, codes: Array, min_donor_count: int) -> None:
         donors = _FrozenArrays(encode_arrays({"codes": codes}), min_donor_count)

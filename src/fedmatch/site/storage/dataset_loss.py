@@ -8,26 +8,19 @@ from fedmatch.datasets.verified import DamagedDatasetError
 from fedmatch.errors import InputError
 from fedmatch.site.storage.catalog import Registration, list_all_registrations
 from fedmatch.site.storage.datasets import get_dataset_directories, list_stored_directories
-from fedmatch.site.storage.fingerprints import compute_fingerprint
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.tombstones import list_withdrawals
 from fedmatch.storage.files import create_directory, write_file
 
 
 def _get_failure_path(layout: SiteLayout, registration: Registration) -> Path:
-    return layout.data_directory / "failed-preparations" / registration.info.digest
-
-
-def _compute_source_fingerprint(registration: Registration) -> str | None:
-    if not isinstance(registration.source, str):
-        return "synthetic"
-    return compute_fingerprint(Path(registration.source), registration.options.source)
+    return layout.data_directory / "failed-preparations" / f"{registration.info.digest}-{registration.info.name}"
 
 
 @contextmanager
 def record_preparation_failure(layout: SiteLayout, registration: Registration) -> Iterator[None]:
     """If the block raises `InputError`, tell the site's commands that the present source cannot restore the dataset."""
-    path, fingerprint = _get_failure_path(layout, registration), _compute_source_fingerprint(registration)
+    path, fingerprint = _get_failure_path(layout, registration), registration.read_source_state().fingerprint
     try:
         yield
     except InputError:
@@ -46,7 +39,7 @@ def _find_preparation_obstacle(layout: SiteLayout, registration: Registration) -
     if isinstance(registration.source, str) and not Path(registration.source).exists():
         return f"its source {registration.source} is missing"
     path = _get_failure_path(layout, registration)
-    if path.exists() and path.read_text(errors="replace") == _compute_source_fingerprint(registration):
+    if path.exists() and path.read_text(errors="replace") == registration.read_source_state().fingerprint:
         return "preparing its source again no longer gives the same dataset"
     return None
 
@@ -59,9 +52,10 @@ def explain_dataset_loss(layout: SiteLayout, digest: str, alternative: str = "su
     except DamagedDatasetError as error:
         if set(list_stored_directories(layout).get(digest, ())).difference(get_dataset_directories(layout, digest)):
             raise  # A withdrawal is replacing its files.
-        registration = next((item for item in list_all_registrations(layout) if item.info.digest == digest), None)
-        loss = f"both copies of dataset {registration.info.name if registration else digest} are lost or corrupt"
-        obstacle = _find_preparation_obstacle(layout, registration) if registration else "the catalog does not list it"
-        if obstacle:
+        registrations = [item for item in list_all_registrations(layout) if item.info.digest == digest]
+        loss = f"both copies of dataset {registrations[0].info.name if registrations else digest} are lost or corrupt"
+        obstacles = [_find_preparation_obstacle(layout, item) for item in registrations]
+        if all(obstacles):
+            obstacle = obstacles[0] if obstacles else "the catalog does not list it"
             raise InputError(f"{loss}, and {obstacle}; restore the site from a backup, or {alternative}") from error
         raise DamagedDatasetError(f"{loss}; the serving site prepares it again from its source") from error

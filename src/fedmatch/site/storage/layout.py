@@ -46,9 +46,9 @@ class SiteLayout:
         return self.data_directory / "datasets", self.mirror_directory / "datasets"
 
     @property
-    def column_directories(self) -> tuple[Path, Path]:
+    def column_directories(self) -> tuple[Path, Path, Path]:
         """Each has a subdirectory for a dataset digest, with annotation columns of that dataset's cells."""
-        return self.data_directory / "columns", self.mirror_directory / "columns"
+        return self.data_directory / "columns", self.mirror_directory / "columns", self.directory / "columns"
 
     @property
     def pending_withdrawal_directory(self) -> Path:

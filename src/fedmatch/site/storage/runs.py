@@ -1,14 +1,14 @@
 """Checkpoints and cell-level results on a site's disk."""
 
 import logging
-from collections.abc import Container, Iterable
-from contextlib import suppress
+from collections.abc import Container, Iterable, Iterator
+from contextlib import contextmanager, suppress
 from dataclasses import replace
 from pathlib import Path
 
 import msgspec
 
-from fedmatch.arrays import Array, Arrays, decode_arrays
+from fedmatch.arrays import Array, Arrays, decode_arrays, encode_arrays
 from fedmatch.errors import InputError
 from fedmatch.protocol.instructions import Checkpoint
 from fedmatch.protocol.records import OutcomeStage, RunRecord
@@ -30,17 +30,31 @@ class _Result(msgspec.Struct, frozen=True):
     """False in format version 1, which left the pairs and the embedding in the final checkpoint."""
 
 
+class _Selection(msgspec.Struct, frozen=True):
+    arrays: bytes
+
+
 class RunStorage:
     """A result and the final checkpoint are also mirrored. A later release of the method cannot recompute a result."""
 
     def __init__(self, layout: SiteLayout) -> None:
         directories = (layout.data_directory, layout.mirror_directory)
         self._checkpoint_roots = [directory / "checkpoints" for directory in directories]
+        self._admission_roots = [directory / "admitted-runs" for directory in directories]
         self.result_store = replace(
             create_content_store(layout, "results", _Result), read_copy=self._read_copy, restore_copy=self._convert_copy
         )
         self._release_store = create_release_store(layout)
-        self._roots = (*self.result_store.roots, *self._release_store.roots, *self._checkpoint_roots)
+        store = create_content_store(layout, "selections", _Selection)
+        self.selection_store = replace(store, roots=(*store.roots, layout.directory / store.kind))
+        """The meta-cell mask of each filtered run. The third copy permits a replay after the loss of both disks."""
+        self._roots = (
+            *self.result_store.roots,
+            *self._release_store.roots,
+            *self._checkpoint_roots,
+            *self._admission_roots,
+            *self.selection_store.roots,
+        )
         """The directories that have a file or a subdirectory for each run."""
         self._computing_run_ids: set[str] = set()
         """The runs whose newest checkpoint from this process is not the final one."""
@@ -54,25 +68,40 @@ class RunStorage:
         paths = [path for disk in disks for path in disk.glob(".*.tmp") if not path.is_dir()]
         return paths + [path for root in roots for path in root.rglob(".*.tmp")]
 
-    def recover_files(self) -> set[str]:
-        """Complete what a killed process or a lost disk left incomplete, and return the ids of the runs with files.
+    def recover_files(self) -> None:
+        """Complete what a killed process or a lost disk left incomplete.
 
         This also migrates the results of format version 1, because they have no copy in the mirror.
         """
         for path in self._list_temporary_files():
-            path.unlink(missing_ok=True)
+            with _log_disk_error(path):
+                path.unlink(missing_ok=True)
         for root in self._roots:
-            if root.is_dir():
-                sync_path(root.parent)
-                sync_path(root)
+            with _log_disk_error(root):
+                if root.is_dir():
+                    sync_path(root.parent)
+                    sync_path(root)
         for run_id in self.result_store.list_incomplete_names():
             self._migrate_result(run_id)
             self._repair_result(run_id)
-        return self.list_run_ids()
 
     def list_run_ids(self) -> set[str]:
         """Return the runs that have any file in the data directory or the mirror."""
         return _list_names(self._roots)
+
+    def is_admitted(self, run_id: str) -> bool:
+        """Return whether the unfinished run has passed the checks that apply only to a new one."""
+        return any((root / run_id).exists() for root in self._admission_roots)
+
+    def mark_admitted(self, run_id: str) -> None:
+        write_copies([root / run_id for root in self._admission_roots if not (root / run_id).exists()], ())
+
+    def write_metacell_mask(self, run_id: str, mask: Array) -> None:
+        self.selection_store.write_file(run_id, _Selection(encode_arrays({"metacells": mask})))
+
+    def read_metacell_mask(self, run_id: str) -> Array | None:
+        selection = self.selection_store.read_file(run_id)
+        return None if selection is None else decode_arrays(selection.arrays)["metacells"]
 
     def write_checkpoint(self, run_id: str, checkpoint: Checkpoint) -> None:
         (self._computing_run_ids.discard if checkpoint.is_final else self._computing_run_ids.add)(run_id)
@@ -185,7 +214,8 @@ class RunStorage:
         self._computing_run_ids.discard(run_id)
         self.result_store.delete_file(run_id)
         self._release_store.delete_file(run_id)
-        for root in self._checkpoint_roots:
+        self.selection_store.delete_file(run_id)
+        for root in (*self._checkpoint_roots, *self._admission_roots):
             delete_path(root / run_id)
 
     def discard_obsolete_files(self, record: RunRecord) -> None:
@@ -196,11 +226,21 @@ class RunStorage:
         if self.is_removed(record.run_id) or (record.outcome_stage >= OutcomeStage.COPIED and not record.has_result):
             self.delete_run_files(record.run_id)
         elif record.has_result:
+            for root in self._admission_roots:
+                delete_path(root / record.run_id)
             paths = list((self._checkpoint_roots[0] / record.run_id).glob("[0-9a-f]*"))
             is_replaying = record.run_id in self._computing_run_ids and not record.signed_notices
             for path in () if is_replaying else paths:
                 if path.name != record.commits[-1].version:
                     path.unlink(missing_ok=True)
+
+
+@contextmanager
+def _log_disk_error(path: Path) -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        _LOGGER.error("cannot recover %s: %s", path, error)
 
 
 def _list_names(directories: Iterable[Path]) -> set[str]:

@@ -7,7 +7,7 @@ from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.storage.files import create_directory, lock_file, replace_file, sync_path
+from fedmatch.storage.files import create_directory, delete_path, lock_file, replace_file, sync_path
 
 SCRATCH_PREFIX = "preparing-"
 _OWNER_LOCK = "owner.lock"
@@ -24,10 +24,13 @@ def remove_scratch_directories(layout: SiteLayout) -> None:
             *layout.data_directory.glob(f"{SCRATCH_PREFIX}*"),
             *layout.mirror_directory.glob(f"{SCRATCH_PREFIX}*"),
         ):
-            with suppress(OSError), lock_file(directory / _OWNER_LOCK, is_blocking=False):
+            with (
+                suppress(BlockingIOError, FileNotFoundError, NotADirectoryError),
+                lock_file(directory / _OWNER_LOCK, is_blocking=False),
+            ):
                 if (link := directory / _OUTPUT_LINK).is_symlink() and link.readlink().suffix == ".tmp":
                     link.readlink().unlink(missing_ok=True)
-                shutil.rmtree(directory)
+                delete_path(directory)
 
 
 @contextmanager
@@ -35,7 +38,8 @@ def create_scratch_directory(layout: SiteLayout, root: Path | None = None) -> It
     """Yield a new directory in `root`, which is the data directory by default, or the mirror directory."""
     root = root or layout.data_directory
     create_directory(root)
-    remove_scratch_directories(layout)
+    with suppress(OSError):  # An erasure repeats the deletion, and reports its failure.
+        remove_scratch_directories(layout)
     with ExitStack() as stack:
         with lock_file(layout.directory / _LISTING_LOCK):
             directory = Path(tempfile.mkdtemp(prefix=SCRATCH_PREFIX, dir=root))

@@ -4,8 +4,11 @@ It cannot be replaced, because the noise of two secrets could be averaged. Its f
 site has had one, even if every copy is lost.
 """
 
+import operator
+import re
 import secrets
 from dataclasses import replace
+from pathlib import Path
 
 import msgspec
 
@@ -28,9 +31,26 @@ def create_secret_store(layout: SiteLayout) -> MirroredStore[_Secret]:
     return replace(store, roots=(*store.roots, layout.directory / store.kind))
 
 
+def _get_fingerprint_path(layout: SiteLayout) -> Path:
+    return layout.catalog_directory / "secret.sha256"
+
+
+def repair_secret_fingerprint(layout: SiteLayout) -> Path | None:
+    """Rewrite and return the fingerprint's file if it is corrupt. That of another secret differs in most digits."""
+    path, secret = _get_fingerprint_path(layout), create_secret_store(layout).read_file(_NAME)
+    if secret is None or not path.exists():
+        return None
+    stored, expected = path.read_bytes(), compute_digest(secret.key).encode()
+    is_foreign = re.fullmatch(rb"[0-9a-f]{64}", stored) and sum(map(operator.ne, stored, expected)) > len(expected) / 2
+    if stored == expected or is_foreign:
+        return None
+    write_file(path, expected)
+    return path
+
+
 def load_site_secret(layout: SiteLayout) -> bytes:
     """Return the secret and repair its copies. Create it only at a site that has never had one."""
-    store, fingerprint_path = create_secret_store(layout), layout.catalog_directory / "secret.sha256"
+    store, fingerprint_path = create_secret_store(layout), _get_fingerprint_path(layout)
     create_directory(layout.catalog_directory)
     with lock_file(layout.directory / "secret-creation.lock"):
         secret = store.repair_file(_NAME).content
@@ -41,6 +61,7 @@ def load_site_secret(layout: SiteLayout) -> bytes:
             raise InputError(f"the site's secret is lost and cannot be replaced; restore one of {paths} from a backup")
         if not fingerprint_path.exists():
             write_file(fingerprint_path, compute_digest(secret.key).encode())
+        repair_secret_fingerprint(layout)
         if fingerprint_path.read_bytes() != compute_digest(secret.key).encode():
             raise InputError(
                 f"the site's secret in {paths} does not match {fingerprint_path}; restore them from a backup"

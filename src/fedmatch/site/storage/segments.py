@@ -1,32 +1,26 @@
 """The files of the audit log. Each line of a segment is a JSON object whose last field is the CRC-32 of the rest."""
 
-import re
-import zlib
 from pathlib import Path
 
 import msgspec
 
+from fedmatch.checksums import append_checksum, has_invalid_checksum, has_valid_checksum
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.mirror import MirroredStore
 
 Lines = tuple[bytes, ...]
-_CHECKSUM_KEY = b',"crc32":'
-
-
-def _format_checksum(body: bytes) -> bytes:
-    return b'"%08x"}' % zlib.crc32(body)
 
 
 def encode_line(entry: msgspec.Struct) -> bytes:
     """Return the line of `entry`, without a line break."""
-    body = msgspec.json.encode(entry).removesuffix(b"}")
-    return body + _CHECKSUM_KEY + _format_checksum(body)
+    return append_checksum(msgspec.json.encode(entry))
 
 
 def _is_intact(line: bytes) -> bool:
-    body, key, checksum = line.rpartition(_CHECKSUM_KEY)
-    if key and re.fullmatch(rb'"[0-9a-f]{8}"}', checksum):
-        return checksum == _format_checksum(body)
+    if has_valid_checksum(line):
+        return True
+    if has_invalid_checksum(line):
+        return False
     try:  # Releases 0.1.0 and 0.2.0 wrote no checksum.
         return bool(msgspec.json.decode(line, type=dict[str, object]))
     except (msgspec.DecodeError, UnicodeDecodeError):

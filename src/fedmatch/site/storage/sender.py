@@ -13,18 +13,17 @@ from fedmatch.arrays import Array
 from fedmatch.datasets.floors import Floors
 from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.datasets.sources.base import CellSource
-from fedmatch.errors import InputError, PolicyError, UnavailableError
+from fedmatch.errors import PolicyError, UnavailableError
 from fedmatch.protocol.spec import CellFilter
 from fedmatch.releases.columns import label_metacells
 from fedmatch.releases.filters import select_cells
 from fedmatch.releases.genes import find_gene_indices, get_stored_means
 from fedmatch.releases.interfaces import LabelledColumn, ReleaseError, describe_refusal
-from fedmatch.site.storage.catalog import list_all_registrations
+from fedmatch.site.storage.catalog import Registration, list_all_registrations
 from fedmatch.site.storage.columns import ColumnStore
 from fedmatch.site.storage.datasets import lock_datasets
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.sources import (
-    compute_source_fingerprint,
     get_source_thread_count,
     open_verified_source,
 )
@@ -39,7 +38,7 @@ def apply_donor_floor(layout: SiteLayout, dataset: PreparedDataset, min_donor_co
     """
     if not (dataset.format_version == 1 and dataset.options.donor_column):
         return dataset
-    frozen = ColumnStore(layout, dataset.digest).read_donors()
+    frozen = ColumnStore(layout, dataset.digest, None).read_donors()
     floor = frozen[1] if frozen else max(dataset.floors.min_donor_count, min_donor_count)
     if floor < min_donor_count:
         raise PolicyError(f"the policy requires {min_donor_count} donors, but the dataset has released with {floor}")
@@ -53,20 +52,21 @@ class DatasetSender:
     def __init__(
         self,
         layout: SiteLayout,
+        registration: Registration,
         dataset: PreparedDataset,
         report_progress: Callable[[str, float], None] | None = None,
         *,
         is_dry_run: bool = False,
     ) -> None:
-        self._layout, self._dataset = layout, dataset
+        self._layout, self._registration, self._dataset = layout, registration, dataset
         self._report_progress, self._is_dry_run = report_progress, is_dry_run
-        self._store = ColumnStore(layout, dataset.digest)
+        self._store = ColumnStore(layout, dataset.digest, registration.info.name)
 
     @contextmanager
     def _lock_store(self) -> Iterator[None]:
         layout, digest = self._layout, self._dataset.digest
         with lock_datasets(layout):
-            is_registered = any(item.info.digest == digest for item in list_all_registrations(layout))
+            is_registered = any(item.key == self._registration.key for item in list_all_registrations(layout))
             if not is_registered or list_withdrawals(layout, digest):
                 raise ReleaseError("the dataset has been removed, or a donor has been withdrawn from it")
             yield
@@ -75,15 +75,17 @@ class DatasetSender:
         """Return the donor codes in stored order. Version 1 did not store them, so they are frozen at first use."""
         from fedmatch.datasets.preparation.donors import read_donors
 
-        dataset, column, floor = self._dataset, self._dataset.options.donor_column, self._dataset.floors.min_donor_count
+        dataset, column = self._dataset, self._registration.options.donor_column
+        floor = dataset.floors.min_donor_count
         if dataset.cell_donors is not None or column is None:
             return None if dataset.cell_donors is None else dataset.cell_donors[:]
         with self._lock_store():
             if frozen := self._store.read_donors():
                 if frozen[1] != floor:
                     raise UnavailableError("the donor floor changed while a release was being computed")
+                self._store.repair_donors()
                 return frozen[0]
-            donors = read_donors(source, column)[0][dataset.cell_order[:]]
+            donors = read_donors(source, column, checks_values=False)[0][dataset.cell_order[:]]
             if donors.max() + 1 < floor:
                 raise PolicyError(f"the policy requires {floor} donors, and the dataset has fewer")
             if not self._is_dry_run:
@@ -97,7 +99,7 @@ class DatasetSender:
     def _pool_source_genes(self, genes: Sequence[str]) -> Array:
         from fedmatch.datasets.preparation.pooling import pool_features
 
-        with open_verified_source(self._layout, self._dataset, self._report_progress) as source:
+        with open_verified_source(self._layout, self._registration, self._dataset, self._report_progress) as source:
             features, rows = np.unique(find_gene_indices(source.feature_names, genes), return_inverse=True)
             donors = self._read_donors(source)
             return pool_features(
@@ -112,12 +114,12 @@ class DatasetSender:
     def label_column(self, column: str) -> LabelledColumn:
         """Return the labels of the source's current `column`. Every refusal has the reason of `describe_refusal`."""
         dataset = self._dataset
-        if column == dataset.options.donor_column:
+        if column == self._registration.options.donor_column:
             raise PolicyError(describe_refusal(column))
-        fingerprint = compute_source_fingerprint(self._layout, dataset)
+        fingerprint = self._registration.read_source_state().fingerprint
         if labelled := self._store.read_cached_column(column, fingerprint):
             return labelled
-        with open_verified_source(self._layout, dataset, self._report_progress) as source:
+        with open_verified_source(self._layout, self._registration, dataset, self._report_progress) as source:
             if column not in source.column_names:
                 raise ReleaseError(describe_refusal(column))
             annotations, donors = source.read_column(column), self._read_donors(source)
@@ -130,19 +132,22 @@ class DatasetSender:
 
     def freeze_filter(self, cell_filter: CellFilter) -> None:
         """Store the masks of `cell_filter` at its first use. Raise if it is refused or now selects other cells."""
-        fingerprint = compute_source_fingerprint(self._layout, self._dataset)
-        try:
-            self._store_masks(cell_filter)
-        except InputError as error:  # A source that is missing or has other content does not contradict the masks.
-            if isinstance(error, ReleaseError) or self._store.read_masks(cell_filter) is None:
-                raise
-        with self._lock_store():
-            self._store.mark_masks_current(cell_filter, fingerprint)
-
-    def _store_masks(self, cell_filter: CellFilter) -> None:
+        fingerprint = self._registration.read_source_state().fingerprint
         masks = select_cells(cell_filter, self.label_column(cell_filter.column), self._dataset.metacell_count)
         with self._lock_store():
-            if (stored_masks := self._store.read_masks(cell_filter)) is None:
-                self._store.write_masks(cell_filter, *masks)
-            elif not np.array_equal(stored_masks[0], masks[0]):
+            stored_masks = self._store.read_masks(cell_filter)
+            first_masks = stored_masks or self._read_unnamed_masks(cell_filter) or masks
+            if not np.array_equal(first_masks[0], masks[0]):
                 raise ReleaseError(describe_refusal(cell_filter.column))
+            if stored_masks is None:
+                self._store.write_masks(cell_filter, *masks)
+            else:
+                self._store.repair_masks(cell_filter)
+            self._store.mark_masks_current(cell_filter, fingerprint, masks[1])
+
+    def _read_unnamed_masks(self, cell_filter: CellFilter) -> tuple[Array, Array] | None:
+        """Return the masks that a release up to 0.3.0 stored, unless they may be of another name's source."""
+        digest = self._dataset.digest
+        if sum(item.info.digest == digest for item in list_all_registrations(self._layout)) > 1:
+            return None
+        return ColumnStore(self._layout, digest, None).read_masks(cell_filter)

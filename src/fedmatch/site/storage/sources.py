@@ -4,15 +4,25 @@ The readers take a second to import, so they are imported only when a source is 
 """
 
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import TYPE_CHECKING
 
+from msgspec.structs import replace
+
 from fedmatch.datasets.prepared import PreparedDataset
-from fedmatch.datasets.sources.base import CellSource, StoredNames
-from fedmatch.errors import InputError, UnavailableError
-from fedmatch.site.storage.catalog import ReportProgress, Source, list_all_registrations, materialize_source
-from fedmatch.site.storage.fingerprints import compute_fingerprint, is_verified, mark_verified
+from fedmatch.datasets.sources.base import CellSource, Interpretation, StoredNames
+from fedmatch.errors import InputError, PolicyError, UnavailableError
+from fedmatch.results.stored import StoredResult
+from fedmatch.site.governance.policy import Policy, load_policy
+from fedmatch.site.storage.catalog import (
+    Registration,
+    ReportProgress,
+    find_run_registration,
+    list_all_registrations,
+    materialize_source,
+)
+from fedmatch.site.storage.fingerprints import is_verified, mark_verified
 from fedmatch.site.storage.layout import SiteLayout, load_layout
 from fedmatch.site.storage.results import load_stored_result
 from fedmatch.site.storage.scratch import create_scratch_directory
@@ -28,44 +38,87 @@ def get_source_thread_count() -> int:
     return min(count_cores(), _MAX_THREAD_COUNT)
 
 
-def _find_source(layout: SiteLayout, dataset: PreparedDataset) -> Source:
-    sources = {registration.info.digest: registration.source for registration in list_all_registrations(layout)}
-    if dataset.digest not in sources:
-        raise InputError(f"dataset {dataset.digest} is no longer registered at this site")
-    return sources[dataset.digest]
-
-
-def compute_source_fingerprint(layout: SiteLayout, dataset: PreparedDataset) -> str | None:
-    """Return a text that changes whenever the source of `dataset` does, or None if there is none yet."""
-    source = _find_source(layout, dataset)
-    return compute_fingerprint(Path(source), dataset.options.source) if isinstance(source, str) else "synthetic"
-
-
 def _verify_source(dataset: PreparedDataset, source: CellSource, report_progress: ReportProgress | None) -> None:
     from fedmatch.datasets.preparation.prepare import verify_source
 
     verify_source(dataset, source, thread_count=get_source_thread_count(), report_progress=report_progress)
 
 
-@contextmanager
-def open_verified_source(
-    layout: SiteLayout, dataset: PreparedDataset, report_progress: ReportProgress | None = None
-) -> Iterator[CellSource]:
-    """Open the source of `dataset`; raise `InputError` unless it has the content that was prepared."""
+def _open_as_registered(
+    layout: SiteLayout,
+    registration: Registration,
+    dataset: PreparedDataset,
+    path: Path,
+    report_progress: ReportProgress | None,
+) -> CellSource:
     from fedmatch.datasets.sources.formats import open_source
 
-    options = dataset.options.source
-    stored = dataset.interpretation or StoredNames(dataset.linkable_features, dataset.read_cell_names())
-    with create_scratch_directory(layout) as scratch_directory:
-        path = materialize_source(_find_source(layout, dataset), scratch_directory, get_source_thread_count())
-        fingerprint = compute_fingerprint(path, options)
-        with open_source(path, dataset.side, options, stored=stored) as source:
-            if not is_verified(layout, dataset.digest, fingerprint):
-                _verify_source(dataset, source, report_progress)
-                mark_verified(layout, dataset.digest, fingerprint)
-            yield source
-        if fingerprint not in (None, compute_fingerprint(path, options)):
-            raise UnavailableError(f"the source {path} changed while it was being read")
+    state, registration = registration.read_source_state(), registration.drop_deleted_samples()
+    stored: Interpretation | StoredNames | None = registration.interpretation
+    if stored is None and dataset.format_version == 1:
+        stored = StoredNames(dataset.linkable_features, dataset.read_cell_names())
+    with ExitStack() as stack:
+        source = stack.enter_context(open_source(path, dataset.side, registration.options.source, stored=stored))
+        if not is_verified(layout, dataset.digest, state, registration.interpretation):
+            _verify_source(dataset, source, report_progress)
+            mark_verified(layout, dataset.digest, state, registration.interpretation)
+        stack.pop_all()
+    return source
+
+
+def _list_candidates(registration: Registration, dataset: PreparedDataset) -> list[Registration]:
+    """Without an interpretation of its own, try the manifest's, which may be another name's, and then today's rules."""
+    stored, file_count = dataset.interpretation, max(len(registration.options.source.samples), 1)
+    if registration.interpretation is None and stored is not None and len(stored.file_choices) == file_count:
+        return [replace(registration, interpretation=stored), registration]
+    return [registration]
+
+
+@contextmanager
+def open_verified_source(
+    layout: SiteLayout,
+    registration: Registration,
+    dataset: PreparedDataset,
+    report_progress: ReportProgress | None = None,
+) -> Iterator[CellSource]:
+    """Open the source of `registration`; raise `InputError` unless it has the content of its `dataset`."""
+    state = registration.read_source_state()
+
+    def check_unchanged() -> None:
+        if registration.read_source_state().digest != state.digest:
+            raise UnavailableError(f"the source {registration.source} changed while it was being read")
+
+    with ExitStack() as stack:
+        stack.callback(check_unchanged)  # Also after an error, which a partly written file may have caused.
+        if isinstance(registration.source, str):
+            path = Path(registration.source)
+        else:
+            scratch_directory = stack.enter_context(create_scratch_directory(layout))
+            path = materialize_source(registration.source, scratch_directory, get_source_thread_count())
+        errors = []
+        for candidate in _list_candidates(registration, dataset):
+            try:
+                source = _open_as_registered(layout, candidate, dataset, path, report_progress)
+                break
+            except InputError as error:
+                errors.append(error)
+        else:
+            interpretation = registration.interpretation or dataset.interpretation
+            if (interpretation is None or interpretation.is_legacy) and path.exists():
+                remedy = "if it is unchanged, the release that prepared it misread it, so prepare it again"
+                raise InputError(f"{errors[0]}; {remedy}") from errors[0]
+            raise errors[0]
+        yield stack.enter_context(source)
+
+
+def find_result_registration(layout: SiteLayout, result: StoredResult) -> Registration:
+    """Return the registration whose source the run of `result` used at this site."""
+    try:
+        policy = load_policy(layout.policy_path)
+    except PolicyError:
+        policy = Policy()
+    versions = list_all_registrations(layout)
+    return find_run_registration(versions, result.record.request, result.dataset.side, policy.is_published)
 
 
 def read_source_columns(
@@ -77,8 +130,9 @@ def read_source_columns(
     """Return categorical columns of the source that this site used in the run, for the rows of its export."""
     import pandas as pd
 
-    result = load_stored_result(directory, run_id)
-    with open_verified_source(load_layout(directory), result.dataset, report_progress) as source:
+    layout, result = load_layout(directory), load_stored_result(directory, run_id)
+    registration = find_result_registration(layout, result)
+    with open_verified_source(layout, registration, result.dataset, report_progress) as source:
         columns = {name: source.read_column(name) for name in select_columns(source.column_names)}
     return {
         name: pd.Series(pd.Categorical.from_codes(result.drop_withdrawn_rows(item.codes), dtype=item.dtype), name=name)

@@ -5,11 +5,10 @@ from contextlib import closing
 from pathlib import Path
 from typing import Any, NamedTuple
 
-import msgspec
-
 from fedmatch.datasets.prepared import MANIFEST_NAME
 from fedmatch.datasets.verified import DamagedDatasetError
-from fedmatch.site.storage.catalog import list_all_registrations
+from fedmatch.site.storage.catalog import create_catalog_store, list_all_registrations
+from fedmatch.site.storage.columns import create_column_store
 from fedmatch.site.storage.datasets import (
     create_dataset_store,
     get_dataset_directories,
@@ -17,11 +16,12 @@ from fedmatch.site.storage.datasets import (
     open_copies,
 )
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.site.storage.mirror import MirroredStore, create_content_store
+from fedmatch.site.storage.migration import add_new_copies
+from fedmatch.site.storage.mirror import MirroredStore
 from fedmatch.site.storage.records import SiteLedger
 from fedmatch.site.storage.releases import create_release_store
 from fedmatch.site.storage.runs import RunStorage
-from fedmatch.site.storage.secret import create_secret_store
+from fedmatch.site.storage.secret import create_secret_store, repair_secret_fingerprint
 from fedmatch.site.storage.segments import create_audit_store
 from fedmatch.site.storage.tombstones import DIRECTORY_NAMES, create_tombstone_store
 
@@ -39,16 +39,21 @@ def list_stores(layout: SiteLayout, ledger: SiteLedger) -> list[MirroredStore[An
     return [
         *(create_tombstone_store(layout, name) for name in DIRECTORY_NAMES),
         create_secret_store(layout),
-        create_content_store(layout, "columns", msgspec.Raw, pattern="[0-9a-f]*/[dm]*"),  # donors and masks-*
+        create_catalog_store(layout),
+        create_column_store(layout),
         ledger.store,
         create_audit_store(layout),
         create_release_store(layout),
         RunStorage(layout).result_store,
+        RunStorage(layout).selection_store,
     ]
 
 
 def repair_stored_files(layout: SiteLayout) -> Iterator[Damage]:
     """Read every copy of every file of `list_stores`, repair it if possible, and yield the damage."""
+    add_new_copies(layout)
+    if path := repair_secret_fingerprint(layout):
+        yield Damage("catalog", path.name, (path,), is_lost=False)
     with closing(SiteLedger(layout, is_owner=False)) as ledger:
         for store in list_stores(layout, ledger):
             for status in map(store.repair_file, store.list_names()):

@@ -1,0 +1,139 @@
+"""The request handlers of the two sites of an archive, in this process and without servers."""
+
+import asyncio
+import threading
+import time
+from itertools import count
+
+import msgspec
+
+from fedmatch.pki.signatures import sign_message
+from fedmatch.protocol import messages
+from fedmatch.protocol.participant import Participant
+from fedmatch.protocol.records import RunRecord, RunRequest, Signed
+from fedmatch.protocol.releases import create_release_request
+from fedmatch.protocol.spec import ALGORITHM_VERSION
+from fedmatch.site.daemon.host import RunContext, SiteHost
+from fedmatch.site.daemon.registry import DatasetRegistry
+from fedmatch.site.daemon.release_jobs import JobQueues
+from fedmatch.site.daemon.releases import ReleaseHandler
+from fedmatch.site.daemon.selection import SelectionResolver
+from fedmatch.site.governance.audit import AuditLog
+from fedmatch.site.governance.egress import Egress
+from fedmatch.site.governance.policy import load_policy, write_policy
+from fedmatch.site.storage.catalog import find_registration, register_dataset
+from fedmatch.site.storage.layout import load_layout
+from fedmatch.site.storage.records import SiteLedger
+from fedmatch.site.storage.runs import RunStorage
+from fedmatch.storage.replication import RecordVerifier
+
+TIMEOUT_SECONDS = 300
+
+
+class ServingSite:
+    """Create it on the event loop."""
+
+    def __init__(self, directory, name):
+        self.layout = layout = load_layout(directory)
+        self.registry, self.jobs = DatasetRegistry(layout, name, 1), JobQueues(directory)
+        self.host = SiteHost(
+            name,
+            SiteLedger(layout),
+            RunStorage(layout),
+            self.registry,
+            Egress(directory, name, self.registry, AuditLog(layout)),
+            RecordVerifier(directory),
+            on_announcement=lambda *_: None,
+            create_model=None,
+            selections=SelectionResolver(layout, self.jobs),
+        )
+        self.releases = ReleaseHandler(layout, self.host, self.jobs)
+
+    def edit_policy(self, **fields):
+        write_policy(self.layout.policy_path, msgspec.structs.replace(load_policy(self.layout.policy_path), **fields))
+
+    def prepare_dataset(self, name, path=None, **options):
+        """Prepare `path` with `options`. Both default to those of the dataset "cells"."""
+        original = find_registration(self.layout, "cells")
+        options = msgspec.structs.replace(original.options, **options)
+        registration = register_dataset(self.layout, name, str(path or original.source), options, thread_count=1)
+        self.registry.reload_catalog()
+        return registration
+
+    def send_message(self, message):
+        side = message.record.request.get_side(self.host.site)
+        return self.host.handle_message(RunContext(Participant(message.record, side)), message, "server-1")
+
+    def open_run(self, record):
+        """Return the site's rejection of the run, or None, once it is no longer busy."""
+        deadline = time.monotonic() + TIMEOUT_SECONDS
+        while True:
+            reply = self.send_message(messages.Open(record))
+            rejection = reply if isinstance(reply, messages.Rejected) else reply.rejection
+            if rejection is None or rejection.kind != "busy":
+                return rejection
+            assert time.monotonic() < deadline
+
+
+class SitePair:
+    def __init__(self, archive):
+        self.archive, self._loop, self._nonces = archive, asyncio.new_event_loop(), count()
+        self._thread = threading.Thread(target=self._loop.run_forever, daemon=True)
+        self._thread.start()
+        self.protein = self.rna = None
+        self.start_site("protein")
+        self.start_site("rna")
+
+    def close(self):
+        self.call(self._loop.shutdown_default_executor())
+        self._loop.call_soon_threadsafe(self._loop.stop)
+        self._thread.join()
+        self._loop.close()
+        for site in (self.protein, self.rna):
+            site.host.ledger.close()
+
+    def call(self, coroutine):
+        return asyncio.run_coroutine_threadsafe(coroutine, self._loop).result(TIMEOUT_SECONDS)
+
+    def start_site(self, name):
+        async def create_site():
+            return ServingSite(self.archive.get_node_directory(name), name)
+
+        if previous := getattr(self, name):
+            previous.host.ledger.close()
+        setattr(self, name, self.call(create_site()))
+
+    def _sign_statement(self, statement):
+        body = msgspec.msgpack.encode(statement)
+        return Signed(body, *sign_message(self.archive.directory, body))
+
+    def read_record(self, run_name="succeeded"):
+        return self.rna.host.ledger.read_record(self.archive.run_ids[run_name])
+
+    def create_run(self, info=None, rna_where=None):
+        """Return the record of a new run on the RNA dataset `info`, by default the current "cells"."""
+        info = info or find_registration(self.rna.layout, "cells").info
+        fields = {"rna_dataset": info.digest, "rna_where": rna_where, "algorithm_version": ALGORITHM_VERSION}
+        spec = msgspec.structs.replace(self.read_record().request.spec, **fields)
+        request = RunRequest(str(next(self._nonces)), "researcher", "protein", "rna", spec, ("cells", info.name))
+        return RunRecord(self._sign_statement(request), time.time())
+
+    def request_key(self, kind, *names):
+        """Return the `ComputeRelease` for the RNA site, or the protein site's rejection."""
+        record = self.read_record()
+        signed = self._sign_statement(
+            create_release_request(record.run_id, record.commits[-1].version, "rna", kind, names)
+        )
+        reply = self.call(self.protein.releases.handle_message(messages.GetReleaseKey(signed), "server-1"))
+        return reply if isinstance(reply, messages.Rejected) else messages.ComputeRelease(signed, reply.signed_key)
+
+    def deliver_release(self, kind, *names):
+        """Send a release of the run "succeeded" to the protein site. Return the rejection of either site, or None."""
+        request, deadline = self.request_key(kind, *names), time.monotonic() + TIMEOUT_SECONDS
+        reply = request
+        while isinstance(reply, messages.ComputeRelease | messages.ReleasePending):
+            assert time.monotonic() < deadline
+            reply = self.call(self.rna.releases.handle_message(request, "server-1"))
+        if isinstance(reply, messages.Release):
+            reply = self.call(self.protein.releases.handle_message(reply, "server-1"))
+        return None if isinstance(reply, messages.ReleaseStored) else reply

@@ -1,0 +1,126 @@
+"""Releases and filters of a serving site whose source is edited, unreadable or slow."""
+
+import asyncio
+import shutil
+from pathlib import Path
+
+import anndata
+import h5py
+import numpy as np
+import psutil
+import pytest
+from msgspec.structs import replace
+
+from fedmatch.protocol import messages
+from fedmatch.protocol.spec import CellFilter
+from fedmatch.site.daemon import release_jobs
+from fedmatch.site.export import load_result
+from fedmatch.site.storage.catalog import find_registration
+from fedmatch.transport.config import load_node_config, write_node_config
+
+FILTER = CellFilter("label", ("B naive",))
+
+
+@pytest.fixture
+def source_path(sites):
+    return Path(find_registration(sites.rna.layout, "cells").source)
+
+
+def edit_columns(path, **columns):
+    cells = anndata.read_h5ad(path)
+    cells.obs = cells.obs.assign(**columns)
+    cells.write_h5ad(path)
+
+
+def swap_labels(table):
+    return table["label"].astype(str).replace({"B naive": "CD4 naive", "CD4 naive": "B naive"})
+
+
+def wait_for_jobs(sites):
+    (state,) = sites.rna.jobs._states.values()
+    sites.call(asyncio.wait([state.task]))
+
+
+def test_abandoned_transfer_does_not_answer_one_after_a_correction(sites, source_path, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(release_jobs, "_WAIT_SECONDS", 0.001)
+        sites.call(sites.rna.releases.handle_message(sites.request_key("labels", "label"), "server-1"))
+    wait_for_jobs(sites)
+    edit_columns(source_path, label=lambda table: "corrected " + table["label"].astype(str))
+    assert sites.deliver_release("labels", "label") is None
+    labels = load_result(sites.protein.layout.directory, sites.archive.run_ids["succeeded"]).obs["match_label"]
+    assert set(labels.dropna().str.partition(" ")[0]) == {"corrected"}
+
+
+def test_refusal_of_an_abandoned_filter_does_not_outlast_a_correction(sites, source_path, monkeypatch):
+    cell_filter = CellFilter("added", ("B naive",))
+    with monkeypatch.context() as patch:
+        patch.setattr(release_jobs, "_WAIT_SECONDS", 0.001)
+        sites.rna.send_message(messages.Open(sites.create_run(rna_where=cell_filter)))
+    wait_for_jobs(sites)
+    edit_columns(source_path, added=lambda table: table["label"])
+    assert sites.rna.open_run(sites.create_run(rna_where=cell_filter)) is None
+
+
+def test_new_run_gets_no_stored_cells_unless_the_source_confirms_them(sites, source_path, tmp_path):
+    def open_new_run():
+        rejection = sites.rna.open_run(sites.create_run(rna_where=FILTER))
+        return rejection and rejection.kind
+
+    assert open_new_run() is None
+    edit_columns(source_path, label=swap_labels)
+    with h5py.File(source_path, "r+"):
+        assert open_new_run() in ("unavailable", "refused")
+    shutil.move(source_path, tmp_path / "moved.h5ad")
+    assert open_new_run() == "refused"
+    shutil.move(tmp_path / "moved.h5ad", source_path)
+    assert open_new_run() == "refused"
+
+
+def test_filter_of_the_previous_release_still_refuses_an_edit(sites, source_path):
+    cell_filter = sites.read_record("filtered").request.spec.rna_where
+    edit_columns(source_path, gaps=lambda table: np.where(table["label"] == "B naive", cell_filter.values[0], "other"))
+    assert sites.rna.open_run(sites.create_run(rna_where=cell_filter)).kind == "refused"
+
+
+def test_admitted_run_keeps_its_cells_through_an_edit_and_the_loss_of_a_disk(sites, source_path):
+    record = sites.create_run(rna_where=FILTER)
+    assert sites.rna.open_run(record) is None
+    expected = sites.rna.host._get_selection(record)[0]
+    edit_columns(source_path, label=swap_labels)
+    shutil.rmtree(sites.rna.layout.data_directory)
+    sites.start_site("rna")
+    assert sites.rna.open_run(record) is None
+    np.testing.assert_array_equal(sites.rna.host._get_selection(record)[0], expected)
+
+
+def test_new_run_selects_metacells_by_their_current_labels_and_an_earlier_run_keeps_its_own(sites, source_path):
+    cell_filter, values = CellFilter("mixed", ("a",)), np.random.default_rng(0).choice(["a", "b", "c"], 2000)
+    edit_columns(source_path, mixed=values)
+    earlier = sites.create_run(rna_where=cell_filter)
+    assert sites.rna.open_run(earlier) is None
+    earlier_mask = sites.rna.host._get_selection(earlier)[1]
+    edit_columns(source_path, mixed=np.char.replace(values, "c", "b"), copy=lambda table: table["mixed"])
+    later, reference = (sites.create_run(rna_where=CellFilter(column, ("a",))) for column in ("mixed", "copy"))
+    assert sites.rna.open_run(later) is sites.rna.open_run(reference) is None
+    masks = [sites.rna.host._get_selection(record)[1].tolist() for record in (earlier, later, reference)]
+    assert earlier_mask.tolist() == masks[0] != masks[1] == masks[2]
+
+
+def test_stopped_worker_is_killed_and_frees_its_queue(sites, monkeypatch):
+    directory, workers, create_process = sites.rna.layout.directory, [], asyncio.create_subprocess_exec
+
+    async def create_stopped_process(*arguments, **options):
+        workers.append(await create_process(*arguments, **options))
+        psutil.Process(workers[-1].pid).suspend()
+        return workers[-1]
+
+    write_node_config(directory, replace(load_node_config(directory), round_deadline_seconds=1.0))
+    sites.start_site("rna")
+    with monkeypatch.context() as patch:
+        patch.setattr(release_jobs, "_MIN_STALL_TIMEOUT_SECONDS", 1.0)
+        patch.setattr(asyncio, "create_subprocess_exec", create_stopped_process)
+        rejection = sites.deliver_release("labels", "label")
+    assert (rejection.kind, rejection.reason) == ("unavailable", "reading the source has stalled for 1 s")
+    assert sites.call(workers[0].wait()) < 0
+    assert sites.deliver_release("labels", "label") is None
