@@ -42,7 +42,7 @@ def test_invalid_init_creates_nothing(tmp_path, role, servers, cause):
 
 
 def test_only_abandoned_scratch_directories_are_removed(layout):
-    abandoned_directory = layout.data_directory / "preparing-killed"
+    abandoned_directory = layout.data_directory / f"preparing-{'0' * 32}"
     abandoned_directory.mkdir(parents=True)
     with create_scratch_directory(layout) as directory:
         remove_scratch_directories(layout)

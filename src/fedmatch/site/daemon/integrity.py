@@ -142,11 +142,12 @@ class IntegrityMonitor:
 
     def _restore_dataset(self, digest: str) -> None:
         """Try the source of each name that has `digest`. The catalog is read again: it may have been removed."""
-        errors = []
-        for registration in [item for item in list_all_registrations(self._layout) if item.info.digest == digest]:
+        registrations = [item for item in list_all_registrations(self._layout) if item.info.digest == digest]
+        for registration in registrations:
             try:
                 with record_preparation_failure(self._layout, registration):
                     return restore_dataset(self._layout, registration, thread_count=self._thread_count)
-            except FedmatchError as error:
-                errors.append(error)
-        raise errors[0] if errors else NotFoundError(f"dataset {digest} has been removed")
+            except FedmatchError:
+                if registration is registrations[-1]:
+                    raise
+        raise NotFoundError(f"dataset {digest} has been removed")

@@ -1,7 +1,9 @@
 """Temporary files with cell-level content. What a killed process leaves is found and deleted by the next one."""
 
+import os
+import re
 import shutil
-import tempfile
+import uuid
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
@@ -17,17 +19,18 @@ _LISTING_LOCK = "scratch.lock"
 _OUTPUT_LINK = "output"
 
 
+def _is_scratch_directory(path: Path) -> bool:
+    """The mirror's disk may hold directories of other programs. Releases up to 0.3.0 chose shorter names."""
+    return bool(re.fullmatch(SCRATCH_PREFIX + "[0-9a-f]{32}", path.name)) or os.access(path / _OWNER_LOCK, os.F_OK)
+
+
 def remove_scratch_directories(layout: SiteLayout) -> None:
     """Delete the scratch directories of killed processes, and the partial output files that those link to."""
     with lock_file(layout.directory / _LISTING_LOCK):
-        for directory in (
-            *layout.data_directory.glob(f"{SCRATCH_PREFIX}*"),
-            *layout.mirror_directory.glob(f"{SCRATCH_PREFIX}*"),
-        ):
-            with (
-                suppress(BlockingIOError, FileNotFoundError, NotADirectoryError),
-                lock_file(directory / _OWNER_LOCK, is_blocking=False),
-            ):
+        roots = layout.data_directory, layout.mirror_directory
+        directories = [path for root in roots for path in root.glob(f"{SCRATCH_PREFIX}*")]
+        for directory in filter(_is_scratch_directory, directories):
+            with suppress(BlockingIOError, FileNotFoundError), lock_file(directory / _OWNER_LOCK, is_blocking=False):
                 if (link := directory / _OUTPUT_LINK).is_symlink() and link.readlink().suffix == ".tmp":
                     link.readlink().unlink(missing_ok=True)
                 delete_path(directory)
@@ -42,7 +45,7 @@ def create_scratch_directory(layout: SiteLayout, root: Path | None = None) -> It
         remove_scratch_directories(layout)
     with ExitStack() as stack:
         with lock_file(layout.directory / _LISTING_LOCK):
-            directory = Path(tempfile.mkdtemp(prefix=SCRATCH_PREFIX, dir=root))
+            (directory := root / f"{SCRATCH_PREFIX}{uuid.uuid4().hex}").mkdir(mode=0o700)
             stack.callback(shutil.rmtree, directory, ignore_errors=True)
             stack.enter_context(lock_file(directory / _OWNER_LOCK))
         yield directory
