@@ -54,7 +54,7 @@ class MatchSummary(RunSummary, frozen=True):
             f"Matched {self.round_reports[-1].pair_count:,} meta-cell pairs; version {self.version}",
             f"Values read as: {', '.join(f'{scale} ({side})' for side, scale in self.value_scales.items())}",
             f"Links used: {len(self.links)}; markers left unlinked: {', '.join(self.unlinked_markers) or 'none'}",
-            *(f"Unmatched: {exclusion}" for exclusion in self.unmatched_lineages),
+            *(f"Unmatched: {exclusion}" for exclusion in self.unmatched_lineages + self.unmatched_populations),
         ]
         return "\n".join([*lines, f"Warning: {self.warning}"] if self.warning else lines)
 

@@ -350,6 +350,7 @@ def restore_dataset(layout: SiteLayout, registration: Registration, *, thread_co
             thread_count=thread_count,
             linkable_features=info.linkable_features,
             interpretation=registration.interpretation,
+            expected_digest=info.digest,
             site_secret=_select_secret(layout, registration.source, registration.options),
         )
         if dataset.digest != info.digest:
