@@ -39,9 +39,9 @@ class Site:
         options = PrepareOptions(
             "rna", min_metacell_donors=3, donor_column="donor", value_scale=value_scale, extra_genes=GENES
         )
-        digest = register_dataset(layout, "cells", str(directory / "rna.h5ad"), options, thread_count=1).info.digest
-        self.dataset = dataset = open_dataset(layout, digest)
-        self.sender, offsets = DatasetSender(layout, dataset), dataset.metacell_offsets[:]
+        registration = register_dataset(layout, "cells", str(directory / "rna.h5ad"), options, thread_count=1)
+        self.dataset = dataset = open_dataset(layout, registration.info.digest)
+        self.sender, offsets = DatasetSender(layout, registration, dataset), dataset.metacell_offsets[:]
         shares = np.add.reduceat(1.0 * (types == 0)[dataset.cell_order[:]], offsets[:-1]) / np.diff(offsets)
         self.type_shares = shares[: dataset.shared_metacell_count]
 

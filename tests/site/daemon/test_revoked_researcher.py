@@ -26,7 +26,7 @@ REVOKED = "the certificate of researcher researcher is revoked"
 @pytest.fixture
 def host(archive):
     layout = load_layout(archive.get_node_directory("rna"))
-    registry = SimpleNamespace(authorize_run=lambda *_, **__: None)
+    registry = SimpleNamespace(check_not_superseded=lambda request: None, authorize_run=lambda *_, **__: None)
     egress = SimpleNamespace(authorize_message=lambda message, *_: message)
     model = SimpleNamespace(start_round=lambda *_: None, compute_step=lambda _: (b"scores", False))
     ledger, verifier = SiteLedger(layout), RecordVerifier(layout.directory)

@@ -76,7 +76,8 @@ def site(tmp_path_factory):
         migrate_dataset(site.layout, registration.info.digest)
     delete_columns(site.layout, site.digest)
     site.expected = site.read_outputs()
-    assert not list(repair_site_files(site.layout))
+    (site.layout.mirror_directory / "records" / site.run_id).unlink()  # A repair writes it in the current encoding.
+    assert len(list(repair_site_files(site.layout))) == 1
     return site
 
 
