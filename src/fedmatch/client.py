@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterable
 from contextlib import suppress
 from numbers import Integral
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, Literal, TypeVar
+from typing import TYPE_CHECKING, Any, Literal
 
 import msgspec
 
@@ -31,13 +31,12 @@ from fedmatch.protocol.spec import (
     Spec,
 )
 from fedmatch.transport.quorum_client import IncompleteListError, QuorumClient, select_newest_site
-from fedmatch.transport.servers import combine_errors
+from fedmatch.transport.servers import combine_errors, encode_request
 
 if TYPE_CHECKING:
     from fedmatch.links.resolve import ResolvedLinks
 
 Where = str | tuple[str, Iterable[object]]
-_Reply = TypeVar("_Reply")
 _MAX_INTEGER = 2**63 - 1
 _LONG_POLL_SECONDS = 1.5
 _MIN_POLL_SECONDS = 0.05
@@ -90,7 +89,7 @@ class Client:
     def _sign_statement(self, statement: RunRequest | RunCommand | ReleaseRequest) -> Signed:
         from fedmatch.pki.signatures import sign_message  # Slow to import, and `run status` does not need it.
 
-        body = msgspec.msgpack.encode(statement)
+        body = encode_request(statement)
         return Signed(body, *sign_message(self._directory, body))
 
     def _place_request(self, request: RunRequest, server: str) -> RunRequest:
@@ -281,7 +280,7 @@ class Client:
         if run.state != "succeeded":
             raise (InputError if run.is_terminal else UnavailableError)(f"run {run_id} is {run.state}, not succeeded")
         request = api.RequestRelease(
-            self._sign_statement(create_release_request(run_id, run.version, sender, kind, names))
+            self._sign_statement(create_release_request(run.run_id, run.version, sender, kind, tuple(map(str, names))))
         )
         while True:
             _, status = self._servers.query_server(request, api.ReleaseStatus, run_id, _RELAY_SECONDS)
@@ -302,7 +301,7 @@ class Client:
 
         `include_unfinished` adds the older runs that have not ended.
         """
-        return self._servers.list_runs(count, include_unfinished)
+        return self._servers.list_runs(count, bool(include_unfinished))
 
     def expand_run_id(self, prefix: str) -> str:
         """Return the id of the one listed run that starts with `prefix`. The other methods take full ids."""
@@ -374,10 +373,10 @@ def create_filter(where: Where | None, side: Side) -> CellFilter | None:
         ) from error
 
 
-def _validate_fields(value: _Reply) -> _Reply:
+def _validate_fields(value: RunRequest) -> RunRequest:
     """Check the constraints of a struct's fields, which msgspec otherwise applies only when it decodes."""
     try:
-        return msgspec.convert(msgspec.to_builtins(value), type(value))
+        return msgspec.msgpack.decode(encode_request(value), type=RunRequest)
     except (msgspec.ValidationError, TypeError) as error:
         raise InputError(f"invalid run request: {error}") from error
 

@@ -180,7 +180,7 @@ def test_repairable_damage_and_removals_are_no_losses(archive, directory, backup
     assert_exports_are_restored(archive, tmp_path / "site")
     remove_site_runs(list(archive.run_ids.values()), directory)
     for path in list(directory.glob("catalog/*.json")):
-        run_command("site", "remove-dataset", path.stem, "--directory", directory)
+        run_command("site", "remove-dataset", path.stem, "--directory", directory, expected_code=3)
     assert write_backup(directory, backup_path).losses == []
 
 

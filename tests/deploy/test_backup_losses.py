@@ -57,7 +57,7 @@ def test_deleted_filter_replaces_nothing(directory, backup_path):
 def test_removal_of_one_dataset_does_not_excuse_the_loss_of_another(archive, tmp_path):
     directory = archive.get_node_directory("protein")
     write_backup(directory, tmp_path / "site.zip")
-    run_command("site", "remove-dataset", "table", "--directory", directory)
+    run_command("site", "remove-dataset", "table", "--directory", directory, expected_code=3)
     delete_files(directory, "**/catalog/cells.json")
     with pytest.raises(InputError, match=r"not replaced.*catalog/cells"):
         write_backup(directory, tmp_path / "site.zip")

@@ -38,8 +38,8 @@ def test_copy_of_a_cluster_has_its_own_nodes(tmp_path):
 
 def test_site_whose_dataset_was_removed_is_not_prepared_again(archive):
     options = "--directory", archive.get_node_directory("rna")
-    run_command("site", "remove-run", *archive.run_ids.values(), *options)
-    run_command("site", "remove-dataset", "cells", *options)
+    run_command("site", "remove-run", *archive.run_ids.values(), *options, expected_code=3)
+    run_command("site", "remove-dataset", "cells", *options, expected_code=3)
     assert archive.get_cluster().list_unprepared_sites() == set()
 
 

@@ -6,7 +6,9 @@ import shutil
 import subprocess
 from contextlib import suppress
 
+from fedmatch.storage.continuity import write_stamp
 from fedmatch.storage.ledger import LEDGER_FILE_NAME
+from fedmatch.transport.membership import MEMBERSHIP_FILE
 from tests.faults.recorder import MARKER_FILE_NAME
 
 
@@ -36,6 +38,18 @@ def replace_disks(node, *, includes_mirror, from_backup):
         if from_backup and (backup := _get_backup_directory(node) / disk.name).exists():
             subprocess.run(["cp", "--archive", "--no-target-directory", backup, disk], check=True)
     (node.data_directory / MARKER_FILE_NAME).unlink(missing_ok=True)
+
+
+def renew_stamps(node):
+    """Make the copied disks look like a reverted volume snapshot, which the node cannot notice."""
+    for path in node.directory.glob("*/.caught-up"):
+        write_stamp(path.parent)
+
+
+def delete_server_state(node):
+    """Together with an empty data directory, this leaves what a deployment gives a server."""
+    shutil.rmtree(node.directory / "withdrawals", ignore_errors=True)
+    (node.directory / MEMBERSHIP_FILE).unlink(missing_ok=True)
 
 
 def delete_mirror(node):

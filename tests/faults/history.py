@@ -186,9 +186,9 @@ class History:
         return edit and edit["start_time"] < time and self.list_faults(site, 0, time, "disk-and-mirror")
 
     def must_export_include(self, export, event):
-        """Whether `export` began after `event`, at a site that had not lost both disks since or that had caught up."""
-        is_catching_up = self.list_faults(export["site"], event["time"], export["time"], "disk-and-mirror")
-        return export["start_time"] > event["time"] and (export["is_final"] or not is_catching_up)
+        """Whether `export` began after `event`. A site cannot notice a snapshot, so it must then have caught up."""
+        is_reverted = self.list_faults(export["site"], event["time"], export["time"], "snapshot")
+        return export["start_time"] > event["time"] and (export["is_final"] or not is_reverted)
 
     def was_lost_with_all_copies(self, action, run_id):
         """Whether a server and a site had stored the request, and all holders lost all their copies together."""

@@ -53,10 +53,10 @@ def replace_server_without_sites(scenario):
     with scenario.record_parts("restart", scenario.sites):
         with scenario.block_servers([scenario.rna]):
             run_id = researcher.submit_job(scenario.job)
+            if run_id:
+                researcher.send_command("cancel", run_id)
             for site in scenario.sites:
                 site.node.kill_process(includes_children=True)
-        if run_id:
-            researcher.send_command("cancel", run_id)
         remove_server(server)
     for site in scenario.sites:
         site.node.start_process()

@@ -70,6 +70,16 @@ def stop_node(fault):
     fault.node.continue_process()
 
 
+def suspend_machine(fault):
+    """The server resumes before its links to the sites do, so it does not see at once that they have closed."""
+    links = [(site.name, fault.node.name) for site in fault.cluster.list_nodes("site")]
+    with fault.record_period(), fault.cluster.network.block_directions(links + [link[::-1] for link in links]):
+        fault.node.stop_process()
+        time.sleep(fault.draw_outage_seconds())
+        fault.node.continue_process()
+        time.sleep(2)
+
+
 def partition_node(fault):
     nodes, node = fault.cluster.nodes, fault.node
     peers = [name for name, peer in nodes.items() if (peer.role == "server") != (node.role == "server")]
@@ -118,7 +128,7 @@ def damage_datasets_while_serving(fault):
 
 
 def replace_disks(fault):
-    includes_mirror, from_backup = fault.kind.endswith("mirror"), fault.kind.startswith("old-disk")
+    includes_mirror, from_backup = "mirror" in fault.kind, fault.kind.startswith("old-disk")
     if from_backup and fault.generator.random() < 0.5:
         with fault.steward.disk_locks[fault.node.name]:
             disks.back_up_disks(fault.node)  # A disk that is a few rounds old, instead of many runs.
@@ -127,6 +137,10 @@ def replace_disks(fault):
         if includes_mirror:
             collect_audit_log(fault.node.directory, fault.writer)
         disks.replace_disks(fault.node, includes_mirror=includes_mirror, from_backup=from_backup)
+        if fault.kind.endswith("snapshot"):
+            disks.renew_stamps(fault.node)
+        elif fault.kind.endswith("rebuilt"):
+            disks.delete_server_state(fault.node)
 
 
 def remove_unfinished_run(fault):
@@ -167,6 +181,9 @@ NODE_FAULTS = {
     **dict.fromkeys(("corrupt-files", "truncated-files"), (damage_files, ("site", "server"))),
     **dict.fromkeys(("old-disk", "empty-disk"), (replace_disks, ("site", "server"))),
     **dict.fromkeys(("old-disk-and-mirror", "empty-disk-and-mirror"), (replace_disks, ("site",))),
+    **dict.fromkeys(("old-disk-snapshot", "empty-disk-rebuilt"), (replace_disks, ("server",))),
+    "old-disk-and-mirror-snapshot": (replace_disks, ("site",)),
+    "stop-with-partition": (suspend_machine, ("server",)),
     "corrupt-files-while-serving": (damage_run_files_while_serving, ("site",)),
     "corrupt-dataset-while-serving": (damage_datasets_while_serving, ("site",)),
     "frozen-volume": (stall_process, ("site", "server")),

@@ -3,6 +3,7 @@
 import math
 import time
 from contextlib import suppress
+from functools import partial
 from typing import NamedTuple
 
 import msgspec
@@ -67,7 +68,7 @@ class Researcher:
         except FedmatchError as error:
             fields = {"operation": operation, "run": run_id, "type": type(error).__name__, "text": str(error)}
             self._writer.write_event("error", **fields)
-            if isinstance(error, NotFoundError) and "have not reported" not in str(error):
+            if isinstance(error, NotFoundError):
                 self._denial_times.setdefault(run_id, time.monotonic())
             time.sleep(RETRY_SECONDS)
             return None
@@ -125,10 +126,11 @@ class Researcher:
                 "list", start_time=start_time, oldest_time=oldest_time, statuses=list(map(describe_status, statuses))
             )
 
-    def send_command(self, action, run_id):
+    def send_command(self, action, run_id, *, is_repeated=True):
         send = {"cancel": self.client.cancel_run, "remove": self.client.remove_run}[action]
         self._writer.write_event(action, run=run_id)
-        self.retry_call(lambda: self.call_client(action, run_id, lambda: send(run_id)), run_id)
+        call = partial(self.call_client, action, run_id, lambda: send(run_id))
+        return self.retry_call(call, run_id) if is_repeated else call()
 
     def wait_for_end(self, run_id):
         def get_terminal_status():

@@ -79,9 +79,10 @@ def restore_backups_after_cancellation(scenario):
             for site in scenario.sites:
                 disks.back_up_disks(site.node)
             server.node.kill_process()
-            if run_id:
-                researcher.send_command("cancel", run_id)
+            if run_id:  # This stops the run, but its confirmation needs the second site.
+                researcher.send_command("cancel", run_id, is_repeated=False)
         if run_id:
+            researcher.send_command("cancel", run_id)
             researcher.wait_for_end(run_id)
         for site in scenario.sites:
             site.node.kill_process(includes_children=True)

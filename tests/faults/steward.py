@@ -25,6 +25,7 @@ from tests.faults.recorder import MARKER_FILE_NAME
 
 _GROUPS = ("site", "cluster")
 _COMMAND_TIMEOUT_SECONDS = 120.0
+_CONFIRMATION_SECONDS = 10.0
 _DELETION_SECONDS = 5.0
 """How long after `remove-run` a write that the serving site had begun may still be on its disk."""
 
@@ -50,6 +51,14 @@ class Steward:
     def _run_command(self, site, *arguments, kill_operation=0):
         """Return the exit code of `fedmatch site ARGUMENTS`."""
         return self._run_fedmatch(site, "site", *arguments, kill_operation=kill_operation)[0]
+
+    def _run_removal(self, site, *arguments, kill_operation):
+        """Like `_run_command`, but repeat the command, as its error advises, while too few servers answer."""
+        deadline = time.monotonic() + _CONFIRMATION_SECONDS
+        code, output = self._run_fedmatch(site, "site", *arguments, kill_operation=kill_operation)
+        while "too few servers" in output and time.monotonic() < deadline:
+            code, output = self._run_fedmatch(site, "site", *arguments)
+        return code
 
     def _run_fedmatch(self, node, *arguments, kill_operation=0):
         """Return the exit code and output of `fedmatch ARGUMENTS`, killed before operation `kill_operation`."""
@@ -144,7 +153,7 @@ class Steward:
 
     def remove_runs(self, site, run_ids, kill_operation=0):
         with self.disk_locks[site.name]:
-            code = self._run_command(site, "remove-run", *run_ids, kill_operation=kill_operation)
+            code = self._run_removal(site, "remove-run", *run_ids, kill_operation=kill_operation)
             self._record_removal(site, run_ids, code)
 
     def prepare_and_remove_dataset(self, site, kill_operation):
@@ -155,7 +164,7 @@ class Steward:
             if self._run_command(site, "prepare", self._source_path, *options) == 0:
                 registrations = list_registrations(load_layout(site.directory))
                 digests = [item.info.digest for item in registrations if item.info.name == name]
-                code = self._run_command(site, "remove-dataset", name, kill_operation=kill_operation)
+                code = self._run_removal(site, "remove-dataset", name, kill_operation=kill_operation)
                 is_shared = sum(item.info.digest in digests for item in registrations) > 1
                 self._record_removal(site, [] if is_shared else digests, code)
 

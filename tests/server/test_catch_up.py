@@ -4,12 +4,16 @@ import shutil
 
 import anndata
 import pytest
+from msgspec.structs import replace
 
 from fedmatch.client import Client
 from fedmatch.deploy.backup import restore_backup, write_backup
-from fedmatch.errors import UnavailableError
+from fedmatch.errors import PolicyError, UnavailableError
+from fedmatch.pki.authority import issue_node
 from fedmatch.protocol.spec import SIDES
+from fedmatch.site.export import load_result
 from fedmatch.site.governance.audit import read_audit_entries
+from fedmatch.site.governance.policy import load_policy, write_policy
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.storage.continuity import write_stamp
 from fedmatch.synthetic.writer import simulate_pair
@@ -183,6 +187,43 @@ def test_restored_server_hides_no_removal(cluster, tmp_path):
     kill_nodes(cluster, "server-1", "server-2", "protein")
     with pytest.raises(UnavailableError, match="have not caught up: protein, rna"):
         client.get_status(run_ids[0])
+
+
+def test_server_that_a_site_does_not_reach_applies_no_old_catalog(cluster, tmp_path):
+    issue_node(cluster.directory / "authority", tmp_path, "colleague", "researcher")
+    shutil.copy(cluster.directory / "node.toml", tmp_path)
+    run_id, paths = complete_run(cluster).run_id, [cluster.nodes[side].directory / "policy.toml" for side in SIDES]
+    policy = load_policy(paths[0])
+
+    def count_listing_servers():
+        overviews = Client(tmp_path).get_overviews()
+        return sum(all(site.is_connected and site.datasets for site in overview.sites) for overview in overviews)
+
+    for path in paths:
+        write_policy(path, replace(policy, researchers=("*",)))
+    wait_until(lambda: count_listing_servers() == 3)
+    assert Client(tmp_path).list_runs(1)[0].run_id == run_id
+    with cluster.network.block_directions([("rna", "server-3")]):
+        write_policy(paths[1], policy)
+        wait_until(lambda: count_listing_servers() == 0)
+        assert Client(tmp_path).list_runs() == []
+        for _ in range(12):
+            with pytest.raises(PolicyError):
+                Client(tmp_path).plan_run(*SIDES)
+
+
+def test_restored_site_stays_restored_until_it_has_pulled_every_server(cluster, tmp_path):
+    run_id, layout = complete_run(cluster).run_id, load_layout(cluster.nodes["protein"].directory)
+    write_backup(layout.directory, tmp_path / "site.zip")
+    kill_nodes(cluster, "protein", "server-1")
+    restore_node(cluster, "protein", tmp_path / "site.zip")
+    start_nodes(cluster, "protein")
+    wait_for_sites(cluster, SERVERS[1:], SIDES)
+    assert complete_run(cluster).state == "succeeded"
+    with pytest.raises(UnavailableError, match="restored"):
+        load_result(layout.directory, run_id)
+    cluster.start_processes()
+    assert load_result(layout.directory, run_id).n_obs
 
 
 def test_steward_lets_a_restored_site_send_with_one_server(cluster, tmp_path):

@@ -3,6 +3,7 @@
 from collections.abc import Iterable, Iterator
 from datetime import datetime
 from itertools import groupby
+from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
@@ -198,11 +199,19 @@ def list_site_runs(directory: NodeDirectory, as_json: JsonFlag = False) -> None:
 
 
 @app.command("remove-run", epilog="Example: fedmatch site remove-run RUN_ID --directory site")
-def remove_site_runs(
+def execute_run_removal(
     run_ids: Annotated[list[str], typer.Argument(metavar="RUN_ID...", help="Ids from `site runs`.")],
     directory: NodeDirectory,
 ) -> None:
     """Delete this site's results of runs and the releases it received, for good. The audit log stays."""
+    from fedmatch.site.governance.confirmation import publish_removals
+    from fedmatch.site.storage.layout import load_layout
+
+    remove_site_runs(run_ids, directory)
+    publish_removals(load_layout(directory), run_ids)
+
+
+def remove_site_runs(run_ids: list[str], directory: Path) -> None:
     from fedmatch.site.governance.erasure import complete_erasures
     from fedmatch.site.governance.removal import remove_runs
     from fedmatch.site.storage.layout import load_layout
@@ -214,11 +223,19 @@ def remove_site_runs(
 
 
 @app.command("remove-dataset", epilog="Example: fedmatch site remove-dataset pbmc --directory site")
-def remove_site_dataset(
+def execute_dataset_removal(
     name: Annotated[str, typer.Argument(metavar="DATASET", help="A name or digest from `site datasets`.")],
     directory: NodeDirectory,
 ) -> None:
     """Delete a prepared dataset that no run refers to. Its source file stays."""
+    from fedmatch.site.governance.confirmation import publish_removals
+    from fedmatch.site.storage.layout import load_layout
+
+    remove_site_dataset(name, directory)
+    publish_removals(load_layout(directory))
+
+
+def remove_site_dataset(name: str, directory: Path) -> None:
     from fedmatch.site.governance.erasure import complete_erasures
     from fedmatch.site.governance.removal import remove_dataset
     from fedmatch.site.storage.layout import load_layout

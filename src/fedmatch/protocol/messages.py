@@ -22,6 +22,8 @@ PAGE_RECORD_COUNT = 200
 SITE_PATH, SHARD_PATH, SCAN_PATH = "/v1/site", "/v1/shard", "/v1/scan"
 WITHDRAWALS_PATH = "/v1/withdrawals"
 MAX_WITHDRAWAL_COUNT = 100_000
+RESTRICTION_PREFIX = "0" * 63
+"""The start of the `dataset_digest` of each key in `Withdrawals.restrictions`."""
 
 
 class NodeVersion(msgspec.Struct, frozen=True, order=True):
@@ -261,6 +263,8 @@ class Withdrawals(Message, frozen=True):
     keys: Annotated[frozenset[WithdrawalKey], msgspec.Meta(max_length=MAX_WITHDRAWAL_COUNT)]
     is_complete: bool | None = None
     """From a server: whether it can tell that it has lost none. Release 0.3.0 says so only in its pages."""
+    restrictions: Annotated[frozenset[WithdrawalKey], msgspec.Meta(max_length=MAX_WITHDRAWAL_COUNT)] = frozenset()
+    """The site's removals, supersessions and policy edits. Release 0.3.0 would take them for withdrawals."""
 
 
 class RecordsChanged(Message, frozen=True):

@@ -91,10 +91,13 @@ class Scheduler:
         while True:
             statuses = list(filter(None, map(self.sites.get_status, self.sites.replaying_sites)))
             for run_id in {run_id for s in statuses for run_id in s.missing_results} - self.runs.active.keys():
-                with suppress(LedgerError):
+                try:
                     if (record := await self.runs.read_record(run_id)) and record.has_result:
                         self.runs.active.setdefault(run_id, ActiveRun(record))
                         self._is_changed.set()
+                except LedgerError:
+                    with suppress(LedgerError):  # A failed write makes another server the owner.
+                        await self.runs.store_records([])
             await asyncio.sleep(_TICK_SECONDS if statuses else _IDLE_TICK_SECONDS)
 
     def _needs_replay(self, run: ActiveRun) -> bool:

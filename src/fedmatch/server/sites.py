@@ -255,9 +255,11 @@ class SiteRegistry:
             link.connection.notify(messages.RecordsChanged())
 
     async def merge_withdrawals(self, site: str, message: messages.Withdrawals) -> messages.Withdrawals:
-        arguments = self._members.directory, self._runs.ledger, site, message.keys
+        arguments = self._members.directory, self._runs.ledger, site, message.keys | message.restrictions
         is_complete = site in self.catch_up.withdrawal_sites
-        return messages.Withdrawals(await self._runs.worker.call(merge_withdrawals, *arguments), is_complete)
+        keys = await self._runs.worker.call(merge_withdrawals, *arguments)
+        restrictions = frozenset(key for key in keys if key.dataset_digest.startswith(messages.RESTRICTION_PREFIX))
+        return messages.Withdrawals(keys - restrictions, is_complete, restrictions)
 
     async def _handle_message(self, link: SiteLink, message: messages.SiteToServer) -> messages.ServerToSite | None:
         site = link.connection.peer.name

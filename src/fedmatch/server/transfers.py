@@ -42,6 +42,8 @@ class MembershipApi:
                     get_request_identity(request, "server")
                     return await self._read_records(sender.name, message)
             membership = await self._members.adopt_membership(message)
+            # A server that cannot hand over its records must count as one that does not answer.
+            await self._runs.worker.call(self._runs.ledger.list_withdrawal_sites)
             links = self._sites.links.items()
             outdated_sites = tuple(site for site, link in links if link.status and link.status.version.protocol < 3)
             return api.MembershipView(membership, self._members.list_configured_servers(), outdated_sites)

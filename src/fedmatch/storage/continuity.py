@@ -20,6 +20,10 @@ def has_anchor(directory: Path) -> bool:
     return (directory / _ANCHOR_NAME).exists()
 
 
+def read_anchor_inode(directory: Path) -> int:
+    return (directory / _ANCHOR_NAME).stat().st_ino
+
+
 def has_valid_stamp(directory: Path) -> bool:
     try:
         return (directory / _STAMP_NAME).read_bytes() == _compute_stamp(directory)

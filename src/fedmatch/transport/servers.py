@@ -6,6 +6,7 @@ import time
 from collections.abc import Collection, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from numbers import Integral, Real
 from pathlib import Path
 from typing import TypeVar
 
@@ -25,6 +26,19 @@ _AVOIDANCE_SECONDS = 30.0
 """How long a server that gave no response is asked last."""
 _MAX_THREAD_COUNT = 64
 _ERROR_TYPES: dict[int, type[FedmatchError]] = {404: NotFoundError, api.HIDDEN_STATUS_CODE: PolicyError}
+
+
+def _convert_scalar(value: object) -> object:
+    if isinstance(value, str):
+        return str(value)
+    if isinstance(value, Real):
+        return int(value) if isinstance(value, Integral) else float(value)
+    raise InputError(f"an argument has the unsupported type {type(value).__name__}")
+
+
+def encode_request(request: msgspec.Struct) -> bytes:
+    """A caller's arguments may be NumPy scalars, which msgspec does not encode."""
+    return msgspec.msgpack.encode(request, enc_hook=_convert_scalar)
 
 
 class ServerPool:
@@ -79,7 +93,7 @@ class ServerPool:
             status, data = self._get_endpoint(address).post_request(
                 f"{path}?{api.MEMBERSHIP_PARAMETER}={self.members.membership.version}"
                 f"&{api.SERVERS_PARAMETER}={self.members.placement.digest}",
-                msgspec.msgpack.encode(request),
+                encode_request(request),
                 timeout_seconds=timeout_seconds,
             )
         except UnavailableError:

@@ -2,12 +2,12 @@
 
 from tests.faults.history import CLOCK_TOLERANCE_SECONDS, TERMINAL_STATES
 
-CATCH_UP_SECONDS = 10.0
-"""How long after one reply had a run's outcome or notice another may lack it. Confirmed requests get no such time."""
+NOTICE_SECONDS = 10.0
+"""How long after one reply had a notice another may lack it. Outcomes and confirmed requests get no such time."""
 
 
 def _is_overdue(history, first_status, status):
-    return first_status and history.get_elapsed_seconds(first_status["time"], status["start_time"]) > CATCH_UP_SECONDS
+    return first_status and history.get_elapsed_seconds(first_status["time"], status["start_time"]) > NOTICE_SECONDS
 
 
 def _was_confirmed(history, action, run_id, reply):
@@ -20,12 +20,11 @@ def check_answers_are_current(history):
     """A server that may be behind says which sites it has not heard from; it does not answer from stale records."""
     for status in history.client_statuses:
         outcome = history.outcomes.get(status["run"])
-        is_unexplained = status["state"] not in TERMINAL_STATES and not (status["waiting_for"] or status["reason"])
-        if is_unexplained and _is_overdue(history, outcome, status):
+        has_ended = outcome and outcome["time"] + CLOCK_TOLERANCE_SECONDS < status["start_time"]
+        if has_ended and status["state"] not in TERMINAL_STATES:
             yield f"{status['start_time'] - outcome['time']:.0f} s after run {status['run']} ended, it was {status}"
     for error in history.list_events("client", "error"):
-        is_unknown = error["type"] == "NotFoundError" and "have not reported" not in error["text"]
-        is_unknown = is_unknown and not history.was_lost_with_all_copies("submit", error["run"])
+        is_unknown = error["type"] == "NotFoundError" and not history.was_lost_with_all_copies("submit", error["run"])
         if is_unknown or error["type"] not in ("NotFoundError", "UnavailableError"):
             yield f"{error['operation']} of the confirmed run {error['run']} failed: {error['text']}"
 

@@ -25,14 +25,19 @@ def check_withdrawals_succeed(history):
 
 
 def check_stewards_confirm_only_after_the_loss_of_a_quorum(history):
-    """The site and two servers must have lost their node directories before any of them could catch up."""
+    """The site must have lost its node directory, and two servers their processes, before any could catch up."""
     for event in history.list_events("injector", "steward-confirmation"):
-        restores = history.list_faults(event["site"], 0, event["start_time"], "^restored-disk")
+        restores = history.list_faults(event["site"], 0, event["start_time"], "^restored-disk-and-mirror")
         start_time = max((fault["start_time"] for fault in restores), default=math.inf) - LOSS_WINDOW_SECONDS
-        servers = {process.node for process in history.list_processes("server")}
-        lost = [s for s in servers if history.list_faults(s, start_time, event["time"], "^restored-disk|lost-server")]
+        lost = {
+            process.node
+            for process in history.list_processes("server")
+            if start_time < process.start["time"] < event["time"]
+            and history.list_faults(process.node, start_time - LOSS_WINDOW_SECONDS, process.start["time"] + 1.0)
+        }
+        lost |= {f["target"] for f in history.faults if "lost-server" in f["kind"] and start_time < f["end_time"]}
         if len(lost) < 2:
-            yield f"{event['site']} waited for its steward, although only {lost} had lost their withdrawals"
+            yield f"{event['site']} waited for its steward, although only {lost} could not vouch for its withdrawals"
 
 
 def check_withdrawn_datasets_send_nothing(history):

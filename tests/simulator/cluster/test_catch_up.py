@@ -1,8 +1,10 @@
 """What the catch-up rule answers, what it refuses, and which runs it lets finish."""
 
 import asyncio
+import time
 from unittest.mock import patch
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -10,9 +12,10 @@ from fedmatch.deploy.nodes import get_node_directory
 from fedmatch.errors import NotFoundError, UnavailableError
 from fedmatch.protocol import messages
 from fedmatch.server import sites
-from fedmatch.storage.ledger import LedgerError
+from fedmatch.storage.ledger import Ledger, LedgerError
 from fedmatch.transport.config import load_node_config, write_node_config
 from tests.simulator.cluster.consortium import SITES
+from tests.simulator.cluster.loop import CURRENT_PROCESS
 from tests.simulator.cluster.scenario import STEP_SECONDS, simulate_scenario
 
 SERVERS = ("server-1", "server-2", "server-3")
@@ -122,6 +125,66 @@ def test_server_whose_disk_is_blocked_raises_no_error_in_the_handler_of_withdraw
         connection = scenario.consortium.processes["rna-1"].connections[-1]
         with patch.object(sites, "merge_withdrawals", side_effect=LedgerError("blocked")):
             assert await connection.call(messages.Withdrawals(frozenset())) is None
+
+    simulate_scenario(execute_schedule, 1)
+
+
+def fail_ledger_of(name):
+    """Return a context in which the node's ledger behaves as on a read-only disk, where it cannot be opened."""
+    open_transaction = Ledger._open_transaction
+
+    def fail_transaction(ledger):
+        if CURRENT_PROCESS.get().name == name:
+            raise LedgerError("the ledger is unavailable")
+        return open_transaction(ledger)
+
+    return patch.object(Ledger, "_open_transaction", fail_transaction)
+
+
+def test_cancellation_ends_runs_whose_site_cannot_write():
+    async def execute_schedule(scenario):
+        with fail_ledger_of("rna-1"):
+            await scenario.submit_runs(9)
+            states = [(await scenario.call_client("cancel_run", run_id)).state for run_id in scenario.checker.runs]
+        assert states == ["cancelled"] * 9
+
+    simulate_scenario(execute_schedule)
+
+
+def test_server_whose_ledger_has_failed_leaves_a_replay_to_the_others_and_can_be_removed():
+    async def execute_schedule(scenario):
+        consortium, run_id = scenario.consortium, await scenario.submit_runs()
+        await scenario.call_client("wait_for_run", run_id)
+        server = consortium.read_record("rna-1", run_id).preferred_server
+        paths = list(consortium.get_data_directory("rna-1").parent.glob(f"*/results/{run_id}"))
+        await asyncio.sleep(60)  # No pull has anything left to store.
+        for path in paths:
+            path.unlink()
+        with fail_ledger_of(server):
+            await scenario.restart_nodes("rna-1")
+            await asyncio.sleep(3 * STEP_SECONDS)
+            assert [path.exists() for path in paths] == [True, True]
+            await scenario.change_servers([], [server])
+
+    simulate_scenario(execute_schedule)
+
+
+def test_client_accepts_numpy_scalars():
+    async def execute_schedule(scenario):
+        run_id = np.str_(await scenario.submit_runs())
+        assert (await scenario.call_client("wait_for_run", run_id, timeout_seconds=np.float64(1))).is_terminal
+        assert [status.run_id for status in await scenario.call_client("list_runs", np.int64(1))] == [run_id]
+
+    simulate_scenario(execute_schedule, 1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="runs are ordered by the servers' clocks")
+def test_newest_run_is_listed_first_after_a_step_of_the_clock():
+    async def execute_schedule(scenario):
+        with patch.object(time, "time", lambda read_clock=time.time: read_clock() + 3600):
+            await scenario.submit_runs()
+        run_id = await scenario.submit_runs()
+        assert (await scenario.call_client("list_runs", 1))[0].run_id == run_id
 
     simulate_scenario(execute_schedule, 1)
 

@@ -53,7 +53,7 @@ def remove_everything(layout):
 def test_unfinished_run_loses_its_checkpoints_without_the_partner(archive, layout):
     run_id = archive.run_ids["paused"]
     assert list_stored_paths(layout, run_id)
-    run_command("site", "remove-run", run_id, "--directory", layout.directory)
+    run_command("site", "remove-run", run_id, "--directory", layout.directory, expected_code=3)
     assert not list_stored_paths(layout, run_id)
     output = run_command("site", "audit", "--directory", layout.directory, "--run", run_id).stdout
     assert f"Run {run_id} removed by the steward" in output

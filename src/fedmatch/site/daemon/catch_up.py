@@ -7,9 +7,10 @@ from dataclasses import dataclass, field
 from fedmatch.protocol.messages import Page, Rejected, WithdrawalKey
 from fedmatch.protocol.placement import Placement, get_site_key
 from fedmatch.protocol.quorum import PullHistory, intersects_majorities
+from fedmatch.site.daemon.restrictions import RestrictionTracker
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.site.storage.restores import may_lack_tombstones
-from fedmatch.storage.continuity import delete_anchor, has_valid_stamp, write_stamp
+from fedmatch.site.storage.restores import end_restored_state, may_lack_tombstones
+from fedmatch.storage.continuity import delete_anchor, has_valid_stamp, is_copy, read_anchor_inode
 from fedmatch.storage.ledger import Ledger
 from fedmatch.transport.membership import MembershipStore
 
@@ -32,7 +33,10 @@ class _Pulls:
 class CatchUp:
     """The event loop records what the servers have sent. The erasure thread calls the methods that use the disk."""
 
-    def __init__(self, layout: SiteLayout, site: str, ledger: Ledger, members: MembershipStore) -> None:
+    def __init__(
+        self, layout: SiteLayout, site: str, ledger: Ledger, members: MembershipStore, restrictions: RestrictionTracker
+    ) -> None:
+        self.restrictions = restrictions
         self._layout, self._site, self._ledger, self._members = layout, site, ledger, members
         self._stored_servers = ledger.read_setting("servers", frozenset[str]) or frozenset()
         """Those for which the records have been offered."""
@@ -46,7 +50,11 @@ class CatchUp:
         self._first_withdrawals: frozenset[WithdrawalKey] | None = None
         if has_valid_stamp(layout.directory):  # A confirmation before this start only ends the restored state.
             delete_anchor(layout.directory)
+            with suppress(OSError):
+                end_restored_state(layout)
         self._was_intact = has_valid_stamp(layout.data_directory)
+        self._anchor_inode = read_anchor_inode(layout.data_directory) if self._was_intact else None
+        """Tells a `chmod -R` of the serving site, which also invalidates its stamps, from a replaced directory."""
         self._may_lack_tombstones = may_lack_tombstones(layout)
         self._last_pulls = _Pulls(members.placement)
         self._had_pulled_all_servers = False
@@ -139,6 +147,12 @@ class CatchUp:
 
     def find_rejection(self) -> Rejected | None:
         """Return why the site cannot send data yet, or None. A run's driver checks the quorum of the run's record."""
+        if self.restrictions.is_policy_outdated:
+            return Rejected(
+                "unavailable", f"its policy lacks an edit that followed its backup; repeat it, or see {_REMEDY}"
+            )
+        if self.restrictions.has_unapplied_keys:
+            return Rejected("busy", "it is repeating the removals that followed its backup; if that lasts, see its log")
         if self.has_withdrawals:
             return None
         holders = self._get_withdrawal_placement().get_holders(get_site_key(self._site))
@@ -167,14 +181,15 @@ class CatchUp:
             self._first_withdrawals = keys
             self._accept_unchanged_withdrawals()
 
-    def _adopt_confirmation(self) -> None:
+    def _adopt_confirmation(self) -> bool:
         """`site confirm-withdrawals` stamps the node directory. That counts for the process that is running."""
-        if has_valid_stamp(self._layout.directory):
+        if is_confirmed := has_valid_stamp(self._layout.directory):
             delete_anchor(self._layout.directory)
             self.has_withdrawals = self._is_confirmed_by_steward = True
         if self._is_confirmed_by_steward and (missing := self._list_missing_withdrawals()):
             self._ledger.store_setting("accepted_withdrawals", self._accepted_withdrawals | missing)
             self._accepted_withdrawals |= missing
+        return is_confirmed
 
     def store_progress(self, has_applied_withdrawals: bool) -> bool:
         """Return whether the site has caught up further.
@@ -182,31 +197,32 @@ class CatchUp:
         `has_applied_withdrawals` says that the caller's pass started with a withdrawal quorum and left no search
         pending. The pass has applied the records that were pulled before the previous call.
         """
-        previous = self.has_withdrawals, self._is_stamped, self._stored_servers
+        previous = self.restrictions.local_keys, self.has_withdrawals, self._is_stamped, self._stored_servers
         has_applied_records = self._had_pulled_all_servers
         self._had_pulled_all_servers = self.has_pulled_all_servers
-        self._adopt_confirmation()
-        if not self._list_missing_withdrawals():
+        is_confirmed = self._adopt_confirmation()
+        if not (self._list_missing_withdrawals() or self.restrictions.has_unapplied_keys):
             if has_applied_withdrawals:
                 self.has_withdrawals = True
-            if (has_applied_withdrawals or self._is_confirmed_by_steward) and has_applied_records:
+            if (
+                (has_applied_withdrawals or self._is_confirmed_by_steward)
+                and has_applied_records
+                and not self._is_stamped
+            ):
                 self._write_stamps()
+                self._is_stamped = True
+        data_directory = self._layout.data_directory
+        if is_copy(data_directory) and read_anchor_inode(data_directory) == self._anchor_inode:
+            self._write_stamps()
         is_decided = self.has_withdrawals or self._members.membership.version
         if is_decided and self._stored_servers != self._members.placement.servers:
             self._offer_moved_records(Placement(self._members.placement.servers, self._stored_servers))
-        return previous != (self.has_withdrawals, self._is_stamped, self._stored_servers)
+        self.restrictions.follow_files(is_caught_up=self.has_withdrawals, is_confirmed=is_confirmed)
+        return previous != (self.restrictions.local_keys, self.has_withdrawals, self._is_stamped, self._stored_servers)
 
     def _write_stamps(self) -> None:
-        """End the restored state, and make later copies of the directories recognisable."""
-        if self._is_stamped:
-            return
-        if not has_valid_stamp(self._layout.data_directory):
-            write_stamp(self._layout.data_directory)
-        delete_anchor(self._layout.directory)
-        with suppress(OSError):  # A mirror without a stamp counts as restored.
-            if not has_valid_stamp(self._layout.mirror_directory):
-                write_stamp(self._layout.mirror_directory)
-        self._is_stamped = True
+        end_restored_state(self._layout)
+        self._anchor_inode = read_anchor_inode(self._layout.data_directory)
 
     def _offer_moved_records(self, change: Placement) -> None:
         """The cursor of a server that gains a removed server's records has already passed them."""

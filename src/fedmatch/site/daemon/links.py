@@ -14,6 +14,7 @@ from fedmatch.protocol import messages
 from fedmatch.protocol.records import RunRecord
 from fedmatch.site.daemon.catch_up import CatchUp
 from fedmatch.site.daemon.host import SiteHost
+from fedmatch.site.daemon.restrictions import RestrictionTracker
 from fedmatch.site.governance.confirmation import read_withdrawal_keys
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.storage.replication import RecordPuller
@@ -93,7 +94,14 @@ class ServerLinks:
         self._needed_servers: set[str] = set()
         """Those of the site's unfinished runs and replays. Only their failure has to be noticed quickly."""
         self._announced_run_ids: set[str] = set()
-        self.catch_up = CatchUp(layout, host.site, host.ledger, self._members)
+        restrictions = RestrictionTracker(layout, self._reload_catalog)
+        self.catch_up = CatchUp(layout, host.site, host.ledger, self._members, restrictions)
+
+    def _reload_catalog(self) -> None:
+        self._host.registry.reload_catalog()
+
+    def _list_own_keys(self) -> frozenset[messages.WithdrawalKey]:
+        return self.catch_up.known_withdrawals | self.catch_up.restrictions.local_keys
 
     async def dial_continuously(self) -> None:
         dials: dict[str, asyncio.Task[None]] = {}
@@ -164,7 +172,7 @@ class ServerLinks:
 
     def report_status(self, status: messages.SiteStatus) -> None:
         """Send each server whatever has changed since it was last told."""
-        withdrawals = self.catch_up.known_withdrawals
+        withdrawals = self._list_own_keys()
         holders = {run_id: self._members.placement.get_holders(run_id) for run_id in status.missing_results}
         for name, link in self.links.items():
             link_status = status
@@ -180,7 +188,7 @@ class ServerLinks:
 
     def _get_progress(self, link: ServerLink) -> _Progress:
         catch_up = self.catch_up
-        are_stored = catch_up.local_withdrawals is not None and link.stored_withdrawals == catch_up.known_withdrawals
+        are_stored = catch_up.local_withdrawals is not None and link.stored_withdrawals == self._list_own_keys()
         return _Progress(
             is_caught_up=catch_up.has_pulled_all_servers and catch_up.has_offered_records,
             has_withdrawals=are_stored and catch_up.has_withdrawals,
@@ -195,17 +203,22 @@ class ServerLinks:
         """Wait until an exchange is due, and repeat it until it succeeds."""
         await link.are_withdrawals_due.wait()
         link.are_withdrawals_due.clear()
-        keys = known_keys = self.catch_up.known_withdrawals
+        keys, restrictions = self.catch_up.known_withdrawals, self.catch_up.restrictions.local_keys
+        known_keys = keys | restrictions
         version, is_complete = self._members.membership.version, None
         with suppress(FedmatchError, OSError):  # The erasure thread logs it.
             # A command may have had a further withdrawal confirmed by the server's previous process.
             keys |= await asyncio.to_thread(read_withdrawal_keys, self._layout)
         while not link.is_outdated:
             with suppress(UnavailableError):
-                message = self._host.egress.authorize_message(messages.Withdrawals(keys), link.name)
+                message = self._host.egress.authorize_message(
+                    messages.Withdrawals(keys, restrictions=restrictions), link.name
+                )
                 if isinstance(reply := await link.connection.call(message), messages.Withdrawals):
                     self.catch_up.reported_withdrawals |= reply.keys
                     self._host.registry.suspended_digests |= {key.dataset_digest for key in reply.keys}
+                    with suppress(FedmatchError, OSError):  # The erasure thread logs it, and tries again.
+                        await asyncio.to_thread(self.catch_up.restrictions.add_reported_keys, reply.restrictions)
                     is_complete = reply.is_complete
                     break
             await asyncio.sleep(_RETRY_SECONDS)

@@ -14,6 +14,7 @@ from fedmatch.errors import InputError
 from fedmatch.method.self_test import check_kernels
 from fedmatch.pki.signatures import read_identity
 from fedmatch.protocol import messages
+from fedmatch.protocol.records import RunRecord
 from fedmatch.site.daemon.erasures import ErasureWorker
 from fedmatch.site.daemon.host import SiteHost
 from fedmatch.site.daemon.links import ServerLink, ServerLinks
@@ -142,7 +143,7 @@ class _Site:
         while True:
             self._are_files_changed.clear()
             self._workers.start_workers()
-            current = await self._call_disk(self._host.registry.get_catalog)
+            current = self._restrict_catalog(await self._call_disk(self._host.registry.get_catalog))
             max_version = max(catalog.version, self._catch_up.max_catalog_version, 1)
             if replace(current, version=max_version) != catalog:
                 catalog = replace(current, version=max(max_version + 1, int(1000 * time.time())))
@@ -155,6 +156,25 @@ class _Site:
             except OSError as error:
                 _LOGGER.error("cannot update the replays: %s", error)
             await _wait_for_change(self._are_files_changed)
+
+    def _restrict_catalog(self, catalog: messages.Catalog) -> messages.Catalog:
+        """Return `catalog` without what the site had stopped publishing after its backup."""
+        restrictions = self._catch_up.restrictions
+        if restrictions.is_policy_outdated:
+            return messages.Catalog(())
+        datasets = (
+            item for item in catalog.datasets if (item.name, item.digest) not in restrictions.superseded_datasets
+        )
+        return replace(catalog, datasets=tuple(datasets))
+
+    def _reject_superseded_dataset(self, record: RunRecord) -> messages.Rejected | None:
+        side = record.request.get_side(self._host.site)
+        name, digest = record.request.get_dataset_name(side), record.request.spec.get_dataset(side)
+        if record.commits or (name, digest) not in self._catch_up.restrictions.superseded_datasets:
+            return None
+        return messages.Rejected(
+            "refused", f"dataset {name} was superseded after the site's backup; its steward has to prepare it again"
+        )
 
     def _exchange_replay_files(self) -> None:
         self._host.poll_replay_requests()
@@ -192,8 +212,10 @@ class _Site:
                     self._is_changed.set()
             case messages.Open():
                 reply = await self._queue.handle_message(link.connection, message)
-                is_accepted = isinstance(reply, messages.Opened) and reply.rejection is None
-                return replace(reply, rejection=_reject_outdated_server(link) or rejection) if is_accepted else reply
+                if not isinstance(reply, messages.Opened) or reply.rejection:
+                    return reply
+                rejection = _reject_outdated_server(link) or rejection or self._reject_superseded_dataset(reply.record)
+                return replace(reply, rejection=rejection)
             case _ if rejection:
                 return self._host.egress.authorize_message(rejection, link.name)
             case messages.GetReleaseKey() | messages.ComputeRelease() | messages.Release():

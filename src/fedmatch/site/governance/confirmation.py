@@ -1,5 +1,8 @@
-"""Stores a site's withdrawals at its servers, so that they survive the loss of all of the site's directories."""
+"""Stores a site's withdrawals and removals at its servers, so that they survive the loss of all its directories."""
 
+from collections.abc import Iterable
+
+from fedmatch.errors import UnavailableError
 from fedmatch.pki.signatures import read_identity
 from fedmatch.protocol import messages
 from fedmatch.protocol.placement import get_site_key
@@ -7,6 +10,8 @@ from fedmatch.protocol.quorum import has_majority
 from fedmatch.site.daemon.registry import DatasetRegistry
 from fedmatch.site.governance.audit import AuditLog
 from fedmatch.site.governance.egress import Egress
+from fedmatch.site.governance.restriction_keys import Kind, Restriction, create_dataset_restriction
+from fedmatch.site.storage.catalog import list_removed_keys
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.tombstones import list_withdrawals
 from fedmatch.transport.servers import ServerPool
@@ -18,11 +23,25 @@ def read_withdrawal_keys(layout: SiteLayout) -> frozenset[messages.WithdrawalKey
 
 def publish_withdrawals(layout: SiteLayout) -> bool:
     """Return whether a write quorum has stored the site's withdrawals. The site need not be serving."""
-    if not layout.config.servers:
-        return False
+    return bool(layout.config.servers) and _publish_keys(layout, messages.Withdrawals(read_withdrawal_keys(layout)))
+
+
+def publish_removals(layout: SiteLayout, run_ids: Iterable[str] = ()) -> None:
+    """Store the removals of `run_ids` and of all datasets at a write quorum, or raise `UnavailableError`."""
+    removals = [create_dataset_restriction(Kind.DATASET_REMOVAL, key) for key in list_removed_keys(layout)]
+    removals += [Restriction(Kind.RUN_REMOVAL, run_id) for run_id in run_ids]
+    message = messages.Withdrawals(frozenset(), restrictions=frozenset(removal.encode_key() for removal in removals))
+    if layout.config.servers and not _publish_keys(layout, message):
+        raise UnavailableError(
+            "the removal is in effect at this site, but too few servers answered to confirm it, so restoring an older "
+            "backup without the mirror would undo it; repeat this command when the servers answer"
+        )
+
+
+def _publish_keys(layout: SiteLayout, keys: messages.Withdrawals) -> bool:
     site, servers = read_identity(layout.directory).name, ServerPool(layout.directory)
     egress = Egress(layout.directory, site, DatasetRegistry(layout, site, 1), AuditLog(layout))
-    message = egress.authorize_message(messages.Withdrawals(read_withdrawal_keys(layout)), "servers")
+    message = egress.authorize_message(keys, "servers")
     while True:
         placement = servers.members.placement
         replies, _ = servers.broadcast_request(

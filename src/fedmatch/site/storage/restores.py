@@ -1,7 +1,23 @@
 """Whether a site's directories come from a backup or a copy, and may therefore lack later erasures."""
 
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.storage.continuity import has_anchor, has_valid_stamp, is_copy
+from fedmatch.storage.continuity import delete_anchor, has_anchor, has_valid_stamp, is_copy, write_stamp
+from fedmatch.storage.files import create_directory
+
+_NODE_STAMP_DIRECTORY = ".continuity"
+"""It holds the stamp that stands for the node directory, whose own is the steward's confirmation."""
+
+
+def _holds_for_any(predicate: Callable[[Path], bool], *directories: Path) -> bool:
+    for directory in directories:
+        with suppress(OSError):  # An unreadable mirror must prevent neither a start nor an export.
+            if predicate(directory):
+                return True
+    return False
 
 
 def is_restored(layout: SiteLayout) -> bool:
@@ -9,15 +25,26 @@ def is_restored(layout: SiteLayout) -> bool:
 
     `fedmatch restore` leaves an anchor in the node directory, and `site confirm-withdrawals` stamps that.
     """
-    is_from_backup = has_anchor(layout.directory) and not has_valid_stamp(layout.directory)
+    has_only_copy = _holds_for_any(is_copy, layout.mirror_directory) and not has_valid_stamp(layout.data_directory)
+    is_from_backup = (has_anchor(layout.directory) or has_only_copy) and not has_valid_stamp(layout.directory)
     return is_from_backup or is_copy(layout.data_directory)
 
 
 def may_lack_tombstones(layout: SiteLayout) -> bool:
     """Return whether the site has a restored or copied directory, and none that it has used without interruption."""
-    try:
-        if has_valid_stamp(layout.data_directory) or has_valid_stamp(layout.mirror_directory):
-            return False
-        return is_restored(layout) or is_copy(layout.mirror_directory)
-    except OSError:  # An unreadable mirror must not prevent the start.
-        return is_restored(layout)
+    directories = layout.directory / _NODE_STAMP_DIRECTORY, layout.data_directory, layout.mirror_directory
+    has_copy = is_restored(layout) or _holds_for_any(is_copy, *directories)
+    return has_copy and not _holds_for_any(has_valid_stamp, *directories)
+
+
+def end_restored_state(layout: SiteLayout) -> None:
+    """Stamp the directories, which also makes later copies of them recognisable."""
+    if not has_valid_stamp(layout.data_directory):
+        write_stamp(layout.data_directory)
+    with suppress(OSError):  # A directory without a stamp merely proves nothing.
+        create_directory(layout.directory / _NODE_STAMP_DIRECTORY)
+        for directory in (layout.directory / _NODE_STAMP_DIRECTORY, layout.mirror_directory):
+            if not has_valid_stamp(directory):
+                write_stamp(directory)
+    if has_anchor(layout.directory):
+        delete_anchor(layout.directory)

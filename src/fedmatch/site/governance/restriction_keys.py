@@ -1,0 +1,50 @@
+"""The keys under which the servers hold a site's removals, supersessions and policy edits. None reveals a name."""
+
+import enum
+from typing import NamedTuple
+
+from fedmatch.protocol.messages import RESTRICTION_PREFIX, WithdrawalKey
+from fedmatch.protocol.versions import compute_digest
+from fedmatch.site.storage.catalog import list_registrations, list_removed_keys
+from fedmatch.site.storage.layout import SiteLayout
+from fedmatch.site.storage.tombstones import RegistrationKey, list_withdrawals
+
+SUBJECT_LENGTH = 48
+
+
+class Kind(enum.IntEnum):
+    RUN_REMOVAL = 1
+    DATASET_REMOVAL = 2
+    SUPERSESSION = 3
+    POLICY = 4
+
+
+class Restriction(NamedTuple):
+    kind: int
+    subject: str
+    """Hexadecimal digits: a run id followed by zeros, or a digest of a dataset or a policy."""
+    number: int = 0
+    """A policy's serial number, or the time in microseconds up to which a dataset's registrations are affected."""
+
+    def encode_key(self) -> WithdrawalKey:
+        return WithdrawalKey(
+            f"{RESTRICTION_PREFIX}{self.kind:x}", f"{self.subject:0<{SUBJECT_LENGTH}}{self.number:016x}"
+        )
+
+
+def decode_key(key: WithdrawalKey) -> Restriction:
+    return Restriction(int(key.dataset_digest, 16), key.token[:SUBJECT_LENGTH], int(key.token[SUBJECT_LENGTH:], 16))
+
+
+def create_dataset_restriction(kind: Kind, dataset: RegistrationKey) -> Restriction:
+    subject = compute_digest(f"{dataset.name}/{dataset.digest}".encode())[:SUBJECT_LENGTH]
+    return Restriction(kind, subject, int(1e6 * dataset.registered_at))
+
+
+def read_dataset_restrictions(layout: SiteLayout) -> set[Restriction]:
+    withdrawn_digests = {withdrawal.digest for withdrawal in list_withdrawals(layout)}  # They have their own keys.
+    predecessors = (version.key for item in list_registrations(layout) for version in item.predecessors)
+    superseded = (key for key in predecessors if key.digest not in withdrawn_digests)
+    return {create_dataset_restriction(Kind.SUPERSESSION, key) for key in superseded} | {
+        create_dataset_restriction(Kind.DATASET_REMOVAL, key) for key in list_removed_keys(layout)
+    }
