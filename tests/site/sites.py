@@ -1,10 +1,13 @@
 """A site without a cluster, with small datasets."""
 
+from msgspec.structs import replace
+
 from fedmatch.cli.node import create_node
 from fedmatch.datasets.options import PrepareOptions
 from fedmatch.pki.authority import create_authority, issue_node
 from fedmatch.site.storage.catalog import register_dataset
 from fedmatch.site.storage.layout import load_layout
+from fedmatch.transport.config import write_node_config
 from tests.datasets.preparation.fixtures import write_matrix
 
 
@@ -14,6 +17,12 @@ def create_site(directory):
     create_authority(directory / "authority")
     issue_node(directory / "authority", directory / "site", "north", "site")
     return load_layout(directory / "site")
+
+
+def remove_servers(layout):
+    """Return the layout of the site without servers, so that a withdrawal needs no confirmation."""
+    write_node_config(layout.directory, replace(layout.config, servers=()))
+    return load_layout(layout.directory)
 
 
 def prepare_counts(layout, name, counts, donor_column="donor", *, side="protein", min_metacell_donors=1, **columns):

@@ -1,6 +1,7 @@
 """`fedmatch site withdraw` and `fedmatch site confirm-withdrawals`."""
 
 import sys
+from contextlib import suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -8,15 +9,20 @@ import typer
 
 from fedmatch.cli.options import NodeDirectory
 from fedmatch.cli.progress import show_progress
-from fedmatch.errors import InputError, UnavailableError
+from fedmatch.errors import FedmatchError, InputError, PolicyError, UnavailableError
 from fedmatch.system import count_cores
 
 if TYPE_CHECKING:
-    from fedmatch.site.governance.withdrawal import WithdrawalScope
+    from fedmatch.site.governance.withdrawal_request import WithdrawalScope
+    from fedmatch.site.storage.catalog import Registration
     from fedmatch.site.storage.layout import SiteLayout
 
 EPILOG = "Example: fedmatch site withdraw --directory site --dataset blood --donor P017"
 CONFIRM_EPILOG = "Example: fedmatch site confirm-withdrawals --directory site"
+_UNCONFIRMED_MESSAGE = (
+    "the withdrawal is in effect at this site, but too few servers answered to confirm it, so restoring an older "
+    "backup without the mirror would undo it; take a new backup, and repeat this command when the servers answer"
+)
 
 
 def withdraw_site_donor(
@@ -26,39 +32,49 @@ def withdraw_site_donor(
     donor_column: Annotated[
         str | None, typer.Option(help="The source's donor column, if the dataset was prepared without one.")
     ] = None,
+    absent_names: Annotated[
+        list[str] | None,
+        typer.Option("--absent-from", help="A dataset that the command could not decide on, and that lacks the donor."),
+    ] = None,
 ) -> None:
     """Stop all use of a donor's cells, delete them for good, and prepare the dataset's successor without them."""
     from fedmatch.site.governance.confirmation import publish_withdrawals
     from fedmatch.site.governance.erasure import complete_erasures
-    from fedmatch.site.governance.withdrawal import withdraw_donor
+    from fedmatch.site.governance.withdrawal import resume_withdrawals, withdraw_donor
     from fedmatch.site.storage.catalog import find_registration
+    from fedmatch.site.storage.datasets import list_stored_directories
     from fedmatch.site.storage.layout import load_layout
 
     layout = load_layout(directory)
-    scope = withdraw_donor(layout, find_registration(layout, dataset_name), donor, donor_column)
+    for name in set(absent_names or ()) - list_stored_directories(layout).keys():
+        find_registration(layout, name)
+    scope = withdraw_donor(layout, find_registration(layout, dataset_name), donor, donor_column, absent_names or ())
+    with suppress(FedmatchError):  # A killed command may have left another request.
+        resume_withdrawals(layout)
     try:
-        is_confirmed = publish_withdrawals(layout)
-    except InputError as error:  # A missing key or certificate must not prevent the deletion.
+        is_confirmed = not layout.config.servers or publish_withdrawals(layout)
+    except (FedmatchError, OSError) as error:  # A missing key or certificate must not prevent the deletion.
         print(f"warning: {error}", file=sys.stderr)
         is_confirmed = False
-    if not is_confirmed:
-        print(
-            "warning: the withdrawal is in effect at this site, but too few servers answered to confirm it. Until the "
-            "serving site reaches them, restoring an older backup without the mirror would undo it; take a new backup.",
-            file=sys.stderr,
-        )
+    problems = [] if is_confirmed else [_UNCONFIRMED_MESSAGE]
     try:
         complete_erasures(layout)
-    except UnavailableError:
-        _prepare_successors(layout, scope)
-        raise
-    _print_scope(layout, scope)
-    _prepare_successors(layout, scope)
+    except UnavailableError as error:
+        problems.append(str(error))
+    else:
+        _print_scope(layout, scope)
+    for note in dict.fromkeys(scope.notes):
+        print(note)
+    _prepare_successors(layout, {*scope.datasets, *scope.decided_digests})
     print("Source files, earlier exports and backups still hold the donor; this command does not change them.")
+    error_type = UnavailableError if problems else InputError
     if scope.unsearched_digests:
-        raise InputError(
+        problems.append(
             f"the donor may remain in {len(scope.unsearched_digests)} dataset(s) that could not be searched"
         )
+    problems += dict.fromkeys(search.describe_remedy() for search in scope.undecided_searches)
+    if problems:
+        raise error_type("\n".join(problems))
 
 
 def confirm_site_withdrawals(
@@ -87,9 +103,9 @@ def _print_scope(layout: "SiteLayout", scope: "WithdrawalScope") -> None:
     from fedmatch.pki.signatures import read_identity
     from fedmatch.site.governance.removal import list_runs, select_dataset_runs
 
-    for digest, withdrawal in scope.withdrawals.items():
-        print(f"Deleted {len(withdrawal.rows):,} cells from dataset {withdrawal.dataset_name} ({digest[:12]}).")
-    records = select_dataset_runs(list_runs(layout), scope.withdrawals)
+    for digest, (name, cell_count) in scope.datasets.items():
+        print(f"Deleted {cell_count:,} cells from dataset {name} ({digest[:12]}).")
+    records = select_dataset_runs(list_runs(layout), scope.datasets)
     site = read_identity(layout.directory).name if records else ""
     print(
         f"{len(records)} run(s) are affected."
@@ -98,32 +114,52 @@ def _print_scope(layout: "SiteLayout", scope: "WithdrawalScope") -> None:
     for record in records:
         state, request = record.outcome.state if record.outcome else "unfinished", record.request
         print(f"  {record.run_id}  {state:<10}  partner {request.get_partner(site)}  researcher {request.researcher}")
-    for note in scope.notes:
-        print(note)
 
 
-def _prepare_successors(layout: "SiteLayout", scope: "WithdrawalScope") -> None:
+def _prepare_successor(layout: "SiteLayout", registration: "Registration") -> "Registration":
+    from msgspec.structs import replace
+
+    from fedmatch.site.governance.policy import load_policy
+    from fedmatch.site.storage.catalog import register_dataset
+
+    name = registration.info.name
+    options = replace(registration.options, value_scale=registration.value_scale)  # Fewer cells may suggest another.
+    with suppress(PolicyError):  # The policy may have raised the floors since the last preparation.
+        rules = load_policy(layout.policy_path).get_rules(name)
+        options = replace(
+            options,
+            min_metacell_size=max(options.min_metacell_size, rules.min_metacell_size),
+            min_metacell_donors=max(
+                options.min_metacell_donors, rules.min_metacell_donors if options.donor_column else 1
+            ),
+        )
+    with show_progress() as report_progress:
+        return register_dataset(
+            layout,
+            name,
+            registration.source,
+            options,
+            thread_count=count_cores(),
+            report_progress=report_progress,
+            predecessor_digest=registration.info.digest,
+        )
+
+
+def _prepare_successors(layout: "SiteLayout", digests: set[str]) -> None:
     """The withdrawal is complete without a successor, so a failure is only reported."""
-    from fedmatch.site.storage.catalog import list_registrations, register_dataset
+    from fedmatch.site.storage.catalog import list_registrations
+    from fedmatch.site.storage.tombstones import list_withdrawals
 
     for registration in list_registrations(layout):
-        name = registration.info.name
-        if registration.info.digest not in scope.withdrawals:
+        name, digest = registration.info.name, registration.info.digest
+        if digest not in digests or not list_withdrawals(layout, digest):
             continue
         if not registration.is_reproducible:
             print(f"For new runs, prepare {name} again; `fedmatch site datasets` prints the command.")
             continue
         try:
-            with show_progress() as report_progress:
-                successor = register_dataset(
-                    layout,
-                    name,
-                    registration.source,
-                    registration.options,
-                    thread_count=count_cores(),
-                    report_progress=report_progress,
-                )
-        except InputError as error:
-            print(f"Dataset {name} has no successor, so new runs cannot use it: {error}")
+            successor = _prepare_successor(layout, registration)
+        except FedmatchError as error:
+            print(f"Dataset {name} has no successor, so it is no longer published: {error}")
         else:
             print(f"New runs of {name} use its successor, with {successor.info.cell_count:,} shared cells.")

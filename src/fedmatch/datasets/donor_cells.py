@@ -1,57 +1,138 @@
-"""Finds a donor's cells in a prepared dataset, by id or by content."""
+"""Decides which cells of one dataset are those of a donor in another. All arrays are in input order.
+
+Unrelated cohorts share donor ids and cell names, and cells with few counts can have equal values by chance. No single
+equality therefore identifies a cell. See journal/withdrawal-coverage.md.
+"""
+
+from typing import NamedTuple
 
 import numpy as np
 
 from fedmatch.arrays import Array
 from fedmatch.datasets.prepared import PreparedDataset
 
+MIN_PAIR_COUNT = 20
+"""The number of cell pairs that `correlate_cells` needs."""
+_MAX_PAIR_COUNT = 300
+_MIN_AGREEMENT = 0.9
 _MIN_FOUND_FRACTION = 0.1
-_MIN_DONOR_FRACTION = 0.5
+_MIN_Z_SCORE = 5
+
+
+class Match(NamedTuple):
+    """Each field has a bool for each cell of the searched dataset."""
+
+    is_own: Array
+    """The other dataset has this cell as one of the withdrawn donor."""
+    is_foreign: Array
+    """The other dataset has this cell as one of somebody else."""
+    is_suspected: Array
+    """The evidence that the cell is the donor's suffices neither to erase it nor to use it."""
 
 
 def _find_members(values: Array, members: Array) -> Array:
-    """Like `np.isin`, which first deduplicates both arrays and takes seconds for millions of hashes."""
-    members = np.sort(members)
+    """Like `np.isin`, which first deduplicates both arrays and takes seconds for millions of hashes.
+
+    The hash 0, of an empty or unknown cell, is never a member.
+    """
+    members = np.sort(members[members != 0])
     if len(members) == 0:
         return np.zeros(len(values), bool)
     return members[np.minimum(np.searchsorted(members, values), len(members) - 1)] == values
 
 
-def find_rows_by_id(dataset: PreparedDataset, donor: str) -> Array:
-    """Return the ascending input rows of `donor`; none if the dataset stores no donors."""
-    if dataset.cell_donors is None or donor not in dataset.donor_names:
-        return np.zeros(0, np.int32)
-    return np.sort(dataset.cell_order[dataset.cell_donors == dataset.donor_names.index(donor)])
+def find_repeated_hashes(hashes: Array) -> Array:
+    """Return whether each of the nonzero `hashes` occurs more than once."""
+    ordered = np.sort(hashes)
+    return _find_members(hashes, ordered[1:][ordered[1:] == ordered[:-1]])
 
 
-def get_exclusive_hashes(dataset: PreparedDataset, rows: Array) -> Array:
-    """Return the cell hashes that occur in the input `rows` and nowhere else in `dataset`."""
-    if dataset.cell_hashes is None:
-        return np.zeros(0, np.uint64)
-    hashes = dataset.restore_input_order(dataset.cell_hashes)
-    own_hashes = np.unique(hashes[rows])
-    return own_hashes[~_find_members(own_hashes, np.delete(hashes, rows))]
+def get_exclusive_hashes(hashes: Array, is_selected: Array) -> Array:
+    """Return the nonzero `hashes` that only the selected cells have."""
+    own_hashes = np.unique(hashes[is_selected & (hashes != 0)])
+    return own_hashes[~_find_members(own_hashes, hashes[~is_selected])]
 
 
-def list_covered_donors(dataset: PreparedDataset, rows: Array) -> list[str]:
-    """Return the donors with most of their cells among the input `rows`."""
-    if dataset.cell_donors is None:
-        return []
-    donors = dataset.restore_input_order(dataset.cell_donors) + 1  # Redacted cells have the donor -1.
-    counts = np.bincount(donors)
-    is_covered = np.bincount(donors[rows], minlength=len(counts)) > _MIN_DONOR_FRACTION * counts
-    return [dataset.donor_names[index] for index in np.flatnonzero(is_covered[1:])]
+def _exceeds_chance(match_count: Array, repeat_count: Array, other_repeat_count: Array) -> Array:
+    """By the Cauchy-Schwarz inequality, the repeats within two sets of cells bound the chance matches between them."""
+    expected_count = np.sqrt((repeat_count + 0.25) * (other_repeat_count + 0.25))
+    return match_count > expected_count + _MIN_Z_SCORE * np.sqrt(expected_count) + 1
 
 
-def find_rows_by_content(dataset: PreparedDataset, cell_hashes: Array) -> Array:
-    """Return the ascending input rows with one of a donor's `cell_hashes`; none if there are too few.
+def _count_by_donor(donors: Array, is_counted: Array) -> Array:
+    """Return, for each cell, the number of counted cells with the same element of `donors`."""
+    return np.bincount(donors[is_counted] + 1, minlength=donors.max() + 2)[donors + 1]
 
-    Cells of two people can be equal by chance when they have few counts. The matches therefore count only if they
-    include a tenth of the donor's cells, or most of the cells of some donor of `dataset`.
+
+def match_hashes(known_hashes: Array, is_withdrawn: Array, hashes: Array, donors: Array, name_rows: Array) -> Match:
+    """Compare the `hashes` of the searched dataset with those of a dataset in which `is_withdrawn` marks the donor.
+
+    `donors` has each searched cell's donor index, and `name_rows` the known row with its name; -1 stands for none.
     """
-    if dataset.cell_hashes is None or len(cell_hashes) == 0:
-        return np.zeros(0, np.int32)
-    is_found = _find_members(dataset.cell_hashes, cell_hashes)
-    rows = np.sort(dataset.cell_order[is_found])
-    is_frequent = len(np.unique(dataset.cell_hashes[is_found])) >= _MIN_FOUND_FRACTION * len(cell_hashes)
-    return rows if is_frequent or list_covered_donors(dataset, rows) else rows[:0]
+    is_known_repeated, is_repeated = find_repeated_hashes(known_hashes), find_repeated_hashes(hashes)
+    is_found = _find_members(hashes, get_exclusive_hashes(known_hashes, is_withdrawn))
+    is_foreign = _find_members(hashes, known_hashes[~is_withdrawn & ~is_known_repeated]) & ~is_repeated
+    if not _exceeds_chance(is_foreign.sum(), is_known_repeated.sum(), is_repeated.sum()):
+        is_foreign[:] = False
+    is_distinct = np.zeros(len(hashes), bool)
+    is_distinct[np.flatnonzero(is_found)[np.unique(hashes[is_found], return_index=True)[1]]] = True
+
+    is_paired = (name_rows >= 0) & is_withdrawn[name_rows]
+    is_equal = is_paired & (hashes == known_hashes[name_rows])
+    equal_counts = _count_by_donor(donors, is_equal & is_distinct)
+    is_own = is_equal & (2 * equal_counts >= _count_by_donor(donors, is_paired & (hashes != 0))) & (equal_counts > 0)
+
+    repeat_counts = np.count_nonzero(is_known_repeated & is_withdrawn), _count_by_donor(donors, is_repeated)
+    is_significant = _exceeds_chance(_count_by_donor(donors, is_distinct & ~is_own), *map(np.asarray, repeat_counts))
+    has_no_repeats = not (is_known_repeated.any() or is_repeated.any())
+    is_subset = has_no_repeats and np.mean(is_found | is_foreign) >= _MIN_AGREEMENT
+    is_own |= is_found & (is_significant | is_subset)
+    is_frequent = 2 * is_distinct.sum() >= len(np.unique(known_hashes[is_withdrawn]))
+    return Match(is_own, is_foreign, is_found & ~is_own & (has_no_repeats or (is_frequent and not is_own.any())))
+
+
+def extend_to_donors(match: Match, donors: Array) -> Match:
+    """Add the other cells of each donor of the searched dataset whose shared cells are nearly all `match.is_own`.
+
+    An id with cells of several people, such as a pool, keeps those of the others. Its unshared cells are suspected.
+    """
+    own_counts = _count_by_donor(donors, match.is_own)
+    fractions = (donors >= 0) * own_counts / np.maximum(own_counts + _count_by_donor(donors, match.is_foreign), 1)
+    is_own = match.is_own | (fractions >= _MIN_AGREEMENT)
+    is_suspected = match.is_suspected | ((fractions > 1 - _MIN_AGREEMENT) & ~match.is_foreign)
+    return Match(is_own, match.is_foreign, is_suspected & ~is_own)
+
+
+def find_rows_by_content(hashes: Array, donor_hashes: Array) -> Array:
+    """Return the rows whose `hashes` are among the exclusive `donor_hashes`; none if chance explains them."""
+    rows = np.flatnonzero(_find_members(hashes, donor_hashes))
+    count, repeat_count = np.asarray(len(np.unique(hashes[rows]))), find_repeated_hashes(hashes).sum()
+    is_frequent = count >= _MIN_FOUND_FRACTION * len(donor_hashes)
+    return rows if is_frequent or _exceeds_chance(count, repeat_count, repeat_count) else rows[:0]
+
+
+def _compute_similarities(dataset: PreparedDataset, rows: Array) -> Array:
+    """Return the cosine similarities between the deviations of the cells `rows` from their meta-cells' means."""
+    positions, offsets = dataset.restore_input_order(np.arange(dataset.cell_count))[rows], dataset.metacell_offsets
+    deviations = []
+    for position, metacell in zip(positions, np.searchsorted(offsets, positions, "right") - 1, strict=True):
+        members = dataset.cell_components[offsets[metacell] : offsets[metacell + 1]] * dataset.component_scales
+        remaining_count = max(np.count_nonzero(members.any(axis=1)), 1)
+        deviations.append(members[position - offsets[metacell]] - members.sum(axis=0) / remaining_count)
+    directions = np.array(deviations) / np.maximum(np.linalg.norm(deviations, axis=1, keepdims=True), 1e-12)
+    return (directions @ directions.T)[np.triu_indices(len(rows), 1)]
+
+
+def correlate_cells(first: PreparedDataset, first_rows: Array, second: PreparedDataset, second_rows: Array) -> float:
+    """Return how alike the measurement noise of paired cells is, from 0 to 1; 0 unless that is significant.
+
+    This needs no source, and recognizes cells after another normalization. Equal cell types alone give 0.
+    """
+    if len(first_rows) < MIN_PAIR_COUNT:
+        return 0.0
+    pairs = np.linspace(0, len(first_rows) - 1, min(len(first_rows), _MAX_PAIR_COUNT)).astype(int)
+    similarities = _compute_similarities(first, first_rows[pairs]), _compute_similarities(second, second_rows[pairs])
+    products = similarities[0] * similarities[1]
+    if products.sum() <= _MIN_Z_SCORE * np.linalg.norm(products):
+        return 0.0
+    return float(products.sum() / np.prod(np.linalg.norm(similarities, axis=1)))

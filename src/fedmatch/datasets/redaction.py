@@ -13,6 +13,7 @@ from fedmatch.datasets.prepared import (
     write_array,
     write_edited_manifest,
 )
+from fedmatch.lineages.names import UNKNOWN_INDEX
 from fedmatch.numerics.derived import DerivedArrays
 from fedmatch.storage.files import create_directory, sync_path
 
@@ -45,6 +46,9 @@ def _redact_array(dataset: PreparedDataset, name: str, is_erased: Array) -> Arra
         array[1:] = np.cumsum(np.where(is_erased, 0, np.diff(array)))
     elif name == "metacell_components":  # The embedding of the remaining cells includes their meta-cell's mean.
         _average_remaining_cells(dataset, is_erased[dataset.cell_order], array)
+    elif name in ("metacell_lineages", "metacell_lineage_masks"):
+        is_emptied = np.logical_and.reduceat(is_erased[dataset.cell_order], dataset.metacell_offsets[:-1])
+        array[..., is_emptied] = UNKNOWN_INDEX if name == "metacell_lineages" else 0
     elif name in ("linkable_values", *DerivedArrays._fields):  # Only runs read them.
         array[:] = 0
     return array

@@ -11,6 +11,8 @@ from fedmatch.cli.governance import remove_site_dataset
 from fedmatch.cli.withdraw import withdraw_site_donor
 from fedmatch.errors import InputError, NotFoundError, UnavailableError
 from fedmatch.numerics.derived import DerivedArrays
+from fedmatch.protocol.instructions import RejectionError
+from fedmatch.site.daemon.registry import DatasetRegistry
 from fedmatch.site.export import load_result
 from fedmatch.site.governance.audit import read_audit_entries
 from fedmatch.site.governance.erasure import complete_erasures, count_pending_erasures
@@ -25,7 +27,7 @@ from fedmatch.site.storage.tombstones import list_withdrawals
 from tests.archives.exports import assert_same_export
 from tests.datasets.preparation.fixtures import generate_counts
 from tests.site.governance.crash_states import collect_crash_states
-from tests.site.sites import create_site, prepare_counts
+from tests.site.sites import create_site, prepare_counts, remove_servers
 from tests.system.commands import run_command
 
 CELL_COUNT = 1200
@@ -34,7 +36,7 @@ DONORS = np.array([f"P{index % 8}" for index in range(CELL_COUNT)])
 
 @pytest.fixture
 def layout(archive):
-    return load_layout(archive.get_node_directory("rna"))
+    return remove_servers(load_layout(archive.get_node_directory("rna")))
 
 
 @pytest.fixture
@@ -76,10 +78,12 @@ def select_rows(data, rows):
     return {"obs": data.obs[rows], "obsm": {name: data.obsm[name][rows] for name in data.obsm}, "uns": data.uns}
 
 
-def test_donor_is_deleted_at_a_site_without_its_key(archive, layout, donors):
-    (layout.directory / "key.pem").unlink()
-    donor = donors.cat.categories[0]
-    output = run_command("site", "withdraw", "--directory", layout.directory, "--dataset", "cells", "--donor", donor)
+def test_unconfirmed_withdrawal_deletes_the_donor_and_exits_with_3(archive, donors):
+    directory, donor = archive.get_node_directory("rna"), donors.cat.categories[0]
+    (directory / "key.pem").unlink()
+    output = run_command(
+        "site", "withdraw", "--directory", directory, "--dataset", "cells", "--donor", donor, expected_code=3
+    )
     assert "too few servers" in output.stderr
     assert f"Deleted {(donors == donor).sum():,} cells" in output.stdout
 
@@ -116,9 +120,24 @@ def test_killed_withdrawal_never_exports_the_donor_and_is_completed(archive, lay
         except UnavailableError as error:
             assert "site withdraw" in str(error)
             assert count_pending_erasures(state)
+        resume_withdrawals(state)
         complete_erasures(state)
         assert_donors_are_erased(archive, state, is_withdrawn)
         assert [entry.kind for entry in read_audit_entries(state)].count("withdrawal") == 1
+
+
+def test_pending_request_stops_exports_and_messages_of_every_dataset(archive, layout):
+    record = read_site_record(layout, archive.run_ids["released"])
+    registry = DatasetRegistry(layout, "rna", 1)
+    registry.authorize_run(record.request, is_finished=True)
+    layout.pending_withdrawal_directory.mkdir()
+    (layout.pending_withdrawal_directory / ("0" * 64)).write_text('["other","P1","donor"]')
+    with pytest.raises(InputError, match="damaged"):
+        resume_withdrawals(layout)
+    with pytest.raises(UnavailableError, match="site withdraw"):
+        load_result(layout.directory, record.run_id)
+    with pytest.raises(RejectionError, match="withdrawal"):
+        registry.authorize_run(record.request, is_finished=True)
 
 
 def test_restored_data_and_mirror_are_erased_again(archive, layout, donors, tmp_path):
@@ -146,7 +165,7 @@ def test_invalid_withdrawal_changes_nothing(archive, layout, donors):
 
 @pytest.fixture
 def new_layout(tmp_path):
-    return create_site(tmp_path)
+    return remove_servers(create_site(tmp_path))
 
 
 def read_donors(layout, name):
@@ -181,7 +200,7 @@ def test_search_of_a_killed_withdrawal_is_resumed(new_layout, tmp_path):
     for state in states:
         resume_withdrawals(state)
         complete_erasures(state)
-        assert [withdrawal.dataset_name for withdrawal in list_withdrawals(state)] == ["blood", "reversed"]
+        assert sorted(withdrawal.dataset_name for withdrawal in list_withdrawals(state)) == ["blood", "reversed"]
         assert not count_pending_erasures(state)
 
 

@@ -15,13 +15,13 @@ from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.tombstones import list_withdrawals
 from tests.archives.archive import RELEASES, extract_archive
 from tests.datasets.preparation.fixtures import generate_counts
-from tests.site.sites import create_site, prepare_counts
+from tests.site.sites import create_site, prepare_counts, remove_servers
 
 
 @pytest.mark.parametrize("is_repeated", [False, True])
 def test_lost_predecessor_fails_no_withdrawal_and_is_searched_when_it_returns(tmp_path, is_repeated):
     archive = extract_archive(tmp_path / "archive", RELEASES[-1])
-    layout, run_id = load_layout(archive.get_node_directory("rna")), archive.run_ids["released"]
+    layout, run_id = remove_servers(load_layout(archive.get_node_directory("rna"))), archive.run_ids["released"]
     first = find_registration(layout, "cells")
     dataset = open_dataset(layout, first.info.digest)
     donors, expected_count = dataset.donor_names[:2], np.count_nonzero(dataset.cell_donors[:] > 1)
@@ -47,7 +47,7 @@ def test_lost_predecessor_fails_no_withdrawal_and_is_searched_when_it_returns(tm
 
 @pytest.fixture
 def layout(tmp_path):
-    layout = create_site(tmp_path)
+    layout = remove_servers(create_site(tmp_path))
     prepare_counts(layout, "blood", generate_counts(1200)[0], donor=[f"P{index % 8}" for index in range(1200)])
     return layout
 

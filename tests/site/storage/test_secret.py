@@ -11,7 +11,7 @@ from fedmatch.site.storage.datasets import open_dataset
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.secret import create_secret_store, load_site_secret
 from tests.datasets.preparation.fixtures import generate_counts
-from tests.site.sites import create_site, prepare_counts
+from tests.site.sites import create_site, prepare_counts, remove_servers
 
 
 def prepare_cohort(layout, min_metacell_donors=3):
@@ -23,7 +23,7 @@ def test_successor_has_the_same_secret_and_is_restorable_after_the_loss_of_both_
     layout = create_site(tmp_path)
     secret = open_dataset(layout, prepare_cohort(layout).info.digest).noise_secret
     (layout.directory / "sharing").mkdir()
-    withdraw_site_donor(layout.directory, "blood", "P3")
+    withdraw_site_donor(remove_servers(layout).directory, "blood", "P3")
     assert not (layout.directory / "sharing").exists()
     successor = find_registration(layout, "blood")
     for directory in (layout.data_directory, layout.mirror_directory):

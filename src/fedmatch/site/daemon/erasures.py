@@ -19,6 +19,7 @@ from fedmatch.site.governance.confirmation import read_withdrawal_keys
 from fedmatch.site.governance.erasure import complete_erasures, is_redacted, redact_result
 from fedmatch.site.governance.withdrawal import repeat_withdrawal, resume_withdrawals
 from fedmatch.site.storage.layout import SiteLayout
+from fedmatch.site.storage.runs import RunStorage
 from fedmatch.site.storage.scratch import remove_scratch_directories
 from fedmatch.site.storage.tombstones import DIRECTORY_NAMES, read_removed_runs, write_run_tombstone
 
@@ -50,7 +51,9 @@ class ErasureWorker:
 
     def __init__(self, layout: SiteLayout, host: SiteHost, catch_up: CatchUp, on_change: Callable[[], None]) -> None:
         self._layout, self._host, self._catch_up, self._on_change = layout, host, catch_up, on_change
-        self._changes = ChangeDetector([layout.directory / name for name in DIRECTORY_NAMES])
+        self._changes = ChangeDetector(
+            [layout.pending_withdrawal_directory, *(layout.directory / name for name in DIRECTORY_NAMES)]
+        )
         self._cursor = Cursor()
         self._next_cleanup_time = self._next_sweep_time = 0.0
         self._removed_run_ids: set[str] = set()
@@ -58,6 +61,10 @@ class ErasureWorker:
         """The withdrawals from each dataset digest."""
         self._pending_run_ids: set[str] = set()
         """The runs to update at the next sweep."""
+        self._results = RunStorage(layout).result_store
+        self._result_changes = ChangeDetector(self._results.roots)
+        self._redacted_times: dict[str, list[int]] = {}
+        """For each run of a dataset with a withdrawal, the change times of its result before its last redaction."""
         self._retry_times: dict[WithdrawalKey, float] = {}
         """When to try again to restore the tombstone of each withdrawal."""
 
@@ -101,11 +108,22 @@ class ErasureWorker:
             self._complete_killed_commands()
             if is_sweep:
                 self._sweep_files()
-            for run_id in sorted(self._pending_run_ids):
-                if stored := self._host.ledger.read_record(run_id):
-                    self._update_run(stored)
-                else:
-                    self._pending_run_ids.discard(run_id)
+            self._update_pending_runs()
+
+    def _read_result_times(self, run_id: str) -> list[int]:
+        return [path.stat().st_ctime_ns for path in self._results.get_paths(run_id) if path.exists()]
+
+    def _update_pending_runs(self) -> None:
+        """A result that was computed before a withdrawal can be written after its redaction."""
+        if self._redacted_times and self._result_changes.poll_paths():
+            self._pending_run_ids |= {
+                run_id for run_id, times in self._redacted_times.items() if times != self._read_result_times(run_id)
+            }
+        for run_id in sorted(self._pending_run_ids):
+            if stored := self._host.ledger.read_record(run_id):
+                self._update_run(stored)
+            else:
+                self._pending_run_ids.discard(run_id)
 
     def _complete_killed_commands(self) -> None:
         for complete in (resume_withdrawals, remove_scratch_directories):
@@ -141,6 +159,7 @@ class ErasureWorker:
             if digest in self._tokens:
                 if not is_redacted(self._layout, digest):
                     return
+                self._redacted_times[record.run_id] = self._read_result_times(record.run_id)
                 redact_result(self._layout, record)
             self._pending_run_ids.discard(record.run_id)
 

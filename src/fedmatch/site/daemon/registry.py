@@ -19,6 +19,7 @@ from fedmatch.site.daemon.integrity import IntegrityMonitor
 from fedmatch.site.governance.inventory import list_required_actions
 from fedmatch.site.governance.policy import Policy, Rules, load_policy
 from fedmatch.site.storage.catalog import Registration, create_catalog_store, find_run_registration, list_registrations
+from fedmatch.site.storage.deferred_searches import describe_incomplete_search
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.tombstones import list_withdrawals
 
@@ -161,12 +162,15 @@ class DatasetRegistry:
 
     def _open_dataset(self, info: DatasetInfo, spec: Spec) -> PreparedDataset:
         """The tombstones are read for every message, so that a withdrawal takes effect at once."""
+        is_searched = describe_incomplete_search(self._layout, info.digest) is None
         if info.digest in self.suspended_digests or list_withdrawals(self._layout, info.digest):
             raise RejectionError(
                 "failed",
                 f"a donor has been withdrawn from dataset {info.name}; submit a new run once the site's steward has "
                 "prepared its successor",
             )
+        if not is_searched:
+            raise RejectionError("unavailable", f"dataset {info.name} waits for the completion of a donor's withdrawal")
         if (dataset := self._monitor.get_dataset(info.digest)) is None:
             raise RejectionError("unavailable", f"dataset {info.name} is lost and has to be prepared again")
         if dataset.format_version < min(spec.algorithm_version, FORMAT_VERSION):

@@ -12,19 +12,24 @@ from functools import partial
 from pathlib import Path
 
 import numpy as np
+from msgspec.structs import replace
 
+from fedmatch.datasets.prepared import write_edited_manifest
 from fedmatch.datasets.redaction import write_redacted_dataset
-from fedmatch.datasets.verified import DamagedDatasetError
-from fedmatch.errors import FedmatchError, UnavailableError
+from fedmatch.datasets.verified import DamagedDatasetError, VerifiedDataset
+from fedmatch.errors import FedmatchError, InputError, UnavailableError
 from fedmatch.protocol.records import RunRecord
 from fedmatch.protocol.spec import SIDES
 from fedmatch.site.governance.audit import list_audited_erasures, write_erasure_entry
 from fedmatch.site.governance.removal import list_runs, select_dataset_runs
 from fedmatch.site.storage.catalog import (
+    Registration,
     delete_registration,
     list_all_registrations,
+    list_registrations,
     list_removed_keys,
     list_removed_registration_names,
+    write_registration,
 )
 from fedmatch.site.storage.datasets import (
     delete_columns,
@@ -37,11 +42,12 @@ from fedmatch.site.storage.datasets import (
     read_withdrawn_rows,
     stage_dataset,
 )
-from fedmatch.site.storage.deferred_searches import list_due_searches
+from fedmatch.site.storage.deferred_searches import list_due_searches, list_request_paths, list_undecided_searches
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.records import read_site_record
 from fedmatch.site.storage.runs import RunStorage
 from fedmatch.site.storage.scratch import create_scratch_directory, remove_scratch_directories
+from fedmatch.site.storage.suppression import erase_annotations
 from fedmatch.site.storage.tombstones import (
     DatasetRemoval,
     Withdrawal,
@@ -143,7 +149,7 @@ def _install_redacted_copies(layout: SiteLayout, digest: str, outdated_directori
     directories = get_dataset_directories(layout, digest)
     if (copy_count := _count_intact_copies(directories)) == len(directories):
         return
-    donors = {donor for withdrawal in list_withdrawals(layout, digest) for donor in withdrawal.ids}
+    donors = {donor for withdrawal in list_withdrawals(layout, digest) for donor in withdrawal.dataset_ids}
     for directory in sorted(outdated_directories, key=lambda path: path.name):
         with suppress(DamagedDatasetError), create_scratch_directory(layout) as scratch_directory:
             # The arrays that no redaction changes have a copy in every directory.
@@ -169,6 +175,32 @@ def _redact_dataset(layout: SiteLayout, digest: str) -> None:
             redact_result(layout, record)
         for directory in outdated_directories:
             delete_path(directory)
+
+
+def _list_annotation_edits(layout: SiteLayout) -> Iterator[Callable[[], None]]:
+    """Yield the rewrite of each registration and manifest that has a withdrawn donor's row of a sample sheet."""
+
+    def edit_version(version: Registration) -> Registration:
+        options = erase_annotations(version.options, list_withdrawals(layout, version.info.digest))
+        return replace(version, options=options, predecessors=tuple(map(edit_version, version.predecessors)))
+
+    digests = _list_withdrawn_digests(layout)
+    for registration in list_registrations(layout) if digests else ():
+        if (edited := edit_version(registration)) != registration:
+            yield partial(write_registration, layout, edited)
+    for digest in digests:
+        for directory in get_dataset_directories(layout, digest):
+            with suppress(InputError):  # A repair copies the other manifest.
+                dataset = VerifiedDataset(directory, [directory]).create_view()
+                if (options := erase_annotations(dataset.options, list_withdrawals(layout, digest))) != dataset.options:
+                    yield partial(write_edited_manifest, dataset, directory, options)
+
+
+def _erase_annotations(layout: SiteLayout) -> None:
+    if list(_list_annotation_edits(layout)):
+        with lock_datasets(layout):
+            for write_edit in list(_list_annotation_edits(layout)):
+                write_edit()
 
 
 def _audit_erasures(layout: SiteLayout) -> None:
@@ -206,6 +238,7 @@ def complete_erasures(layout: SiteLayout) -> None:
         replicate_tombstones,
         _audit_erasures,
         *(partial(_redact_dataset, digest=digest) for digest in _list_withdrawn_digests(layout)),
+        _erase_annotations,
     ]
     errors = []
     for step in steps:
@@ -221,9 +254,10 @@ def complete_erasures(layout: SiteLayout) -> None:
 
 
 def count_pending_erasures(layout: SiteLayout) -> int:
-    """Return the number of erased runs and datasets of which files are still stored, and of interrupted searches."""
+    """Return the number of erased runs and datasets of which files are still stored, and of incomplete searches."""
     run_ids = RunStorage(layout).list_run_ids() & read_removed_runs(layout).keys()
     digests = _list_removed_digests(layout) & list_stored_directories(layout).keys()
     digests.update(digest for digest in _list_withdrawn_digests(layout) if not is_redacted(layout, digest))
     digests.update(search.digest for search in list_due_searches(layout))
-    return len(run_ids) + len(digests) + len(list(layout.pending_withdrawal_directory.glob("[0-9a-f]*")))
+    digests.update(search.digest for search in list_undecided_searches(layout))
+    return len(run_ids) + len(digests) + len(list_request_paths(layout))

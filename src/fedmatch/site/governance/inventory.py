@@ -22,6 +22,7 @@ from fedmatch.site.storage.datasets import (
     open_copies,
     open_dataset,
 )
+from fedmatch.site.storage.deferred_searches import describe_incomplete_search
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.migration import have_conflicting_manifests
 from fedmatch.site.storage.tombstones import list_withdrawals
@@ -52,6 +53,8 @@ def _get_source_name(registration: Registration) -> str:
 def _find_obstacle(layout: SiteLayout, registration: Registration, policy: Policy) -> str | None:
     """Return why the current dataset `registration` has to be prepared again, and how. This reads no large array."""
     info, command = registration.info, format_prepare_command(layout, registration, policy)
+    if reason := describe_incomplete_search(layout, info.digest):
+        return reason
     if list_withdrawals(layout, info.digest):
         return f"a donor has been withdrawn and it has no successor yet; repeat `fedmatch site withdraw`, or {command}"
     dataset = open_dataset(layout, info.digest)

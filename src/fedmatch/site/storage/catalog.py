@@ -25,13 +25,19 @@ from fedmatch.pki.identity import validate_name
 from fedmatch.protocol.messages import DatasetInfo
 from fedmatch.protocol.records import RunRequest
 from fedmatch.protocol.spec import Side
-from fedmatch.site.storage.datasets import lock_datasets, open_dataset, stage_dataset
+from fedmatch.site.storage.datasets import lock_datasets, lock_withdrawals, open_dataset, stage_dataset
+from fedmatch.site.storage.deferred_searches import list_undecided_searches
 from fedmatch.site.storage.fingerprints import SourceState, mark_verified, read_source_state
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.mirror import MirroredStore
 from fedmatch.site.storage.scratch import create_scratch_directory
 from fedmatch.site.storage.secret import load_site_secret
-from fedmatch.site.storage.suppression import check_no_withdrawn_cells, exclude_withdrawn_donors
+from fedmatch.site.storage.suppression import (
+    check_no_withdrawn_cells,
+    check_successor,
+    exclude_withdrawn_donors,
+    have_equal_options,
+)
 from fedmatch.site.storage.tombstones import DatasetRemoval, RegistrationKey, list_withdrawals, read_tombstones
 from fedmatch.synthetic.sites import SyntheticSite
 
@@ -62,15 +68,14 @@ class Registration(msgspec.Struct, frozen=True):
         """Whether this release can prepare the same dataset from the source."""
         return self.format_version == FORMAT_VERSION
 
-    def has_common_file(self, other: "Registration") -> bool:
-        """Return whether both datasets were prepared from one file. With several files, `source` is their directory."""
-        own, others = ({sample.path for sample in item.options.source.samples} or {""} for item in (self, other))
-        return self.source == other.source and not own.isdisjoint(others)
-
     def drop_deleted_samples(self) -> "Registration":
         """Return it without the missing files, if they may be those of withdrawn donors. The source's hash decides."""
+        has_withdrawal = any(item.is_withdrawal for item in self.options.source.exclusions)
+        return self.select_existing_samples() if has_withdrawal else self
+
+    def select_existing_samples(self) -> "Registration":
         options, interpretation = self.options.source, self.interpretation
-        if not (isinstance(self.source, str) and any(item.is_withdrawal for item in options.exclusions)):
+        if not isinstance(self.source, str):
             return self
         indices = [index for index, sample in enumerate(options.samples) if Path(self.source, sample.path).exists()]
         if not indices:
@@ -243,10 +248,12 @@ def materialize_source(source: Source, scratch_directory: Path, thread_count: in
     return scratch_directory / "source.h5ad"
 
 
-def _corrects_lineages(current: Registration, new: Registration) -> bool:
+def _corrects_lineages(layout: SiteLayout, current: Registration, new: Registration) -> bool:
     """Return whether `new` has the source path and the options of `current`, except for other lineages."""
-    corrected_options = replace(current.options, lineages=new.options.lineages)
-    return current.source == new.source and current.options != new.options == corrected_options
+    corrected_options = replace(current.options, lineages=new.options.lineages, value_scale=new.options.value_scale)
+    is_equal = have_equal_options(corrected_options, new.options, list_withdrawals(layout))
+    has_equal_source = (current.source, current.value_scale) == (new.source, new.value_scale)
+    return is_equal and has_equal_source and current.options.lineages != new.options.lineages
 
 
 def _update_predecessors(layout: SiteLayout, registration: Registration, source_hash: bytes) -> Registration:
@@ -278,7 +285,10 @@ def _link_registration(layout: SiteLayout, new: Registration) -> Registration:
         or current.options.min_metacell_donors < new.options.min_metacell_donors
     )
     is_unusable = current.format_version < FORMAT_VERSION or list_withdrawals(layout, current.info.digest)
-    if current.info.side == new.info.side and (is_unusable or has_lower_floors or _corrects_lineages(current, new)):
+    if searches := list_undecided_searches(layout, current.info.digest):
+        raise InputError(searches[0].describe_remedy())
+    is_replaceable = is_unusable or has_lower_floors or _corrects_lineages(layout, current, new)
+    if current.info.side == new.info.side and is_replaceable:
         predecessors = (item for item in current.list_versions() if item.info.digest != new.info.digest)
         return replace(new, predecessors=tuple(predecessors))
     raise InputError(
@@ -300,10 +310,11 @@ def register_dataset(
     *,
     thread_count: int,
     report_progress: ReportProgress | None = None,
+    predecessor_digest: str | None = None,
 ) -> Registration:
     """Prepare `source` and register it as `name`. A serving site publishes it once the policy lists that name.
 
-    The dataset has no withdrawn donor.
+    The dataset has no withdrawn donor. With `predecessor_digest`, it must have exactly that dataset's remaining cells.
     """
     from fedmatch.datasets.preparation.prepare import prepare_dataset
 
@@ -316,16 +327,24 @@ def register_dataset(
             dataset = prepare_dataset(
                 path,
                 scratch_directory / "dataset",
-                exclude_withdrawn_donors(path, options, withdrawals),
+                exclude_withdrawn_donors(path, options, withdrawals, predecessor_digest),
                 thread_count=thread_count,
                 report_progress=report_progress,
                 site_secret=_select_secret(layout, source, options),
             )
+            if predecessor_digest:
+                check_successor(layout, dataset, predecessor_digest)
             check_no_withdrawn_cells(dataset, withdrawals)
             info = describe_dataset(name, dataset)
-            with stage_dataset(layout, dataset.directory) as install_copies, lock_datasets(layout):
+            with (
+                stage_dataset(layout, dataset.directory) as install_copies,
+                lock_withdrawals(layout),
+                lock_datasets(layout),
+            ):
                 if list_withdrawals(layout) != withdrawals:
                     continue  # A withdrawal has ended meanwhile.
+                if predecessor_digest:
+                    find_registration(layout, name)  # The steward may have removed it meanwhile.
                 registration = Registration(info, source, dataset.options, dataset.value_scale, time.time())
                 registration = _link_registration(layout, replace(registration, interpretation=dataset.interpretation))
                 registration = _update_predecessors(layout, registration, dataset.source_hash)

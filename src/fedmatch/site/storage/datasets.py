@@ -35,6 +35,11 @@ def lock_datasets(layout: SiteLayout) -> AbstractContextManager[None]:
     return lock_file(_get_lock_path(layout))
 
 
+def lock_withdrawals(layout: SiteLayout, *, is_blocking: bool = True) -> AbstractContextManager[None]:
+    """Exclude the search of a withdrawal, so that it misses no new dataset. Take it before `lock_datasets`."""
+    return lock_file(layout.directory / "withdrawal.lock", is_blocking=is_blocking)
+
+
 def get_dataset_directories(layout: SiteLayout, digest: str) -> list[Path]:
     tokens = "".join(sorted({withdrawal.token for withdrawal in list_withdrawals(layout, digest)}))
     name = f"{digest}-{compute_digest(tokens.encode())[:16]}" if tokens else digest

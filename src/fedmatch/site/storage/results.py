@@ -11,8 +11,8 @@ from fedmatch.protocol.records import RunRecord
 from fedmatch.results.stored import StoredResult
 from fedmatch.results.version_1 import resolve_pair_slots
 from fedmatch.site.storage.dataset_loss import explain_dataset_loss
-from fedmatch.site.storage.datasets import describe_incomplete_withdrawal, open_dataset, read_withdrawn_rows
-from fedmatch.site.storage.deferred_searches import list_due_searches
+from fedmatch.site.storage.datasets import open_dataset, read_withdrawn_rows
+from fedmatch.site.storage.deferred_searches import describe_incomplete_search
 from fedmatch.site.storage.layout import SiteLayout, load_layout
 from fedmatch.site.storage.records import list_site_run_ids, read_site_record
 from fedmatch.site.storage.replays import create_loss_error, find_replay_obstacle
@@ -62,6 +62,6 @@ def load_stored_result(directory: Path, run_id: str) -> StoredResult:
     digest = record.request.spec.get_dataset(record.request.get_side(read_identity(directory).name))
     with explain_dataset_loss(layout, digest):
         dataset = open_dataset(layout, digest)
-        if any(search.digest == digest for search in list_due_searches(layout)):
-            raise UnavailableError(describe_incomplete_withdrawal(digest))
+        if reason := describe_incomplete_search(layout, digest):
+            raise UnavailableError(reason)
         return read_stored_result(layout, record, dataset)

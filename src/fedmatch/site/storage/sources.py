@@ -66,7 +66,7 @@ def _open_as_registered(
     return source
 
 
-def _list_candidates(registration: Registration, dataset: PreparedDataset) -> list[Registration]:
+def list_interpretations(registration: Registration, dataset: PreparedDataset) -> list[Registration]:
     """Without an interpretation of its own, try the manifest's, which may be another name's, and then today's rules."""
     stored, file_count = dataset.interpretation, max(len(registration.options.source.samples), 1)
     if registration.interpretation is None and stored is not None and len(stored.file_choices) == file_count:
@@ -96,7 +96,7 @@ def open_verified_source(
             scratch_directory = stack.enter_context(create_scratch_directory(layout))
             path = materialize_source(registration.source, scratch_directory, get_source_thread_count())
         errors = []
-        for candidate in _list_candidates(registration, dataset):
+        for candidate in list_interpretations(registration, dataset):
             try:
                 source = _open_as_registered(layout, candidate, dataset, path, report_progress)
                 break

@@ -1,56 +1,163 @@
-"""Keeps withdrawn donors out of later preparations."""
+"""Keeps withdrawn donors out of later preparations, and everything else out of a withdrawal's successors.
 
-from collections.abc import Sequence
+The readers take a second to import, so each function imports them when it needs them.
+"""
+
+from collections.abc import Iterable, Sequence
+from contextlib import suppress
+from functools import cache
 from pathlib import Path
 
+import numpy as np
 from msgspec.structs import replace
 
+from fedmatch.arrays import Array
 from fedmatch.datasets.donor_cells import find_rows_by_content
 from fedmatch.datasets.options import PrepareOptions
 from fedmatch.datasets.prepared import PreparedDataset
-from fedmatch.datasets.sources.base import Exclusion
+from fedmatch.datasets.sources.base import Exclusion, Sample, SourceOptions
 from fedmatch.errors import InputError
+from fedmatch.site.storage.datasets import list_stored_directories, open_copies, read_withdrawn_rows
+from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.tombstones import Withdrawal
 
 
-def exclude_withdrawn_donors(path: Path, options: PrepareOptions, withdrawals: Sequence[Withdrawal]) -> PrepareOptions:
-    """Return `options` with an exclusion for each withdrawn id that the source `path` has.
+def select_spellings(ids: Iterable[str], values: Iterable[str]) -> list[str]:
+    """Return the `values` that are one of `ids` in any spelling, as 17.0 is for 17."""
+    from fedmatch.datasets.sources.donor_values import _normalize_spelling
 
-    An id counts in the donor column of `options`, and in the column from which it was withdrawn.
-    """
-    if not withdrawals:
-        return options
-    from fedmatch.datasets.sources.formats import open_source
+    spellings = {_normalize_spelling(donor) or donor for donor in ids}
+    return sorted(value for value in values if value and (_normalize_spelling(value) or value) in spellings)
+
+
+def has_donor(sample: Sample, column: str, ids: Iterable[str]) -> bool:
+    """Return whether the name or the annotations of `sample` give all its cells one of `ids` in `column`."""
     from fedmatch.datasets.sources.samples import SAMPLE_COLUMN
 
-    pairs = {
-        (column, donor)
-        for withdrawal in withdrawals
-        for column in (withdrawal.donor_column, options.donor_column or withdrawal.donor_column)
-        for donor in withdrawal.ids
-    }
-    # A file of the donor's own is dropped unread, because the steward may have deleted it.
+    return bool(select_spellings(ids, [({SAMPLE_COLUMN: sample.name} | sample.annotations).get(column, "")]))
+
+
+def erase_annotations(options: PrepareOptions, withdrawals: Sequence[Withdrawal]) -> PrepareOptions:
+    """Return the `options` of a dataset without the annotations of the files that its `withdrawals` have emptied.
+
+    The id stays, and so does a value that an exclusion lists, because the source is reread with these options.
+    """
+
+    def erase_sample(sample: Sample) -> Sample:
+        for item in withdrawals if sample.annotations else ():
+            if sample.name in item.sample_names or has_donor(sample, item.donor_column, item.dataset_ids):
+                exclusions = options.source.exclusions
+                columns = {item.donor_column, *(e.column for e in exclusions if has_donor(sample, e.column, e.values))}
+                return replace(
+                    sample, annotations={key: text * (key in columns) for key, text in sample.annotations.items()}
+                )
+        return sample
+
+    return replace(options, source=replace(options.source, samples=tuple(map(erase_sample, options.source.samples))))
+
+
+def _exclude_ids(path: Path, options: PrepareOptions, ids_by_column: dict[str, set[str]]) -> SourceOptions:
+    from fedmatch.datasets.source_cells import add_file_column, read_cell_files, read_ids
+    from fedmatch.datasets.sources.formats import open_source
+
+    # A file of the donor's own is dropped, if possible unread, because the steward may delete it.
     samples = tuple(
         sample
         for sample in options.source.samples
-        if pairs.isdisjoint(({SAMPLE_COLUMN: sample.name} | sample.annotations).items())
+        if not any(has_donor(sample, column, ids) for column, ids in ids_by_column.items())
     )
     if options.source.samples and not samples:
         raise InputError("every file of the source is of a withdrawn donor")
-    source_options = replace(options.source, samples=samples)
-    with open_source(path, options.side, source_options) as source:
-        columns = {column for column, _ in pairs}.intersection(source.column_names)
-        present = {(column, str(value)) for column in columns for value in source.read_column(column).unique()}
-    exclusions = tuple(Exclusion(column, (donor,), is_withdrawal=True) for column, donor in sorted(pairs & present))
-    return replace(options, source=replace(source_options, exclusions=source_options.exclusions + exclusions))
+    source_options, exclusions = replace(options.source, samples=samples), list(options.source.exclusions)
+    with open_source(path, options.side, add_file_column(source_options)) as source:
+        is_withdrawn = np.zeros(source.cell_count, bool)
+        for column in sorted(ids_by_column.keys() & set(source.column_names)):
+            indices, values = read_ids(source, column)
+            for donor in select_spellings(ids_by_column[column], values):
+                exclusions.append(Exclusion(column, (donor,), is_withdrawal=True))
+                is_withdrawn |= indices == values.index(donor)
+        indices, files = read_cell_files(source)
+    source_options = replace(source_options, exclusions=tuple(exclusions))
+    withdrawn_files = {files[index] for index in np.setdiff1d(indices[is_withdrawn], indices[~is_withdrawn])}
+    if withdrawn_files and not is_withdrawn.all():
+        reduced = replace(source_options, samples=tuple(item for item in samples if item.path not in withdrawn_files))
+        with suppress(InputError), open_source(path, options.side, reduced):  # An option may refer to those files.
+            return reduced
+    return source_options
+
+
+def exclude_withdrawn_donors(
+    path: Path, options: PrepareOptions, withdrawals: Sequence[Withdrawal], predecessor_digest: str | None = None
+) -> PrepareOptions:
+    """Return `options` with an exclusion for each withdrawn id that the source `path` has.
+
+    An id counts in the donor column of `options`, and in the column from which it was withdrawn. The successor of
+    `predecessor_digest` lacks only the donors of that dataset, in which any other withdrawn id is somebody else's.
+    """
+    ids_by_column: dict[str, set[str]] = {}
+    for item in withdrawals:
+        if predecessor_digest == item.digest:
+            ids_by_column.setdefault(options.donor_column or item.donor_column, set()).update(item.dataset_ids)
+        elif predecessor_digest is None:
+            for column in (item.donor_column, options.donor_column or item.donor_column):
+                ids_by_column.setdefault(column, set()).update(item.ids)
+    existing_samples = tuple(sample for sample in options.source.samples if (path / sample.path).exists())
+    if predecessor_digest and existing_samples:  # `check_successor` notices if another donor's file is missing.
+        options = replace(options, source=replace(options.source, samples=existing_samples))
+    return replace(options, source=_exclude_ids(path, options, ids_by_column)) if ids_by_column else options
+
+
+def _hash_cells(dataset: PreparedDataset, feature_names: tuple[str, ...]) -> Array:
+    """Return the hashes over `feature_names` of the cells of a dataset that has just been prepared, in input order."""
+    from fedmatch.datasets.source_cells import hash_source
+    from fedmatch.datasets.sources.formats import open_source
+
+    if feature_names == dataset.feature_names and dataset.cell_hashes is not None:
+        return dataset.restore_input_order(dataset.cell_hashes)
+    with open_source(
+        dataset.source_path, dataset.side, dataset.options.source, stored=dataset.interpretation
+    ) as source:
+        return hash_source(source, feature_names)
 
 
 def check_no_withdrawn_cells(dataset: PreparedDataset, withdrawals: Sequence[Withdrawal]) -> None:
     """Raise `InputError` if the new `dataset` has a withdrawn donor's cells under another id."""
+    hash_cells = cache(lambda feature_names: _hash_cells(dataset, feature_names))
     for withdrawal in withdrawals:
-        if len(rows := find_rows_by_content(dataset, withdrawal.cell_hashes)):
-            raise InputError(
-                f"{len(rows):,} cells of the source, such as {dataset.read_cell_names()[rows[0]].as_py()!r}, are those "
-                f"of donor {withdrawal.donor!r}, who was withdrawn from dataset {withdrawal.dataset_name}; delete them "
-                "from the source, or leave them out with --exclude"
-            )
+        names = withdrawal.feature_names
+        is_comparable = 2 * len(set(names).intersection(dataset.feature_names)) > len(names)
+        for feature_names in dict.fromkeys([dataset.feature_names, *[names] * is_comparable]):
+            if len(rows := find_rows_by_content(hash_cells(feature_names), withdrawal.cell_hashes)):
+                raise InputError(
+                    f"{len(rows):,} cells of the source, such as {dataset.read_cell_names()[rows[0]].as_py()!r}, are "
+                    f"those of donor {withdrawal.donor!r}, who was withdrawn from dataset "
+                    f"{withdrawal.requested_dataset or withdrawal.dataset_name}; delete them from the source, or "
+                    "leave them out with --exclude"
+                )
+
+
+def check_successor(layout: SiteLayout, dataset: PreparedDataset, predecessor_digest: str) -> None:
+    """Raise `InputError` unless the new `dataset` has exactly the features and remaining cells of its predecessor."""
+    predecessor = open_copies(list_stored_directories(layout).get(predecessor_digest, ())).create_view()
+    assert predecessor.cell_hashes is not None
+    hashes = predecessor.restore_input_order(predecessor.cell_hashes)
+    expected_hashes = np.sort(np.delete(hashes, read_withdrawn_rows(layout, predecessor_digest)))
+    if set(dataset.feature_names) != set(predecessor.feature_names) or not np.array_equal(
+        np.sort(_hash_cells(dataset, predecessor.feature_names)), expected_hashes
+    ):
+        raise InputError(
+            f"without the withdrawn ids, its source does not have exactly the dataset's features and its "
+            f"{len(expected_hashes):,} remaining cells; restore or edit the source and repeat this command, or publish "
+            "its present content with `fedmatch site prepare`"
+        )
+
+
+def have_equal_options(current: PrepareOptions, new: PrepareOptions, withdrawals: Sequence[Withdrawal]) -> bool:
+    """Return whether the options differ at most in what `exclude_withdrawn_donors` has made of them."""
+
+    def remove_withdrawals(options: PrepareOptions) -> PrepareOptions:
+        exclusions = tuple(item for item in options.source.exclusions if not item.is_withdrawal)
+        samples = tuple(item for item in options.source.samples if not withdrawals or item in new.source.samples)
+        return replace(options, source=replace(options.source, exclusions=exclusions, samples=samples))
+
+    return remove_withdrawals(current) == remove_withdrawals(new)

@@ -5,6 +5,7 @@ tombstone never changes, and counts if any of the node, data and mirror director
 file named after the run, so that it can be written to a full disk. The others are JSON, named after their SHA-256.
 """
 
+import shlex
 import shutil
 import zlib
 from contextlib import suppress
@@ -47,7 +48,7 @@ class Withdrawal(Tombstone, frozen=True):
     donor: str
     """The id that the steward named."""
     aliases: tuple[str, ...]
-    """Other ids that the donor's cells have in this dataset."""
+    """The ids that are withdrawn from this dataset; see `dataset_ids`."""
     donor_column: str
     dataset_name: str
     digest: str
@@ -56,14 +57,24 @@ class Withdrawal(Tombstone, frozen=True):
     compressed_arrays: bytes
     donor_tokens: tuple[str, ...] = ()
     """If the donors were read from the source: the token of each, so that a later withdrawal needs no source."""
+    requested_dataset: str = ""
+    """The dataset that the steward named. Release 0.3.0 stored none."""
+    sample_names: tuple[str, ...] = ()
+    """The files of the source of which no cell remains."""
+
+    @property
+    def dataset_ids(self) -> tuple[str, ...]:
+        """The donor's ids in this dataset, where `donor` may be somebody else. Release 0.3.0 omitted an equal one."""
+        return self.aliases if self.aliases or self.requested_dataset else (self.donor,)
 
     @property
     def ids(self) -> tuple[str, ...]:
         return (self.donor, *self.aliases)
 
     @staticmethod
-    def compress_arrays(rows: Array, cell_hashes: Array, row_donors: Array) -> bytes:
+    def compress_arrays(rows: Array, cell_hashes: Array, row_donors: Array, feature_names: tuple[str, ...]) -> bytes:
         arrays: Arrays = {"rows": rows.astype(np.int32), "row_donors": row_donors.astype(np.int32)}
+        arrays["feature_names"] = np.frombuffer(msgspec.json.encode(feature_names), np.uint8)
         return zlib.compress(encode_arrays(arrays | {"cell_hashes": cell_hashes.view(np.int64)}))
 
     def _decode_array(self, name: str) -> Array:
@@ -80,20 +91,51 @@ class Withdrawal(Tombstone, frozen=True):
         return self._decode_array("cell_hashes").view(np.uint64)
 
     @property
+    def feature_names(self) -> tuple[str, ...]:
+        """The features over which `cell_hashes` were computed. Release 0.3.0 stored none."""
+        array = decode_arrays(zlib.decompress(self.compressed_arrays)).get("feature_names")
+        return () if array is None else msgspec.json.decode(array.tobytes(), type=tuple[str, ...])
+
+    @property
     def row_donors(self) -> Array:
         """Each input row's index into `donor_tokens`."""
         return self._decode_array("row_donors")
 
 
 class DeferredSearch(Tombstone, frozen=True):
-    """A withdrawal found no file of the dataset `digest`. If a backup brings it back, it is searched before any use."""
+    """A withdrawal could not read the dataset `digest`. Once it is restored, it is searched before any use."""
 
     donor: str
     donor_column: str
     dataset_name: str
     digest: str
     is_related: bool
-    """Whether the dataset has the name or the source of the one that the steward named."""
+    """Whether the dataset is a version of the one that the steward named, so that the id selects cells in it."""
+    requested_dataset: str = ""
+
+
+class UndecidedSearch(Tombstone, frozen=True):
+    """The dataset `digest` may hold cells of a withdrawn donor. It is not used until the steward has decided."""
+
+    donor: str
+    requested_dataset: str
+    dataset_name: str
+    digest: str
+    reason: str
+    suspected_rows: tuple[int, ...]
+    """A sample of the input rows in doubt. A tombstone with the same `key` and no rows records the decision."""
+
+    @property
+    def key(self) -> tuple[str, str, str]:
+        return self.donor, self.requested_dataset, self.digest
+
+    def describe_remedy(self) -> str:
+        options = "--dataset", self.requested_dataset, "--donor", self.donor, "--absent-from", self.dataset_name
+        return (
+            f"dataset {self.dataset_name} is not used, because it may hold a withdrawn donor: {self.reason}. If it "
+            "does, withdraw that person from it too. Once it does not, state that by repeating "
+            f"`fedmatch site withdraw {shlex.join(options)}`"
+        )
 
 
 _Tombstone = TypeVar("_Tombstone", bound=Tombstone)
@@ -101,6 +143,7 @@ _DIRECTORY_NAMES: dict[type[Tombstone], str] = {
     DatasetRemoval: "removed-datasets",
     Withdrawal: "withdrawals",
     DeferredSearch: "deferred-searches",
+    UndecidedSearch: "undecided-searches",
 }
 DIRECTORY_NAMES = (REMOVED_RUNS, *_DIRECTORY_NAMES.values())
 

@@ -1,0 +1,51 @@
+# What a withdrawal covers
+
+**Problem.** Release 0.3.0 treated a dataset as related if it had the requested name or path, and then erased the named id
+in it. Any other dataset was searched once, by hashes that depend on the feature list. Independent tests found errors in both
+directions: other people were erased, and the donor stayed.
+
+## The rule
+
+The id selects cells only in versions of the named dataset. Cells carry the withdrawal to other datasets, until none is added.
+
+| Evidence | Use | Why |
+|---|---|---|
+| Equal id, cell name or path | None alone | Unrelated cohorts share all three |
+| Equal values on the common features | Erases | The stored hashes suffice for equal feature lists. Otherwise the sources are hashed |
+| One file holds the cells of both | Erases | Shared cells alone would miss two tissues of one file, and both sides of a CITE-seq file |
+| Correlated noise of cells with equal names | Erases with a common path or other shared cells, and otherwise blocks | It needs no source, but is statistical |
+| No comparison is possible | Blocks | Only the steward can know |
+
+A source is verified row by row against the stored hashes, because stewards delete a donor's rows before or after the command.
+
+**Chance matches.** Cells with few counts are equal by chance. If two sets have r and s cells whose hash is repeated in their own
+dataset, at most about sqrt(rs) of them match by chance. A donor's matches count above that bound plus five standard
+deviations, or if most cells with equal names also have equal values. With 3 to 300 counts a cell over 30 features, a copy
+was covered and an unrelated cohort with the same types was unchanged. With 2 counts, the copy was undecided.
+
+**Ids.** Matches extend to an id if nine tenths of its shared cells are the donor's. The earlier rule, half of all its cells,
+erased whole pools and missed supersets.
+
+**Noise.** The statistic is the correlation between the two datasets' cosine similarities of each cell's deviation from its
+meta-cell. On simulated sites of 6,000 cells, with 20 to 300 pairs, with and without a donor floor:
+
+| Paired cells | RNA | Protein |
+|---|---|---|
+| The same, with a tenth of the features dropped | 0.44-0.61 | 0.67-0.71 |
+| The same, as logarithms | 0.47-0.66 | 0.60-0.74 |
+| Others of the same donor and type | Not significant | Not significant |
+
+The thresholds are 0.1 to block and 0.3 to erase.
+
+## Rejected
+
+| Design | Reason |
+|---|---|
+| Hash by feature name | It changes every digest, and one dropped gene still changes the hash |
+| Store hashes of groups of features in the tombstone | A few small counts can be recovered from their hash |
+| Block whenever a source is gone | Every withdrawal would stop all cohorts of a pipeline that reuses one path |
+| Write each tombstone when its dataset is searched | The dataset may then be redacted before it has been compared with the others |
+
+## Test
+
+`tests/site/governance/test_withdrawal_properties.py` runs 8 random sites; 56 further seeds passed once.

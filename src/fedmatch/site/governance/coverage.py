@@ -1,0 +1,225 @@
+"""Finds a withdrawn donor's cells in all datasets of a site.
+
+An id such as "P1" can name different people in unrelated datasets, and erasure is irreversible. The id therefore
+selects cells only in the versions of the named dataset. Any other dataset is covered if it shares a cell with a covered
+one, or if one file holds the cells of both. See journal/withdrawal-coverage.md.
+"""
+
+from collections import deque
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+
+import numpy as np
+
+from fedmatch.arrays import Array
+from fedmatch.datasets.donor_cells import MIN_PAIR_COUNT, Match, correlate_cells, extend_to_donors, match_hashes
+from fedmatch.datasets.source_cells import pair_names
+from fedmatch.datasets.sources.base import Sample
+from fedmatch.datasets.sources.samples import SAMPLE_COLUMN
+from fedmatch.datasets.verified import DamagedDatasetError
+from fedmatch.site.governance.dataset_cells import DatasetCells
+from fedmatch.site.storage.suppression import has_donor
+
+_MIN_SUSPECTED_CORRELATION = 0.1
+_MIN_CERTAIN_CORRELATION = 0.3
+
+
+@dataclass
+class Coverage:
+    """What a withdrawal has found in one dataset, with a bool for each input row."""
+
+    cells: DatasetCells
+    is_withdrawn: Array
+    is_undisputed: Array
+    """Withdrawn, and not merely for its id while another dataset has it as a cell of somebody else."""
+    is_suspected: Array
+    lost_source: str = ""
+    """Why the values could not be compared with those of the donor's cells."""
+    is_unknown: bool = False
+    """Whether nothing else could be compared either."""
+
+
+def _list_feature_orders(known: DatasetCells, other: DatasetCells) -> Iterator[tuple[tuple[str, ...], bool]]:
+    """Yield the feature lists to hash the cells over, the cheapest first, and whether each is the common features.
+
+    Over any other list, only the cells with no value outside the common features have equal hashes.
+    """
+    common_names = set(known.feature_names).intersection(other.feature_names)
+    orders = dict.fromkeys([known.feature_names, other.feature_names, tuple(sorted(common_names))])
+    for names in sorted(orders, key=len) if common_names else ():
+        yield names, len(names) == len(common_names)
+
+
+def _find_lost_cells(cells: DatasetCells, hashes: Array) -> Array:
+    return (hashes == 0) & (cells.stored_hashes != 0) & ~cells.is_erased
+
+
+def _is_sample_column(samples: Sequence[Sample], column: str) -> bool:
+    return any(column in (SAMPLE_COLUMN, *sample.annotations) for sample in samples)
+
+
+def _list_exclusive_values(indices: Array, values: Sequence[str], is_selected: Array) -> set[str]:
+    return {values[index] for index in np.setdiff1d(indices[is_selected], indices[~is_selected]) if index >= 0}
+
+
+def _select_values(indices: Array, values: Sequence[str], selected_values: set[str]) -> Array:
+    return np.array([*(value in selected_values for value in values), False])[indices]
+
+
+class _Comparison:
+    """The evidence that cells of `other` are those that `coverage` has found in another dataset."""
+
+    def __init__(self, coverage: Coverage, other: DatasetCells) -> None:
+        self._known, self._is_withdrawn, self._other = coverage.cells, coverage.is_undisputed, other
+        self._name_rows = pair_names(other.read_names(), self._known.read_names())
+        self._has_common_file = not self._known.files.isdisjoint(other.files)
+        self._is_own, self._is_foreign, self._is_suspected = np.zeros((3, len(other.is_erased)), bool)
+        self.is_compared = self._is_complete = True
+        self.has_common_names = np.count_nonzero(self._name_rows >= 0) >= MIN_PAIR_COUNT
+
+    def _compare_hashes(self, known_hashes: Array, hashes: Array) -> None:
+        match = match_hashes(known_hashes, self._is_withdrawn, hashes, self._other.donors.indices, self._name_rows)
+        self._is_own |= match.is_own
+        self._is_foreign |= match.is_foreign
+        self._is_suspected |= match.is_suspected
+
+    def _compare_values(self) -> None:
+        known, other = self._known, self._other
+        self._compare_hashes(known.stored_hashes, other.stored_hashes)
+        has_equal_features = known.dataset.feature_names == other.dataset.feature_names != ()
+        if has_equal_features or known.dataset.side != other.dataset.side or known.is_synthetic or other.is_synthetic:
+            return
+        orders = list(_list_feature_orders(known, other))
+        self.is_compared = self._is_complete = bool(known.feature_names and other.feature_names and not orders)
+        for names, is_common in orders:
+            known_hashes = known.compute_hashes(names)
+            if known_hashes is not None and (hashes := other.compute_hashes(names)) is not None:
+                self._compare_hashes(known_hashes, hashes)
+                self.is_compared |= is_common
+                lost_cells = _find_lost_cells(known, known_hashes) & self._is_withdrawn, _find_lost_cells(other, hashes)
+                if is_common and not any(map(np.any, lost_cells)):
+                    self._is_complete = True
+                    return
+
+    def _compare_files(self) -> None:
+        """A file with the cells of both datasets gives them one meaning of each id, also without a shared cell."""
+        known, other, column = self._known, self._other, self._known.donor_column
+        is_found = other.source.rows >= 0 if other.source else np.zeros(len(other.is_erased), bool)
+        if known.source and other.source:
+            indices, values = known.read_column(column)
+            ids = _list_exclusive_values(indices, values, self._is_withdrawn)
+            if _is_sample_column((*known.source.samples, *other.source.samples), column):  # Sample sheets can differ.
+                samples = (sample for sample in known.source.samples if has_donor(sample, column, ids))
+                files = {str((known.source.path / sample.path).resolve()) for sample in samples}
+                self._is_own |= _select_values(*other.read_files(), files)
+            else:
+                self._is_own |= _select_values(*other.read_column(column), ids)
+            if other.donor_column == column:  # The donor's rows may have been deleted from the file.
+                stored_ids = _list_exclusive_values(known.donors.indices, known.donors.ids, self._is_withdrawn)
+                self._is_suspected |= other.select_donors(stored_ids - {""}) & ~is_found & ~self._is_own.any()
+        if known.dataset.side != other.dataset.side and bool(known.source) == bool(other.source):
+            self._is_suspected |= (self._name_rows >= 0) & self._is_withdrawn[self._name_rows] & ~is_found
+
+    def _correlate_pairs(self, known_rows: Array, is_paired: Array) -> float:
+        rows = np.flatnonzero(is_paired)
+        try:
+            return correlate_cells(self._known.dataset, known_rows[rows], self._other.dataset, rows)
+        except DamagedDatasetError:
+            return _MIN_SUSPECTED_CORRELATION
+
+    def _compare_components(self, known_rows: Array) -> None:
+        """Test whether each cell is the cell `known_rows` of the known dataset, although no equal values show it."""
+        is_paired = (known_rows >= 0) & ~self._known.is_erased[known_rows] & ~self._other.is_erased & ~self._is_foreign
+        is_candidate, donors = is_paired & self._is_withdrawn[known_rows] & ~self._is_own, self._other.donors.indices
+        if not is_candidate.any():
+            return
+        is_tested = is_candidate if is_candidate.sum() >= 3 * MIN_PAIR_COUNT else is_paired & ~self._is_own
+        if self._correlate_pairs(known_rows, is_tested) < _MIN_SUSPECTED_CORRELATION:
+            return
+        self._is_suspected |= is_candidate
+        if self._has_common_file or self._is_foreign.any():
+            for is_selected in (is_candidate & (donors == donor) for donor in np.unique(donors[is_candidate])):
+                self._is_own |= is_selected & (
+                    self._correlate_pairs(known_rows, is_selected) >= _MIN_CERTAIN_CORRELATION
+                )
+
+    def _extend_match(self) -> Match:
+        is_foreign = self._is_foreign & ~self._is_own
+        match = Match(self._is_own, is_foreign, self._is_suspected & ~is_foreign)
+        return extend_to_donors(match, self._other.donors.indices)
+
+    def match_cells(self) -> Match:
+        if self._known.dataset.source_hash == self._other.dataset.source_hash:
+            self._is_own, self._is_foreign = self._is_withdrawn, ~self._is_withdrawn
+            return self._extend_match()
+        self._compare_values()
+        if self._has_common_file:
+            self._compare_files()
+        if self.has_common_names:
+            self._compare_components(self._name_rows)
+        elif len(self._is_withdrawn) == len(self._is_own):
+            self._compare_components(np.arange(len(self._is_own)))
+        # The datasets overlap, but the sources lack some cells, and the names do not tell which those are.
+        is_renamed = self._is_foreign & ~self._other.is_erased & (self._name_rows < 0)
+        if not self._is_complete and not self._is_own.any() and is_renamed.any():
+            self._is_suspected[:] = True
+        return self._extend_match()
+
+
+class CoverageSearch:
+    def __init__(self, datasets: Sequence[DatasetCells], current_digests: set[str]) -> None:
+        """`current_digests` are the datasets that new runs can use."""
+        self._current_digests = current_digests
+        self.coverages = {item.digest: Coverage(item, *np.zeros((3, len(item.is_erased)), bool)) for item in datasets}
+        self._is_foreign = {item.digest: np.zeros(len(item.is_erased), bool) for item in datasets}
+        self.found_digests: list[str] = []
+        """The datasets with cells of the donor, in the order of their discovery."""
+        self._searched_keys: set[object] = set()
+
+    def add_id(self, digest: str, donor: str) -> None:
+        """Withdraw `donor` from a version of the named dataset, unless shared cells show that it is somebody else."""
+        coverage = self.coverages[digest]
+        is_selected = coverage.cells.select_donors([donor])
+        if 2 * np.count_nonzero(is_selected & self._is_foreign[digest]) < np.count_nonzero(is_selected):
+            self.add_cells(digest, is_selected)
+
+    def add_cells(self, digest: str, is_selected: Array) -> None:
+        """Withdraw the selected cells, and repeat the search of all datasets until it finds no further cell."""
+        is_foreign = self._is_foreign[digest]
+        queue = deque([digest] * self._store_match(digest, Match(is_selected, is_foreign, np.zeros_like(is_foreign))))
+        while queue:
+            known = self.coverages[queue.popleft()]
+            if self._mark_searched(known):
+                queue += [item for item in self.coverages if item != known.cells.digest and self._search(known, item)]
+
+    def _mark_searched(self, known: Coverage) -> bool:
+        """Return False if a dataset with the same source and cells of the donor, such as a successor, came first."""
+        cells, hashes = known.cells, np.sort(known.cells.stored_hashes[known.is_undisputed])
+        content = hashes.tobytes() if hashes.any() else (cells.digest, len(hashes))
+        key = content, cells.dataset.feature_names, frozenset(cells.files), cells.donor_column
+        is_new = key not in self._searched_keys
+        self._searched_keys.add(key)
+        return is_new
+
+    def _store_match(self, digest: str, match: Match) -> bool:
+        """Return whether `match` adds an undisputed cell."""
+        coverage = self.coverages[digest]
+        self._is_foreign[digest] |= match.is_foreign & ~coverage.is_withdrawn
+        is_new = match.is_own & ~match.is_foreign & ~coverage.is_withdrawn
+        coverage.is_withdrawn |= match.is_own
+        coverage.is_undisputed |= is_new
+        coverage.is_suspected |= match.is_suspected
+        if coverage.is_withdrawn.any() and digest not in self.found_digests:
+            self.found_digests.append(digest)
+        return bool(is_new.any())
+
+    def _search(self, known: Coverage, digest: str) -> bool:
+        coverage = self.coverages[digest]
+        comparison = _Comparison(known, coverage.cells)
+        match = comparison.match_cells()
+        if not comparison.is_compared and not known.cells.is_erased[known.is_undisputed].all():
+            lost = coverage.cells if known.cells.source else known.cells
+            coverage.lost_source = f"the source of dataset {lost.name} cannot be used: {lost.source_error}"
+            are_current = self._current_digests >= {known.cells.digest, digest}
+            coverage.is_unknown |= are_current and not comparison.has_common_names
+        return self._store_match(digest, match)

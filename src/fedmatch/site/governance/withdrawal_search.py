@@ -1,0 +1,198 @@
+"""Searches a site's datasets for one donor, and writes the tombstones for what `coverage.py` finds."""
+
+from collections.abc import Collection
+from contextlib import ExitStack
+
+import numpy as np
+from msgspec.structs import replace
+
+from fedmatch.datasets.donor_cells import get_exclusive_hashes
+from fedmatch.datasets.source_cells import list_sample_names
+from fedmatch.errors import FedmatchError, InputError, NotFoundError
+from fedmatch.protocol.versions import compute_digest
+from fedmatch.site.governance.coverage import Coverage, CoverageSearch
+from fedmatch.site.governance.dataset_cells import DatasetCells
+from fedmatch.site.governance.withdrawal_request import WithdrawalRequest, WithdrawalScope
+from fedmatch.site.storage.catalog import list_all_registrations, list_registrations
+from fedmatch.site.storage.dataset_loss import explain_dataset_loss
+from fedmatch.site.storage.datasets import list_stored_directories
+from fedmatch.site.storage.deferred_searches import list_undecided_searches, mark_search_complete
+from fedmatch.site.storage.layout import SiteLayout
+from fedmatch.site.storage.suppression import select_spellings
+from fedmatch.site.storage.tombstones import (
+    DeferredSearch,
+    UndecidedSearch,
+    Withdrawal,
+    list_withdrawals,
+    read_tombstones,
+    write_tombstone,
+)
+
+_MAX_SUSPECTED_ROW_COUNT = 200
+
+
+class WithdrawalSearch:
+    """Use it with `lock_withdrawals` held. `resources` keeps the sources open."""
+
+    def __init__(self, layout: SiteLayout, request: WithdrawalRequest, resources: ExitStack) -> None:
+        self._layout, self._request, self._resources = layout, request, resources
+        self._scope = WithdrawalScope()
+        self._new_deferred_searches: list[DeferredSearch] = []
+        self._decisions: list[UndecidedSearch] = []
+        # The versions of the named dataset come first, the newest first.
+        self._registrations = list_all_registrations(layout)[::-1]
+        self._registrations.sort(
+            key=lambda item: (item.info.name != request.dataset_name, item.info.digest != request.digest)
+        )
+        self._deferred_searches = {
+            key: item for key, item in read_tombstones(layout, DeferredSearch).items() if self._is_requested(item)
+        }
+        self._version_digests = {
+            item.info.digest for item in self._registrations if item.info.name == request.dataset_name
+        }
+        self._version_digests |= {item.digest for item in self._deferred_searches.values() if item.is_related}
+
+    def _is_requested(self, tombstone: Withdrawal | DeferredSearch | UndecidedSearch) -> bool:
+        """Return whether the same request wrote `tombstone`. Release 0.3.0 did not store the requested dataset."""
+        name = tombstone.requested_dataset or tombstone.dataset_name
+        return name == self._request.dataset_name and bool(select_spellings([self._request.donor], [tombstone.donor]))
+
+    def _open_dataset(self, digest: str) -> DatasetCells | None:
+        """Return None, and defer the search, if a dataset other than the requested one cannot be read."""
+        layout, request = self._layout, self._request
+        registrations = [item for item in self._registrations if item.info.digest == digest]
+        name = registrations[0].info.name if registrations else digest
+        try:
+            with explain_dataset_loss(layout, digest, "remove the dataset"):
+                return DatasetCells(layout, digest, registrations, request.donor_column, self._resources)
+        except FedmatchError as error:
+            if digest == request.digest:
+                raise
+            # A dataset with a withdrawal sends nothing, and only a backup can bring it back.
+            if list_withdrawals(layout, digest) and digest not in list_stored_directories(layout):
+                note = "is lost. If a backup restores it, the site deletes the donor there too."
+            else:
+                self._scope.unsearched_digests.append(digest)
+                note = (
+                    f"could not be searched: {error}. It is not used until it has been searched. Correct that and "
+                    f"repeat this command, or run `fedmatch site remove-dataset` with its name or {digest}."
+                )
+        self._scope.notes.append(f"Dataset {name} ({digest[:12]}) {note}")
+        if all(search.digest != digest for search in self._deferred_searches.values()):
+            fields = request.donor, request.donor_column, name, digest, digest in self._version_digests
+            self._new_deferred_searches.append(DeferredSearch(*fields, request.dataset_name))
+        return None
+
+    def _search_datasets(self, is_deferred: bool) -> CoverageSearch:
+        layout, request = self._layout, self._request
+        digests = dict.fromkeys([*(item.info.digest for item in self._registrations), *list_stored_directories(layout)])
+        current_digests = {item.info.digest for item in list_registrations(layout) if item.is_reproducible}
+        requested = self._open_dataset(request.digest)  # First, because nothing can be searched without it.
+        datasets = (requested if digest == request.digest else self._open_dataset(digest) for digest in digests)
+        search = CoverageSearch(list(filter(None, datasets)), current_digests)
+        for digest, coverage in search.coverages.items():
+            cells = coverage.cells
+            if digest in self._version_digests:
+                if not cells.has_all_donors:
+                    cause = "it lacks that column or some of the cells" if cells.source else cells.source_error
+                    coverage.lost_source = f"column {cells.donor_column!r} cannot be read from its source: {cause}"
+                    coverage.is_unknown = True
+                search.add_id(digest, request.donor)
+        for digest, coverage in search.coverages.items():
+            for withdrawal in filter(self._is_requested, coverage.cells.withdrawals):
+                if withdrawal.requested_dataset or is_deferred:
+                    search.add_cells(digest, np.isin(np.arange(len(coverage.is_withdrawn)), withdrawal.rows))
+        return search
+
+    def _create_withdrawal(self, coverage: Coverage) -> Withdrawal | None:
+        """Return None if all the donor's cells in the dataset have a tombstone already."""
+        cells, request = coverage.cells, self._request
+        dataset, donors, is_new = cells.dataset, cells.donors, coverage.is_withdrawn & ~cells.is_erased
+        if not len(rows := np.flatnonzero(is_new)):
+            return None
+        indices = [index for index in np.setdiff1d(donors.indices[is_new], donors.indices[~is_new]) if index >= 0]
+        requested_token = cells.compute_token(request.donor)
+        ids = (request.donor if donors.tokens[index] == requested_token else donors.ids[index] for index in indices)
+        # A restored site resolves a token to a donor, and the tokens name the directory of the redacted dataset.
+        tokens = {donors.tokens[index] for index in indices} - {item.token for item in cells.withdrawals}
+        token = min(tokens, default=cells.compute_token("\0" + compute_digest(rows.tobytes())))
+        stores_donors = dataset.cell_donors is None and cells.has_all_donors
+        arrays = Withdrawal.compress_arrays(
+            rows,
+            get_exclusive_hashes(cells.stored_hashes, is_new & coverage.is_undisputed),
+            donors.indices if stores_donors else rows[:0],
+            dataset.feature_names,
+        )
+        samples, names = dataset.options.source.samples, cells.read_names()
+        remaining_names = list_sample_names(samples, names.filter(~is_new & ~cells.is_erased))
+        sample_names = sorted(list_sample_names(samples, names.filter(is_new)) - remaining_names)
+        return Withdrawal(
+            request.donor,
+            tuple(filter(None, ids)),
+            cells.donor_column,
+            cells.name,
+            cells.digest,
+            token,
+            arrays,
+            donors.tokens if stores_donors else (),
+            request.dataset_name,
+            tuple(sample_names),
+        )
+
+    def _store_doubt(self, coverage: Coverage, absent_names: Collection[str]) -> None:
+        """Stop the use of a dataset that may hold further cells of the donor, or record the decision about it."""
+        cells, request = coverage.cells, self._request
+        is_remaining = ~coverage.is_withdrawn & ~cells.is_erased
+        is_unknown = coverage.is_unknown and not coverage.is_withdrawn.any()
+        rows = np.flatnonzero(is_remaining & (coverage.is_suspected | is_unknown))
+        searches = read_tombstones(self._layout, UndecidedSearch).values()
+        earlier_searches = [item for item in searches if item.digest == cells.digest and self._is_requested(item)]
+        is_absent = any(
+            name in absent_names for name in (cells.name, *(item.info.name for item in cells.registrations))
+        )
+        is_decided = is_absent or (not len(rows) and (coverage.is_withdrawn & ~cells.is_erased).any())
+        if len(rows) and not earlier_searches:
+            reason = coverage.lost_source or "some of its cells resemble the donor's"
+            sample = tuple(rows[:: -(-len(rows) // _MAX_SUSPECTED_ROW_COUNT)].tolist()) * (not is_absent)
+            fields = request.donor, request.dataset_name, cells.name, cells.digest, reason, sample
+            write_tombstone(self._layout, UndecidedSearch(*fields))
+        elif is_decided and len(earlier_searches) == 1 and earlier_searches[0].suspected_rows:
+            self._decisions.append(replace(earlier_searches[0], suspected_rows=()))
+        elif not (earlier_searches or coverage.is_withdrawn.any()) and coverage.lost_source:
+            self._scope.notes.append(
+                f"Dataset {cells.name} shows no sign of the donor, but its values were not compared, because "
+                f"{coverage.lost_source}. If it has the donor's cells under other names, withdraw there too."
+            )
+        if not coverage.is_withdrawn.any() and (cells.select_donors([request.donor]) & is_remaining).any():
+            self._scope.notes.append(
+                f"Dataset {cells.name} has other cells under the same id. If they are of the same person, withdraw "
+                "there too."
+            )
+        if is_absent:
+            self._scope.decided_digests.append(cells.digest)
+
+    def write_tombstones(self, absent_names: Collection[str] = (), *, is_deferred: bool = False) -> WithdrawalScope:
+        """`absent_names` are the datasets that, by the steward's decision, have no cell of the donor left."""
+        layout, request, scope, search = self._layout, self._request, self._scope, self._search_datasets(is_deferred)
+        for coverage in search.coverages.values():
+            coverage.cells.check_source_unchanged()
+        requested = search.coverages[request.digest]
+        if not is_deferred and not requested.cells.has_all_donors:
+            raise InputError(f"dataset {request.dataset_name} stores no donors, and {requested.lost_source}")
+        if not is_deferred and self._version_digests.isdisjoint(search.found_digests):
+            raise NotFoundError(
+                f"dataset {request.dataset_name} has no cell whose column {request.donor_column!r} is {request.donor!r}"
+            )
+        withdrawals = [self._create_withdrawal(search.coverages[digest]) for digest in search.found_digests]
+        for coverage in search.coverages.values():
+            self._store_doubt(coverage, absent_names)
+        # A tombstone lets its dataset be redacted. After a kill, the search needs those that led to the others.
+        for tombstone in (*self._new_deferred_searches, *filter(None, withdrawals[::-1]), *self._decisions):
+            write_tombstone(layout, tombstone)
+        for tombstone_id, deferred_search in self._deferred_searches.items():
+            if deferred_search.digest in search.coverages:
+                mark_search_complete(layout, tombstone_id)
+        for coverage in map(search.coverages.__getitem__, search.found_digests):
+            scope.datasets[coverage.cells.digest] = coverage.cells.name, int(coverage.is_withdrawn.sum())
+        scope.undecided_searches += filter(self._is_requested, list_undecided_searches(layout))
+        return scope

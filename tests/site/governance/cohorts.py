@@ -1,0 +1,91 @@
+"""Cohorts whose persons are known, and a site without servers that prepares and withdraws from them."""
+
+import anndata
+import numpy as np
+import pandas as pd
+
+from fedmatch.cli.withdraw import withdraw_site_donor
+from fedmatch.datasets.options import PrepareOptions
+from fedmatch.datasets.sources.base import Sample, SourceOptions
+from fedmatch.site.storage.catalog import find_registration, register_dataset
+from fedmatch.site.storage.datasets import open_dataset
+from fedmatch.site.storage.deferred_searches import describe_incomplete_search
+from fedmatch.site.storage.tombstones import list_withdrawals
+from tests.datasets.preparation.fixtures import generate_counts, get_feature_names
+from tests.site.sites import create_site, remove_servers
+
+CELL_COUNT = 1200
+PERSON_COUNT = 6
+
+
+def create_cohort(seed=0, counts=None):
+    """All cohorts have the same cell names and donor ids. The coordinates are each cell's cohort and row."""
+    counts = generate_counts(CELL_COUNT, seed=seed)[0] if counts is None else counts
+    rows = np.arange(len(counts))
+    names = pd.Index([f"cell-{row}" for row in rows], dtype=object)
+    observations = pd.DataFrame({"donor": [f"P{row % PERSON_COUNT}" for row in rows]}, index=names)
+    features = pd.DataFrame(index=pd.Index(get_feature_names(counts.shape[1]), dtype=object))
+    coordinates = np.column_stack([np.full(len(rows), seed), rows]).astype(np.float32)
+    return anndata.AnnData(counts, observations, features, obsm={"spatial": coordinates})
+
+
+def get_persons(cells):
+    return cells.obsm["spatial"][:, 1].astype(int) % PERSON_COUNT
+
+
+def rename_donors(cells, ids=tuple(f"S{person}" for person in range(PERSON_COUNT))):
+    cells = cells.copy()
+    cells.obs["donor"] = np.asarray(ids)[get_persons(cells)]
+    return cells
+
+
+def rename_cells(cells, prefix="renamed"):
+    cells = cells.copy()
+    cells.obs_names = pd.Index([f"{prefix}-{row}" for row in range(len(cells))], dtype=object)
+    return cells
+
+
+class Site:
+    def __init__(self, directory):
+        self.directory, self.layout = directory, remove_servers(create_site(directory))
+
+    def write_source(self, name, cells):
+        cells.copy().write_h5ad(path := self.directory / f"{name}.h5ad")
+        return path
+
+    def prepare_source(self, name, path, side="protein", **options):
+        options = PrepareOptions(side, **{"donor_column": "donor"} | options)
+        return register_dataset(self.layout, name, str(path), options, thread_count=1)
+
+    def prepare_cells(self, name, cells, **options):
+        return self.prepare_source(name, self.write_source(name, cells), **options)
+
+    def prepare_files(self, name, cells, get_annotations=lambda person: {}, **options):
+        """Prepare a source with one file for each person."""
+        samples = []
+        for person in range(PERSON_COUNT):
+            path = self.write_source(f"file{person}", cells[get_persons(cells) == person])
+            samples.append(Sample(path.name, path.stem, get_annotations(person)))
+        return self.prepare_source(name, self.directory, source=SourceOptions(samples=tuple(samples)), **options)
+
+    def withdraw_donor(self, name, donor, **options):
+        withdraw_site_donor(self.layout.directory, name, donor, **options)
+
+    def get_digest(self, name, version=-1):
+        return find_registration(self.layout, name).list_versions()[version].info.digest
+
+    def read_cells(self, name, version=-1):
+        """Return the cohort and the row of each cell that a version of the dataset stores."""
+        dataset = open_dataset(self.layout, self.get_digest(name, version))
+        return set(map(tuple, dataset.coordinates[np.diff(dataset.cell_name_offsets) > 0].astype(int).tolist()))
+
+    def count_cells(self, name, version=-1):
+        """Return the number of each person's cells."""
+        persons = [row % PERSON_COUNT for _, row in self.read_cells(name, version)]
+        return np.bincount(persons, minlength=PERSON_COUNT).tolist()
+
+    def is_blocked(self, name, version=-1):
+        return describe_incomplete_search(self.layout, self.get_digest(name, version)) is not None
+
+    def is_usable(self, name):
+        return not self.is_blocked(name) and not list_withdrawals(self.layout, self.get_digest(name))

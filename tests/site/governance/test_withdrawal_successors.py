@@ -1,0 +1,92 @@
+"""The datasets that are prepared after a withdrawal."""
+
+import anndata
+import numpy as np
+import pytest
+
+from fedmatch.errors import InputError
+from fedmatch.site.storage.catalog import find_registration, restore_dataset
+from tests.site.governance.cohorts import CELL_COUNT, Site, create_cohort, get_persons, rename_cells, rename_donors
+
+REMAINING_COUNTS = [200, 0, 200, 200, 200, 200]
+
+
+@pytest.fixture
+def site(tmp_path):
+    return Site(tmp_path)
+
+
+@pytest.mark.parametrize("change", ["other cohort", "more cells", "fewer cells", "more features", "other ids"])
+def test_changed_source_gives_no_successor(site, change, capsys):
+    cohort, other = create_cohort()[:, :-1].copy(), rename_cells(rename_donors(create_cohort(1)[:, :-1]))
+    site.prepare_cells("blood", cohort)
+    sources = {
+        "other cohort": other,
+        "more cells": anndata.concat([cohort, other]),
+        "fewer cells": cohort[get_persons(cohort) != 2],
+        "more features": create_cohort(),
+        "other ids": rename_donors(cohort, ["P1", "P0", "P2", "P3", "P4", "P5"]),
+    }
+    site.write_source("blood", sources[change])
+    site.withdraw_donor("blood", "P1")
+    assert "has no successor" in capsys.readouterr().out
+    assert not site.is_usable("blood")
+    site.write_source("blood", cohort)
+    site.withdraw_donor("blood", "P1")
+    assert site.is_usable("blood")
+
+
+def test_successor_keeps_the_person_with_an_id_withdrawn_from_another_cohort(site):
+    site.prepare_cells("pilot", create_cohort(0))
+    site.prepare_cells("blood", create_cohort(1))
+    site.withdraw_donor("pilot", "P5")
+    site.withdraw_donor("blood", "P1")
+    assert site.count_cells("blood") == REMAINING_COUNTS
+    assert site.is_usable("blood")
+
+
+@pytest.mark.parametrize(("format_id", "format_later_id"), [(int, float), ("P{:03}".format, "p-{}".format)])
+def test_withdrawn_id_is_left_out_in_another_spelling(site, format_id, format_later_id):
+    site.prepare_cells("january", rename_donors(create_cohort(0), list(map(format_id, range(6)))))
+    site.withdraw_donor("january", str(format_id(1)))
+    site.prepare_cells("february", rename_donors(create_cohort(1), list(map(format_later_id, range(6)))))
+    assert site.count_cells("february") == REMAINING_COUNTS
+
+
+def test_withdrawn_cells_are_refused_in_a_small_number_and_with_reordered_features(site):
+    site.prepare_cells("blood", cohort := create_cohort())
+    site.withdraw_donor("blood", "P1")
+    for cells in (cohort[:, ::-1], cohort[(get_persons(cohort) != 1) | (np.arange(CELL_COUNT) < 60)]):
+        with pytest.raises(InputError, match="are those of donor 'P1'"):
+            site.prepare_cells("copy", rename_donors(cells))
+
+
+def test_lineages_can_be_corrected_after_withdrawals(site):
+    site.prepare_cells("blood", cohort := create_cohort(), min_metacell_donors=3)
+    for donor in ("P3", "P2", "P1"):
+        site.withdraw_donor("blood", donor)
+    corrected = site.prepare_cells(
+        "blood", cohort[get_persons(cohort) != 3], lineages=("T", "B"), min_metacell_donors=3
+    )
+    assert len(corrected.predecessors) == 4
+
+
+@pytest.mark.parametrize("is_deleted_first", [False, True])
+def test_successor_does_not_need_the_file_of_the_donor(site, is_deleted_first):
+    site.prepare_files("blood", create_cohort())
+    if is_deleted_first:
+        (site.directory / "file1.h5ad").unlink()
+    site.withdraw_donor("blood", "P1")
+    (site.directory / "file1.h5ad").unlink(missing_ok=True)
+    restore_dataset(site.layout, find_registration(site.layout, "blood"), thread_count=1)
+    assert site.count_cells("blood") == REMAINING_COUNTS
+
+
+def test_successor_meets_the_floors_of_the_present_policy(site):
+    site.prepare_cells("blood", create_cohort(), min_metacell_donors=3)
+    site.layout.policy_path.write_text("format_version = 2\nmin_metacell_donors = 5\n")
+    site.withdraw_donor("blood", "P1")
+    assert find_registration(site.layout, "blood").options.min_metacell_donors == 5
+    site.withdraw_donor("blood", "P2")
+    assert site.count_cells("blood") == [200, 0, 0, 200, 200, 200]
+    assert not site.is_usable("blood")
