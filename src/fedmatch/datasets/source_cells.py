@@ -45,7 +45,7 @@ def locate_cells(hashes: Array, source_hashes: Array, name_rows: Array) -> Array
     rows = order[np.minimum(np.searchsorted(source_hashes[order], hashes), len(order) - 1)]
     is_unique = (hashes != 0) & ~find_repeated_hashes(hashes) & ~find_repeated_hashes(source_hashes)[rows]
     rows = np.where(is_unique & (source_hashes[rows] == hashes), rows, -1)
-    if (rows != name_rows)[rows >= 0].any():  # Row numbers change when rows are deleted.
+    if (rows != name_rows)[(rows >= 0) & (name_rows >= 0)].any():  # Row numbers change when rows are deleted.
         return rows
     return np.where((name_rows >= 0) & (source_hashes[name_rows] == hashes), name_rows, rows)
 

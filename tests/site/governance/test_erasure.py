@@ -2,8 +2,10 @@
 
 import shutil
 
+import anndata
 import pytest
 
+from fedmatch.errors import InputError
 from fedmatch.site.export import load_result
 from fedmatch.site.governance import erasure
 from fedmatch.site.governance.erasure import complete_erasures, count_pending_erasures
@@ -12,6 +14,7 @@ from fedmatch.site.governance.withdrawal import withdraw_donor
 from fedmatch.site.storage.catalog import find_registration
 from fedmatch.site.storage.datasets import get_dataset_directories, open_dataset
 from fedmatch.site.storage.layout import load_layout
+from fedmatch.site.storage.sources import read_source_columns
 from fedmatch.site.storage.stores import repair_stored_files
 from fedmatch.site.storage.tombstones import DatasetRemoval, write_tombstone
 from tests.archives.archive import extract_archive
@@ -52,6 +55,23 @@ def test_restored_original_replaces_a_corrupt_redacted_dataset(archive, layout, 
     complete_erasures(layout)
     assert_same_export(load_result(layout.directory, archive.run_ids["released"]), expected)
     assert not count_pending_erasures(layout)
+
+
+def test_source_columns_of_a_run_are_read_after_the_donor_was_deleted_from_the_source(archive, layout):
+    def read_labels():
+        columns = read_source_columns(
+            layout.directory, archive.run_ids["released"], lambda _: ["label"], lambda *_: None
+        )
+        return columns["label"].tolist()
+
+    cells = anndata.read_h5ad((registration := find_registration(layout, "cells")).source)
+    withdraw_donor(layout, registration, donor := cells.obs["donor"].iloc[0])
+    complete_erasures(layout)
+    (cells := cells[cells.obs["donor"] != donor].copy()).write_h5ad(registration.source)
+    assert read_labels() == cells.obs["label"].tolist()
+    cells[1:].copy().write_h5ad(registration.source)
+    with pytest.raises(InputError, match="lacks cells"):
+        read_labels()
 
 
 def test_completed_erasures_do_not_take_the_lock_that_a_backup_holds(archive, layout, monkeypatch):

@@ -7,6 +7,7 @@ import pytest
 
 from fedmatch.datasets.prepared import load_dataset
 from fedmatch.datasets.redaction import write_redacted_dataset
+from fedmatch.datasets.source_cells import locate_cells
 from fedmatch.datasets.sources.base import Exclusion, Sample, SourceOptions
 from fedmatch.errors import InputError
 from fedmatch.lineages.names import UNKNOWN_INDEX
@@ -246,3 +247,8 @@ def test_other_file_of_the_donor_in_the_same_sample_sheet_is_covered(site, cohor
     site.withdraw_donor("blood", "S1")
     assert site.count_cells("tumour") == [100, 0, 100, 100, 100, 100]
     assert site.is_usable("tumour")
+
+
+def test_repeated_and_empty_cells_are_located_by_name_beside_an_erased_cell():
+    hashes = np.array([5, 7, 7, 0, 9], np.uint64)
+    assert locate_cells(hashes, hashes, np.array([-1, 1, 2, 3, 4])).tolist() == [0, 1, 2, 3, 4]

@@ -129,6 +129,15 @@ class DatasetCells:
                     f"the source {registration.source} changed during the search; repeat the command"
                 )
 
+    def locate_remaining_cells(self) -> tuple[CellSource, Array]:
+        """Return the source and its `OpenSource.rows`; raise `InputError` unless it has every remaining cell."""
+        self._resources.callback(self.check_source_unchanged)
+        if self.source is None:
+            raise InputError(self.source_error)
+        if (self.source.rows[~self.is_erased] < 0).any():
+            raise InputError(f"the source {self.source.path} lacks cells of dataset {self.name}")
+        return self.source.cells, self.source.rows
+
     @property
     def feature_names(self) -> tuple[str, ...]:
         return self.dataset.feature_names or (self.source.cells.feature_names if self.source else ())

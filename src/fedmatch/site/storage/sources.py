@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
+from fedmatch.arrays import Array
 from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.datasets.sources.base import CellSource, Interpretation, StoredNames
 from fedmatch.errors import InputError, PolicyError, UnavailableError
@@ -26,6 +27,7 @@ from fedmatch.site.storage.fingerprints import is_verified, mark_verified
 from fedmatch.site.storage.layout import SiteLayout, load_layout
 from fedmatch.site.storage.results import load_stored_result
 from fedmatch.site.storage.scratch import create_scratch_directory
+from fedmatch.site.storage.tombstones import list_withdrawals
 from fedmatch.system import count_cores
 
 if TYPE_CHECKING:
@@ -132,8 +134,17 @@ def read_source_columns(
 
     layout, result = load_layout(directory), load_stored_result(directory, run_id)
     registration = find_result_registration(layout, result)
-    with open_verified_source(layout, registration, result.dataset, report_progress) as source:
-        columns = {name: source.read_column(name) for name in select_columns(source.column_names)}
+    with ExitStack() as stack:
+        rows: Array | slice = slice(None)
+        if list_withdrawals(layout, result.dataset.digest):  # The steward may have deleted the donor's rows or files.
+            from fedmatch.site.governance.dataset_cells import DatasetCells
+
+            source, rows = DatasetCells(
+                layout, result.dataset.digest, [registration], "", stack
+            ).locate_remaining_cells()
+        else:
+            source = stack.enter_context(open_verified_source(layout, registration, result.dataset, report_progress))
+        columns = {name: source.read_column(name)[rows] for name in select_columns(source.column_names)}
     return {
         name: pd.Series(pd.Categorical.from_codes(result.drop_withdrawn_rows(item.codes), dtype=item.dtype), name=name)
         for name, item in columns.items()
