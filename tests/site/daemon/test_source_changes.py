@@ -1,8 +1,10 @@
 """Releases and filters of a serving site whose source is edited, unreadable or slow."""
 
 import asyncio
+import errno
 import shutil
 from pathlib import Path
+from types import SimpleNamespace
 
 import anndata
 import h5py
@@ -11,9 +13,12 @@ import psutil
 import pytest
 from msgspec.structs import replace
 
+from fedmatch.datasets.sources.anndata_files import AnnDataFile
 from fedmatch.protocol import messages
 from fedmatch.protocol.spec import CellFilter
 from fedmatch.site.daemon import release_jobs
+from fedmatch.site.daemon.changes import ChangeDetector
+from fedmatch.site.daemon.release_worker import compute_output
 from fedmatch.site.export import load_result
 from fedmatch.site.storage.catalog import find_registration
 from fedmatch.transport.config import load_node_config, write_node_config
@@ -124,3 +129,25 @@ def test_stopped_worker_is_killed_and_frees_its_queue(sites, monkeypatch):
     assert (rejection.kind, rejection.reason) == ("unavailable", "reading the source has stalled for 1 s")
     assert sites.call(workers[0].wait()) < 0
     assert sites.deliver_release("labels", "label") is None
+
+
+def test_full_temporary_disk_makes_a_filter_wait(sites, monkeypatch):
+    def fail_creation(*arguments, **options):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    job = release_jobs.FilterJob(
+        "cells", find_registration(sites.rna.layout, "cells").info.digest, CellFilter("x", ("y",))
+    )
+    monkeypatch.setattr(AnnDataFile, "load_matrix", fail_creation)
+    assert compute_output(sites.rna.layout.directory, job).result.kind == "unavailable"
+
+
+def test_failed_stat_counts_as_a_change():
+    def fail_stat():
+        raise OSError(errno.EIO, "Input/output error")
+
+    path = SimpleNamespace(stat=lambda: SimpleNamespace(st_mtime_ns=1), exists=lambda: True)
+    detector = ChangeDetector([path])
+    assert [detector.poll_paths(), detector.poll_paths()] == [True, False]
+    path.stat = fail_stat
+    assert detector.poll_paths()
