@@ -6,7 +6,7 @@ of transcripts had the genes `qv` and `overlaps_nucleus`.
 **Cause.** The form of a name counted as evidence, and no form tells `GEP18` from `ITLN1`.
 
 **Fix.** Outside the known markers' range, a numbered symbol must be one of 19,397 protein-coding genes, or the command
-stops with a panel file; so do antibodies such as `ERTR7`. A narrow table with a text column of features and no feature
+stops with a panel file; so does an antibody such as `ERTR7` after the last marker. A narrow table with a text column of features and no feature
 named like a gene is refused.
 
 **Test.** `tests/datasets/sources/test_table_misreads.py::test_appended_symbol_of_no_gene_is_unknown`

@@ -144,9 +144,9 @@ def test_centroid_headers(tmp_path, header):
     ],
 )
 def test_one_measurement_is_selected_for_each_marker(tmp_path, templates):
-    header = "|".join(template.format(name) for name in ("CD3", "PD-1", "ITLN1", "DAPI") for template in templates)
+    header = "|".join(template.format(name) for name in ("CD3", "PD-1", "Novel", "DAPI") for template in templates)
     contents = read_header(tmp_path, f"{header}|Nucleus: Area")
-    assert (contents["features"], contents["values"]) == (["CD3", "PD-1", "ITLN1"], [[1.5, 4.5, 7.5]])
+    assert (contents["features"], contents["values"]) == (["CD3", "PD-1", "Novel"], [[1.5, 4.5, 7.5]])
 
 
 def test_compartment_can_be_selected(tmp_path):
@@ -168,7 +168,7 @@ def test_ids_that_restart_in_each_image_are_prefixed(tmp_path):
 
 def test_integer_codes_among_intensities_are_annotations(tmp_path):
     frame = pd.DataFrame(
-        np.random.default_rng(0).random((60, 6)), columns=["ITLN1", "pS6", "OLIG2", "Nephrin", "CD3", "CD4"]
+        np.random.default_rng(0).random((60, 6)), columns=["ITLN1", "pS6", "ERTR7", "Nephrin", "CD3", "CD4"]
     )
     frame.assign(kmeans20=np.arange(60) % 20, CD8=0).to_csv(tmp_path / "cells.csv")
     with open_source(tmp_path / "cells.csv", "protein") as source:

@@ -69,3 +69,13 @@ def test_labels_that_were_split_or_merged_are_refused(tmp_path):
         pytest.raises(InputError, match=r"rounded .* 'donor'.*prepare it again"),
     ):
         source.read_column("donor")
+
+
+@pytest.mark.parametrize("spellings", [(["True", "False"], ["TRUE", "FALSE"]), (["1", "0"], ["1.0", "0.0"])])
+def test_exclusion_still_matches_every_spelling(tmp_path, spellings):
+    paths = [
+        write_table(tmp_path, VALUES[:2].assign(doublet=values), name=f"{index}.csv")
+        for index, values in enumerate(spellings)
+    ]
+    with open_as_before(paths, exclusions=(Exclusion("doublet", (spellings[0][0],)),)) as source:
+        assert source.read_cell_names().to_pylist() == ["0_1", "1_1"]

@@ -94,7 +94,7 @@ def test_unreadable_data_is_refused(tmp_path, keywords, message):
 
 
 def test_mass_cytometry_channels(tmp_path):
-    markers = {**dict(zip(DETECTORS, MARKERS, strict=True)), "Er168Di": "Ki67", "Yb172Di": "S100", "Yb173Di": "AMACR"}
+    markers = {**dict(zip(DETECTORS, MARKERS, strict=True)), "Er168Di": "Ki67", "Yb172Di": "S100", "Yb173Di": "wobble"}
     others = {
         "Ce140Di": "140Ce_EQBeads",
         "Pt195Di": "195Pt_cisPt",

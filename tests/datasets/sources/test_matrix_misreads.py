@@ -173,10 +173,65 @@ def test_matrix_takes_its_own_lists_and_hides_no_gzipped_one(tmp_path):
         read_contents(tmp_path, "rna")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Zarr omits a chunk of the first category too.")
 def test_zarr_column_without_a_chunk_is_refused(tmp_path):
     path = tmp_path / "cells.zarr"
     create_anndata(COUNTS, donor=pd.Categorical(["a", "b"] * 200)).write_zarr(path)
     min(file for file in (path / "obs/donor/codes").rglob("[0-9]*") if file.is_file()).unlink()
     with pytest.raises(InputError, match="lacks the chunk"), open_files([path], "rna") as source:
         source.read_column("donor")
+
+
+def write_chunked_donors(path, codes):
+    """Write a store whose column `donor` has four chunks; Zarr omits those of zeros."""
+    create_anndata(COUNTS, donor=pd.Categorical.from_codes(codes, ["a", "b"])).write_zarr(path)
+    group = zarr.open_group(path / "obs/donor", mode="r+", use_consolidated=False)
+    write_elem(group, "codes", np.array(codes, np.int8), dataset_kwargs={"chunks": (100,)})
+    return sorted(file for file in (path / "obs/donor/codes").rglob("[0-9]*") if file.is_file())
+
+
+def test_zarr_column_may_omit_a_chunk_only_within_a_run(tmp_path):
+    path, codes = tmp_path / "cells.zarr", [0] * 400
+    codes[-1] = 1
+    assert len(write_chunked_donors(path, codes)) == 1
+    with open_files([path], "rna") as source:
+        assert source.read_column("donor").codes.tolist() == codes
+    for codes in ([0] * 150 + [1] * 250, [0, 1, 1, 0] * 100):
+        write_chunked_donors(path, codes)[0].unlink()
+        with open_files([path], "rna") as source, pytest.raises(InputError, match="lacks the chunk obs/donor/codes"):
+            source.read_column("donor")
+
+
+@pytest.mark.parametrize("key", ["obsm/spatial", "obsm/protein/CD4", "obs/donor", "obs/label/categories"])
+def test_zarr_element_without_a_chunk_is_refused(tmp_path, key):
+    data, path = create_anndata(COUNTS, donor=[1, 2] * 200, label=["B", "T"] * 200), tmp_path / "cells.zarr"
+    data.obsm = {"spatial": COUNTS.to_numpy()[:, :2], "protein": draw_intensities(MARKERS).set_axis(data.obs_names)}
+    data.write_zarr(path)
+    exclusions = Exclusion("donor", ("1",)), Exclusion("label", ("B",))
+    assert len(read_contents(path, "protein", exclusions=exclusions)["names"]) == 200
+    min(file for file in (path / key).rglob("[0-9]*") if file.is_file()).unlink()
+    with pytest.raises(InputError, match=f"lacks the chunk {key}/"):
+        read_contents(path, "protein", exclusions=exclusions)
+
+
+def test_constant_zarr_columns_need_no_chunk(tmp_path):
+    data = create_anndata(COUNTS, donor=pd.Categorical(["a"] * 400), is_doublet=False, control_counts=0)
+    data.obs["age"], data.obs_names = pd.array([40] * 400, "Int64"), ["a", "b"] * 200
+    data.write_zarr(tmp_path / "cells.zarr")
+    with open_files([tmp_path / "cells.zarr"], "rna") as source:
+        assert [set(source.read_column(name)) for name in ("donor", "is_doublet", "age")] == [{"a"}, {False}, {40}]
+        assert len(source.read_cell_names()) == 400
+
+
+@pytest.mark.parametrize("row", ["{0}\t{1}\tGene Expression\n", "{0}\t{1}\tchr{0}\n", "{0}\tENSG{0:011}\t{1}\n"])
+def test_numbered_features_with_three_fields(tmp_path, row):
+    lists = {"features.tsv": row.format(1, "CD3E") + row.format(2, "CD4"), "barcodes.tsv": "a\nb\nc\n"}
+    assert read_contents(write_matrix_market(tmp_path, SMALL_COUNTS, lists), "rna")["features"] == ["CD3E", "CD4"]
+
+
+@pytest.mark.parametrize(
+    "cells", ["cell_id,cdr3\n0,CAS\n1,CAT\n2,CAW\n", ",cdr3\n0,CAS\n1,CAS\n2,CAW\n", "0\n1\n2\n", "0\n0\n1\n2\n"]
+)
+def test_consecutive_numbers_may_be_cell_ids(tmp_path, cells):
+    lists = {"genes.csv": "gene\nCD3E\nCD4\n", "cells.csv": cells}
+    contents = read_contents(write_matrix_market(tmp_path, SMALL_COUNTS, lists), "rna")
+    assert (contents["names"], contents["features"], contents["values"]) == (list("012"), ["CD3E", "CD4"], SMALL_COUNTS)

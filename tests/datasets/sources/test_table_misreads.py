@@ -103,9 +103,12 @@ def test_table_of_transcripts_is_refused(tmp_path, name):
         read_contents(write_table(tmp_path, table), "rna")
 
 
-def test_rows_of_unassigned_transcripts_must_be_excluded(tmp_path):
+@pytest.mark.parametrize("id_type", [int, float])
+def test_rows_of_unassigned_transcripts_must_be_excluded(tmp_path, id_type):
     counts = VALUES.round().mul(np.where(ROWS % 100, 1, 50), axis=0)
-    path = write_table(tmp_path, pd.DataFrame({"fov": 1 + ROWS // 100, "cell_ID": ROWS % 100}), counts)
+    path = write_table(
+        tmp_path, pd.DataFrame({"fov": 1 + ROWS // 100, "cell_ID": (ROWS % 100).astype(id_type)}), counts
+    )
     with pytest.raises(InputError, match="--exclude cell_ID=0"):
         read_contents(path, "rna")
     assert len(read_contents(path, "rna", exclusions=(Exclusion("cell_ID", ("0",)),))["names"]) == CELL_COUNT - 4

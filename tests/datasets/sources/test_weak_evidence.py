@@ -25,7 +25,6 @@ def test_clipped_linear_values_are_not_exponentiated(tmp_path, quantile):
         assert infer_value_scale(source) == "intensities"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Binned logarithms with many zeros are read as counts.")
 def test_binned_logarithms_from_zero_are_no_counts(tmp_path):
     (path,) = write_matrices(tmp_path, np.rint(150 * np.arcsinh(np.maximum(ION_COUNTS, 0) / 5)))
     assert inspect_source(path, "protein", SourceOptions())[0].value_scale in ("log", "ambiguous")
@@ -73,10 +72,47 @@ def test_single_marker_that_a_file_lacks_is_reported(tmp_path):
         assert "zero throughout some files: 'Marker3'" in source.warnings[0]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Joint zeros are common in sparse data.")
 def test_zero_filled_markers_in_shuffled_sparse_cells(tmp_path):
     generator = np.random.default_rng(0)
     values = generator.lognormal(3, 1, (3000, 24)) * (generator.random((3000, 24)) >= 0.6)
     values[::3, 1::4] = 0
     with pytest.raises(InputError, match="not measured there"), open_files(write_matrices(tmp_path, values)):
         pass
+
+
+@pytest.mark.parametrize("is_rescaled", [False, True])
+@pytest.mark.parametrize("positive_share", [0.03, 0.06, 0.1])
+def test_clipped_logarithms_of_rare_markers_are_ambiguous(tmp_path, positive_share, is_rescaled):
+    generator, shape = np.random.default_rng(0), (5000, 9)
+    is_positive = generator.random(shape) < positive_share
+    linear = np.where(is_positive, generator.lognormal(4, 0.7, shape), generator.exponential(1.5, shape)) / 5
+    for values, expected_scale in ((np.arcsinh(linear), "ambiguous"), (linear, "intensities")):
+        limits = np.quantile(values, 0.99, axis=0)
+        (path,) = write_matrices(tmp_path, np.minimum(values, limits) / (limits if is_rescaled else 1))
+        assert inspect_source(path, "protein", SourceOptions())[0].value_scale == expected_scale
+
+
+def test_cell_types_with_exclusive_sparse_markers_are_no_batches(tmp_path):
+    generator = np.random.default_rng(0)
+    values = generator.lognormal(3, 1, (3000, 24)) * (generator.random((3000, 24)) >= 0.6)
+    values[:, :12] *= np.arange(12) % 3 == generator.integers(0, 3, (3000, 1))
+    with open_files(write_matrices(tmp_path, values)) as source:
+        assert len(source.feature_names) == 24
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Joint zeros are common in very sparse data.")
+def test_zero_filled_markers_in_shuffled_very_sparse_cells(tmp_path):
+    generator = np.random.default_rng(0)
+    values = generator.lognormal(3, 1, (3000, 24)) * (generator.random((3000, 24)) >= 0.8)
+    values[::3, 1::4] = 0
+    with pytest.raises(InputError, match="not measured there"), open_files(write_matrices(tmp_path, values)):
+        pass
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Rare markers have a long tail on any scale.")
+def test_logarithms_of_only_rare_markers_are_no_intensities(tmp_path):
+    generator, shape = np.random.default_rng(0), (5000, 9)
+    is_positive = generator.random(shape) < 0.02
+    linear = np.where(is_positive, generator.lognormal(4, 0.7, shape), generator.exponential(1.5, shape))
+    (path,) = write_matrices(tmp_path, np.arcsinh(linear / 5))
+    assert inspect_source(path, "protein", SourceOptions())[0].value_scale in ("log", "ambiguous")

@@ -48,8 +48,6 @@ class Expected:
     species: str = "human"
     unknown_columns: tuple = ()
     """The annotations that only a panel file can tell from markers."""
-    unknown_markers: tuple = ()
-    """Those of `unknown_columns` that are markers instead."""
 
 
 class Table:
@@ -298,8 +296,6 @@ def create_macsima_features(table):
     for marker, genes in links.items():
         table.add_marker(f"{marker} Cell Exp", genes)
         table.add_intensities(f"{marker} Cyto Exp", f"{marker} Nuc Exp")
-    table.expected.unknown_columns = tuple(f"Plasma Cell {name} Exp" for name in ("Cell", "Cyto", "Nuc"))
-    table.expected.unknown_markers = ("Plasma Cell Cell Exp",)
     table.write_csv()
 
 
@@ -723,7 +719,6 @@ def create_brain_panel_with_clinical_columns(table):
         table.columns[column] = table.rng.uniform(1, maximum, 6).round(1)[donors]
     table.columns["Case"] = donors + 1001
     table.expected.annotations = ("Case",)
-    table.expected.unknown_columns = table.expected.unknown_markers = ("PV",)
     table.write_csv(sep=";", decimal=",", encoding="utf-8-sig")
 
 

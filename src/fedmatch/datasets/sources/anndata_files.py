@@ -27,7 +27,7 @@ from fedmatch.datasets.sources.columns import (
 )
 from fedmatch.datasets.sources.matrices import CsrMatrix, DenseMatrix, Matrix, densify, transpose_matrix
 from fedmatch.datasets.sources.vocabulary import find_coordinate_columns
-from fedmatch.datasets.sources.zarr_chunks import check_chunks
+from fedmatch.datasets.sources.zarr_chunks import check_chunks, check_column_chunks, check_coordinate_chunks
 from fedmatch.errors import InputError
 from fedmatch.links.channels import find_marker
 from fedmatch.links.table import is_ensembl_id
@@ -110,6 +110,18 @@ class _Frame:
             return pd.Categorical.from_codes(element[:], self._read_element(self._open_group()[f"__categories/{name}"]))
         return self._read_element(element)
 
+    def check_chunks(self, store_path: Path, name: str) -> None:
+        """Raise InputError if the column `name` of the Zarr store `store_path` seems incomplete."""
+        group = self._open_group()
+        element = group[name]
+        arrays = {key: element[key] for key in element} if _is_group(element) else {"values": element}
+        if "categories" in element.attrs:
+            arrays["categories"] = group[f"__categories/{name}"]
+        has_one_category = "categories" in arrays and arrays["categories"].shape[0] == 1
+        is_masked = "mask" in arrays and bool(arrays["mask"][:].all())
+        for array in arrays.values():
+            check_column_chunks(store_path, array, has_one_category or is_masked or array.dtype == bool)
+
 
 class _LoadedFrame(_Frame):
     def __init__(self, frame: pd.DataFrame) -> None:
@@ -123,6 +135,9 @@ class _LoadedFrame(_Frame):
 
     def read_column(self, name: str | None = None) -> Any:
         return (self._frame.index if name is None else self._frame[name]).values
+
+    def check_chunks(self, store_path: Path, name: str) -> None:
+        """A frame in memory has no chunks."""
 
 
 def _read_strings(frame: _Frame, name: str | None = None) -> list[str]:
@@ -159,7 +174,7 @@ class AnnDataFile(MatrixFile):
             self.columns = [Column(name) for name in self._read_obsm_names()]
         else:
             self.columns = self._describe_variables(self._variables["raw" if self._matrix_key[:3] == "raw" else "X"])
-        if self._store is not None and not context.is_legacy:
+        if self._checks_chunks:
             self._check_chunks()
         self.annotation_names = tuple(
             dict.fromkeys(self._obs.names + (self._shared_obs.names if self._shared_obs else ()))
@@ -172,6 +187,10 @@ class AnnDataFile(MatrixFile):
     @property
     def _group(self) -> Any:
         return self._root[self._table_key] if self._table_key else self._root
+
+    @property
+    def _checks_chunks(self) -> bool:
+        return self._store is not None and not self.context.is_legacy
 
     def _check_chunks(self) -> None:
         element = self._group[self._matrix_key]
@@ -348,7 +367,7 @@ class AnnDataFile(MatrixFile):
     def _open_matrix(self, dtype: type[np.floating]) -> Matrix:
         element = self._group[self._matrix_key]
         if self._matrix_key.startswith("obsm/") and (frame := self._get_obsm_frame(self._matrix_key)):
-            values = np.stack([np.asarray(frame.read_column(name), dtype) for name in frame.names], 1)
+            values = np.stack([np.asarray(self._read_checked_column(frame, name), dtype) for name in frame.names], 1)
             return DenseMatrix(lambda: values, dtype)
         shape, expected_shape = _get_shape(element), (self._obs.count_rows(), len(self.columns))
         if shape != expected_shape:
@@ -386,18 +405,24 @@ class AnnDataFile(MatrixFile):
             raise InputError(f"its cell names repeat, and it has no {key} that relates them to the global obs")
         return np.arange(len(names))
 
+    def _read_checked_column(self, frame: _Frame, name: str) -> Any:
+        if self._checks_chunks:
+            frame.check_chunks(self.path, name)
+        return frame.read_column(name)
+
     def read_annotation(self, name: str) -> pd.Categorical:
         if name in self._obs.names or self._shared_obs is None:
-            column = _convert_to_categorical(self._obs.read_column(name))
+            column = _convert_to_categorical(self._read_checked_column(self._obs, name))
         else:
             rows = self._find_shared_rows(self._shared_obs)
-            column = _convert_to_categorical(self._shared_obs.read_column(name)).take(rows, allow_fill=True)
+            values = self._read_checked_column(self._shared_obs, name)
+            column = _convert_to_categorical(values).take(rows, allow_fill=True)
         missing_texts = [] if self.context.is_legacy else [text for text in _MISSING_TEXTS if text in column.categories]
         return column.set_categories(column.categories.drop(missing_texts)) if missing_texts else column
 
     def _read_frame_coordinates(self, frame: _Frame) -> Array | None:
         axes = [[frame.names[index] for index in axis] for axis in find_coordinate_columns(frame.names)]
-        columns = [[np.asarray(frame.read_column(name)) for name in axis] for axis in axes]
+        columns = [[np.asarray(self._read_checked_column(frame, name)) for name in axis] for axis in axes]
         if not axes or any(values.dtype.kind not in "iuf" for axis in columns for values in axis):
             return None
         self.details["coordinates"] = list_names(name for axis in axes for name in axis)
@@ -411,8 +436,10 @@ class AnnDataFile(MatrixFile):
             if frame and (coordinates := self._read_frame_coordinates(frame)) is not None:
                 return coordinates
             self.details["coordinates"] = key
+            if self._checks_chunks and not frame and not _is_group(self._group[key]):
+                check_coordinate_chunks(self.path, self._group[key])
             values = (
-                np.column_stack([frame.read_column(name) for name in frame.names[:2]])
+                np.column_stack([self._read_checked_column(frame, name) for name in frame.names[:2]])
                 if frame
                 else densify(read_elem(self._group[key]))
             )

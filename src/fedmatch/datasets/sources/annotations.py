@@ -41,18 +41,21 @@ def _unify_spellings(files: list[list[str]]) -> list[list[str]]:
     return [list(map(_format_float, file)) if all(map(_FLOAT.fullmatch, file)) else file for file in files]
 
 
-def concatenate_annotations(name: str, parts: Sequence[pd.Categorical], is_legacy: bool) -> pd.Categorical:
-    """Return the column `name` of several files as sorted text. With `is_legacy`, no value is respelled."""
+def check_legacy_spellings(name: str, parts: Sequence[pd.Categorical]) -> None:
+    """Raise InputError if release 0.3.0 split a value of the column `name`, because `parts` spell it differently."""
+    originals = [list(part.remove_unused_categories().categories.astype(str)) for part in parts]
+    if len(set().union(*_unify_spellings(originals))) < len(set().union(*originals)):
+        raise InputError(
+            f"the files spell the values of column {name!r} differently, as 1 and 1.0, and the version that "
+            "prepared the dataset took those for different values; prepare it again"
+        )
+
+
+def concatenate_annotations(parts: Sequence[pd.Categorical], is_legacy: bool) -> pd.Categorical:
+    """Return one column of several files as sorted text. With `is_legacy`, no value is respelled."""
     parts = [part.remove_unused_categories() for part in parts]
     originals = [list(part.categories.astype(str)) for part in parts]
-    spellings = _unify_spellings(originals)
-    if is_legacy:
-        if len(set().union(*spellings)) < len(set().union(*originals)):
-            raise InputError(
-                f"the files spell the values of column {name!r} differently, as 1 and 1.0, and the version that "
-                "prepared the dataset took those for different values; prepare it again"
-            )
-        spellings = originals
+    spellings = originals if is_legacy else _unify_spellings(originals)
     categories = pd.Index(sorted(set().union(*spellings)), dtype=object)
     codes = [
         np.append(categories.get_indexer(values), -1).astype(np.int32)[part.codes]

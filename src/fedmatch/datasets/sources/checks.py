@@ -156,7 +156,8 @@ def check_long_format(columns: Sequence[Column], assignments: Sequence[Assignmen
 
 def check_background_rows(columns: Sequence[Column], id_index: int, ids: pa.Array, matrix: Matrix) -> None:
     """Raise InputError if the rows with the id 0 hold all that lies outside the cells of a segmentation mask."""
-    rows = np.flatnonzero(pc.equal(ids, "0").to_numpy(zero_copy_only=False))[:16].tolist()
+    is_zero = pc.match_substring_regex(ids, r"^0(\.0+)?$").fill_null(False)
+    rows = np.flatnonzero(is_zero.to_numpy(zero_copy_only=False))[:16].tolist()
     if not rows:
         return
     name = columns[id_index].name

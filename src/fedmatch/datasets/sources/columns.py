@@ -10,14 +10,13 @@ import numpy as np
 from fedmatch.arrays import Array
 from fedmatch.datasets.sources.base import Role, SourceOptions
 from fedmatch.datasets.sources.cell_file import Column, list_names, number_duplicates
+from fedmatch.datasets.sources.genes import SPELLING_REASON, classify_genes, extract_symbols
 from fedmatch.datasets.sources.markers import Assignment, classify_markers
 from fedmatch.datasets.sources.vocabulary import (
-    find_axis_homonyms,
     find_coordinate_columns,
     find_id_columns,
     is_annotation_among_genes,
     is_annotation_name,
-    is_control_probe,
 )
 from fedmatch.errors import InputError
 from fedmatch.links.channels import identify_channels
@@ -35,9 +34,6 @@ MAX_USUAL_PANEL_SIZE = 400
 _MIN_GENE_PANEL_SIZE = 50
 _MAX_PANEL_SIZE = 1000
 """More markers than any antibody panel has."""
-_MAX_SCORE_COUNT = 64
-"""The number of columns at each end of a gene table whose values are checked."""
-_APPENDED_WORD = re.compile(r"[._][A-Za-z]{5,}(?![A-Za-z\d])")
 _FEATURE_TYPES: dict[Side, tuple[str, ...]] = {
     "rna": ("Gene Expression", "GEX", "RNA", "mRNA", "gene"),
     "protein": ("Antibody Capture", "ADT", "Protein Expression", "protein", "prot", "antibody", "AB"),
@@ -157,44 +153,6 @@ def _find_id_column(columns: Sequence[Column], id_column: str | None, sample_col
     return 0 if columns[0].content == "keys" else None
 
 
-def _find_score_columns(indices: list[int], sample_columns: SampleColumns) -> list[int]:
-    """Return the columns at both ends of the genes `indices` that are negative or fractional, unlike the others."""
-    if len(indices) < 3 * _MAX_SCORE_COUNT:
-        return []
-    outer = indices[:_MAX_SCORE_COUNT] + indices[-_MAX_SCORE_COUNT:]
-    inner = indices[_MAX_SCORE_COUNT : -_MAX_SCORE_COUNT : len(indices) // _MAX_SCORE_COUNT]
-    outer_values, inner_values = np.hsplit(np.nan_to_num(sample_columns(outer + inner)), [len(outer)])
-    is_signed = (outer_values < 0).any(axis=0) & (inner_values >= 0).all()
-    is_fractional = (np.count_nonzero(outer_values % 1, axis=0) > len(outer_values) / 2) & (inner_values % 1 == 0).all()
-    return [outer[position] for position in np.flatnonzero(is_signed | is_fractional)]
-
-
-def _classify_genes(columns: Sequence[Column], is_table: bool) -> list[Assignment]:
-    has_plain_symbols = sum(not _APPENDED_WORD.search(column.name) for column in columns) > 0.9 * len(columns)
-    is_cased = sum(not column.name.islower() for column in columns) > 0.9 * len(columns)
-    homonyms = find_axis_homonyms([column.name for column in columns])
-
-    def is_phrase(name: str) -> bool:
-        """Whether `name` is spelled as text, unlike the symbols around it. Short words such as Max are mouse genes."""
-        if is_cased and re.fullmatch(r"[a-z]+([._][a-z\d]+)*", name):
-            return True
-        if has_plain_symbols and _APPENDED_WORD.search(name):
-            return True
-        is_word = len(name) > 3 and name.isalpha() and name.istitle() and is_annotation_name(name)
-        return is_word or re.search(r"[a-z]{2} [A-Za-z]|[=%?]", name) is not None
-
-    def assign_role(column: Column) -> Assignment:
-        name = column.name
-        if is_control_probe(name):
-            return Assignment("ignore", name, "control probe")
-        is_annotation = (is_table and is_phrase(name)) or is_annotation_among_genes(name, is_table)
-        if column.feature_type or not is_annotation or get_marker(name) or name in homonyms:
-            return Assignment("feature", name, "gene")
-        return Assignment("annotation", name, "named like an annotation")
-
-    return list(map(assign_role, columns))
-
-
 def _check_panel_size(marker_count: int) -> None:
     if marker_count > _MAX_PANEL_SIZE:
         raise InputError(
@@ -218,12 +176,12 @@ def _reveal_numeric_columns(columns: Sequence[Column], sample_columns: SampleCol
 
 
 def describe_unused_markers(columns: Sequence[Column], assignments: Sequence[Assignment], side: Side) -> list[str]:
-    """Return a warning if the rules leave a known marker, or a gene of the built-in table, without any column."""
+    """Return warnings if the rules leave a known marker or a possible gene without any column."""
     if side == "protein" and len(columns) <= 10 * _MAX_PANEL_SIZE:
         channels = identify_channels([item.channel for item in parse_header([column.label for column in columns])])
         markers = [channel.marker for channel in channels]
     else:
-        markers = [get_marker(column.name) for column in columns]
+        markers = list(map(get_marker, extract_symbols([column.name for column in columns])))
     decided_markers = {
         marker
         for marker, item in zip(markers, assignments, strict=True)
@@ -234,9 +192,15 @@ def describe_unused_markers(columns: Sequence[Column], assignments: Sequence[Ass
         for marker, column, item in zip(markers, columns, assignments, strict=True)
         if marker and marker not in decided_markers and not item.reason.startswith("feature type")
     }
-    if not unused:
-        return []
-    return [f"these columns are named like known markers, but are not used: {', '.join(unused.values())}"]
+    warnings = []
+    if unused:
+        warnings.append(f"these columns are named like known markers, but are not used: {', '.join(unused.values())}")
+    if names := [item.name for item in assignments if item.reason == SPELLING_REASON]:
+        warnings.append(
+            f"these columns are {SPELLING_REASON}, and are read as annotations: {list_names(names)}; pass "
+            "--keep-feature for a gene"
+        )
+    return warnings
 
 
 def find_columns(pattern: str, columns: Sequence[Column], assignments: Sequence[Assignment]) -> list[int]:
@@ -301,10 +265,8 @@ def classify_columns(
     indices = [index for index in range(len(columns)) if index not in assigned]
     candidates, measurement = [columns[index] for index in indices], ""
     if side == "rna":
-        assigned |= zip(indices, _classify_genes(candidates, is_table), strict=True)
-        gene_indices = [index for index in indices if is_table and assigned[index].role == "feature"]
-        for index in _find_score_columns(gene_indices, sample_columns):
-            assigned[index] = Assignment("annotation", columns[index].name, "negative or fractional, unlike the genes")
+        assignments = classify_genes(candidates, is_table, lambda subset: sample_columns([indices[i] for i in subset]))
+        assigned |= zip(indices, assignments, strict=True)
     elif indices:
         _check_panel_size(len(candidates) - _count_compound_names(candidates))
         # Cytometry files, like tables, hold instrument parameters and results beside the markers.

@@ -4,7 +4,7 @@ import re
 import tempfile
 import zlib
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 from functools import partial
 from itertools import pairwise
 from pathlib import Path
@@ -19,6 +19,7 @@ from scipy.sparse import csr_array
 
 from fedmatch.arrays import Array
 from fedmatch.datasets.sources.annotations import (
+    check_legacy_spellings,
     concatenate_annotations,
     encode_text,
     find_categories,
@@ -68,6 +69,7 @@ from fedmatch.datasets.sources.samples import SAMPLE_COLUMN
 from fedmatch.datasets.sources.unmeasured import find_unmeasured_markers, measure_detection
 from fedmatch.datasets.sources.version_1 import classify_stored_columns
 from fedmatch.datasets.sources.vocabulary import is_field_name
+from fedmatch.datasets.sources.zarr_chunks import MissingChunkError
 from fedmatch.errors import InputError, convert_read_error
 from fedmatch.protocol.spec import Side
 
@@ -324,7 +326,8 @@ class FileSource(CellSource):
         self.cell_count = self._matrix.row_count
 
     def _match_exclusion(self, exclusion: Exclusion) -> Array:
-        column = self.read_column(exclusion.column)
+        # An exclusion has always matched every spelling of its values, so `check_legacy_spellings` does not apply.
+        column = self._join_column_parts(self._read_column_parts(exclusion.column))
         codes = find_excluded_codes(column, exclusion, self._is_legacy)
         for value in exclusion.values:
             if kept_codes := sorted(set(find_categories(column, value, ignores_case=True)) - set(codes)):
@@ -446,12 +449,14 @@ class FileSource(CellSource):
                     item.name for header in self._headers for item in header.columns if item.content == "text"
                 }
                 text_names.update(name for part in self._parts for name in part.file.annotation_names)
-                self._check_object_types(name for name in self.column_names if name in text_names)
+                for name in filter(text_names.__contains__, self.column_names):
+                    with suppress(MissingChunkError):  # Nothing else may use the column, and it may be all zero.
+                        self._check_object_types([name])
             self._details["duplicate cell names"] = "made unique with the suffixes -1, -2, ..."
             names = pa.array(make_index_unique(pd.Index(names.to_pandas())), pa.string())
         return names if self._rows is None else names.take(self._rows)
 
-    def read_column(self, name: str) -> pd.Categorical:
+    def _read_column_parts(self, name: str) -> list[pd.Categorical]:
         if name not in self.column_names:
             available = ", ".join(map(repr, self.column_names)) or "none"
             raise InputError(f"{self.path} has no annotation column {name!r}; available columns: {available}")
@@ -466,10 +471,17 @@ class FileSource(CellSource):
             value = part.sample.annotations.get(name, part.sample.name if name == SAMPLE_COLUMN else "")
             return pd.Categorical.from_codes(np.full(row_count, 0 if value else -1, np.int8), [value])
 
-        parts = self._read_parts(read_part)
-        if len(parts) > 1:
-            parts = [concatenate_annotations(name, parts, self._is_legacy)]
-        return parts[0] if self._rows is None else parts[0][self._rows].remove_unused_categories()
+        return self._read_parts(read_part)
+
+    def _join_column_parts(self, parts: list[pd.Categorical]) -> pd.Categorical:
+        column = parts[0] if len(parts) == 1 else concatenate_annotations(parts, self._is_legacy)
+        return column if self._rows is None else column[self._rows].remove_unused_categories()
+
+    def read_column(self, name: str) -> pd.Categorical:
+        parts = self._read_column_parts(name)
+        if self._is_legacy and len(parts) > 1:
+            check_legacy_spellings(name, parts)
+        return self._join_column_parts(parts)
 
     def read_coordinates(self) -> Array | None:
         def read_part(part: _Part, row_count: int) -> tuple[Array | None, int]:

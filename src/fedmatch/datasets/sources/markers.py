@@ -1,7 +1,7 @@
 """The roles of the numeric columns of a protein file.
 
 A column is a marker only on evidence: a name in the marker table, the format's own declaration, or else the known
-markers' naming convention or position, which in a table its name, reporter and values must all confirm. Without
+markers' naming convention or position, which in a table its name, reporter and values must not contradict. Without
 evidence for any role, its role is "unknown".
 """
 
@@ -21,12 +21,13 @@ from fedmatch.datasets.sources.vocabulary import (
     has_unknown_word,
     is_annotation_name,
     is_cell_type_name,
+    may_name_control,
     split_words,
 )
 from fedmatch.errors import InputError
 from fedmatch.links.channels import MIN_FAMILY_SIZE, Channel, find_marker, identify_channels, names_state
 from fedmatch.links.measurements import COMPARTMENTS, Measurement, parse_header, parse_measurement
-from fedmatch.links.table import get_marker, is_gene_symbol, load_markers
+from fedmatch.links.table import get_marker, is_gene_symbol
 from fedmatch.links.tags import (
     has_barcoding_metal,
     has_control_metal,
@@ -47,6 +48,7 @@ _BARCODE_CARRIERS = frozenset({"PTPRC", "ATP1B3", "B2M", "HLA-A", "ITGB1", "SLC3
 """The genes of the ubiquitous surface proteins that live-cell barcodes bind."""
 _GATE_NAME = re.compile(r"[^\W_]\s?\+|[^\W_]\s?-$|(?<![a-z])(pos|neg|hi|lo|high|low|gated?)(itive|ative)?\W*$", re.I)
 _PULSE_SHAPE = re.compile(r"[-._ ]([HW]|Height|Width)(?=$|\s*::)")
+_PULSE_AREA = re.compile(r"[-._ ](A|Area)(?=$|\s*::)")
 _PULSE_SUFFIX = re.compile(r"-[AHW](?=$|\s*::)")
 _NUMBERED_SYMBOL = re.compile(r"([A-Z]{2,6}|[A-Z][a-z]{2,4})-?\d+[A-Za-z]?\d*|[A-Z]{3,6}-[A-Z]")
 # A numbered symbol (ITLN1, Olig2, CENP-A), a phosphoprotein, a histone mark, a receptor, or a protein's suffix.
@@ -60,15 +62,12 @@ _SYMBOL = re.compile(
     rf"{_PROTEIN_NAME.pattern}|[A-Za-z]*[A-Z][A-Za-z]*[-._ ]?\d.*|[a-z]{{1,6}}\d[a-z\d]*|"
     r"[a-z]?[-._]?(?![A-Za-z]{9})[A-Z]{2}[A-Za-z\d._/-]*( \S{1,3})*"
 )
-# IkBa, CytC, NeuroD.
-_MIXED_CASE_SYMBOL = re.compile(r"[A-Z][a-z]{1,4}[A-Z]{1,2}[a-z]?")
-_MIN_SYMBOL_LENGTH = 3
-_MIN_TRUNCATED_LENGTH = 6
 _MAX_DIMMING_FACTOR = 10
 """How far the maximum of an unknown marker may lie below that of the dimmest known one."""
 _PLACEHOLDER_NAME = re.compile(
     r"(marker|protein|prot|antibody|ab|adt|antigen|target|feature|ch(annel)?)[\W_]?\d+", re.I
 )
+_UNLISTED_SYMBOL_REASON = "a symbol of no gene, outside the range of the markers"
 _STATISTIC_ORDER = ("mean", "intensity", None, "median", "sum")
 _TRANSFORMATION_ORDER = (None, "raw", "transformed")
 
@@ -89,6 +88,10 @@ class _Profile(NamedTuple):
     nonmodal_count: int
     """The number of values other than the most frequent one."""
     change_count: int
+    singleton_count: int
+    """The number of values that occur once."""
+    spike_count: int
+    """The number of values that exceed two equal neighbours."""
     is_integral: bool
     is_increasing: bool
     is_skewed: bool
@@ -100,7 +103,7 @@ class _Profile(NamedTuple):
 def _summarize_values(values: Array) -> _Profile:
     values = values[np.isfinite(values)]
     if len(values) == 0:
-        return _Profile(0, 0, 0, 0, 0, False, False, False, 0, 0)
+        return _Profile(0, 0, 0, 0, 0, 0, 0, False, False, False, 0, 0)
     lower, median, upper = np.sort(values)[[len(values) // 50, len(values) // 2, -1 - len(values) // 50]]
     _, frequencies = np.unique(values, return_counts=True)
     return _Profile(
@@ -109,6 +112,8 @@ def _summarize_values(values: Array) -> _Profile:
         int(np.count_nonzero(values)),
         len(values) - int(frequencies.max()),
         int(np.count_nonzero(np.diff(values))),
+        int(np.count_nonzero(frequencies == 1)),
+        int(np.count_nonzero((values[:-2] == values[2:]) & (values[1:-1] > values[2:]))),
         np.array_equal(values, np.rint(values)),
         bool(np.count_nonzero(np.diff(values) > 0) > 0.95 * len(values)),
         bool(upper - median > 1.5 * (median - lower)),
@@ -124,17 +129,6 @@ def _remove_number(name: str) -> str:
 def _remove_annotation_words(name: str) -> str:
     words = re.findall(r"[^\s_:.]+", remove_tags(name))
     return " ".join(word for word in words if word.isdigit() or not is_annotation_name(word))
-
-
-def _has_protein_name(name: str) -> bool:
-    """Whether `name` contains a symbol, a known marker, or the start of one's name, as "Synapto" does."""
-    text = remove_tags(name).strip(" _-.:()")
-    return names_state(name) or any(
-        get_marker(word)
-        or (len(word) >= _MIN_SYMBOL_LENGTH and (_SYMBOL.fullmatch(word) or _MIXED_CASE_SYMBOL.fullmatch(word)))
-        or (len(word) >= _MIN_TRUNCATED_LENGTH and any(known.startswith(word.upper()) for known in load_markers()))
-        for word in (text, *re.findall(r"[^\W_]+", text), *re.split(r"[\s_:()]+", text))
-    )
 
 
 @dataclass
@@ -310,19 +304,21 @@ class _Panel:
         is_carrier = item.channel.marker is not None and not _BARCODE_CARRIERS.isdisjoint(item.channel.marker.genes)
         if is_carrier and find_control_reason(name) == "sample barcode" and not item.column.feature_type:
             return Assignment("ignore", name, "sample barcode")
-        # A serum level or a pathologist's score is named after its protein too.
-        if self._is_continuous and values.change_count < values.nonmodal_count / 10:
-            return Assignment("annotation", item.column.label, "constant in consecutive rows")
-        if self._is_continuous and values.minimum > 0 and values.distinct_count < values.nonmodal_count / 50:
-            return Assignment("unknown", name, "few distinct values")
+        # A serum level or a pathologist's score is named after its protein too. The zeros of a rare marker also have
+        # one value for each sample if each was normalised separately, but its positive cells interrupt them.
+        if self._is_continuous and values.singleton_count <= values.distinct_count / 2:
+            if 10 * values.spike_count < values.change_count < values.nonmodal_count / 10:
+                return Assignment("annotation", item.column.label, "constant in consecutive rows")
+            if values.minimum > 0 and values.distinct_count < values.nonmodal_count / 50:
+                return Assignment("unknown", name, "few distinct values")
         return Assignment("feature", name, "known marker")
 
     def _describe_mismatch(self, item: _Candidate, name: str) -> str | None:
         """Return which of the reporter, the name and the values of `item` is unlike a marker's, or None."""
         if has_control_metal(f"{name} {item.column.detector}"):
             return "unknown name, with an isotope that few antibodies carry"
-        if not _has_protein_name(name):
-            return "not named like a protein"
+        if may_name_control(name):
+            return "may be a control channel"
         return self._describe_codes(item.values)
 
     def assign_role(self, position: int, item: _Candidate) -> Assignment:
@@ -394,8 +390,9 @@ class _Panel:
             return Assignment("unknown", name, "negative values, unlike the known markers")
         # Scores are appended to the markers, so outside their range an acronym or a numbered series is no evidence.
         is_protein = _PROTEIN_NAME.fullmatch(name) and _remove_number(name) not in self._series
-        is_protein = is_protein and (is_gene_symbol(name) or not _NUMBERED_SYMBOL.fullmatch(name))
         if is_symbol if is_between else is_protein and self._is_adjacent(position) and self._resembles_markers(values):
+            if not is_between and _NUMBERED_SYMBOL.fullmatch(name) and not is_gene_symbol(name):
+                return Assignment("unknown", name, _UNLISTED_SYMBOL_REASON)
             return Assignment("feature", name, "named like a protein")
         is_count_like = values.is_integral and values.distinct_count <= 50
         if is_between and values.maximum <= 3 * self._maximum and not is_count_like:
@@ -416,7 +413,25 @@ def describe_measurement(column: Column) -> dict[str, str]:
     return {kind: value for kind, value in fields.items() if value}
 
 
-def _rank_measurement(item: _Candidate, unknown_affixes: set[str]) -> tuple[int, ...]:
+def _find_pulse_shapes(candidates: Sequence[_Candidate], assignments: Sequence[Assignment]) -> set[int]:
+    """Return the columns whose label is that of a pulse's height or width.
+
+    H and W also end the names of proteins (Granzyme H), so they must follow a reporter or a known marker, unless most
+    markers have a pulse parameter.
+    """
+    labels = [item.column.label for item in candidates]
+    features = [label for label, item in zip(labels, assignments, strict=True) if item.role == "feature"]
+    pulse_count = sum(bool(_PULSE_AREA.search(label) or _PULSE_SHAPE.search(label)) for label in features)
+    has_pulses = pulse_count > 0.75 * len(features)
+    return {
+        index
+        for index, label in enumerate(labels)
+        if (match := _PULSE_SHAPE.search(label))
+        and (has_pulses or len(match[1]) > 1 or has_reporter(label) or get_marker(label[: match.start()]))
+    }
+
+
+def _rank_measurement(item: _Candidate, unknown_affixes: set[str], is_pulse_shape: bool) -> tuple[int, ...]:
     """Return the order of preference among the columns of one marker; lower is better."""
     _, compartment, statistic, transformation = item.measurement
     names = item.column.label, item.column.detector
@@ -428,18 +443,22 @@ def _rank_measurement(item: _Candidate, unknown_affixes: set[str]) -> tuple[int,
         _STATISTIC_ORDER.index(statistic),
         compartment is not None,
         _TRANSFORMATION_ORDER.index(transformation),
-        any(map(_PULSE_SHAPE.search, names)),
+        is_pulse_shape or (item.column.has_stain and _PULSE_SHAPE.search(item.column.detector) is not None),
         not any(re.match(r"(?i)(fj)?comp[\W_]", name) for name in names),
     )
 
 
-def _group_channels(candidates: Sequence[_Candidate], assignments: Sequence[Assignment]) -> list[list[int]]:
+def _group_channels(
+    candidates: Sequence[_Candidate], assignments: Sequence[Assignment], pulse_shapes: set[int]
+) -> list[list[int]]:
     """Return the columns of each channel. A pulse's height and width belong to its area, whatever the dye is called."""
     groups: dict[object, list[int]] = defaultdict(list)
     channels = {assignment.name: item.channel for item, assignment in zip(candidates, assignments, strict=True)}
     for index, (item, (role, name, _)) in enumerate(zip(candidates, assignments, strict=True)):
         if role in ("feature", "ignore"):
-            area_name = _PULSE_SHAPE.sub(lambda match: match[0][0] + ("Area" if match[1][1:] else "A"), name)
+            area_name = name
+            if index in pulse_shapes:
+                area_name = _PULSE_SHAPE.sub(lambda match: match[0][0] + ("Area" if match[1][1:] else "A"), name)
             channel = item.channel if area_name == name else channels.get(area_name, item.channel)
             core = channel.core if re.search("[A-Z]{2}", channel.core) else ""
             groups[role, channel.marker or core or area_name].append(index)
@@ -453,10 +472,10 @@ def _select_measurements(
     unknown_affixes = {
         item.channel.affix for item in candidates if find_marker(item.measurement.channel) != item.channel.marker
     }
-    selections = []
-    for indices in _group_channels(candidates, assignments):
+    selections, pulse_shapes = [], _find_pulse_shapes(candidates, assignments)
+    for indices in _group_channels(candidates, assignments, pulse_shapes):
         ranks = {
-            index: _rank_measurement(candidates[index], unknown_affixes)
+            index: _rank_measurement(candidates[index], unknown_affixes, index in pulse_shapes)
             for index in indices
             if candidates[index].measurement.statistic in _STATISTIC_ORDER
             and compartment in (None, candidates[index].measurement.compartment)
@@ -469,6 +488,14 @@ def _select_measurements(
     if compartment and not selections:
         raise InputError(f"it has no measurements of the compartment {compartment!r}")
     return selections
+
+
+def _resolve_unlisted_symbols(assignments: list[Assignment]) -> None:
+    """A symbol of no gene, such as ERTR7, is a marker if it lies between two markers, known or not."""
+    indices = [index for index, item in enumerate(assignments) if item.role == "feature"]
+    for index in range(indices[0], indices[-1]) if indices else ():
+        if assignments[index].reason == _UNLISTED_SYMBOL_REASON:
+            assignments[index] = Assignment("feature", assignments[index].name, "named like a protein")
 
 
 def _resolve_repetitions(
@@ -526,6 +553,7 @@ def classify_markers(
             item.is_known = sum(neighbor.is_known for neighbor in neighbors) > 1
     panel = _Panel(candidates, is_table)
     assignments = [panel.assign_role(position, item) for position, item in enumerate(candidates)]
+    _resolve_unlisted_symbols(assignments)
     for item, assignment in zip(candidates, assignments, strict=True):
         if assignment.name == item.column.label:  # Its qualifiers, if any, are part of its name.
             item.measurement = Measurement(assignment.name)

@@ -6,11 +6,13 @@ from typing import NamedTuple
 
 from fedmatch.datasets.sources.cell_file import Column
 from fedmatch.datasets.sources.columns import count_feature_names, get_feature_side
+from fedmatch.datasets.sources.vocabulary import find_id_columns
 from fedmatch.delimited import MISSING_VALUES, read_rows
 from fedmatch.errors import InputError
 from fedmatch.links.table import is_ensembl_id
 
 _HEADER_NAME = re.compile(r"^x$|^(cell|barcode|bc_|gene|feature|symbol|name|id)[a-z_]*$", re.IGNORECASE)
+_ROW_NUMBER_HEADER = re.compile(r"|x|v1|index|row([\W_]?(names?|number))?", re.IGNORECASE)
 _FEATURE_HEADERS = ("gene_name", "gene_names", "gene_symbol", "gene_symbols", "symbol", "feature_name", "gene")
 _TYPE_HEADER = re.compile(r"(feature[\W_]?)?types?|modality|assay")
 
@@ -31,25 +33,42 @@ def read_list(path: Path, is_legacy: bool) -> list[list[str]]:
     return rows
 
 
-def has_header(rows: list[list[str]]) -> bool:
-    """An empty field heads the index of a data frame, and 0 or V1 a column without a name."""
+def list_header_counts(rows: list[list[str]]) -> tuple[int, ...]:
+    """Return the possible numbers of header rows, the likelier first.
+
+    An empty field heads the index of a data frame, and V1 a column without a name. So does 0, which is also an id.
+    """
     if not rows:
+        return (0,)
+    if (first := rows[0][0]) == "0":
+        return (0, 1) if rows[1:] and rows[1][0] == "1" else (1, 0)
+    return (int(first in ("", "V1") or (not re.search(r"\d", first) and any(map(_HEADER_NAME.search, rows[0])))),)
+
+
+def _has_names_after_numbers(names: NameList) -> bool:
+    """Whether the consecutive numbers in the first column are row numbers rather than ids."""
+    header, rows = names
+    second = names.get_column(1)
+    if len(set(second)) <= len(rows) / 2 or not any(re.search("[A-DF-Za-df-z]", name) for name in second):
         return False
-    return rows[0][0] in ("", "0", "V1") or (
-        not re.search(r"\d", rows[0][0]) and any(map(_HEADER_NAME.search, rows[0]))
-    )
+    if header is not None:
+        is_named = any(_HEADER_NAME.search(name) or find_id_columns([name]) for name in header[1:2])
+        return bool(_ROW_NUMBER_HEADER.fullmatch(header[0])) and (is_named or len(set(second)) == len(rows))
+    if len(rows[0]) == 2:
+        return True
+    third = names.get_column(2)  # 10x lists an id, a symbol and a feature type.
+    return not any(map(get_feature_side, third)) and count_feature_names(second) <= count_feature_names(third)
 
 
 def remove_row_numbers(names: NameList) -> NameList:
-    """Return `names` without a first column of consecutive numbers, if the second one can hold the names."""
+    """Return `names` without a first column of row numbers."""
     header, rows = names
     if len(widths := set(map(len, rows))) != 1 or (width := widths.pop()) == 1:
         return names
     if header is not None and len(header) == width - 1:  # R's write.table gives the row names no header.
         header = ["", *header]
     is_numbered = any(names.get_column(0) == list(map(str, range(start, start + len(rows)))) for start in (0, 1))
-    second = names.get_column(1)
-    if is_numbered and len(set(second)) > len(rows) / 2 and any(re.search("[A-DF-Za-df-z]", name) for name in second):
+    if is_numbered and _has_names_after_numbers(NameList(header, rows)):
         return NameList(header and header[1:], [fields[1:] for fields in rows])
     return NameList(header, rows)
 

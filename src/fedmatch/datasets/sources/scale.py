@@ -1,7 +1,7 @@
 """Inference of the transformation that the values of a file have already undergone."""
 
 import statistics
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from itertools import combinations
 from typing import Any, NamedTuple
 
@@ -27,6 +27,10 @@ _AMBIGUOUS_TAILS = (0.23, 0.3)
 _CLIPPING_QUANTILE = 0.994
 _AMBIGUOUS_CLIPPED_TAILS = (0.15, 0.48)
 """Clipped at the 98th percentile, those panels measured 0.26 to 0.74, and their logarithms 0.06 to 0.45."""
+_MAX_EXCESS_DENSITY = 0.53
+"""Public linear panels with a long clipped tail measured up to 0.45."""
+_MAX_LOG_GAP = 0.9
+"""With 2% to 10% of positive cells, simulated logarithms measured up to 0.81, and most linear values over 0.9."""
 _MIN_CLIPPED_LEVEL_COUNT = 10
 _MAX_FILE_SAMPLE_ENTRIES = 2**19
 _MIN_SCALE_RATIO = 3
@@ -65,15 +69,24 @@ def _measure_tail(matrix: Array) -> float | None:
     return float(np.quantile((top - high)[high > low] / (high - low)[high > low], 0.25))
 
 
-def _measure_clipped_tail(matrix: Array) -> float | None:
-    """If markers are clipped, return the share of their range that the last decile below the limit spans."""
-    shares = []
+def _measure_clipped_tail(matrix: Array) -> tuple[float, float] | None:
+    """If markers are clipped, return the share of their range that the last decile below the limit spans.
+
+    The second result is its excess density: the ratio of the cell counts in its last and middle third, minus the ratio
+    of the previous decile's span to its own. A continuous tail is flat only if those spans are similar.
+    """
+    measures = []
     for column in matrix.T[np.quantile(matrix, _CLIPPING_QUANTILE, axis=0) == matrix.max(axis=0)]:
         values = column[(column > column.min()) & (column < column.max())]
         if len(np.unique(values)) >= _MIN_CLIPPED_LEVEL_COUNT:
-            low, high, top = np.quantile(values, (0.02, 0.9, 1))
-            shares.append((top - high) / (top - low) if top > low else 0)
-    return float(np.median(shares)) if len(shares) > matrix.shape[1] / 4 else None
+            low, previous, high, top = np.quantile(values, (0.02, 0.8, 0.9, 1))
+            _, middle_count, last_count = np.histogram(values, np.linspace(high, top, 4))[0]
+            ratios = ((top - high) / (top - low), (high - previous) / (top - high)) if top > high else (0, 1)
+            measures.append((*ratios, middle_count, last_count))
+    if len(measures) <= matrix.shape[1] / 4:
+        return None
+    shares, span_ratios, middle_counts, last_counts = np.transpose(measures)
+    return float(np.median(shares)), float(last_counts.sum() / max(middle_counts.sum(), 1) - np.median(span_ratios))
 
 
 class _Tail(NamedTuple):
@@ -85,14 +98,20 @@ def _classify_tail(matrix: Array) -> _Tail | None:
     if (tail := _measure_tail(matrix)) is None:
         return None
     lower, upper = _AMBIGUOUS_TAILS
-    if tail < upper and (clipped_tail := _measure_clipped_tail(matrix)) is not None:
-        tail, (lower, upper) = clipped_tail, _AMBIGUOUS_CLIPPED_TAILS
+    if clipped_tail := _measure_clipped_tail(matrix):
+        share, excess_density = clipped_tail
+        # A tail thins out. Otherwise the decile spans the gap to a rare population, which is wide on either scale.
+        has_gap = _AMBIGUOUS_CLIPPED_TAILS[1] <= share < _MAX_LOG_GAP and excess_density > _MAX_EXCESS_DENSITY
+        if has_gap and matrix.max() <= _MAX_LOG_VALUE:
+            return _Tail(is_long=True, is_decisive=False)
+        if tail < upper:
+            tail, (lower, upper) = share, _AMBIGUOUS_CLIPPED_TAILS
     return _Tail(tail > (lower + upper) / 2, not lower < tail < upper)
 
 
-def _are_channel_values(matrix: Array) -> bool:
+def _are_channel_values(markers: Iterable[Array]) -> bool:
     """Whether integers with a short tail are the bins of a logarithmic axis, with medians far from zero."""
-    medians, tops = np.quantile(matrix, (0.5, _TAIL_QUANTILES[-1]), axis=0)
+    medians, tops = np.transpose([np.quantile(values, (0.5, _TAIL_QUANTILES[-1])) for values in markers if len(values)])
     is_central = medians >= np.maximum(_MIN_MEDIAN_CHANNEL_VALUE, _MIN_RELATIVE_MEDIAN * tops)
     return bool(np.mean(is_central) > 0.5)
 
@@ -111,7 +130,10 @@ def _estimate_scale(blocks: list[Any], side: Side, declared_scale: ValueScale | 
     if minimum > 0 and np.array_equal(values, np.rint(values)):
         if matrix is None or not tail or tail.is_long or declared_scale or maximum > _MAX_CHANNEL_VALUE:
             return _Estimate("counts")
-        return _Estimate("log", tail.is_decisive) if _are_channel_values(matrix) else _Estimate("counts")
+        if _are_channel_values(matrix.T):
+            return _Estimate("log", tail.is_decisive)
+        # Binned arcsinh values start at zero, as do the counts of markers without any background.
+        return _Estimate("counts", not _are_channel_values(column[column > 0] for column in matrix.T))
     # Compensation and background subtraction leave negative values in linear data too.
     if np.percentile(values, 99) > _MAX_SCALED_PERCENTILE:
         return _Estimate("intensities")

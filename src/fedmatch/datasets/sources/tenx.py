@@ -5,6 +5,7 @@ import io
 import re
 from collections.abc import Iterator
 from contextlib import closing, suppress
+from itertools import product
 from pathlib import Path
 
 import h5py
@@ -16,7 +17,13 @@ from scipy.sparse import coo_array
 
 from fedmatch.datasets.sources import matrices
 from fedmatch.datasets.sources.cell_file import Column, MatrixFile, ReadContext, number_duplicates
-from fedmatch.datasets.sources.name_lists import NameList, describe_features, has_header, read_list, remove_row_numbers
+from fedmatch.datasets.sources.name_lists import (
+    NameList,
+    describe_features,
+    list_header_counts,
+    read_list,
+    remove_row_numbers,
+)
 from fedmatch.delimited import MISSING_VALUES, open_binary
 from fedmatch.errors import InputError
 
@@ -115,9 +122,11 @@ class MatrixMarketFile(MatrixFile):
             raise InputError(f"expected a general matrix of real numbers, found '{layout} {field} {symmetry}'")
         self._is_dense = layout == "array"
         # The matrix may have either orientation, and either list a header row.
-        header_counts = [int(has_header(rows)) for rows in (cells, features)]
-        if sorted([len(cells), len(features)]) == sorted([row_count, column_count]):
-            header_counts = [0, 0]
+        candidates, sizes = list(product(*map(list_header_counts, (cells, features)))), {row_count, column_count}
+        header_counts = next(
+            (pair for pair in [(0, 0), *candidates] if {len(cells) - pair[0], len(features) - pair[1]} == sizes),
+            candidates[0],
+        )
         self._shape = len(cells) - header_counts[0], len(features) - header_counts[1]
         self._is_transposed = self._shape == (column_count, row_count)
         if not self._is_transposed and self._shape != (row_count, column_count):

@@ -17,6 +17,10 @@ _MIN_REPORTED_DETECTION_RATE = 0.1
 _MIN_ZERO_RATE = 0.99
 """Below 1, because a run of zeros may extend beyond its batch by chance."""
 _MIN_COINCIDENCE = 0.7
+_MAX_RATE_RATIO = 0.75
+"""The ratio of a marker's detection rates in a candidate batch and in the other cells that may indicate its absence."""
+_MAX_CONDITIONAL_RATE_RATIO = 0.2
+"""The same ratio that confirms it, in the cells that lack all the batch's other absent markers."""
 
 
 class _Evidence(NamedTuple):
@@ -33,6 +37,7 @@ class _Evidence(NamedTuple):
 
 _RUN_EVIDENCE = (_Evidence(2, 0.95), _Evidence(3, 0.7), _Evidence(4, 0.2, 0.6, 0.85))
 _JOINT_EVIDENCE = (_Evidence(3, 0.95),)
+_SPARSE_JOINT_EVIDENCE = (_Evidence(4, 0.2, 0.8, 0.9),)
 
 
 class Detection(NamedTuple):
@@ -87,6 +92,44 @@ def _find_joint_zeros(is_zero: Array, column: Array, min_cell_count: int) -> Arr
     return np.asarray(is_zero[:, coincidences >= _MIN_COINCIDENCE].all(axis=1))
 
 
+def _confirm_joint_zeros(is_zero: Array) -> Array:
+    """Return a mask of the rows that lack all those columns of `is_zero` that are hardly ever detected alone.
+
+    The markers of a cell type are correlated too, but many cells have just one of them.
+    """
+    while is_zero.shape[1] >= _SPARSE_JOINT_EVIDENCE[0].marker_count:
+        detected_counts = np.count_nonzero(~is_zero, axis=1)
+        is_member = np.asarray(detected_counts == 0)
+        single_counts = np.count_nonzero(~is_zero[detected_counts == 1], axis=0)
+        other_rates = np.count_nonzero(~is_zero, axis=0) / max(1, np.count_nonzero(~is_member))
+        excess = single_counts / (single_counts + is_member.sum()) - _MAX_CONDITIONAL_RATE_RATIO * other_rates
+        if excess.max() <= 0:
+            return is_member
+        is_zero = np.delete(is_zero, np.argmax(excess), axis=1)
+    return np.zeros(len(is_zero), bool)
+
+
+def _find_sparse_joint_zeros(is_zero: Array, column: Array, min_cell_count: int) -> Array:
+    """Return a mask of the rows that lack `column` and further markers far more often than chance explains.
+
+    Most zeros of a sparse marker are measurements, so each step intersects them with those of the most depleted marker.
+    """
+    is_member, totals = column, np.count_nonzero(~is_zero, axis=0)
+    member_counts = np.count_nonzero(~is_zero[is_member], axis=0)
+    while min_cell_count <= (count := np.count_nonzero(is_member)) <= len(column) - min_cell_count:
+        other_rates = (totals - member_counts) / (len(column) - count)
+        is_candidate = (member_counts > 0) & (other_rates >= _MIN_REPORTED_DETECTION_RATE)
+        ratios = np.divide(member_counts / count, other_rates, out=np.ones(len(totals)), where=is_candidate)
+        if ratios.min() > _MAX_RATE_RATIO:
+            return _confirm_joint_zeros(is_zero[:, member_counts == 0])
+        is_removed = is_member & ~is_zero[:, np.argmin(ratios)]
+        is_member, member_counts = (
+            is_member & ~is_removed,
+            member_counts - np.count_nonzero(~is_zero[is_removed], axis=0),
+        )
+    return np.zeros_like(column)
+
+
 def _trim_run(is_zero: Array, is_member: Array) -> Array:
     """Return `is_member` without the rows by which the run of a sparse marker exceeds those of the other markers."""
     if not is_member.any():
@@ -120,6 +163,7 @@ def find_unmeasured_markers(matrix: Matrix, files: Detection) -> list[int]:
         for is_member, evidence in (
             (_trim_run(is_zero, _find_zero_runs(column, min_count)), _RUN_EVIDENCE),
             (_find_joint_zeros(is_zero, column, min_count), _JOINT_EVIDENCE),
+            (_find_sparse_joint_zeros(is_zero, column, min_count), _SPARSE_JOINT_EVIDENCE),
         ):
             detection = _count_detections([is_zero[is_member], is_zero[~is_member]])
             markers |= _find_absent_markers(detection, min_count, evidence)

@@ -83,6 +83,15 @@ _CONTROL_CHANNELS = {
         "unassigned reads": r"unmapped|no[\W_]match|bad[\W_]struct|ambiguous|total[\W_]reads",
     }.items()
 }
+# A letter, a colour, an imaging mode, a reagent or a placeholder. Some are abbreviations of proteins too.
+_POSSIBLE_CONTROL = re.compile(
+    r"([a-z]|uv|violet|blue|cyan|green|yellow|orange|(far.?)?red|magenta|gr[ae]y|white|"
+    r"(bright|dark).?field|bf|dic|ph|tl|trans(mi(tted|ssion))?(.?light)?|shg|nuc|mem|cyto|"
+    r"xenon|argon|lead|iodine|barium|oxide|cis|bar|pbs|amine|phalloidin|to.?pro|"
+    r"unstained|spare|free|mock|ref(erence)?|spike|norm|calib(ration)?|fiducial|filler|spill(over)?|"
+    r"junk|dummy|test|te?mp|unk(nown)?|other)([\W_]\d)?",
+    re.IGNORECASE,
+)
 _ELEMENT = re.compile(r"(\d+[\W_]?)?(Au|Ba|C|Ca|Cl|Fe|K|Mg|Na|P|Si|Ta|Xe|Pb)([\W_]?\d\d\d?)?")
 _CONTROL_PROBE = re.compile(
     r"(neg(ative)?[\W_]?(prb|probe|control\w*|\d)|system[\W_]?control|false[\W_]?code|blank[\W_]|"
@@ -188,6 +197,11 @@ def find_control_reason(name: str) -> str | None:
         return "control probe"
     spellings = name, remove_tags(name).strip(" _-.()[]/:|")
     return next((reason for reason, words in _CONTROL_CHANNELS.items() if any(map(words.search, spellings))), None)
+
+
+def may_name_control(name: str) -> bool:
+    """Whether the whole of `name`, apart from its reporter, is as likely a control channel's as a marker's."""
+    return _POSSIBLE_CONTROL.fullmatch(remove_tags(name).strip(" _-.:()")) is not None
 
 
 def find_id_columns(names: Sequence[str]) -> list[int]:

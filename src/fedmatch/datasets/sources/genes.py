@@ -1,0 +1,119 @@
+"""The roles of the numeric columns of an RNA file. A column is a gene unless its name or its values contradict that."""
+
+import re
+from collections import Counter
+from collections.abc import Callable, Sequence
+
+import numpy as np
+
+from fedmatch.arrays import Array
+from fedmatch.datasets.sources.cell_file import Column
+from fedmatch.datasets.sources.markers import Assignment
+from fedmatch.datasets.sources.vocabulary import (
+    find_axis_homonyms,
+    is_annotation_among_genes,
+    is_annotation_name,
+    is_control_probe,
+)
+from fedmatch.links.table import get_marker, is_gene_symbol
+
+SPELLING_REASON = "not spelled like the genes"
+_MAX_SCORE_COUNT = 64
+"""The number of columns at each end of a gene table whose values are checked."""
+_MIN_AFFIX_SHARE = 0.1
+_APPENDED_WORD = re.compile(r"[._]([A-Za-z]{5,})(?![A-Za-z\d])")
+_ENSEMBL_ID = re.compile(r"[\W_]*ENS[A-Z]*G\d{11}(\.\d+)?[\W_]*")
+_AFFIXED_NAMES = (
+    re.compile(r"(?P<affix>[^\W_]+[\W_]+)(?P<symbol>.+)"),
+    re.compile(r"(?P<symbol>.+?)(?P<affix>[\W_]+[^\W_]+)"),
+)
+
+
+def extract_symbols(names: Sequence[str]) -> list[str]:
+    """Return `names` without an Ensembl id beside the symbol, and without a prefix or suffix that many genes share."""
+    symbols = [_ENSEMBL_ID.sub("", name) or name for name in names]
+    for pattern in _AFFIXED_NAMES:
+        matches = list(map(pattern.fullmatch, symbols))
+        counts = Counter(match["affix"] for match in matches if match and is_gene_symbol(match["symbol"]))
+        affixes = {
+            affix
+            for affix, count in counts.items()
+            if count > max(1, _MIN_AFFIX_SHARE * len(names)) and not is_annotation_name(affix)
+        }
+        symbols = [
+            match["symbol"] if match and match["affix"] in affixes else symbol
+            for match, symbol in zip(matches, symbols, strict=True)
+        ]
+    return symbols
+
+
+def _find_score_columns(indices: list[int], sample_columns: Callable[[list[int]], Array]) -> list[int]:
+    """Return the columns at both ends of the genes `indices` that are negative or fractional, unlike the others."""
+    if len(indices) < 3 * _MAX_SCORE_COUNT:
+        return []
+    outer = indices[:_MAX_SCORE_COUNT] + indices[-_MAX_SCORE_COUNT:]
+    inner = indices[_MAX_SCORE_COUNT : -_MAX_SCORE_COUNT : len(indices) // _MAX_SCORE_COUNT]
+    outer_values, inner_values = np.hsplit(np.nan_to_num(sample_columns(outer + inner)), [len(outer)])
+    is_signed = (outer_values < 0).any(axis=0) & (inner_values >= 0).all()
+    is_fractional = (np.count_nonzero(outer_values % 1, axis=0) > len(outer_values) / 2) & (inner_values % 1 == 0).all()
+    return [outer[position] for position in np.flatnonzero(is_signed | is_fractional)]
+
+
+def _resembles_expression(values: Array) -> bool:
+    """Whether `values` are counts from zero or, as after any normalisation of sparse counts, mostly their minimum."""
+    if len(values) == 0 or not np.isfinite(values).all():
+        return False
+    if (values % 1 == 0).all():
+        return bool(values.min() == 0)
+    return bool(np.median(values) == values.min() < values.max())
+
+
+def classify_genes(
+    columns: Sequence[Column], is_table: bool, sample_columns: Callable[[list[int]], Array]
+) -> list[Assignment]:
+    """Return the assignment of each of the numeric `columns`."""
+    symbols = extract_symbols([column.name for column in columns])
+    has_plain_symbols = sum(not re.search("[._][A-Za-z]", symbol) for symbol in symbols) > 0.9 * len(symbols)
+    is_cased = sum(not symbol.islower() for symbol in symbols) > 0.9 * len(symbols)
+    homonyms = find_axis_homonyms(symbols)
+
+    def assign_role(column: Column, symbol: str) -> Assignment:
+        name = column.name
+        if is_control_probe(name):
+            return Assignment("ignore", name, "control probe")
+        if (
+            column.feature_type
+            or get_marker(symbol)
+            or symbol in homonyms
+            or (symbol != name and is_gene_symbol(symbol))
+        ):
+            return Assignment("feature", name, "gene")
+        # Short words such as Max are mouse genes.
+        is_word = len(symbol) > 3 and symbol.isalpha() and symbol.istitle() and is_annotation_name(symbol)
+        if is_annotation_among_genes(symbol, is_table) or (is_table and is_word):
+            return Assignment("annotation", name, "named like an annotation")
+        is_phrase = (
+            (is_cased and re.fullmatch(r"[a-z]+([._][a-z\d]+)*", name))
+            or (has_plain_symbols and not all(map(is_gene_symbol, _APPENDED_WORD.findall(symbol))))
+            or re.search(r"[a-z]{2} [A-Za-z]|[=%?]", symbol)
+        )
+        if is_table and is_phrase:
+            return Assignment(
+                "annotation", name, "named like an annotation" if is_annotation_name(name) else SPELLING_REASON
+            )
+        return Assignment("feature", name, "gene")
+
+    assignments = list(map(assign_role, columns, symbols))
+    # Only the values tell CAR_transgene from HALLMARK_HYPOXIA.
+    indices = [
+        index
+        for index, (item, symbol) in enumerate(zip(assignments, symbols, strict=True))
+        if item.reason == SPELLING_REASON and re.fullmatch(r"[\w.-]+", symbol) and not symbol.islower()
+    ]
+    for index, values in zip(indices, sample_columns(indices).T if indices else (), strict=True):
+        if _resembles_expression(values):
+            assignments[index] = Assignment("feature", columns[index].name, "gene")
+    gene_indices = [index for index, item in enumerate(assignments) if is_table and item.role == "feature"]
+    for index in _find_score_columns(gene_indices, sample_columns):
+        assignments[index] = Assignment("annotation", columns[index].name, "negative or fractional, unlike the genes")
+    return assignments
