@@ -1,6 +1,7 @@
 """`fedmatch run report`."""
 
 from collections.abc import Iterable
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -129,8 +130,8 @@ def _load_cells(directory: Path, run_id: str, label_column: str | None, field_co
         positions = arrange_fields(result.obsm["spatial"], list(fields.values()))[0] if infers_fields else None
         if positions is not None and len(collisions := find_colliding_cells(positions)):
             with show_progress() as report_progress:
-                candidates = read_source_columns(directory, run_id, select_candidates, report_progress)
-            found = {name: column for name, column in candidates.items() if separates_collisions(collisions, column)}
+                is_field = partial(separates_collisions, collisions)
+                found = read_source_columns(directory, run_id, select_candidates, report_progress, is_field)
             fields |= found
             if not found:
                 field_warning = "Cells overlap. If they are of several images, name their column with --field-column."

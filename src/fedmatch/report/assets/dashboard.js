@@ -148,7 +148,7 @@ function renderDatasetOptions(side, sites) {
 
 function renderNodes({ sites, shards }) {
   const describeDataset = (dataset) =>
-    `${dataset.name} (${dataset.side === "rna" ? "RNA" : "protein"}, ${dataset.cell_count.toLocaleString()} cells` +
+    `${dataset.name} (${dataset.side === "rna" ? "RNA" : "protein"}, about ${dataset.cell_count.toLocaleString()} cells` +
     `${dataset.lineages.length ? ": " : ""}${dataset.lineages.join(", ")})`;
   renderTable(
     "sites",

@@ -273,6 +273,44 @@ def _update_predecessors(layout: SiteLayout, registration: Registration, source_
     return replace(registration, predecessors=tuple(map(update_version, registration.predecessors)))
 
 
+def _is_outdated(layout: SiteLayout, current: Registration, options: PrepareOptions) -> bool:
+    """Return whether `current` is unusable, or has a lower floor than `options`."""
+    return (
+        current.options.min_metacell_size < options.min_metacell_size
+        or current.options.min_metacell_donors < options.min_metacell_donors
+        or current.format_version < FORMAT_VERSION
+        or bool(list_withdrawals(layout, current.info.digest))
+    )
+
+
+def _create_name_error(name: str) -> InputError:
+    return InputError(
+        f"dataset {name} was prepared from other content or options, and runs may refer to it; use another name"
+    )
+
+
+def _check_name(layout: SiteLayout, name: str, source: Source, path: Path, options: PrepareOptions) -> None:
+    """Raise the error of `_link_registration` before the preparation, if the content of `path` makes it certain."""
+    from fedmatch.datasets.preparation.prepare import verify_source
+    from fedmatch.datasets.sources.formats import open_source
+
+    current = next((item for item in list_registrations(layout) if item.info.name == name), None)
+    if (
+        current is None
+        or _is_outdated(layout, current, options)
+        or list_undecided_searches(layout, current.info.digest)
+    ):
+        return
+    if current.source == source and current.options.lineages != options.lineages:
+        return
+    with open_source(path, options.side, options.source) as cells, suppress(DamagedDatasetError):
+        dataset = open_dataset(layout, current.info.digest)
+        try:
+            verify_source(dataset, cells)
+        except InputError as error:
+            raise _create_name_error(name) from error
+
+
 def _link_registration(layout: SiteLayout, new: Registration) -> Registration:
     """Return `new` as it replaces the registration of its name. Raise `InputError` if it is another dataset."""
     current = next((item for item in list_registrations(layout) if item.info.name == new.info.name), None)
@@ -280,21 +318,13 @@ def _link_registration(layout: SiteLayout, new: Registration) -> Registration:
         return new
     if current.info.digest == new.info.digest:
         return replace(new, registered_at=current.registered_at, predecessors=current.predecessors)
-    has_lower_floors = (
-        current.options.min_metacell_size < new.options.min_metacell_size
-        or current.options.min_metacell_donors < new.options.min_metacell_donors
-    )
-    is_unusable = current.format_version < FORMAT_VERSION or list_withdrawals(layout, current.info.digest)
     if searches := list_undecided_searches(layout, current.info.digest):
         raise InputError(searches[0].describe_remedy())
-    is_replaceable = is_unusable or has_lower_floors or _corrects_lineages(layout, current, new)
+    is_replaceable = _is_outdated(layout, current, new.options) or _corrects_lineages(layout, current, new)
     if current.info.side == new.info.side and is_replaceable:
         predecessors = (item for item in current.list_versions() if item.info.digest != new.info.digest)
         return replace(new, predecessors=tuple(predecessors))
-    raise InputError(
-        f"dataset {new.info.name} was prepared from other content or options, and runs may refer to it; "
-        "use another name"
-    )
+    raise _create_name_error(new.info.name)
 
 
 def _select_secret(layout: SiteLayout, source: Source, options: PrepareOptions) -> bytes | None:
@@ -324,10 +354,13 @@ def register_dataset(
     while True:
         with create_scratch_directory(layout) as scratch_directory:
             path, withdrawals = materialize_source(source, scratch_directory, thread_count), list_withdrawals(layout)
+            effective_options = exclude_withdrawn_donors(path, options, withdrawals, predecessor_digest)
+            if not predecessor_digest:
+                _check_name(layout, name, source, path, effective_options)
             dataset = prepare_dataset(
                 path,
                 scratch_directory / "dataset",
-                exclude_withdrawn_donors(path, options, withdrawals, predecessor_digest),
+                effective_options,
                 thread_count=thread_count,
                 report_progress=report_progress,
                 site_secret=_select_secret(layout, source, options),

@@ -128,8 +128,9 @@ def read_source_columns(
     run_id: str,
     select_columns: Callable[[Iterable[str]], Iterable[str]],
     report_progress: ReportProgress,
+    is_relevant: Callable[["pd.Series"], bool] = lambda column: True,
 ) -> dict[str, "pd.Series"]:
-    """Return categorical columns of the source that this site used in the run, for the rows of its export."""
+    """Return the relevant columns of the source that this site used in the run, for the rows of its export."""
     import pandas as pd
 
     layout, result = load_layout(directory), load_stored_result(directory, run_id)
@@ -144,8 +145,10 @@ def read_source_columns(
             ).locate_remaining_cells()
         else:
             source = stack.enter_context(open_verified_source(layout, registration, result.dataset, report_progress))
-        columns = {name: source.read_column(name)[rows] for name in select_columns(source.column_names)}
-    return {
-        name: pd.Series(pd.Categorical.from_codes(result.drop_withdrawn_rows(item.codes), dtype=item.dtype), name=name)
-        for name, item in columns.items()
-    }
+        columns = {}
+        for name in select_columns(source.column_names):
+            values = source.read_column(name)[rows]
+            values = pd.Categorical.from_codes(result.drop_withdrawn_rows(values.codes), dtype=values.dtype)
+            if is_relevant(column := pd.Series(values, name=name)):
+                columns[name] = column
+    return columns
