@@ -64,6 +64,7 @@ def _create_registry(layout, name, thread_count):
         suspended_digests=set(),
         start_threads=lambda on_change: None,
         get_catalog=lambda: Catalog(()),
+        check_not_superseded=lambda request: None,
         authorize_run=lambda request: dataset,
         get_metacell_count=lambda request: dataset.shared_metacell_count,
     )
