@@ -64,6 +64,8 @@ def store_site_history(cluster: LocalCluster, template: RunRecord, run_count: in
 
 def store_server_history(cluster: LocalCluster, template: RunRecord, run_count: int) -> None:
     """Add `run_count` runs of 400 other sites, which only their researcher sees. They have no rounds."""
+    directory, sites = Path(cluster.processes["server-1"].node_directory), [f"{s}{i}" for s in "pr" for i in range(200)]
+    write_node_config(directory, replace(load_node_config(directory), retired_sites=tuple(sites)))
     template = replace(template, commits=(), outcome=Outcome("cancelled", None, 1.0))
     copy = partial(copy_record, template, sign=lambda _: (b"", b""), spec=replace(template.request.spec, links=()))
     with closing(Ledger(Path(cluster.processes["server-1"].data_directory))) as ledger:

@@ -84,9 +84,7 @@ class RestrictionTracker:
         return [restriction for restriction in self._reported if restriction.kind == kind]
 
     def _select_datasets(self, kind: Kind, datasets: Iterable[RegistrationKey]) -> tuple[RegistrationKey, ...]:
-        end_times = {item.subject: item.number for item in sorted(self._list_reported(kind))}
-        own = {dataset: create_dataset_restriction(kind, dataset) for dataset in datasets}
-        return tuple(dataset for dataset, item in own.items() if item.number <= end_times.get(item.subject, -1))
+        return tuple(dataset for dataset in datasets if create_dataset_restriction(kind, dataset) in self._reported)
 
     def _repeat_removals(self) -> None:
         for removal in self._list_reported(Kind.RUN_REMOVAL):

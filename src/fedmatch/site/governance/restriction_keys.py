@@ -24,7 +24,7 @@ class Restriction(NamedTuple):
     subject: str
     """Hexadecimal digits: a run id followed by zeros, or a digest of a dataset or a policy."""
     number: int = 0
-    """A policy's serial number, or the time in microseconds up to which a dataset's registrations are affected."""
+    """A policy's serial number, or the time of a dataset's registration in microseconds."""
 
     def encode_key(self) -> WithdrawalKey:
         return WithdrawalKey(
