@@ -20,6 +20,8 @@ MAX_MESSAGE_BYTES = 128 << 20
 MAX_STEP_COUNT = 16
 PAGE_RECORD_COUNT = 200
 SITE_PATH, SHARD_PATH, SCAN_PATH = "/v1/site", "/v1/shard", "/v1/scan"
+RECORD_PATH = "/v1/record"
+"""A site's command posts `GetRecord` there, for a run of that site."""
 WITHDRAWALS_PATH = "/v1/withdrawals"
 MAX_WITHDRAWAL_COUNT = 100_000
 RESTRICTION_PREFIX = "0" * 63

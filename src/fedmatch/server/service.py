@@ -8,8 +8,10 @@ import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
+from fedmatch.errors import NotFoundError
 from fedmatch.pki.signatures import read_identity
 from fedmatch.protocol import api, messages
+from fedmatch.protocol.records import RunRecord
 from fedmatch.server.api import ResearcherApi, create_response
 from fedmatch.server.members import Members
 from fedmatch.server.scheduler import Scheduler
@@ -59,6 +61,17 @@ async def serve_server(directory: Path) -> None:
         decode = msgspec.msgpack.Decoder(messages.Withdrawals).decode
         return await create_response(lambda: scheduler.sites.merge_withdrawals(site, decode(body)))
 
+    async def send_record(request: web.Request) -> web.Response:
+        site, body = get_request_identity(request, "site").name, await request.read()
+
+        async def read_record() -> RunRecord:
+            record = await scheduler.runs.read_record(msgspec.msgpack.decode(body, type=api.GetRecord).run_id)
+            if record is None or site not in record.request.sites:
+                raise NotFoundError(f"site {site} has no such run")
+            return record
+
+        return await create_response(read_record)
+
     @web.middleware
     async def check_membership(request: web.Request, handler: Handler) -> web.StreamResponse:
         """The second check covers a write that may have missed the copy of this server's records to a new holder."""
@@ -74,6 +87,7 @@ async def serve_server(directory: Path) -> None:
     application.router.add_get(messages.SHARD_PATH, accept_shard)
     application.router.add_post(api.API_PATH, researcher_api.handle_request)
     application.router.add_post(messages.WITHDRAWALS_PATH, store_withdrawals)
+    application.router.add_post(messages.RECORD_PATH, send_record)
     application.router.add_post(
         api.MEMBERSHIP_PATH, MembershipApi(directory, store, scheduler, verifier).handle_request
     )
