@@ -21,6 +21,7 @@ from fedmatch.protocol.placement import Placement
 from fedmatch.storage.ledger import LEDGER_FILE_NAME
 from fedmatch.transport.config import NodeConfig
 from fedmatch.transport.servers import ServerPool
+from tests.server.test_catch_up import call_until_available
 from tests.system.commands import run_command, run_json_command, wait_until
 
 SITES = ("protein-1", "rna-1")
@@ -61,7 +62,8 @@ def list_missing_copies(cluster, run_ids):
 
 
 def list_states(directory):
-    return {status.run_id: status.state for status in Client(directory).list_runs(1000)}
+    """After a change of servers, a list is refused until the servers have pulled the sites again."""
+    return {status.run_id: status.state for status in call_until_available(lambda: Client(directory).list_runs(1000))}
 
 
 def start_server(cluster, name):

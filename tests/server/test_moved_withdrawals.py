@@ -1,5 +1,7 @@
 """Whether the servers can vouch for a restored site's withdrawals after changes of servers that it missed."""
 
+from functools import partial
+
 import pytest
 
 from fedmatch.deploy.backup import write_backup
@@ -31,6 +33,7 @@ def test_restored_site_needs_its_steward_only_after_the_loss_of_a_quorum(tmp_pat
         cluster.nodes["rna-1"].start_process()
         run_id = call_until_available(lambda: cluster.client.submit_run(*SITES, accept_inconclusive=True)).run_id
         if are_lost_together:
-            wait_until(lambda: "may have lost withdrawals" in (cluster.client.get_status(run_id).reason or ""))
+            get_status = partial(cluster.client.get_status, run_id)  # It is refused until the site has connected.
+            wait_until(lambda: "may have lost withdrawals" in (call_until_available(get_status).reason or ""))
         else:
             assert cluster.wait_for_end(run_id).state == "succeeded"
