@@ -2,7 +2,10 @@
 
 import numpy as np
 
+from fedmatch.site.storage.catalog import find_registration
+from fedmatch.site.storage.layout import load_layout
 from tests.privacy.cohorts import COMMON_GENES, create_rna_cells, create_unequal_cell_counts, get_expression
+from tests.privacy.consortium import SENDER
 from tests.privacy.figures import check_figures, correlate
 from tests.system.commands import wait_until
 
@@ -12,10 +15,14 @@ MAX_LOCAL_SHARE = 0.1
 GENES = COMMON_GENES[:98]
 
 
+def count_shared_cells(consortium, dataset):
+    return find_registration(load_layout(consortium.directory / SENDER), dataset).info.cell_count
+
+
 def receive_means(consortium, dataset):
-    """Return the mean of each released gene, and the catalog's number of shared cells."""
+    """Return the mean of each released gene, and the number of shared cells."""
     means = np.nanmean(consortium.receive_genes(consortium.complete_run(dataset), GENES), axis=0)
-    return means, consortium.find_dataset(dataset).cell_count
+    return means, count_shared_cells(consortium, dataset)
 
 
 def score_difference(cells, donor, means_with_donor, means_without_donor):
@@ -91,6 +98,6 @@ def test_withdrawal_covers_overlapping_datasets_and_keeps_their_other_cells_shar
     wait_until(
         lambda: all(item and item.digest not in digests for item in map(consortium.find_dataset, remaining_counts))
     )
-    local_shares = [1 - consortium.find_dataset(name).cell_count / count for name, count in remaining_counts.items()]
+    local_shares = [1 - count_shared_cells(consortium, name) / count for name, count in remaining_counts.items()]
     assert min(local_shares) >= 0
     check_figures(local_share=(max(local_shares), MAX_LOCAL_SHARE))

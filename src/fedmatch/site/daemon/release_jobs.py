@@ -65,7 +65,6 @@ class QueueKey(NamedTuple):
 class _JobState:
     queue: QueueKey
     task: asyncio.Task[JobOutput] = field(init=False)
-    progress: float = 0.0
 
 
 class JobQueues:
@@ -84,7 +83,7 @@ class JobQueues:
         state = self._states.get(job) or self._start_job(job, queue)
         await asyncio.wait([state.task], timeout=_WAIT_SECONDS)
         if not state.task.done():
-            return ReleasePending(state.progress)
+            return ReleasePending(0.0)  # A fraction of the source's blocks would reveal the number of local cells.
         self._forget_job(job, state)
         if state.task.cancelled():
             raise RejectionError("failed", "the dataset has been removed, or a donor has been withdrawn from it")
@@ -131,7 +130,7 @@ class JobQueues:
         pipe = asyncio.subprocess.PIPE
         worker = await asyncio.create_subprocess_exec(*command, stdin=pipe, stdout=pipe)
         timeout_seconds = max(self._layout.config.round_deadline_seconds, _MIN_STALL_TIMEOUT_SECONDS)
-        output = asyncio.create_task(_exchange_messages(worker, job, state))
+        output = asyncio.create_task(_exchange_messages(worker, job))
         stall = asyncio.create_task(_wait_for_stall(worker.pid, timeout_seconds))
         try:
             await asyncio.wait([output, stall], return_when=asyncio.FIRST_COMPLETED)
@@ -145,12 +144,10 @@ class JobQueues:
                 worker.kill()
 
 
-async def _exchange_messages(worker: asyncio.subprocess.Process, job: Job, state: _JobState) -> JobOutput:
+async def _exchange_messages(worker: asyncio.subprocess.Process, job: Job) -> JobOutput:
     assert worker.stdin and worker.stdout
     worker.stdin.write(msgspec.msgpack.encode(job))
     worker.stdin.close()
-    while line := (await worker.stdout.readline()).strip():
-        state.progress = float(line)
     data = await worker.stdout.read()
     if await worker.wait():
         return JobOutput(Rejected("unavailable", f"the release worker exited with code {worker.returncode}"))
@@ -158,7 +155,7 @@ async def _exchange_messages(worker: asyncio.subprocess.Process, job: Job, state
 
 
 async def _wait_for_stall(process_id: int, timeout_seconds: float) -> None:
-    """Return once the process has used no CPU time for `timeout_seconds`. Opening a source reports no progress."""
+    """Return once the process has used no CPU time for `timeout_seconds`."""
     cpu_seconds, idle_seconds = 0.0, 0.0
     while idle_seconds < timeout_seconds:
         await asyncio.sleep(_WAIT_SECONDS)

@@ -1,7 +1,7 @@
 """Runs one job that reads a source, so that the file readers hold neither the serving site's memory nor its GIL.
 
-The arguments are the site's directory and the niceness, and the `Job` is on standard input. Standard output gets lines
-with the completed fraction, an empty line, and then the `JobOutput`.
+The arguments are the site's directory and the niceness, and the `Job` is on standard input. Standard output gets
+the `JobOutput`.
 """
 
 import os
@@ -22,18 +22,12 @@ from fedmatch.site.storage.results import read_record, read_stored_result
 from fedmatch.site.storage.sender import DatasetSender, apply_donor_floor
 
 
-def _print_progress(stage: str, fraction: float) -> None:
-    print(fraction, flush=True)
-
-
 def _run_job(layout: SiteLayout, registration: Registration, job: Job) -> JobResult:
     dataset = open_dataset(layout, job.dataset_digest)
     if isinstance(job, FilterJob):
-        DatasetSender(layout, registration, dataset, _print_progress).freeze_filter(job.cell_filter)
+        DatasetSender(layout, registration, dataset).freeze_filter(job.cell_filter)
         return None
-    sender = DatasetSender(
-        layout, registration, apply_donor_floor(layout, dataset, job.min_donor_count), _print_progress
-    )
+    sender = DatasetSender(layout, registration, apply_donor_floor(layout, dataset, job.min_donor_count))
     pair_metacells = read_stored_result(layout, read_record(layout, job.request.run_id), dataset).get_pair_metacells()
     return KINDS[job.request.kind].compute_release(job.request, sender, dataset, pair_metacells)
 
@@ -63,6 +57,6 @@ def compute_output(directory: Path, job: Job) -> JobOutput:
 if __name__ == "__main__":
     os.nice(int(sys.argv[2]))
     output = compute_output(Path(sys.argv[1]), msgspec.msgpack.decode(sys.stdin.buffer.read(), type=Job))
-    sys.stdout.buffer.write(b"\n" + msgspec.msgpack.encode(output))
+    sys.stdout.buffer.write(msgspec.msgpack.encode(output))
     sys.stdout.buffer.flush()
     os._exit(0)  # Unloading the libraries takes a tenth of a small job's time.

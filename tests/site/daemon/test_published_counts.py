@@ -1,0 +1,24 @@
+"""Cell counts that must not leave a site."""
+
+import asyncio
+
+from fedmatch.protocol.spec import CellFilter
+from fedmatch.site.daemon import release_jobs
+from fedmatch.site.daemon.release_jobs import FilterJob, JobQueues, QueueKey
+from tests.datasets.preparation.fixtures import generate_counts
+from tests.site.sites import create_site, prepare_counts
+
+
+def test_pending_job_does_not_report_the_blocks_of_its_source(tmp_path, monkeypatch):
+    monkeypatch.setattr(release_jobs, "_WAIT_SECONDS", 0.001)
+    layout, (counts, labels) = create_site(tmp_path), generate_counts(300)
+    info = prepare_counts(layout, "cells", counts, None, label=labels.astype(str)).info
+
+    async def collect_fractions():
+        queues, fractions = JobQueues(layout.directory), set()
+        job = FilterJob(info.name, info.digest, CellFilter("label", ("0",)))
+        while pending := await queues.poll_job(job, QueueKey("filters")):
+            fractions.add(pending.progress)
+        return fractions
+
+    assert asyncio.run(collect_fractions()) == {0}
