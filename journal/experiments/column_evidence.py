@@ -11,6 +11,7 @@ import numpy as np
 
 from fedmatch.datasets.sources import markers
 from fedmatch.datasets.sources.cell_file import Column
+from fedmatch.links.table import load_markers
 
 MARKER_NAMES = (
     "AMACR AREG APP ITLN1 Rad51 pSTAT5 pERK H3K27ac Nephrin Reelin SATB2 Ter119 IkBa NFkB cPARP gH2AX TFAM VDAC1 "
@@ -22,7 +23,18 @@ CONTROL_NAMES = (
 )
 KNOWN_NAMES = ("CD3", "CD4", "CD8", "CD19", "CD14", "CD56", "CD45", "CD68")
 TEMPLATES = ("{}", "Mean.{}", "{}: Cell: Mean", "152Sm_{}", "Comp-PE-A :: {}")
-describe_mismatch, has_protein_name = markers._Panel._describe_mismatch, markers._has_protein_name
+describe_mismatch, may_name_control = markers._Panel._describe_mismatch, markers.may_name_control
+
+
+def has_protein_name(name):
+    text = markers.remove_tags(name).strip(" _-.:()")
+    symbol = re.compile(rf"{markers._SYMBOL.pattern}|[A-Z][a-z]{{1,4}}[A-Z]{{1,2}}[a-z]?")
+    return markers.names_state(name) or any(
+        markers.get_marker(word)
+        or (len(word) >= 3 and symbol.fullmatch(word))
+        or (len(word) >= 6 and any(known.startswith(word.upper()) for known in load_markers()))
+        for word in (text, *re.findall(r"[^\W_]+", text), *re.split(r"[\s_:()]+", text))
+    )
 
 
 def has_numbered_symbol(name):
@@ -38,14 +50,16 @@ def compare_values(panel, item, name):
 DESIGNS = {
     "convention": (lambda *_: None, has_protein_name),
     "any_name": (describe_mismatch, lambda _: True),
-    "chosen": (describe_mismatch, has_protein_name),
+    "chosen": (describe_mismatch, lambda name: not may_name_control(name)),
+    "protein_name": (describe_mismatch, has_protein_name),
     "no_acronym": (describe_mismatch, has_numbered_symbol),
     "similar_values": (compare_values, has_protein_name),
 }
 
 
 def select_design(name):
-    markers._Panel._describe_mismatch, markers._has_protein_name = DESIGNS[name]
+    markers._Panel._describe_mismatch, is_accepted = DESIGNS[name]
+    markers.may_name_control = lambda text: not is_accepted(text)
 
 
 def count_roles(names):

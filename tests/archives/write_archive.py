@@ -44,9 +44,9 @@ min_metacell_donors = 1
 """
 
 
-def run_command(*arguments):
+def run_command(*arguments, check=True):
     command = [sys.executable, "-m", "fedmatch", *map(str, arguments)]
-    return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
+    return subprocess.run(command, check=check, stdout=subprocess.PIPE, text=True).stdout
 
 
 def wait_until(condition):
@@ -108,7 +108,7 @@ def create_nodes(root):
         run_command("site", "prepare", root / "sources" / f"{side}.h5ad", *options, "--lineages", "T,NK,B,myeloid")
     options = ("--directory", root / "nodes" / "protein", "--side", "protein", "--name", "table", "--lineages", "none")
     run_command("site", "prepare", root / "sources" / "protein.csv", *options, "--metacells", 20)
-    run_command("site", "remove-dataset", "table", *options[:2])
+    run_command("site", "remove-dataset", "table", *options[:2], check=False)  # No server confirms it yet.
     run_command("site", "prepare", root / "sources" / "protein.csv", *options)
 
 

@@ -49,7 +49,7 @@ def test_shortened_audit_segment_replaces_nothing(directory, backup_path):
 
 
 def test_deleted_filter_replaces_nothing(directory, backup_path):
-    delete_files(directory, "*/columns/*/masks-*")
+    delete_files(directory, "**/columns/*/masks-*")
     with pytest.raises(InputError, match=r"not replaced.*masks-"):
         write_backup(directory, backup_path)
 
@@ -125,6 +125,8 @@ def test_restored_site_reads_no_result_until_its_steward_confirms(archive, direc
     shutil.copytree(directory, site) if is_copied else restore_backup(backup_path, site)
     run_command("site", "export", run_id, "--directory", site, "--output", tmp_path / "a.csv", expected_code=3)
     run_command("run", "report", run_id, "--site-directory", site, "--output", tmp_path / "a.html", expected_code=3)
+    options = "--directory", site, "--side", "rna", "--name", "new", "--donor-column", "donor", "--lineages", "T,B"
+    run_command("site", "prepare", archive.directory / "sources" / "rna.h5ad", *options, expected_code=3)
     with pytest.raises(UnavailableError, match="has not caught up"):
         fedmatch.annotate(anndata.read_h5ad(archive.directory / "sources" / "rna.h5ad"), site, run_id)
     run_command("site", "confirm-withdrawals", "--directory", site, "--yes")

@@ -8,6 +8,8 @@ from fedmatch.cli.withdraw import confirm_site_withdrawals
 from fedmatch.deploy.backup import restore_backup, write_backup
 from fedmatch.errors import InputError, UnavailableError
 from fedmatch.site.export import load_result
+from fedmatch.site.storage.layout import load_layout
+from fedmatch.site.storage.secret import load_site_secret
 from fedmatch.storage.continuity import write_stamp
 from tests.archives.archive import extract_archive
 from tests.archives.exports import assert_same_export
@@ -47,3 +49,11 @@ def test_earlier_backup_with_a_corrupt_audit_segment_is_named(archive, tmp_path)
         path.write_bytes(b"".join(other_lines))
     with pytest.raises(InputError, match=r"site\.zip is damaged"):
         write_backup(directory, backup_path)
+
+
+def test_site_that_has_lost_its_catalog_creates_no_second_secret(archive):
+    directory = archive.get_node_directory("rna")
+    for path in (*directory.rglob("secrets"), *directory.rglob("catalog")):
+        shutil.rmtree(path)
+    with pytest.raises(InputError, match="secret may be lost"):
+        load_site_secret(load_layout(directory))

@@ -28,7 +28,7 @@ WARNING_KEYS = "warning", "filter_warning", "notice"
 def open_fields(
     directory: Path, run_id: str, label_column: str | None = None, accept_lost_releases: bool = False
 ) -> Iterator[ResultFields]:
-    check_site_is_current(load_layout(directory))
+    check_site_is_current(load_layout(directory), run_id)
     result = load_stored_result(directory, run_id)
     record, side = result.record, result.dataset.side
     stored_releases = find_releases(load_layout(directory), run_id, record.commits[-1].version)

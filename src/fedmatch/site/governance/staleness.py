@@ -1,16 +1,81 @@
-"""Keeps a site's commands from using directories that may lack later erasures and corrections."""
+"""Keeps a site's commands from using directories that may lack later erasures and corrections.
 
-from fedmatch.errors import UnavailableError
+A volume snapshot looks like an intact disk, so the commands also ask the servers. They go ahead without those that do
+not answer, because an intact site must be able to read its own results.
+"""
+
+from contextlib import closing
+from typing import TypeVar
+
+from fedmatch.errors import InputError, UnavailableError
+from fedmatch.pki.signatures import read_identity
+from fedmatch.protocol import api, messages
+from fedmatch.protocol.placement import get_site_key
+from fedmatch.protocol.records import RunRecord
+from fedmatch.site.governance.restriction_keys import Kind, Restriction
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.site.storage.restores import is_restored, may_lack_tombstones
+from fedmatch.site.storage.records import read_site_record
+from fedmatch.site.storage.restores import is_restored
+from fedmatch.site.storage.tombstones import list_withdrawals
 from fedmatch.storage.continuity import has_valid_stamp
+from fedmatch.storage.ledger import Ledger
+from fedmatch.storage.replication import RecordVerifier
+from fedmatch.transport.servers import ServerPool
+
+_TIMEOUT_SECONDS = 2.0
+_Reply = TypeVar("_Reply")
 
 
-def check_site_is_current(layout: SiteLayout) -> None:
-    # A copy may lack the data directory. The steward's confirmation then stamps only the node directory.
-    if is_restored(layout) or (may_lack_tombstones(layout) and not has_valid_stamp(layout.directory)):
-        raise UnavailableError(
-            "this site was restored or copied and has not caught up with its servers, so it may hold a withdrawn "
-            "donor's cells, removed runs or outdated labels; run `fedmatch site serve`, then repeat this. If a server "
-            "stays unreachable, see `fedmatch site confirm-withdrawals`"
-        )
+def _create_error(finding: str) -> UnavailableError:
+    return UnavailableError(
+        f"this site was restored or copied and has not caught up with its servers: {finding}; run `fedmatch site "
+        "serve`, then repeat this. If it cannot catch up, see `fedmatch site confirm-withdrawals`"
+    )
+
+
+def _ask_holders(
+    layout: SiteLayout, key: str | None, request: messages.Message, reply_type: type[_Reply], path: str
+) -> list[_Reply]:
+    """Return the replies of the servers that hold the run `key`, or the site's withdrawals if it is None."""
+    try:
+        servers, key = ServerPool(layout.directory), key or get_site_key(read_identity(layout.directory).name)
+    except InputError:  # Results stay readable without servers or credentials.
+        return []
+    holders = servers.members.placement.get_holders(key)
+    return list(servers.broadcast_request(holders, request, reply_type, path, _TIMEOUT_SECONDS)[0].values())
+
+
+def _check_keys(layout: SiteLayout, run_id: str | None) -> None:
+    request = messages.Withdrawals(frozenset())
+    replies = _ask_holders(layout, None, request, messages.Withdrawals, messages.WITHDRAWALS_PATH)
+    keys = {key for reply in replies for key in reply.keys}
+    if keys := keys - {messages.WithdrawalKey(item.digest, item.token) for item in list_withdrawals(layout)}:
+        with closing(Ledger(layout.data_directory, is_owner=False)) as ledger:
+            keys -= ledger.read_setting("accepted_withdrawals", frozenset[messages.WithdrawalKey]) or frozenset()
+        if keys and not has_valid_stamp(layout.directory):  # That stamp is the steward's confirmation.
+            raise _create_error(f"it lacks {len(keys)} withdrawal(s)")
+    if run_id and any(Restriction(Kind.RUN_REMOVAL, run_id).encode_key() in reply.restrictions for reply in replies):
+        raise InputError(f"run {run_id} has been removed")
+
+
+def _check_record(layout: SiteLayout, run_id: str) -> None:
+    copies = _ask_holders(layout, run_id, api.GetRecord(run_id), RunRecord, messages.RECORD_PATH)
+    # The site stores a delivery before a server can, so its own record is read last.
+    if not copies or (record := read_site_record(layout, run_id)) is None:
+        return
+    side = record.request.get_side(read_identity(layout.directory).name)
+    times = {item.digest: item.received_at for item in sorted(record.deliveries)}
+    for copy in copies:
+        if copy.tombstone is not None and not RecordVerifier(layout.directory).has_revoked_tombstone(copy):
+            raise InputError(f"run {run_id} has been removed")
+        if any(item.receiver == side and item.received_at > times.get(item.digest, -1.0) for item in copy.deliveries):
+            raise _create_error(f"it lacks a release that run {run_id} has delivered")
+
+
+def check_site_is_current(layout: SiteLayout, run_id: str | None = None) -> None:
+    """Raise an error if the site is known to lack a withdrawal, or a removal or a release of `run_id`."""
+    if is_restored(layout):
+        raise _create_error("it may hold a withdrawn donor's cells, removed runs or outdated labels")
+    _check_keys(layout, run_id)
+    if run_id is not None:
+        _check_record(layout, run_id)

@@ -13,12 +13,16 @@ from pathlib import Path
 import msgspec
 
 from fedmatch.errors import InputError
+from fedmatch.protocol.spec import SIDES
 from fedmatch.protocol.versions import compute_digest
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.mirror import MirroredStore, create_content_store
+from fedmatch.site.storage.records import list_site_records
 from fedmatch.storage.files import create_directory, lock_file, write_file
 
 _NAME = "site"
+_FIRST_ALGORITHM_VERSION = 3
+"""The first whose datasets can depend on a secret."""
 
 
 class _Secret(msgspec.Struct, frozen=True):
@@ -48,6 +52,23 @@ def repair_secret_fingerprint(layout: SiteLayout) -> Path | None:
     return path
 
 
+def _check_no_earlier_secret(layout: SiteLayout) -> None:
+    """A backup from before the secret has no fingerprint either, but the servers return the later runs."""
+    from fedmatch.site.storage.catalog import list_all_registrations  # The catalog imports this module.
+
+    digests = {item.info.digest for item in list_all_registrations(layout)}
+    for record in list_site_records(layout):
+        spec = record.request.spec
+        is_later = spec.algorithm_version >= _FIRST_ALGORITHM_VERSION and digests.isdisjoint(
+            map(spec.get_dataset, SIDES)
+        )
+        if is_later and record.commits and not layout.is_run_removed(record.run_id):
+            raise InputError(
+                f"the site's secret may be lost, because run {record.run_id} used a dataset that the site no longer "
+                "has. Restore a later backup. If that dataset had no donor floor, prepare it again or remove its runs"
+            )
+
+
 def load_site_secret(layout: SiteLayout) -> bytes:
     """Return the secret and repair its copies. Create it only at a site that has never had one."""
     store, fingerprint_path = create_secret_store(layout), _get_fingerprint_path(layout)
@@ -55,6 +76,7 @@ def load_site_secret(layout: SiteLayout) -> bytes:
     with lock_file(layout.directory / "secret-creation.lock"):
         secret = store.repair_file(_NAME).content
         if not store.has_file(_NAME) and not fingerprint_path.exists():
+            _check_no_earlier_secret(layout)
             store.write_file(_NAME, secret := _Secret(secrets.token_bytes(32)))
         paths = ", ".join(map(str, store.get_paths(_NAME)))
         if secret is None:
