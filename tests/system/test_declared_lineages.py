@@ -124,3 +124,17 @@ def test_prepare_warns_about_an_undeclared_and_an_untestable_lineage(sources, tm
     message = prepare_file(cluster, "protein", sources / "protein.h5ad", "--lineages", "T,NK,B,stromal").stderr
     assert "detected but not declared: myeloid." in message
     assert "no markers that identify it: stromal" in message
+
+
+def test_status_report_and_export_show_what_two_filters_leave_unmatched(cluster, run_id, objects, tmp_path):
+    filters = "--protein-where", "label=CD4 naive,Monocyte classical", "--rna-where", "label=CD4 naive"
+    options = "--cluster", cluster.directory
+    submission = run_json_command("run", "submit", *options, "--protein-site", "protein", "--rna-site", "rna", *filters)
+    run_id, phrase = submission["run_id"], "of the selected protein meta-cells, whose counterparts the rna filter"
+    fedmatch.Client(cluster.directory).wait_for_run(run_id, timeout_seconds=120)
+    assert phrase in run_command("run", "status", run_id, *options).stdout
+    run_command("run", "report", run_id, *options, "--output", tmp_path / "report.html")
+    assert phrase in (page := (tmp_path / "report.html").read_text())
+    assert "<h2>Succeeded</h2>" not in page
+    fedmatch.annotate(objects[1], get_node_directory(cluster.directory, "rna"), run_id)
+    assert phrase in objects[1].uns["match"]["unmatched_populations"]
