@@ -10,4 +10,5 @@ had the same fault.
 **Test.** `test_a_type_of_few_metacells_keeps_its_gene` in `tests/releases/test_genes.py`.
 
 **Cost.** The mean correlation of imputed genes rises from 0.284 to 0.286 on `teaseq`, and falls from 0.259 to 0.256 on `teaseq_shifted`. The
-donor noise is large in so few cells: over 20 site secrets, the monocytes get 0.60 to 1.85, and one further secret gave 0.40.
+donor noise is large in so few cells: over 300 site secrets, the monocytes get a median of 1.1, but under 0.6 for a twentieth
+of them and over 1.7 for another. That noise protects the donors, so it stays.
