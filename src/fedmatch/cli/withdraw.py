@@ -2,6 +2,7 @@
 
 import sys
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -134,7 +135,8 @@ def _prepare_successor(layout: "SiteLayout", registration: "Registration") -> "R
             ),
         )
     with show_progress() as report_progress:
-        return register_dataset(
+        register = partial(
+            register_dataset,
             layout,
             name,
             registration.source,
@@ -143,6 +145,14 @@ def _prepare_successor(layout: "SiteLayout", registration: "Registration") -> "R
             report_progress=report_progress,
             predecessor_digest=registration.info.digest,
         )
+        try:
+            return register()
+        except InputError:
+            # The readers' rules have changed since release 0.3.0.
+            if registration.interpretation is not None and registration.interpretation.is_legacy:
+                with suppress(InputError):
+                    return register(interpretation=registration.interpretation)
+            raise
 
 
 def _prepare_successors(layout: "SiteLayout", digests: set[str]) -> None:

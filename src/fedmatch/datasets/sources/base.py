@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from abc import ABC, abstractmethod
+from collections.abc import Sequence
 from contextlib import ExitStack
 from typing import TYPE_CHECKING, Literal, NamedTuple, Self
 
@@ -103,6 +104,11 @@ class Interpretation(ColumnRoles, frozen=True, omit_defaults=True):
     def is_legacy(self) -> bool:
         """Whether release 0.3.0 or an earlier one wrote it, for the union of all files' columns."""
         return not self.header_indices
+
+    def select_files(self, indices: Sequence[int]) -> Interpretation:
+        choices = tuple(self.file_choices[index] for index in indices)
+        headers = self.header_indices and tuple(self.header_indices[index] for index in indices)
+        return msgspec.structs.replace(self, file_choices=choices, header_indices=headers)
 
 
 class StoredNames(NamedTuple):

@@ -37,6 +37,7 @@ from fedmatch.site.storage.suppression import (
     check_successor,
     exclude_withdrawn_donors,
     have_equal_options,
+    restrict_interpretation,
 )
 from fedmatch.site.storage.tombstones import DatasetRemoval, RegistrationKey, list_withdrawals, read_tombstones
 from fedmatch.synthetic.sites import SyntheticSite
@@ -82,9 +83,7 @@ class Registration(msgspec.Struct, frozen=True):
             return self
         options = replace(options, samples=tuple(options.samples[index] for index in indices))
         if interpretation is not None:
-            choices = tuple(interpretation.file_choices[index] for index in indices)
-            headers = interpretation.header_indices and tuple(interpretation.header_indices[i] for i in indices)
-            interpretation = replace(interpretation, file_choices=choices, header_indices=headers)
+            interpretation = interpretation.select_files(indices)
         return replace(self, options=replace(self.options, source=options), interpretation=interpretation)
 
     def read_source_state(self) -> SourceState:
@@ -341,10 +340,12 @@ def register_dataset(
     thread_count: int,
     report_progress: ReportProgress | None = None,
     predecessor_digest: str | None = None,
+    interpretation: Interpretation | None = None,
 ) -> Registration:
     """Prepare `source` and register it as `name`. A serving site publishes it once the policy lists that name.
 
     The dataset has no withdrawn donor. With `predecessor_digest`, it must have exactly that dataset's remaining cells.
+    `interpretation` replaces the readers' rules.
     """
     from fedmatch.datasets.preparation.prepare import prepare_dataset
 
@@ -354,13 +355,14 @@ def register_dataset(
     while True:
         with create_scratch_directory(layout) as scratch_directory:
             path, withdrawals = materialize_source(source, scratch_directory, thread_count), list_withdrawals(layout)
-            effective_options = exclude_withdrawn_donors(path, options, withdrawals, predecessor_digest)
+            effective_options = exclude_withdrawn_donors(path, options, withdrawals, predecessor_digest, interpretation)
             if not predecessor_digest:
                 _check_name(layout, name, source, path, effective_options)
             dataset = prepare_dataset(
                 path,
                 scratch_directory / "dataset",
                 effective_options,
+                interpretation=restrict_interpretation(interpretation, options.source, effective_options.source),
                 thread_count=thread_count,
                 report_progress=report_progress,
                 site_secret=_select_secret(layout, source, options),

@@ -15,7 +15,7 @@ from fedmatch.arrays import Array
 from fedmatch.datasets.donor_cells import find_rows_by_content
 from fedmatch.datasets.options import PrepareOptions
 from fedmatch.datasets.prepared import PreparedDataset
-from fedmatch.datasets.sources.base import Exclusion, Sample, SourceOptions
+from fedmatch.datasets.sources.base import Exclusion, Interpretation, Sample, SourceOptions
 from fedmatch.errors import InputError
 from fedmatch.site.storage.datasets import list_stored_directories, open_copies, read_withdrawn_rows
 from fedmatch.site.storage.layout import SiteLayout
@@ -56,7 +56,19 @@ def erase_annotations(options: PrepareOptions, withdrawals: Sequence[Withdrawal]
     return replace(options, source=replace(options.source, samples=tuple(map(erase_sample, options.source.samples))))
 
 
-def _exclude_ids(path: Path, options: PrepareOptions, ids_by_column: dict[str, set[str]]) -> SourceOptions:
+def restrict_interpretation(
+    interpretation: Interpretation | None, original: SourceOptions, reduced: SourceOptions
+) -> Interpretation | None:
+    """Return the `interpretation` of the files of `original` for those that `reduced` still has."""
+    if interpretation is None or not original.samples:
+        return interpretation
+    indices = {sample.path: index for index, sample in enumerate(original.samples)}
+    return interpretation.select_files([indices[sample.path] for sample in reduced.samples])
+
+
+def _exclude_ids(
+    path: Path, options: PrepareOptions, ids_by_column: dict[str, set[str]], interpretation: Interpretation | None
+) -> SourceOptions:
     from fedmatch.datasets.source_cells import add_file_column, read_cell_files, read_ids
     from fedmatch.datasets.sources.formats import open_source
 
@@ -69,7 +81,8 @@ def _exclude_ids(path: Path, options: PrepareOptions, ids_by_column: dict[str, s
     if options.source.samples and not samples:
         raise InputError("every file of the source is of a withdrawn donor")
     source_options, exclusions = replace(options.source, samples=samples), list(options.source.exclusions)
-    with open_source(path, options.side, add_file_column(source_options)) as source:
+    stored = restrict_interpretation(interpretation, options.source, source_options)
+    with open_source(path, options.side, add_file_column(source_options), stored=stored) as source:
         is_withdrawn = np.zeros(source.cell_count, bool)
         for column in sorted(ids_by_column.keys() & set(source.column_names)):
             indices, values = read_ids(source, column)
@@ -81,13 +94,19 @@ def _exclude_ids(path: Path, options: PrepareOptions, ids_by_column: dict[str, s
     withdrawn_files = {files[index] for index in np.setdiff1d(indices[is_withdrawn], indices[~is_withdrawn])}
     if withdrawn_files and not is_withdrawn.all():
         reduced = replace(source_options, samples=tuple(item for item in samples if item.path not in withdrawn_files))
-        with suppress(InputError), open_source(path, options.side, reduced):  # An option may refer to those files.
+        stored = restrict_interpretation(interpretation, options.source, reduced)
+        # An option may refer to those files.
+        with suppress(InputError), open_source(path, options.side, reduced, stored=stored):
             return reduced
     return source_options
 
 
 def exclude_withdrawn_donors(
-    path: Path, options: PrepareOptions, withdrawals: Sequence[Withdrawal], predecessor_digest: str | None = None
+    path: Path,
+    options: PrepareOptions,
+    withdrawals: Sequence[Withdrawal],
+    predecessor_digest: str | None = None,
+    interpretation: Interpretation | None = None,
 ) -> PrepareOptions:
     """Return `options` with an exclusion for each withdrawn id that the source `path` has.
 
@@ -103,8 +122,12 @@ def exclude_withdrawn_donors(
                 ids_by_column.setdefault(column, set()).update(item.ids)
     existing_samples = tuple(sample for sample in options.source.samples if (path / sample.path).exists())
     if predecessor_digest and existing_samples:  # `check_successor` notices if another donor's file is missing.
-        options = replace(options, source=replace(options.source, samples=existing_samples))
-    return replace(options, source=_exclude_ids(path, options, ids_by_column)) if ids_by_column else options
+        existing = replace(options.source, samples=existing_samples)
+        interpretation = restrict_interpretation(interpretation, options.source, existing)
+        options = replace(options, source=existing)
+    if not ids_by_column:
+        return options
+    return replace(options, source=_exclude_ids(path, options, ids_by_column, interpretation))
 
 
 def _hash_cells(dataset: PreparedDataset, feature_names: tuple[str, ...]) -> Array:
