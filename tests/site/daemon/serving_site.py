@@ -85,6 +85,11 @@ class SitePair:
         self.start_site("rna")
 
     def close(self):
+        async def wait_for_workers():
+            """A site can find a filter's masks stored before their worker has exited."""
+            await asyncio.gather(*asyncio.all_tasks() - {asyncio.current_task()}, return_exceptions=True)
+
+        self.call(wait_for_workers())
         self.call(self._loop.shutdown_default_executor())
         self._loop.call_soon_threadsafe(self._loop.stop)
         self._thread.join()
