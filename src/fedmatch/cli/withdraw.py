@@ -158,6 +158,7 @@ def _prepare_successor(layout: "SiteLayout", registration: "Registration") -> "R
 def _prepare_successors(layout: "SiteLayout", digests: set[str]) -> None:
     """The withdrawal is complete without a successor, so a failure is only reported."""
     from fedmatch.site.storage.catalog import list_registrations
+    from fedmatch.site.storage.datasets import mark_unpublished
     from fedmatch.site.storage.tombstones import list_withdrawals
 
     for registration in list_registrations(layout):
@@ -170,6 +171,7 @@ def _prepare_successors(layout: "SiteLayout", digests: set[str]) -> None:
         try:
             successor = _prepare_successor(layout, registration)
         except FedmatchError as error:
+            mark_unpublished(layout, digest)
             print(f"Dataset {name} has no successor, so it is no longer published: {error}")
         else:
             print(f"New runs of {name} use its successor, with {successor.info.cell_count:,} shared cells.")

@@ -178,7 +178,7 @@ def _wait_for_sites(directory: Path, sites: Sequence[str], timeout_seconds: floa
     while True:
         with suppress(UnavailableError):
             infos = (info for overview in client.get_overviews() for info in overview.sites)
-            pending_sites -= {info.name for info in infos if info.is_connected and info.datasets}
+            pending_sites -= {info.name for info in infos if info.is_serving}
         if not pending_sites:
             return f"connected and publishing: {', '.join(sites)}"
         if time.monotonic() >= deadline:

@@ -208,10 +208,16 @@ class SiteInfo(msgspec.Struct, frozen=True):
     catch_up_reason: str | None = None
     """Why the connected site would refuse the steps of some runs."""
     catalog_version: int = 0
+    has_retired_datasets: bool = False
+    """Whether it serves the runs of superseded or withdrawn datasets. A withdrawal can leave it no others."""
+
+    @property
+    def is_serving(self) -> bool:
+        return self.is_connected and (bool(self.datasets) or self.has_retired_datasets)
 
     @property
     def is_ready(self) -> bool:
-        return self.is_connected and bool(self.datasets) and self.catch_up_reason is None
+        return self.is_serving and self.catch_up_reason is None
 
 
 class ShardInfo(msgspec.Struct, frozen=True):

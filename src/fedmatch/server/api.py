@@ -291,7 +291,9 @@ class ResearcherApi:
         catalog = self._sites.catalogs.get(name, messages.Catalog(()))
         datasets, status = list_visible_datasets(catalog, researcher), self._sites.get_status(name)
         reason = self._sites.describe_catch_up(name)
-        return api.SiteInfo(name, status is not None, datasets, catalog.is_listed(researcher), reason, catalog.version)
+        has_retired = any(catalog.is_listed(researcher, dataset) for dataset in catalog.retired_digests)
+        is_listed = catalog.is_listed(researcher)
+        return api.SiteInfo(name, status is not None, datasets, is_listed, reason, catalog.version, has_retired)
 
     async def _find_sites(self, researcher: str, names: tuple[str, ...]) -> list[api.SiteInfo]:
         await _wait_until(lambda: all(map(self._sites.get_status, names)) or self._is_caught_up())

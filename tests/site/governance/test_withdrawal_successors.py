@@ -5,6 +5,7 @@ import numpy as np
 import pytest
 
 from fedmatch.errors import InputError
+from fedmatch.site.daemon.registry import DatasetRegistry
 from fedmatch.site.storage.catalog import find_registration, restore_dataset
 from tests.site.governance.cohorts import CELL_COUNT, Site, create_cohort, get_persons, rename_cells, rename_donors
 
@@ -90,3 +91,14 @@ def test_successor_meets_the_floors_of_the_present_policy(site):
     site.withdraw_donor("blood", "P2")
     assert site.count_cells("blood") == [200, 0, 0, 200, 200, 200]
     assert not site.is_usable("blood")
+
+
+def test_dataset_without_a_successor_is_erased_and_no_longer_published(site):
+    digest = site.prepare_cells("blood", create_cohort(), min_metacell_donors=6).info.digest
+    site.layout.policy_path.write_text('format_version = 2\ndatasets = ["blood"]\n')
+    registry = DatasetRegistry(site.layout, "north", 1)
+    assert registry.get_catalog().datasets
+    site.withdraw_donor("blood", "P1")
+    assert site.count_cells("blood") == REMAINING_COUNTS
+    assert not registry.get_catalog().datasets
+    assert registry.get_catalog().list_names(digest) == ["blood"]

@@ -19,6 +19,7 @@ from fedmatch.site.daemon.integrity import IntegrityMonitor
 from fedmatch.site.governance.inventory import list_required_actions
 from fedmatch.site.governance.policy import Policy, Rules, load_policy
 from fedmatch.site.storage.catalog import Registration, create_catalog_store, find_run_registration, list_registrations
+from fedmatch.site.storage.datasets import get_unpublished_directory, list_unpublished_digests
 from fedmatch.site.storage.deferred_searches import describe_incomplete_search
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.tombstones import list_withdrawals
@@ -47,7 +48,10 @@ class DatasetRegistry:
         self._monitor.start_thread()
 
     def _follow_catalog(self, on_change: Callable[[], None]) -> None:
-        changes = ChangeDetector([*create_catalog_store(self._layout).roots, self._layout.policy_path])
+        marker_directory = get_unpublished_directory(self._layout)
+        changes = ChangeDetector(
+            [*create_catalog_store(self._layout).roots, self._layout.policy_path, marker_directory]
+        )
         while True:
             if changes.poll_paths():
                 try:
@@ -91,8 +95,8 @@ class DatasetRegistry:
         except PolicyError:
             policy = Policy()
         published = [item for item in self._registrations if policy.is_published(item.info.name)]
-        infos = []
-        for info in (item.info for item in published):
+        infos, withdrawn_digests = [], list_unpublished_digests(self._layout)
+        for info in (item.info for item in published if item.info.digest not in withdrawn_digests):
             features = policy.get_rules(info.name).select_linkable_features(info.side, info.linkable_features)
             marker_genes = {marker: genes for marker, genes in info.marker_genes.items() if marker in features}
             infos.append(replace(info, linkable_features=features, marker_genes=marker_genes))
@@ -101,6 +105,8 @@ class DatasetRegistry:
             for item in published
             if item.predecessors
         }
+        for info in (item.info for item in published if item.info.digest in withdrawn_digests):
+            retired_digests[info.name] = (*retired_digests.get(info.name, ()), info.digest)
         listed = {item.info.name: policy.get_rules(item.info.name).researchers for item in published}
         researchers = tuple(sorted(set(policy.researchers).union(*listed.values())))
         return Catalog(tuple(infos), researchers, listed, retired_digests=retired_digests)

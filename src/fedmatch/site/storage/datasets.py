@@ -6,7 +6,7 @@ that comes back from a backup is therefore never read.
 
 import logging
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import AbstractContextManager, contextmanager
+from contextlib import AbstractContextManager, contextmanager, suppress
 from pathlib import Path
 
 import numpy as np
@@ -21,7 +21,7 @@ from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.mirror import MirroredStore
 from fedmatch.site.storage.scratch import create_scratch_directory
 from fedmatch.site.storage.tombstones import list_withdrawals
-from fedmatch.storage.files import copy_file, create_directory, lock_file, sync_path
+from fedmatch.storage.files import copy_file, create_directory, lock_file, sync_path, write_file
 
 _LOGGER = logging.getLogger(__name__)
 
@@ -168,3 +168,18 @@ def has_columns(layout: SiteLayout, digest: str) -> bool:
 
 def delete_columns(layout: SiteLayout, digest: str) -> None:
     create_column_store(layout).delete_file(digest)
+
+
+def get_unpublished_directory(layout: SiteLayout) -> Path:
+    return layout.directory / "unpublished-datasets"
+
+
+def mark_unpublished(layout: SiteLayout, digest: str) -> None:
+    """Record that a dataset with a withdrawal has no successor. Without the marker, its runs are accepted and fail."""
+    with suppress(OSError):
+        create_directory(get_unpublished_directory(layout))
+        write_file(get_unpublished_directory(layout) / digest, b"")
+
+
+def list_unpublished_digests(layout: SiteLayout) -> set[str]:
+    return {path.name for path in get_unpublished_directory(layout).glob("[0-9a-f]*")}
