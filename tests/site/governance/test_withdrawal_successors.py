@@ -102,3 +102,11 @@ def test_dataset_without_a_successor_is_erased_and_no_longer_published(site):
     assert site.count_cells("blood") == REMAINING_COUNTS
     assert not registry.get_catalog().datasets
     assert registry.get_catalog().list_names(digest) == ["blood"]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a tombstone's hashes cover all features")
+def test_withdrawn_cells_are_refused_with_another_id_and_fewer_features(site):
+    site.prepare_cells("blood", cohort := create_cohort())
+    site.withdraw_donor("blood", "P1")
+    with pytest.raises(InputError, match="are those of donor 'P1'"):
+        site.prepare_cells("copy", rename_donors(cohort[:, 5:]))
