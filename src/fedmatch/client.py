@@ -31,7 +31,7 @@ from fedmatch.protocol.spec import (
     Spec,
 )
 from fedmatch.transport.quorum_client import IncompleteListError, QuorumClient, select_newest_site
-from fedmatch.transport.servers import combine_errors, encode_request
+from fedmatch.transport.servers import encode_request
 
 if TYPE_CHECKING:
     from fedmatch.links.resolve import ResolvedLinks
@@ -317,9 +317,7 @@ class Client:
 
     def get_overviews(self) -> list[api.Overview]:
         """Return the sites and shards of each server that answers."""
-        overviews, errors = self._servers.broadcast_request(self._servers.names, api.GetOverview(), api.Overview)
-        if not overviews:
-            raise combine_errors(errors)
+        overviews = self._servers.read_overviews()
         views = defaultdict[str, list[api.SiteInfo]](list)
         for site in (site for overview in overviews.values() for site in overview.sites):
             views[site.name].append(site)

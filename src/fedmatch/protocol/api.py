@@ -181,6 +181,7 @@ class RunList(msgspec.Struct, frozen=True):
     """For each current site, the other sites for whose runs it and the server are at level 2. None stands for all."""
     servers: frozenset[str] = frozenset()
     """Those of the server's placement. A client's node.toml may have others."""
+    retired_sites: frozenset[str] = frozenset()
     catalogs: dict[str, CatalogView] = {}
     dataset_keys: dict[str, tuple[str, ...]] = {}
     """By run id, the datasets of each listed run of another researcher."""

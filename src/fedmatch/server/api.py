@@ -178,7 +178,7 @@ class ResearcherApi:
         return {site: links[site].last_page for site in filter(is_pulled, links)}
 
     def _list_covered_partners(
-        self, pages: dict[str, messages.Page], sites: frozenset[str]
+        self, pages: dict[str, messages.Page], sites: frozenset[str], replying_sites: Collection[str]
     ) -> dict[str, frozenset[str]]:
         """Return `RunList.covered_partners` among `sites`, given the new `pages` of the current sites."""
         history, servers = self._catch_up.history, self._members.placement.live_servers
@@ -186,6 +186,7 @@ class ResearcherApi:
         # An absent server and an absent site may have settled these.
         ending = (record for record in records if record.cancellation or record.outcome_stage == OutcomeStage.COPIED)
         uncertain = {site for record in ending if not record.is_settled for site in record.request.sites}
+        uncertain.difference_update(replying_sites)
         absent = frozenset(s for s in sites.difference(pages, uncertain) if history.get_link_level(s, servers) == 2)
         return {site: absent if page.partners is None else absent & page.partners for site, page in pages.items()}
 
@@ -198,7 +199,7 @@ class ResearcherApi:
         catalogs, placement = dict(self._sites.received_catalogs), self._members.placement
         pulled_sites = self._catch_up.history.peers & self._catch_up.retired_sites.union(catalogs)
         pages = {site: page for site, page in pulls.items() if page and page.is_caught_up and site in pulled_sites}
-        covered_partners = self._list_covered_partners(pages, pulled_sites) if pages else {}
+        covered_partners = self._list_covered_partners(pages, pulled_sites, pulls) if pages else {}
         statuses, dataset_keys = await self._list_statuses(researcher, request)
         is_truncated = len(statuses) >= request.count and not request.include_unfinished
         removed_run_ids = await self._runs.worker.call(
@@ -211,6 +212,7 @@ class ResearcherApi:
             statuses,
             removed_run_ids,
             known_sites=self._catch_up.known_sites,
+            retired_sites=self._catch_up.retired_sites,
             current_sites=frozenset(pages),
             caught_up_sites=pulled_sites,
             covered_partners=covered_partners,

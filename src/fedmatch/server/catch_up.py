@@ -16,12 +16,18 @@ class CatchUp:
     def __init__(self, server: str, members: Members, config: NodeConfig, on_reset: Callable[[], None]) -> None:
         self._server, self._members, self._on_reset = server, members, on_reset
         self.retired_sites = frozenset(config.retired_sites or ())
-        self.known_sites = self.retired_sites.union(config.sites)
-        """Every site that may have a run, as far as this server or its sites have heard."""
+        self._configured_sites = self.retired_sites.union(config.sites)
+        self.seen_sites: frozenset[str] = frozenset()
+        """Those that have connected to any server, as far as this one or its sites have heard."""
         self.epoch = uuid.uuid4().hex
         """Changes whenever this server may have lost a write."""
         self._withdrawal_sites: set[str] = set()
         self._placement, self._history = members.placement, self._create_history()
+
+    @property
+    def known_sites(self) -> frozenset[str]:
+        """Every site that may have a run."""
+        return self._configured_sites | self.seen_sites
 
     def _create_history(self) -> PullHistory:
         history = PullHistory()
@@ -62,7 +68,7 @@ class CatchUp:
 
     def add_pull(self, site: str, last_page: Page) -> bool:
         """Return whether the pull counts. It does not if the site has selected the records by another placement."""
-        self.known_sites |= last_page.known_sites | {site}
+        self.seen_sites |= last_page.known_sites | {site}
         has_same_version = last_page.membership_version in (None, self._members.membership.version)
         if not (has_same_version and last_page.has_all_records) or self._members.describe_conflict(site):
             return False

@@ -59,7 +59,7 @@ class SiteRegistry:
         self.links: dict[str, SiteLink] = {}
         self.catalogs = runs.ledger.read_catalogs()
         self.catch_up = CatchUp(server, members, config, self._repeat_pulls)
-        self.catch_up.known_sites |= runs.ledger.list_sites().union(self.catalogs)
+        self.catch_up.seen_sites |= runs.ledger.list_sites().union(self.catalogs)
         self.received_catalogs = {
             s: catalog for s, catalog in self.catalogs.items() if s in self.catch_up.retired_sites
         }
@@ -99,7 +99,7 @@ class SiteRegistry:
             membership_version=version,
             has_withdrawals=has_withdrawals,
             pulled_peers=pulled_sites,
-            known_sites=catch_up.known_sites,
+            known_sites=catch_up.seen_sites,
             catalog_version=self.catalogs[site].version if site in self.catalogs else 0,
         )
 
@@ -236,7 +236,7 @@ class SiteRegistry:
 
     async def _store_pulled_records(self, records: Sequence[RunRecord], cursor: tuple[str, messages.Cursor]) -> None:
         await self._runs.store_records(records, cursor)
-        self.catch_up.known_sites |= {site for record in records for site in record.request.sites}
+        self.catch_up.seen_sites |= {site for record in records for site in record.request.sites}
         for record in records:
             if run := self._runs.active.get(record.run_id):
                 run.note_site_copy(record)
@@ -303,7 +303,7 @@ class SiteRegistry:
 
     async def store_catalog(self, site: str, catalog: messages.Catalog) -> None:
         """Keep the catalog, so that runs can be submitted while the site is offline."""
-        self.catch_up.known_sites |= {site}
+        self.catch_up.seen_sites |= {site}
         if self.catalogs.get(site) != catalog:
             self.catalogs[site] = catalog
             try:

@@ -138,6 +138,13 @@ class QuorumClient(ServerPool):
         raise combine_errors(errors)
 
     @_repeat_for_new_servers
+    def read_overviews(self) -> dict[str, api.Overview]:
+        overviews, errors = self.broadcast_request(self.names, api.GetOverview(), api.Overview)
+        if not overviews:
+            raise combine_errors(errors)
+        return overviews
+
+    @_repeat_for_new_servers
     def read_sites(self, names: tuple[str, ...]) -> tuple[str, list[api.SiteInfo]]:
         """Return a server that has answered, and each site as a server that it reaches sees it, or else its newest."""
         replies, errors, sites = dict[str, list[api.SiteInfo]](), list[FedmatchError](), list[api.SiteInfo]()

@@ -108,6 +108,44 @@ def test_list_waits_for_sites_that_the_answering_server_has_never_seen():
     simulate_scenario(execute_schedule)
 
 
+def test_list_needs_no_site_that_was_only_configured_by_mistake():
+    async def execute_schedule(scenario):
+        for names in ((*SITES, "misspelled"), SITES):
+            edit_config(scenario, "server-1", sites=names)
+            await scenario.restart_nodes("server-1")
+        assert await scenario.call_client("list_runs") == []
+
+    simulate_scenario(execute_schedule)
+
+
+def test_list_with_two_retired_sites_needs_no_absent_server():
+    async def execute_schedule(scenario):
+        run_id = await scenario.submit_runs()
+        scenario.kill_nodes(*SITES[:2])
+        for server in SERVERS:
+            edit_config(scenario, server, retired_sites=SITES[:2])
+        await scenario.restart_nodes(*SERVERS)
+        scenario.kill_nodes("server-3")
+        assert [status.run_id for status in await scenario.call_client("list_runs")] == [run_id]
+
+    simulate_scenario(execute_schedule)
+
+
+def test_list_is_answered_while_runs_of_a_restarted_site_end():
+    async def execute_schedule(scenario):
+        def list_continuously():
+            client = scenario.consortium.create_client("reader")
+            while not submissions.done():
+                client.list_runs()
+
+        scenario.kill_nodes("server-3")
+        await scenario.restart_nodes("protein-1")
+        submissions = asyncio.create_task(assert_runs_succeed(scenario, 16))
+        await asyncio.gather(submissions, scenario.consortium.start_researcher("reader", list_continuously))
+
+    simulate_scenario(execute_schedule)
+
+
 def test_restart_of_a_server_does_not_restart_the_round_deadline():
     async def execute_schedule(scenario):
         scenario.kill_nodes("rna-1")

@@ -3,6 +3,7 @@
 import asyncio
 import shutil
 import time
+from contextlib import suppress
 from unittest.mock import patch
 
 import pytest
@@ -12,6 +13,7 @@ from fedmatch.errors import InputError, UnavailableError
 from fedmatch.protocol.placement import Placement
 from fedmatch.server.sites import SiteRegistry
 from fedmatch.transport.config import NodeConfig, ServerAddress, load_node_config, write_node_config
+from tests.simulator.cluster.consortium import SITES
 from tests.simulator.cluster.scenario import STEP_SECONDS, simulate_scenario
 from tests.simulator.cluster.test_catch_up import assert_runs_succeed, edit_config
 
@@ -52,6 +54,42 @@ def test_runs_go_on_during_the_interrupted_replacement_of_the_only_server():
         await assert_runs_succeed(scenario)
 
     simulate_scenario(execute_schedule, 1)
+
+
+@pytest.mark.parametrize("is_interrupted", [True, False])
+def test_runs_go_on_if_a_server_dies_before_the_sites_have_pulled_it_after_a_change(is_interrupted):
+    async def execute_schedule(scenario):
+        error = UnavailableError if is_interrupted else None
+        with (
+            scenario.separate_nodes(["server-2"], SITES),
+            suppress(UnavailableError),
+            patch.object(servers, "_copy_records", side_effect=error),
+        ):
+            await scenario.change_servers([scenario.consortium.create_server()], [])
+        scenario.kill_nodes("server-2")
+        assert len(await scenario.call_client("get_overviews")) == 3
+        await asyncio.sleep(STEP_SECONDS)
+        await assert_runs_succeed(scenario)
+
+    simulate_scenario(execute_schedule)
+
+
+def test_site_catches_up_with_a_server_whose_first_reply_follows_the_final_membership():
+    merge_withdrawals = SiteRegistry.merge_withdrawals
+
+    async def delay_reply(registry, site, message):
+        await asyncio.sleep(10 * (registry._server == "server-2"))
+        return await merge_withdrawals(registry, site, message)
+
+    async def execute_schedule(scenario):
+        with patch.object(servers, "_copy_records", side_effect=lambda *_: time.sleep(3)):
+            await scenario.change_servers([scenario.consortium.create_server()], [])
+        await asyncio.sleep(60)
+        overviews = await scenario.call_client("get_overviews")
+        assert {site.catch_up_reason for overview in overviews for site in overview.sites} == {None}
+
+    with patch.object(SiteRegistry, "merge_withdrawals", delay_reply):
+        simulate_scenario(execute_schedule, 1)
 
 
 def test_delayed_change_does_not_revert_a_later_one():

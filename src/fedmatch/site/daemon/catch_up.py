@@ -28,6 +28,18 @@ class _Pulls:
     partners: frozenset[str] = frozenset()
     withdrawal_servers: frozenset[str] = frozenset()
     """The pulled servers that had lost no withdrawal."""
+    was_at_level_1: bool = False
+    """Under an earlier placement. A site that has regained what it had lost keeps that when the servers change."""
+
+    @property
+    def servers(self) -> frozenset[str]:
+        """Those that the site has pulled, or need not pull."""
+        return self.placement.live_servers if self.was_at_level_1 else self.history.peers
+
+    def follow_placement(self, placement: Placement) -> "_Pulls":
+        if placement is self.placement:
+            return self
+        return _Pulls(placement, partners=self.partners, was_at_level_1=self.servers >= self.placement.live_servers)
 
 
 class CatchUp:
@@ -69,8 +81,7 @@ class CatchUp:
 
     @property
     def _pulls(self) -> _Pulls:
-        pulls, placement = self._last_pulls, self._members.placement
-        return pulls if pulls.placement is placement else _Pulls(placement)
+        return self._last_pulls.follow_placement(self._members.placement)
 
     @property
     def known_withdrawals(self) -> frozenset[WithdrawalKey]:
@@ -78,7 +89,7 @@ class CatchUp:
 
     @property
     def pulled_servers(self) -> frozenset[str]:
-        return self._pulls.history.peers
+        return self._pulls.servers
 
     @property
     def partners(self) -> frozenset[str]:
@@ -96,7 +107,11 @@ class CatchUp:
 
     def get_link_levels(self, run_id: str, sites: tuple[str, str]) -> dict[str, int]:
         pulls = self._pulls
-        return {server: pulls.history.get_link_level(server, sites) for server in pulls.placement.get_holders(run_id)}
+        min_level = 2 if pulls.partners.issuperset(sites) else int(pulls.was_at_level_1)
+        return {
+            server: max(pulls.history.get_link_level(server, sites), min_level)
+            for server in pulls.placement.get_holders(run_id)
+        }
 
     def note_connection(self, server: str) -> None:
         self._connected_servers.add(server)
@@ -113,7 +128,8 @@ class CatchUp:
             return
         pulls = self._last_pulls = self._pulls
         pulls.history.add_pull(server, last_page)
-        pulls.partners = pulls.history.select_partners(self._site, pulls.placement.live_servers, self.known_sites)
+        candidates = self.known_sites.union(last_page.pulled_peers or ())
+        pulls.partners |= pulls.history.select_partners(self._site, pulls.placement.live_servers, candidates)
         if has_withdrawals:
             pulls.withdrawal_servers |= {server}
         self._accept_unchanged_withdrawals()
@@ -159,10 +175,10 @@ class CatchUp:
         if self.has_withdrawal_quorum():
             is_blocked = bool(self._list_missing_withdrawals())
             reason = f"it has to repeat the withdrawals that followed its backup; if that fails, see {_REMEDY}"
-        elif holders <= self.pulled_servers:
+        elif holders <= self._pulls.history.peers:
             is_blocked, reason = True, f"it was restored, and its servers may have lost withdrawals; see {_REMEDY}"
         else:
-            is_blocked = bool(servers := sorted(holders - self.pulled_servers - self._connected_servers))
+            is_blocked = bool(servers := sorted(holders - self._pulls.history.peers - self._connected_servers))
             reason = f"it has not caught up with {' or '.join(servers)}; if they stay down, see {_REMEDY}"
         if not is_blocked:
             return Rejected("busy", "it is catching up with its servers")

@@ -120,9 +120,6 @@ class ServerLinks:
                         )
                     )
                 await self._is_membership_changed.wait()
-                for link in self.links.values():
-                    if link.withdrawal_reply:
-                        link.are_withdrawals_due.set()
                 self._on_change()
 
     async def _follow_runs(self) -> None:
@@ -180,7 +177,8 @@ class ServerLinks:
                 link_status = replace(status, missing_results=tuple(r for r in holders if name in holders[r]))
             if link.sent_status is not link_status and (status.is_disk_blocked or not link.is_catalog_pending):
                 self._send_status(link, link_status)
-            if link.stored_withdrawals not in (None, withdrawals):
+            version = self._members.membership.version
+            if link.withdrawal_reply and (link.stored_withdrawals, link.withdrawal_reply[0]) != (withdrawals, version):
                 link.are_withdrawals_due.set()
             if (progress := self._get_progress(link)) != link.announced_progress:
                 link.announced_progress = progress
