@@ -400,7 +400,7 @@ class ResearcherApi:
             if self._sites.get_status(site) is None:
                 raise UnavailableError(f"site {site} is not connected to this server")
             if site not in exchange.witnesses:
-                raise UnavailableError(f"site {site} could not write run {record.run_id} to its disk")
+                raise UnavailableError(exchange.describe_failure(site))
         return exchange
 
     async def _cancel_without_sites(
@@ -429,9 +429,7 @@ class ResearcherApi:
         exchange = await self._exchanger.exchange_record(record, self._exchanger.has_write_quorum, deadline)
         self._catch_up.check_epoch(epoch)
         if exchange.witnesses.isdisjoint(sites):
-            raise UnavailableError(
-                f"neither site {sites[0]} nor site {sites[1]} could write run {record.run_id} to its disk"
-            )
+            raise UnavailableError("; ".join(map(exchange.describe_failure, sites)))
         return exchange
 
 

@@ -26,6 +26,11 @@ class Exchange(NamedTuple):
     """The level of each witness."""
     missing_pulls: dict[str, tuple[str, ...]]
     """For each witness at level 0, the peers that it has not pulled."""
+    rejections: dict[str, str]
+    """The reason of each site that has rejected the record."""
+
+    def describe_failure(self, site: str) -> str:
+        return f"site {site} has not stored run {self.record.run_id}: {self.rejections.get(site, 'it has not replied')}"
 
 
 class RecordExchanger:
@@ -50,7 +55,7 @@ class RecordExchanger:
         catch_up, sites = self._catch_up, record.request.sites
         # Taken first: a pull that ends later may have added something to the record.
         epoch, own_level, pulled_sites = catch_up.epoch, catch_up.get_level(record), catch_up.history.peers
-        record = await self._runs.read_record(record.run_id) or record
+        record, rejections = await self._runs.read_record(record.run_id) or record, dict[str, str]()
 
         def create_exchange(replies: Mapping[str, messages.Merged]) -> Exchange:
             merged = reduce(merge_records, (reply.record for reply in replies.values()), record)
@@ -61,12 +66,14 @@ class RecordExchanger:
             links[self._server] = {site: int(site in pulled_sites) for site in sites}
             missing = {node: tuple(sorted(peer for peer in links[node] if not links[node][peer])) for node in links}
             missing = {node: peers for node, peers in missing.items() if peers}
-            return Exchange(merged, frozenset(links), levels | {self._server: own_level}, missing)
+            return Exchange(merged, frozenset(links), levels | {self._server: own_level}, missing, rejections)
 
-        replies = await self._call_sites(sites, record, lambda found: is_sufficient(create_exchange(found)), deadline)
+        replies = await self._call_sites(
+            rejections, sites, record, lambda found: is_sufficient(create_exchange(found)), deadline
+        )
         exchange = create_exchange(replies)
         outdated_sites = [site for site, reply in replies.items() if reply.record != exchange.record]
-        await self._call_sites(outdated_sites, exchange.record, lambda _: True, deadline)
+        await self._call_sites(rejections, outdated_sites, exchange.record, lambda _: True, deadline)
         catch_up.check_epoch(epoch)
         if replies and (run := self._runs.active.get(record.run_id)):
             run.note_site_copy(exchange.record)
@@ -74,6 +81,7 @@ class RecordExchanger:
 
     async def _call_sites(
         self,
+        rejections: dict[str, str],
         sites: Iterable[str],
         record: RunRecord,
         is_sufficient: Callable[[Mapping[str, messages.Merged]], bool],
@@ -83,7 +91,7 @@ class RecordExchanger:
             return {site: reply for site, call in calls.items() if call.done() and (reply := call.result())}
 
         responsive_sites = filter(self._sites.is_responsive, sites)
-        calls = {site: asyncio.create_task(self._store_at_site(site, record)) for site in responsive_sites}
+        calls = {site: asyncio.create_task(self._store_at_site(rejections, site, record)) for site in responsive_sites}
         for call in calls.values():
             self._calls.add(call)
             call.add_done_callback(self._calls.discard)
@@ -92,11 +100,14 @@ class RecordExchanger:
             _, pending = await asyncio.wait(pending, timeout=seconds, return_when=asyncio.FIRST_COMPLETED)
         return list_replies()
 
-    async def _store_at_site(self, site: str, record: RunRecord) -> messages.Merged | None:
+    async def _store_at_site(self, rejections: dict[str, str], site: str, record: RunRecord) -> messages.Merged | None:
         """Return the reply of `site` once it has stored `record`, and this server the site's copy."""
         with suppress(FedmatchError):
             link = self._sites.links.get(site)
-            if link and isinstance(reply := await link.connection.call(messages.Merge(record)), messages.Merged):
+            reply = await link.connection.call(messages.Merge(record)) if link else None
+            if isinstance(reply, messages.Rejected):
+                rejections[site] = reply.reason
+            if isinstance(reply, messages.Merged):
                 if reply.record != record:
                     self._verifier.verify_record(reply.record, site)
                     await self._runs.store_record(reply.record)

@@ -189,6 +189,15 @@ def test_cancellation_ends_runs_whose_site_cannot_write():
     simulate_scenario(execute_schedule)
 
 
+def test_unconfirmed_submit_has_the_reason_of_the_site():
+    async def execute_schedule(scenario):
+        scenario.kill_nodes("protein-1")
+        with fail_ledger_of("rna-1"), pytest.raises(UnavailableError, match=r"rna-1 .*: the ledger is unavailable"):
+            await scenario.call_client("submit_plan", scenario.consortium.create_plan("run", "rna-1", 2))
+
+    simulate_scenario(execute_schedule, 1)
+
+
 def test_server_whose_ledger_has_failed_leaves_a_replay_to_the_others_and_can_be_removed():
     async def execute_schedule(scenario):
         consortium, run_id = scenario.consortium, await scenario.submit_runs()
