@@ -176,7 +176,7 @@ class LocalCluster:
 
     def _is_site_ready(self, site: SiteInfo) -> bool:
         """A site whose steward has removed its datasets has none to publish."""
-        if site.is_connected and site.catch_up_reason is None and not site.datasets and site.name in self.processes:
+        if site.is_connected and site.catch_up_reason is None and not site.is_serving and site.name in self.processes:
             return not list_registrations(load_layout(get_node_directory(self.directory, site.name)))
         return site.is_ready
 
