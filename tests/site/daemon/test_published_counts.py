@@ -2,8 +2,12 @@
 
 import asyncio
 
+import pytest
+
+from fedmatch.deploy.nodes import write_open_policy
 from fedmatch.protocol.spec import CellFilter
 from fedmatch.site.daemon import release_jobs
+from fedmatch.site.daemon.registry import DatasetRegistry
 from fedmatch.site.daemon.release_jobs import FilterJob, JobQueues, QueueKey
 from tests.datasets.preparation.fixtures import generate_counts
 from tests.site.sites import create_site, prepare_counts
@@ -22,3 +26,12 @@ def test_pending_job_does_not_report_the_blocks_of_its_source(tmp_path, monkeypa
         return fractions
 
     assert asyncio.run(collect_fractions()) == {0}
+
+
+@pytest.mark.parametrize(("cell_count", "expected_count"), [(347, 340), (1000, 1000), (1099, 1000)])
+def test_catalog_has_two_digits_of_the_cell_count(tmp_path, cell_count, expected_count):
+    layout = create_site(tmp_path)
+    write_open_policy(layout.directory, min_metacell_donors=1)
+    assert prepare_counts(layout, "cells", generate_counts(cell_count)[0], None).info.cell_count == cell_count
+    (info,) = DatasetRegistry(layout, "north", 1).get_catalog().datasets
+    assert info.cell_count == expected_count

@@ -28,6 +28,11 @@ _LOGGER = logging.getLogger(__name__)
 _REMEDY = "the steward has to repeat `fedmatch site prepare`, as `fedmatch site datasets` shows"
 
 
+def _round_cell_count(cell_count: int) -> int:
+    """Keep two digits, because the difference of two exact counts would be that of an added or withdrawn donor."""
+    return cell_count - cell_count % int(10 ** max(len(str(cell_count)) - 2, 0))
+
+
 class DatasetRegistry:
     """All methods are thread-safe. Two daemon threads follow the catalog and repair the datasets."""
 
@@ -99,7 +104,8 @@ class DatasetRegistry:
         for info in (item.info for item in published if item.info.digest not in withdrawn_digests):
             features = policy.get_rules(info.name).select_linkable_features(info.side, info.linkable_features)
             marker_genes = {marker: genes for marker, genes in info.marker_genes.items() if marker in features}
-            infos.append(replace(info, linkable_features=features, marker_genes=marker_genes))
+            cell_count = _round_cell_count(info.cell_count)
+            infos.append(replace(info, cell_count=cell_count, linkable_features=features, marker_genes=marker_genes))
         retired_digests = {
             item.info.name: tuple(version.info.digest for version in item.predecessors)
             for item in published
