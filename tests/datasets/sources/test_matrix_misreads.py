@@ -184,7 +184,7 @@ def test_zarr_column_without_a_chunk_is_refused(tmp_path):
 def write_chunked_donors(path, codes):
     """Write a store whose column `donor` has four chunks; Zarr omits those of zeros."""
     create_anndata(COUNTS, donor=pd.Categorical.from_codes(codes, ["a", "b"])).write_zarr(path)
-    group = zarr.open_group(path / "obs/donor", mode="r+", use_consolidated=False)
+    group = zarr.open_group(path / "obs/donor", mode="r+")
     write_elem(group, "codes", np.array(codes, np.int8), dataset_kwargs={"chunks": (100,)})
     return sorted(file for file in (path / "obs/donor/codes").rglob("[0-9]*") if file.is_file())
 
