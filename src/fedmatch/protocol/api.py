@@ -182,6 +182,8 @@ class RunList(msgspec.Struct, frozen=True):
     servers: frozenset[str] = frozenset()
     """Those of the server's placement. A client's node.toml may have others."""
     retired_sites: frozenset[str] = frozenset()
+    retired_partners: frozenset[str] = frozenset()
+    """Those for whose runs with a retired site the server is at level 2. It confirms every write of such a run."""
     catalogs: dict[str, CatalogView] = {}
     dataset_keys: dict[str, tuple[str, ...]] = {}
     """By run id, the datasets of each listed run of another researcher."""

@@ -94,9 +94,10 @@ def _describe_group_gap(run_lists: Mapping[str, RunList], sites: frozenset[str],
     current_sites = frozenset[str]().union(*(reply.current_sites for reply in replies))
 
     def is_covered(site: str, absent_site: str) -> bool:
-        if all({site, absent_site} <= reply.retired_sites for reply in replies):
+        pair = {site, absent_site}
+        if any(pair & reply.retired_sites and pair <= reply.retired_partners for reply in replies):
             return True
-        return {site, absent_site} <= pulled_sites or any(
+        return pair <= pulled_sites or any(
             reply.covered_partners is None or absent_site in reply.covered_partners.get(site, ())
             for reply in replies
             if site in reply.current_sites

@@ -177,17 +177,20 @@ class ResearcherApi:
         await _wait_until(lambda: all(is_pulled(s) or links[s].connection.is_closed for s in links), timeout_seconds)
         return {site: links[site].last_page for site in filter(is_pulled, links)}
 
+    def _select_level_2_sites(self, sites: Collection[str]) -> frozenset[str]:
+        history, servers = self._catch_up.history, self._members.placement.live_servers
+        return frozenset(site for site in sites if history.get_link_level(site, servers) == 2)
+
     def _list_covered_partners(
         self, pages: dict[str, messages.Page], sites: frozenset[str], replying_sites: Collection[str]
     ) -> dict[str, frozenset[str]]:
         """Return `RunList.covered_partners` among `sites`, given the new `pages` of the current sites."""
-        history, servers = self._catch_up.history, self._members.placement.live_servers
         records = (run.record for run in self._runs.active.values() if self._members.is_holder(run.record.run_id))
         # An absent server and an absent site may have settled these.
         ending = (record for record in records if record.cancellation or record.outcome_stage == OutcomeStage.COPIED)
         uncertain = {site for record in ending if not record.is_settled for site in record.request.sites}
         uncertain.difference_update(replying_sites)
-        absent = frozenset(s for s in sites.difference(pages, uncertain) if history.get_link_level(s, servers) == 2)
+        absent = self._select_level_2_sites(sites.difference(pages, uncertain))
         return {site: absent if page.partners is None else absent & page.partners for site, page in pages.items()}
 
     async def _list_runs(self, researcher: str, request: api.ListRuns) -> api.RunList | list[api.RunStatus]:
@@ -200,6 +203,8 @@ class ResearcherApi:
         pulled_sites = self._catch_up.history.peers & self._catch_up.retired_sites.union(catalogs)
         pages = {site: page for site, page in pulls.items() if page and page.is_caught_up and site in pulled_sites}
         covered_partners = self._list_covered_partners(pages, pulled_sites, pulls) if pages else {}
+        retired_sites = self._catch_up.retired_sites.difference(self._sites.links)
+        retired_partners = self._select_level_2_sites(pulled_sites if retired_sites else ())
         statuses, dataset_keys = await self._list_statuses(researcher, request)
         is_truncated = len(statuses) >= request.count and not request.include_unfinished
         removed_run_ids = await self._runs.worker.call(
@@ -212,7 +217,8 @@ class ResearcherApi:
             statuses,
             removed_run_ids,
             known_sites=self._catch_up.known_sites,
-            retired_sites=self._catch_up.retired_sites,
+            retired_sites=retired_sites,
+            retired_partners=retired_partners,
             current_sites=frozenset(pages),
             caught_up_sites=pulled_sites,
             covered_partners=covered_partners,

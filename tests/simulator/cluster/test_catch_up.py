@@ -118,14 +118,16 @@ def test_list_needs_no_site_that_was_only_configured_by_mistake():
     simulate_scenario(execute_schedule)
 
 
-def test_list_with_two_retired_sites_needs_no_absent_server():
+@pytest.mark.parametrize("retired_sites", [SITES[:2], ("rna-1",)])
+def test_list_with_retired_sites_needs_no_absent_server(retired_sites):
     async def execute_schedule(scenario):
         run_id = await scenario.submit_runs()
-        scenario.kill_nodes(*SITES[:2])
+        scenario.kill_nodes(*retired_sites)
         for server in SERVERS:
-            edit_config(scenario, server, retired_sites=SITES[:2])
+            edit_config(scenario, server, retired_sites=retired_sites)
         await scenario.restart_nodes(*SERVERS)
         scenario.kill_nodes("server-3")
+        await scenario.restart_nodes(*{"protein-1"}.difference(retired_sites))
         assert [status.run_id for status in await scenario.call_client("list_runs")] == [run_id]
 
     simulate_scenario(execute_schedule)
