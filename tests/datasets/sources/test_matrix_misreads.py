@@ -182,11 +182,15 @@ def test_zarr_column_without_a_chunk_is_refused(tmp_path):
 
 
 def write_chunked_donors(path, codes):
-    """Write a store whose column `donor` has four chunks; Zarr omits those of zeros."""
+    """Write a store whose column `donor` has four chunks, without those of zeros, as Zarr 3 does."""
     create_anndata(COUNTS, donor=pd.Categorical.from_codes(codes, ["a", "b"])).write_zarr(path)
     group = zarr.open_group(path / "obs/donor", mode="r+")
     write_elem(group, "codes", np.array(codes, np.int8), dataset_kwargs={"chunks": (100,)})
-    return sorted(file for file in (path / "obs/donor/codes").rglob("[0-9]*") if file.is_file())
+    files = sorted(file for file in (path / "obs/donor/codes").rglob("[0-9]*") if file.is_file())
+    for file in files:
+        if not np.reshape(codes, (4, 100))[int(file.name)].any():
+            file.unlink()
+    return [file for file in files if file.exists()]
 
 
 def test_zarr_column_may_omit_a_chunk_only_within_a_run(tmp_path):
