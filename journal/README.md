@@ -21,3 +21,8 @@ here date from the decision; the current ones are in [benchmarks](../docs/benchm
 | Fault tests | [The simulator](simulator.md), [the checker](faults-checker.md), [requests, removals and stalls](faults-requests-and-stalls.md), [bugs found](faults-bugs.md), [changes of servers](faults-membership.md) |
 | Upgrades | [Stored results and upgrades](upgrades.md) |
 | Results | [Pooling](release-pooling.md), [labels](release-labels.md), [delivery](release-delivery.md), [imputation](release-imputation.md), [export](release-export.md), [report and dashboard](pages.md) |
+
+## Bugs
+
+Each `bug-*.md` in this directory has one bug: who found it, how it showed, its cause, the fix or the failed attempts, and its
+test. [What a withdrawal covers](withdrawal-coverage.md) records the rule behind several of them.
