@@ -219,4 +219,7 @@ def _check_links(request: RunRequest, side: Side, linkable_features: tuple[str, 
     if unknown := {name for link in links for name in link.get_features(side)}.difference(linkable_features):
         raise PolicyError(f"these linked features are not linkable in the dataset: {', '.join(sorted(unknown))}")
     if len(set(links)) < MIN_LINK_COUNT:
-        raise PolicyError(f"the run has {len(set(links))} usable links; at least {MIN_LINK_COUNT} are required")
+        raise PolicyError(
+            f"the run has {len(set(links))} usable links; at least {MIN_LINK_COUNT} are required. A link needs its "
+            f"marker in the linkable_features of {request.protein_site}, and its gene in those of {request.rna_site}"
+        )
