@@ -56,3 +56,14 @@ def test_copies_do_not_multiply_the_rescans(monkeypatch, copy_counts):
     sides = generate_clusters(np.random.default_rng(1), (3000, 3000), 16)
     copies = map(repeat_vectors, sides, copy_counts)
     assert count_scanned_entries(monkeypatch, *copies) < min(6 * 6000, count_scanned_entries(monkeypatch, *sides))
+
+
+EXCESS_RESCANS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="40 copies take up to 5.8 scans a vector")
+
+
+@pytest.mark.parametrize("copied_side", [0, 1])
+@pytest.mark.parametrize("copy_count", [pytest.param(40, marks=EXCESS_RESCANS), 1500])
+def test_copies_take_fewer_than_five_scans_for_each_vector(monkeypatch, copied_side, copy_count):
+    sides = list(generate_clusters(np.random.default_rng(1), (3000, 3000), 16))
+    sides[copied_side] = repeat_vectors(sides[copied_side], copy_count)
+    assert count_scanned_entries(monkeypatch, *sides) < 5 * 6000

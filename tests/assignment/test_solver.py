@@ -28,13 +28,29 @@ def test_unequal_sizes_agree_with_scipy(sizes, correlation):
     assert correlation > -1 or len(result.rows) == min(sizes)
 
 
-def test_permuted_copy_is_recovered():
+def count_recovered_rows():
+    """Return the number of correct pairs between 3,000 vectors and a permuted copy."""
     generator = np.random.default_rng(2)
     (left,) = generate_clusters(generator, [3000], 32, spread=1)
     permutation = generator.permutation(len(left))
     result = solve_assignment(left, left[permutation], UNIT // 2)
+    return np.count_nonzero(permutation[result.columns] == result.rows)
+
+
+def test_permuted_copy_is_recovered():
     # The total gap is at most 3, and every other partner has a correlation under 0.9.
-    assert np.count_nonzero(permutation[result.columns] == result.rows) >= 2970
+    assert count_recovered_rows() >= 2970
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the solver stops at a mean gap of 1e-3")
+def test_permuted_copy_is_recovered_exactly():
+    assert count_recovered_rows() == 3000
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the solver stops at a mean gap of 1e-3")
+def test_mean_gap_meets_the_stricter_tolerance():
+    left, right = generate_clusters(np.random.default_rng(1), (3000, 3000), 16)
+    assert solve_assignment(left, right, -UNIT).mean_gap <= 1e-4
 
 
 @pytest.mark.parametrize("copy_counts", [(4000, 0), (0, 4000), (4000, 3000), (5000, 5000)])

@@ -62,6 +62,15 @@ def test_population_of_too_few_donors_stays_local_and_unmixed(tmp_path, owner_co
     assert min(local_shares) > (0.99 if owner_count == 1 else 0.95)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a third donor's cell of another type meets the floors")
+@pytest.mark.parametrize("seed", [0, 7])
+def test_population_of_two_donors_stays_local_in_every_draw(tmp_path, seed):
+    counts, labels = generate_counts(3000, seed=seed)
+    donors = np.random.default_rng(7 + seed).integers(6, size=3000)
+    donors[labels == 0] %= 2
+    assert find_local_rows(prepare_cohort(tmp_path, counts, donors))[labels == 0].mean() > 0.99
+
+
 def test_shared_metacell_count_does_not_reveal_the_local_cells(tmp_path):
     counts, labels = generate_counts(3000)
     donors = np.where(labels == 0, 0, np.random.default_rng(7).integers(6, size=3000))
@@ -84,7 +93,7 @@ def test_strong_donor_effects_leave_most_cells_shared(tmp_path, donor_count):
     donors = generator.integers(donor_count, size=3000)
     counts = np.rint(counts * generator.lognormal(0, 0.6, (donor_count, 30))[donors]).astype(np.float32)
     dataset = prepare_cohort(tmp_path, counts, donors)
-    assert find_local_rows(dataset).mean() < 0.25  # An effect specific to one type keeps up to a fifth local.
+    assert find_local_rows(dataset).mean() < 0.2  # An effect specific to one type keeps up to a fifth local.
     assert compute_purity(dataset, labels) > 0.95
     assert min(len(set(donors[rows])) for rows in get_members(dataset)[: dataset.shared_metacell_count]) >= 3
 
