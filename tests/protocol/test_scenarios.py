@@ -198,7 +198,9 @@ def test_checkpoint_with_a_damaged_format_version_and_body_reads_as_missing():
     with submit_run() as (simulation, checker):
         (server,), (protein, _) = simulation.servers, checker.sites
         drive_until(server, lambda: get_record(server).commits)
-        ((path, inode),) = protein.files.list_files("")
+        ((path, inode),) = (
+            file for file in protein.files.list_files("") if "/checkpoints/" in file[0] and file[1].content
+        )
         content = bytearray(inode.content)
         content[7] ^= 1
         content[15] ^= 1
