@@ -40,6 +40,7 @@ _SERVER_PORTS = range(20_000, 32_000)
 _READY_TIMEOUT_SECONDS = 600.0
 _WARNING_INTERVAL_SECONDS = 60.0
 _STOP_TIMEOUT_SECONDS = 5.0
+_LOG_TAIL_LINE_COUNT = 20
 _LOGGER = logging.getLogger(__name__)
 
 
@@ -168,11 +169,20 @@ class LocalCluster:
         while pending := ", ".join(sorted(self._list_pending_nodes(client))):
             self.check_processes()
             if (seconds := time.monotonic() - start_time) > _READY_TIMEOUT_SECONDS:
+                self._report_log_tails()
                 raise UnavailableError(f"not ready after {_READY_TIMEOUT_SECONDS:.0f} s: {pending}")
             if seconds > (warning_count + 1) * _WARNING_INTERVAL_SECONDS:
                 _LOGGER.warning("still waiting for %s", pending)
                 warning_count += 1
             time.sleep(0.05)
+
+    def _report_log_tails(self) -> None:
+        """Log the last lines of each node's log, which is deleted if the cluster's directory is temporary."""
+        for process in self.processes.values():
+            path = Path(process.node_directory) / LOG_NAME
+            with suppress(OSError):
+                lines = path.read_text(errors="replace").splitlines()[-_LOG_TAIL_LINE_COUNT:]
+                _LOGGER.warning("the last lines of %s:\n%s", path, "\n".join(lines))
 
     def _is_site_ready(self, site: SiteInfo) -> bool:
         """A site whose steward has removed its datasets has none to publish."""
