@@ -48,7 +48,8 @@ def renew_stamps(node):
 
 def delete_server_state(node):
     """Together with an empty data directory, this leaves what a deployment gives a server."""
-    shutil.rmtree(node.directory / "withdrawals", ignore_errors=True)
+    for name in ("withdrawals", "restrictions"):
+        shutil.rmtree(node.directory / name, ignore_errors=True)
     (node.directory / MEMBERSHIP_FILE).unlink(missing_ok=True)
 
 

@@ -42,7 +42,7 @@ def prepare_dataset(cluster, side, lineages):
 
 
 def count_server_keys(cluster):
-    return len(list((cluster.nodes["server-1"].directory / "withdrawals" / "rna").glob("0*")))
+    return len(list((cluster.nodes["server-1"].directory / "restrictions" / "rna").glob("0*")))
 
 
 def restore_site(cluster, backup_path):

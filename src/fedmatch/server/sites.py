@@ -19,7 +19,7 @@ from fedmatch.protocol.spec import ALGORITHM_VERSION
 from fedmatch.server.catch_up import CatchUp
 from fedmatch.server.members import Members
 from fedmatch.server.runs import RunTable
-from fedmatch.server.withdrawals import merge_withdrawals
+from fedmatch.server.withdrawals import merge_withdrawals, select_restrictions
 from fedmatch.storage.ledger import LedgerError
 from fedmatch.storage.replication import RecordPuller, RecordVerifier
 from fedmatch.transport.config import NodeConfig
@@ -258,7 +258,7 @@ class SiteRegistry:
         arguments = self._members.directory, self._runs.ledger, site, message.keys | message.restrictions
         is_complete = site in self.catch_up.withdrawal_sites
         keys = await self._runs.worker.call(merge_withdrawals, *arguments)
-        restrictions = frozenset(key for key in keys if key.dataset_digest.startswith(messages.RESTRICTION_PREFIX))
+        restrictions = select_restrictions(keys)
         return messages.Withdrawals(keys - restrictions, is_complete, restrictions)
 
     async def _handle_message(self, link: SiteLink, message: messages.SiteToServer) -> messages.ServerToSite | None:

@@ -256,12 +256,14 @@ class Ledger:
 
     def list_withdrawal_sites(self) -> list[str]:
         with self._open_transaction() as database:
-            rows = database.execute("SELECT name FROM settings WHERE name LIKE 'withdrawals/%'")
+            rows = database.execute(
+                "SELECT name FROM settings WHERE name LIKE 'withdrawals/%' OR name LIKE 'restrictions/%'"
+            )
             return [name.partition("/")[2] for (name,) in rows]
 
-    def merge_withdrawals(self, site: str, keys: frozenset[WithdrawalKey]) -> frozenset[WithdrawalKey]:
-        """Add `keys` to the withdrawals of `site`, and return all of them."""
-        name = f"withdrawals/{site}"
+    def merge_withdrawals(self, site: str, keys: frozenset[WithdrawalKey], kind: str) -> frozenset[WithdrawalKey]:
+        """Add `keys` to the withdrawals or the restrictions of `site`, as `kind` says, and return all of them."""
+        name = f"{kind}/{site}"
         with self._open_transaction() as database:
             stored = _select_setting(database, name, frozenset[WithdrawalKey]) or frozenset()
             if not keys <= stored:
