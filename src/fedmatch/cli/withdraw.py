@@ -122,6 +122,8 @@ def _prepare_successor(layout: "SiteLayout", registration: "Registration") -> "R
 
     from fedmatch.site.governance.policy import load_policy
     from fedmatch.site.storage.catalog import register_dataset
+    from fedmatch.site.storage.datasets import open_dataset
+    from fedmatch.site.storage.sources import list_interpretations
 
     name = registration.info.name
     options = replace(registration.options, value_scale=registration.value_scale)  # Fewer cells may suggest another.
@@ -149,9 +151,11 @@ def _prepare_successor(layout: "SiteLayout", registration: "Registration") -> "R
             return register()
         except InputError:
             # The readers' rules have changed since release 0.3.0.
-            if registration.interpretation is not None and registration.interpretation.is_legacy:
-                with suppress(InputError):
-                    return register(interpretation=registration.interpretation)
+            with suppress(InputError):
+                dataset = open_dataset(layout, registration.info.digest)
+                interpretation = list_interpretations(registration, dataset)[0].interpretation
+                if interpretation is not None and interpretation.is_legacy:
+                    return register(interpretation=interpretation)
             raise
 
 

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from fedmatch.datasets.sources import file_source
 from fedmatch.datasets.sources.columns import classify_columns
-from fedmatch.site.storage.catalog import find_registration, restore_dataset
+from fedmatch.site.storage.catalog import find_registration, restore_dataset, write_registration
 from tests.site.governance.cohorts import Site, create_cohort
 
 
@@ -24,7 +24,9 @@ def test_successor_keeps_a_feature_that_the_rules_now_reject(tmp_path, monkeypat
         lambda source: replace(get_interpretation(source), header_indices=()),
     )
     (site.prepare_files if has_donor_files else site.prepare_cells)("blood", create_cohort())
-    expected_features = find_registration(site.layout, "blood").interpretation.features
+    registration = find_registration(site.layout, "blood")
+    expected_features = registration.interpretation.features
+    write_registration(site.layout, replace(registration, interpretation=None))  # Only its manifests had one.
     monkeypatch.setattr(file_source, "classify_columns", reject_first_column)
     if has_donor_files:
         (site.directory / "file1.h5ad").unlink()
