@@ -12,7 +12,7 @@ The id selects cells only in versions of the named dataset. Cells carry the with
 |---|---|---|
 | Equal id, cell name or path | None alone | Unrelated cohorts share all three |
 | Equal values on the common features | Erases | The stored hashes suffice for equal feature lists. Otherwise the sources are hashed |
-| One file holds the cells of both | Erases | Shared cells alone would miss two tissues of one file, and both sides of a CITE-seq file |
+| A file with the donor's cells holds cells of both | Erases | Shared cells alone would miss two tissues of one file, and both sides of a CITE-seq file |
 | Correlated noise of cells with equal names | Erases with a common path or other shared cells, and otherwise blocks | It needs no source, but is statistical |
 | No comparison is possible | Blocks | Only the steward can know |
 
@@ -23,8 +23,9 @@ dataset, at most about sqrt(rs) of them match by chance. A donor's matches count
 deviations, or if most cells with equal names also have equal values. With 3 to 300 counts a cell over 30 features, a copy
 was covered and an unrelated cohort with the same types was unchanged. With 2 counts, the copy was undecided.
 
-**Ids.** Matches extend to an id if nine tenths of its shared cells are the donor's. The earlier rule, half of all its cells,
-erased whole pools and missed supersets.
+**Ids.** Matches extend to an id if all its shared cells are the donor's, and neither a covered dataset's donor column in its
+source nor a third dataset divides it. Cells that remain unexplained block. Half of all its cells as the rule missed supersets;
+that and nine tenths of the shared cells both erased whole pools.
 
 **Noise.** The statistic is the correlation between the two datasets' cosine similarities of each cell's deviation from its
 meta-cell. On simulated sites of 6,000 cells, with 20 to 300 pairs, with and without a donor floor:
@@ -48,4 +49,5 @@ The thresholds are 0.1 to block and 0.3 to erase.
 
 ## Test
 
-`tests/site/governance/test_withdrawal_properties.py` runs 8 random sites; 56 further seeds passed once.
+`tests/site/governance/test_withdrawal_properties.py` runs 16 random sites, half of them with pools, a shared control file,
+row numbers as names and rows deleted beforehand. 20 further sites of that half passed once.

@@ -7,6 +7,8 @@ equality therefore identifies a cell. See journal/withdrawal-coverage.md.
 from typing import NamedTuple
 
 import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
 
 from fedmatch.arrays import Array
 from fedmatch.datasets.prepared import PreparedDataset
@@ -92,14 +94,13 @@ def match_hashes(known_hashes: Array, is_withdrawn: Array, hashes: Array, donors
 
 
 def extend_to_donors(match: Match, donors: Array) -> Match:
-    """Add the other cells of each donor of the searched dataset whose shared cells are nearly all `match.is_own`.
+    """Add the other cells of each donor of the searched dataset whose shared cells are all `match.is_own`.
 
     An id with cells of several people, such as a pool, keeps those of the others. Its unshared cells are suspected.
     """
-    own_counts = _count_by_donor(donors, match.is_own)
-    fractions = (donors >= 0) * own_counts / np.maximum(own_counts + _count_by_donor(donors, match.is_foreign), 1)
-    is_own = match.is_own | (fractions >= _MIN_AGREEMENT)
-    is_suspected = match.is_suspected | ((fractions > 1 - _MIN_AGREEMENT) & ~match.is_foreign)
+    has_own_id = (donors >= 0) & (_count_by_donor(donors, match.is_own) > 0)
+    is_own = match.is_own | (has_own_id & (_count_by_donor(donors, match.is_foreign) == 0))
+    is_suspected = match.is_suspected | (has_own_id & ~match.is_foreign)
     return Match(is_own, match.is_foreign, is_suspected & ~is_own)
 
 
@@ -109,6 +110,13 @@ def find_rows_by_content(hashes: Array, donor_hashes: Array) -> Array:
     count, repeat_count = np.asarray(len(np.unique(hashes[rows]))), find_repeated_hashes(hashes).sum()
     is_frequent = count >= _MIN_FOUND_FRACTION * len(donor_hashes)
     return rows if is_frequent or _exceeds_chance(count, repeat_count, repeat_count) else rows[:0]
+
+
+def has_numbered_names(names: pa.Array) -> bool:
+    """Return whether most `names` end in another number than the previous one, as row numbers do and barcodes don't."""
+    names = names.filter(pc.greater(pc.binary_length(names), 0))
+    numbers = pc.struct_field(pc.extract_regex(names, r"(?P<number>\d+)$"), 0)
+    return bool(2 * pc.not_equal(numbers[1:], numbers[:-1]).true_count > len(names))
 
 
 def _compute_similarities(dataset: PreparedDataset, rows: Array) -> Array:

@@ -1,8 +1,10 @@
 """Which datasets and cells a withdrawal covers."""
 
 import shutil
+from itertools import product
 
 import numpy as np
+import pandas as pd
 import pytest
 
 from fedmatch.datasets.prepared import load_dataset
@@ -87,8 +89,12 @@ def test_dataset_that_overlaps_only_a_covered_one_is_covered_after_any_kill(site
 
 @pytest.mark.parametrize("features", [slice(None), slice(1, None)], ids=["equal", "fewer"])
 def test_other_cohort_at_the_same_path_is_listed_and_unchanged(site, cohort, features, capsys):
+    other = create_cohort(1)[:, features].copy()
+    if other.n_vars < cohort.n_vars:  # With row numbers as names, it could be a sorted copy.
+        barcodes = ["".join(bases) + "-1" for bases in product("ACGT", repeat=6)][:CELL_COUNT]
+        cohort.obs_names = other.obs_names = pd.Index(barcodes, dtype=object)
     site.prepare_source("pilot", site.write_source("export", cohort))
-    site.prepare_source("blood", site.write_source("export", create_cohort(1)[:, features]))
+    site.prepare_source("blood", site.write_source("export", other))
     site.withdraw_donor("pilot", "P1")
     assert "Dataset blood has other cells under the same id" in capsys.readouterr().out
     assert site.count_cells("blood", 0) == ALL_COUNTS

@@ -2,10 +2,20 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
+from fedmatch.datasets.sources.base import Exclusion, Sample, SourceOptions
 from fedmatch.errors import InputError
-from fedmatch.site.storage.catalog import find_registration
-from tests.site.governance.cohorts import CELL_COUNT, PERSON_COUNT, Site, create_cohort, rename_cells, rename_donors
+from fedmatch.site.storage.catalog import find_registration, list_registrations
+from tests.site.governance.cohorts import (
+    CELL_COUNT,
+    PERSON_COUNT,
+    Site,
+    create_cohort,
+    get_persons,
+    rename_cells,
+    rename_donors,
+)
 
 DATASET_COUNT = 5
 WITHDRAWAL_COUNT = 3
@@ -30,6 +40,27 @@ def prepare_variant(site, name, cohort, generator, reuses_paths):
     return list(map(str, ids)) if has_donors else None
 
 
+def withdraw_person(site, name, donor):
+    """Return the error message, which names the undecided datasets."""
+    try:
+        site.withdraw_donor(name, donor)
+    except InputError as error:
+        return str(error)
+    return ""
+
+
+def check_remaining_cells(site, expected_cells, cohort_index, person, errors):
+    """Remove the person from `expected_cells`, and compare those with every version of each dataset."""
+    for name, expected in expected_cells.items():
+        expected -= {(cohort_index, row) for row in range(person, CELL_COUNT, PERSON_COUNT)}
+        for version in range(len(find_registration(site.layout, name).list_versions())):
+            if site.is_blocked(name, version):
+                assert f"dataset {name} is not used" in errors
+                assert site.read_cells(name, version) >= expected
+            else:
+                assert site.read_cells(name, version) == expected
+
+
 @pytest.mark.parametrize("reuses_paths", [False, True])
 @pytest.mark.parametrize("seed", range(4))
 def test_each_withdrawn_person_is_erased_or_blocks_the_dataset_and_nobody_else_loses_a_cell(
@@ -47,16 +78,46 @@ def test_each_withdrawn_person_is_erased_or_blocks_the_dataset_and_nobody_else_l
     for _ in range(WITHDRAWAL_COUNT):
         requested_name = str(generator.choice([name for name in ids if ids[name]]))
         person = generator.integers(PERSON_COUNT)
-        try:
-            site.withdraw_donor(requested_name, ids[requested_name][person])
-        except InputError as error:
-            errors += str(error)
+        errors += withdraw_person(site, requested_name, ids[requested_name][person])
         assert reuses_paths or not errors
-        for name, expected in expected_cells.items():
-            expected -= {(cohort_indices[requested_name], row) for row in range(person, CELL_COUNT, PERSON_COUNT)}
-            for version in range(len(find_registration(site.layout, name).list_versions())):
-                if site.is_blocked(name, version):
-                    assert f"dataset {name} is not used" in errors
-                    assert site.read_cells(name, version) >= expected
-                else:
-                    assert site.read_cells(name, version) == expected
+        check_remaining_cells(site, expected_cells, cohort_indices[requested_name], person, errors)
+
+
+def prepare_study(site, name, cohort_index, generator):
+    """Prepare a variant with pools, a shared control file or row numbers as names. Return its source's cells."""
+    cells = create_cohort(cohort_index)
+    cells.obs["pool"] = [f"pool{person // 2}" for person in get_persons(cells)]
+    fractions = generator.choice([0.06, 0.6, 1], PERSON_COUNT, p=[0.15, 0.25, 0.6])
+    cells = cells[generator.random(CELL_COUNT) < fractions[get_persons(cells)]]
+    if generator.random() < 0.5:
+        cells = rename_cells(cells, "cell")
+    path, samples = site.write_source(name, cells), ()
+    if generator.random() < 0.5:
+        path, samples = site.directory, (Sample(path.name, "cells", {}), Sample("control.h5ad", "control", {}))
+    exclusions = (Exclusion("donor", (f"P{generator.integers(PERSON_COUNT)}",)),)
+    options = SourceOptions(samples=samples, drop_features=tuple(cells.var_names[: generator.integers(3)]))
+    site.prepare_source(name, path, source=replace(options, exclusions=exclusions))
+    if generator.random() < 0.5:
+        site.prepare_source(f"{name}-pools", path, donor_column="pool", source=options)
+    return cells
+
+
+@pytest.mark.parametrize("deletes_rows", [False, True])
+@pytest.mark.parametrize("seed", range(4))
+def test_pools_control_files_and_row_numbers_neither_hide_a_person_nor_erase_another(tmp_path, seed, deletes_rows):
+    site, generator = Site(tmp_path), np.random.default_rng([seed, deletes_rows])
+    control = create_cohort(2)[:150].copy()
+    control.obs["donor"] = control.obs["pool"] = "tonsil"
+    site.write_source("control", control)
+    sources = [prepare_study(site, f"study-{index}", index % 2, generator) for index in range(4)]
+    expected_cells = {item.info.name: site.read_cells(item.info.name) for item in list_registrations(site.layout)}
+    errors = ""
+    for index in generator.permutation(len(sources))[:WITHDRAWAL_COUNT]:
+        name, cohort_index = f"study-{index}", index % 2
+        persons = {row % PERSON_COUNT for cohort, row in expected_cells[name] if cohort == cohort_index}
+        person = generator.choice(sorted(persons))
+        if deletes_rows:
+            site.write_source(name, sources[index][get_persons(sources[index]) != person])
+        errors += withdraw_person(site, name, f"P{person}")
+        check_remaining_cells(site, expected_cells, cohort_index, person, errors)
+        assert deletes_rows or all(name.endswith("-pools") for name in filter(site.is_blocked, expected_cells))

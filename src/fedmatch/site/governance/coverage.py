@@ -2,7 +2,7 @@
 
 An id such as "P1" can name different people in unrelated datasets, and erasure is irreversible. The id therefore
 selects cells only in the versions of the named dataset. Any other dataset is covered if it shares a cell with a covered
-one, or if one file holds the cells of both. See journal/withdrawal-coverage.md.
+one, or a file with the donor's cells. See journal/withdrawal-coverage.md.
 """
 
 from collections import deque
@@ -12,7 +12,14 @@ from dataclasses import dataclass
 import numpy as np
 
 from fedmatch.arrays import Array
-from fedmatch.datasets.donor_cells import MIN_PAIR_COUNT, Match, correlate_cells, extend_to_donors, match_hashes
+from fedmatch.datasets.donor_cells import (
+    MIN_PAIR_COUNT,
+    Match,
+    correlate_cells,
+    extend_to_donors,
+    has_numbered_names,
+    match_hashes,
+)
 from fedmatch.datasets.source_cells import pair_names
 from fedmatch.datasets.sources.base import Sample
 from fedmatch.datasets.sources.samples import SAMPLE_COLUMN
@@ -62,26 +69,33 @@ def _list_exclusive_values(indices: Array, values: Sequence[str], is_selected: A
     return {values[index] for index in np.setdiff1d(indices[is_selected], indices[~is_selected]) if index >= 0}
 
 
+def _list_stored_ids(cells: DatasetCells, is_selected: Array) -> set[str]:
+    return _list_exclusive_values(cells.donors.indices, cells.donors.ids, is_selected) - {""}
+
+
 def _select_values(indices: Array, values: Sequence[str], selected_values: set[str]) -> Array:
     return np.array([*(value in selected_values for value in values), False])[indices]
 
 
 class _Comparison:
-    """The evidence that cells of `other` are those that `coverage` has found in another dataset."""
+    """The evidence that cells of `other` are those that `is_withdrawn` marks in the dataset `known`."""
 
-    def __init__(self, coverage: Coverage, other: DatasetCells) -> None:
-        self._known, self._is_withdrawn, self._other = coverage.cells, coverage.is_undisputed, other
+    def __init__(self, known: DatasetCells, is_withdrawn: Array, other: DatasetCells) -> None:
+        self._known, self._is_withdrawn, self._other = known, is_withdrawn, other
         self._name_rows = pair_names(other.read_names(), self._known.read_names())
-        self._has_common_file = not self._known.files.isdisjoint(other.files)
+        self._common_files = set(map(str, self._known.files & other.files))
         self._is_own, self._is_foreign, self._is_suspected = np.zeros((3, len(other.is_erased)), bool)
-        self.is_compared = self._is_complete = True
-        self.has_common_names = np.count_nonzero(self._name_rows >= 0) >= MIN_PAIR_COUNT
+        self.is_compared = self.is_complete = True
+        self._has_renamed_cells = False
+        self._has_common_names = np.count_nonzero(self._name_rows >= 0) >= MIN_PAIR_COUNT
 
     def _compare_hashes(self, known_hashes: Array, hashes: Array) -> None:
         match = match_hashes(known_hashes, self._is_withdrawn, hashes, self._other.donors.indices, self._name_rows)
         self._is_own |= match.is_own
         self._is_foreign |= match.is_foreign
         self._is_suspected |= match.is_suspected
+        is_renamed = (self._name_rows < 0) | (hashes != known_hashes[self._name_rows])
+        self._has_renamed_cells |= bool(((match.is_own | match.is_foreign) & is_renamed & ~self._other.is_erased).any())
 
     def _compare_values(self) -> None:
         known, other = self._known, self._other
@@ -90,7 +104,7 @@ class _Comparison:
         if has_equal_features or known.dataset.side != other.dataset.side or known.is_synthetic or other.is_synthetic:
             return
         orders = list(_list_feature_orders(known, other))
-        self.is_compared = self._is_complete = bool(known.feature_names and other.feature_names and not orders)
+        self.is_compared = self.is_complete = bool(known.feature_names and other.feature_names and not orders)
         for names, is_common in orders:
             known_hashes = known.compute_hashes(names)
             if known_hashes is not None and (hashes := other.compute_hashes(names)) is not None:
@@ -98,11 +112,16 @@ class _Comparison:
                 self.is_compared |= is_common
                 lost_cells = _find_lost_cells(known, known_hashes) & self._is_withdrawn, _find_lost_cells(other, hashes)
                 if is_common and not any(map(np.any, lost_cells)):
-                    self._is_complete = True
+                    self.is_complete = True
                     return
 
+    def find_donors(self) -> set[int]:
+        """Return the donor indices that the other dataset gives to the cells with the marked cells' values."""
+        self._compare_values()
+        return set(np.unique(self._other.donors.indices[self._is_own]).tolist()) - {-1}
+
     def _compare_files(self) -> None:
-        """A file with the cells of both datasets gives them one meaning of each id, also without a shared cell."""
+        """A file with the cells of both datasets gives an id one meaning in that file, also without a shared cell."""
         known, other, column = self._known, self._other, self._known.donor_column
         is_found = other.source.rows >= 0 if other.source else np.zeros(len(other.is_erased), bool)
         if known.source and other.source:
@@ -113,10 +132,15 @@ class _Comparison:
                 files = {str((known.source.path / sample.path).resolve()) for sample in samples}
                 self._is_own |= _select_values(*other.read_files(), files)
             else:
-                self._is_own |= _select_values(*other.read_column(column), ids)
+                file_indices, paths = known.read_files()
+                files = {paths[index] for index in np.unique(file_indices[self._is_withdrawn]) if index >= 0}
+                has_id, other_files = _select_values(*other.read_column(column), ids), other.read_files()
+                self._is_own |= has_id & _select_values(*other_files, files)
+                self._is_suspected |= has_id & _select_values(*other_files, self._common_files)
             if other.donor_column == column:  # The donor's rows may have been deleted from the file.
-                stored_ids = _list_exclusive_values(known.donors.indices, known.donors.ids, self._is_withdrawn)
-                self._is_suspected |= other.select_donors(stored_ids - {""}) & ~is_found & ~self._is_own.any()
+                self._is_suspected |= (
+                    other.select_donors(_list_stored_ids(known, self._is_withdrawn)) & ~is_found & ~self._is_own.any()
+                )
         if known.dataset.side != other.dataset.side and bool(known.source) == bool(other.source):
             self._is_suspected |= (self._name_rows >= 0) & self._is_withdrawn[self._name_rows] & ~is_found
 
@@ -137,33 +161,40 @@ class _Comparison:
         if self._correlate_pairs(known_rows, is_tested) < _MIN_SUSPECTED_CORRELATION:
             return
         self._is_suspected |= is_candidate
-        if self._has_common_file or self._is_foreign.any():
+        if self._common_files or self._is_foreign.any():
             for is_selected in (is_candidate & (donors == donor) for donor in np.unique(donors[is_candidate])):
                 self._is_own |= is_selected & (
                     self._correlate_pairs(known_rows, is_selected) >= _MIN_CERTAIN_CORRELATION
                 )
 
-    def _extend_match(self) -> Match:
+    def has_reliable_names(self) -> bool:
+        """Return whether a cell of both datasets would have one name. A subset or a sorted copy renumbers its rows."""
+        known, other = self._known, self._other
+        if not any(has_numbered_names(cells.read_names()) for cells in (known, other)):
+            return bool(self._has_common_names)
+        is_paired = self._name_rows >= 0
+        is_subset = bool((is_paired | other.is_erased).all())
+        return is_subset and self._correlate_pairs(self._name_rows, is_paired) >= _MIN_CERTAIN_CORRELATION
+
+    def _create_match(self) -> Match:
         is_foreign = self._is_foreign & ~self._is_own
-        match = Match(self._is_own, is_foreign, self._is_suspected & ~is_foreign)
-        return extend_to_donors(match, self._other.donors.indices)
+        return Match(self._is_own, is_foreign, self._is_suspected & ~is_foreign)
 
     def match_cells(self) -> Match:
         if self._known.dataset.source_hash == self._other.dataset.source_hash:
             self._is_own, self._is_foreign = self._is_withdrawn, ~self._is_withdrawn
-            return self._extend_match()
+            return self._create_match()
         self._compare_values()
-        if self._has_common_file:
+        if self._common_files:
             self._compare_files()
-        if self.has_common_names:
+        if self._has_common_names:
             self._compare_components(self._name_rows)
         elif len(self._is_withdrawn) == len(self._is_own):
             self._compare_components(np.arange(len(self._is_own)))
         # The datasets overlap, but the sources lack some cells, and the names do not tell which those are.
-        is_renamed = self._is_foreign & ~self._other.is_erased & (self._name_rows < 0)
-        if not self._is_complete and not self._is_own.any() and is_renamed.any():
-            self._is_suspected[:] = True
-        return self._extend_match()
+        if not self.is_complete and self._has_renamed_cells and self._is_own.sum() < self._is_withdrawn.sum():
+            self._is_suspected |= (self._other.donors.indices < 0) | ~self._is_own.any()
+        return self._create_match()
 
 
 class CoverageSearch:
@@ -213,13 +244,46 @@ class CoverageSearch:
             self.found_digests.append(digest)
         return bool(is_new.any())
 
+    def _is_pool(self, cells: DatasetCells, is_own: Array, is_added: Array) -> bool:
+        """Return whether a dataset has the cells `is_own`, and gives another id to some of the cells `is_added`."""
+        for other in (item.cells for item in self.coverages.values() if item.cells is not cells):
+            own_donors = _Comparison(cells, is_own, other).find_donors()
+            if own_donors and _Comparison(cells, is_added, other).find_donors() - own_donors:
+                return True
+        return False
+
+    def _extend_match(self, coverage: Coverage, match: Match) -> Match:
+        """Add the other cells of the ids that `match` has found, unless they may be those of other people.
+
+        The dataset's source may tell those apart by the donor column of a covered dataset.
+        """
+        cells, extended = coverage.cells, extend_to_donors(match, coverage.cells.donors.indices)
+        is_open = ~match.is_own & ~coverage.is_withdrawn & ~cells.is_erased
+        if not (match.is_own.any() and (is_open & (extended.is_own | extended.is_suspected)).any()):
+            return extended
+        covered = map(self.coverages.__getitem__, self.found_digests[::-1])
+        others = {item.cells.donor_column: item for item in covered if item.cells.donor_column != cells.donor_column}
+        for column, known in others.items():
+            indices, values = cells.read_column(column)
+            ids = _list_stored_ids(known.cells, known.is_undisputed)
+            has_own_value = np.isin(indices, indices[match.is_own]) | _select_values(indices, values, ids)
+            match = match._replace(is_foreign=match.is_foreign | ((indices >= 0) & ~has_own_value))
+        extended = extend_to_donors(match, cells.donors.indices)
+        is_added = extended.is_own & is_open
+        if is_added.any() and ((others and not cells.source) or self._is_pool(cells, match.is_own, is_added)):
+            return Match(match.is_own, extended.is_foreign, extended.is_suspected | is_added)
+        return extended
+
     def _search(self, known: Coverage, digest: str) -> bool:
         coverage = self.coverages[digest]
-        comparison = _Comparison(known, coverage.cells)
-        match = comparison.match_cells()
-        if not comparison.is_compared and not known.cells.is_erased[known.is_undisputed].all():
+        comparison = _Comparison(known.cells, known.is_undisputed, coverage.cells)
+        match = self._extend_match(coverage, comparison.match_cells())
+        is_repetition = known.cells.is_erased[known.is_undisputed].all()
+        if not (comparison.is_compared or is_repetition):
             lost = coverage.cells if known.cells.source else known.cells
             coverage.lost_source = f"the source of dataset {lost.name} cannot be used: {lost.source_error}"
             are_current = self._current_digests >= {known.cells.digest, digest}
-            coverage.is_unknown |= are_current and not comparison.has_common_names
+            coverage.is_unknown |= are_current and not comparison.has_reliable_names()
+        elif not (comparison.is_complete or is_repetition or coverage.lost_source):
+            coverage.lost_source = f"cells have been deleted from its source or from that of dataset {known.cells.name}"
         return self._store_match(digest, match)
