@@ -13,6 +13,8 @@ requiring the same for the mean of all enriched ones brought that back to 2%.
 The half and a quadrant of the spleen now match all T, B and myeloid cells of the partner, instead of 79% and 81%. A region with 90% of
 the protein B cells and 30% of the others matches 86% of the partner's T and myeloid cells over ten pairs of datasets, instead of 17%.
 
+That rule took filters on several types for regions. [Its replacement](bug-type-filters.md) gives up the quadrants.
+
 Two related faults showed on the way:
 
 - Selected cells of a lineage without any selected meta-cell chose a pair of another lineage: 26% to 35% of them got a wrong one.

@@ -7,10 +7,22 @@ from fedmatch.protocol.unmatched import read_unmatched_shares
 from tests.method.harness import compute_result
 from tests.method.tissues import BLOOD, TUMOUR, match_tissues
 
+SPLEEN = "codex_spleen_stvea"
+
 
 @pytest.fixture(scope="module")
 def blood(tissues):
     return [tissues.prepare_tissue("teaseq", side, BLOOD) for side in ("protein", "rna")]
+
+
+@pytest.fixture(scope="module")
+def carcinoma(tissues):
+    return [tissues.prepare_tissue("mibi_dcis", side, TUMOUR) for side in ("protein", "rna")]
+
+
+@pytest.fixture(scope="module")
+def spleen(tissues):
+    return [tissues.prepare_tissue(SPLEEN, side, (*BLOOD, "erythroid")) for side in ("protein", "rna")]
 
 
 def find_cells(tissue, *prefixes):
@@ -50,11 +62,26 @@ def test_two_names_for_one_type_match_the_cells_that_carry_their_neighbors_marke
     assert get_matched_share(run, "protein", protein.labels == "T/NK") > 0.85
 
 
-def test_a_region_of_a_section_leaves_the_partner_matched(tissues):
-    name = "codex_spleen_stvea"
-    protein, rna = (tissues.prepare_tissue(name, side, (*BLOOD, "erythroid")) for side in ("protein", "rna"))
+@pytest.mark.parametrize(
+    "labels", [("Epithelial", "Myeloid"), ("Epithelial", "Mesenchymal"), ("Epithelial", "Mesenchymal", "B")]
+)
+def test_a_filter_on_several_types_leaves_the_other_types_of_the_partner_unmatched(carcinoma, labels):
+    protein, rna = carcinoma
+    run = match_tissues(protein, rna, protein=np.isin(protein.labels, labels))
+    assert get_matched_share(run, "rna", find_cells(rna, "CD4 T", "CD8 T")) < 0.1
+    assert get_matched_share(run, "rna", rna.labels == "Epithelial") > 0.9
+
+
+def test_a_filter_on_rare_types_leaves_the_other_types_of_the_partner_unmatched(tissues, spleen):
+    protein, rna = spleen
+    run = match_tissues(protein, rna, tissues.read_links(SPLEEN), protein=find_cells(protein, "NK", "Ery", "ery"))
+    assert get_matched_share(run, "rna", rna.labels == "B") < 0.05
+
+
+def test_a_region_of_a_section_leaves_the_partner_matched(tissues, spleen):
+    protein, rna = spleen
     positions = protein.dataset.read_coordinates()[protein.dataset.cell_order, 0]
-    run = match_tissues(protein, rna, tissues.read_links(name), protein=positions < np.median(positions))
+    run = match_tissues(protein, rna, tissues.read_links(SPLEEN), protein=positions < np.median(positions))
     assert get_matched_share(run, "rna", rna.labels == "B") > 0.98
 
 
@@ -85,3 +112,12 @@ def test_a_region_with_a_tenth_of_a_lineage_matches_those_cells(blood):
     protein, rna = blood
     run = match_tissues(protein, rna, protein=(region := draw_region(protein, 0.1)))
     assert get_matched_share(run, "protein", region & ~find_cells(protein, "B")) > 0.9
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a small region's meta-cells are as biased as a type's")
+def test_a_quadrant_of_a_section_leaves_the_partner_matched(tissues, spleen):
+    protein, rna = spleen
+    positions = protein.dataset.read_coordinates()[protein.dataset.cell_order]
+    region = ((positions < np.median(positions, axis=0)) == [False, True]).all(axis=1)
+    run = match_tissues(protein, rna, tissues.read_links(SPLEEN), protein=region)
+    assert get_matched_share(run, "rna", rna.labels == "B") > 0.9

@@ -69,6 +69,36 @@ def test_an_undeclared_run_gives_no_wrong_lineage_if_the_partner_has_few_cells_o
         assert ((pairs >= 0) & ~has_tumour[partners[pairs]])[protein.labels == "Tumour"].mean() < 0.25
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any unknown meta-cell may be of the missing lineage")
+def test_a_rare_missing_lineage_leaves_the_stroma_matched(tissues):
+    protein = tissues.prepare_tissue("mibi_dcis", "protein", TUMOUR, lambda cells: cells[::3])
+    lineages = tuple(name for name in TUMOUR if name != "B")
+    rna = tissues.prepare_tissue(
+        "mibi_dcis", "rna", lineages, lambda cells: cells[~cells.obs["label"].isin(["B", "Plasmablasts"])]
+    )
+    pairs = compute_result(match_tissues(protein, rna), "protein")["pair"]
+    assert (pairs[protein.labels == "Mesenchymal"] >= 0).mean() > 0.8
+
+
+@pytest.mark.parametrize(
+    "donor",
+    [
+        "6",
+        pytest.param(
+            "14",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="T is dim against a bright tumour"),
+        ),
+    ],
+)
+def test_a_correctly_declared_image_of_one_donor_passes_the_lineage_check(tissues, donor):
+    lineages = ("T", "myeloid", "epithelial", *STROMA)
+    protein = tissues.prepare_tissue(
+        "mibi_breast", "protein", lineages, lambda cells: cells[cells.obs["donor"].astype(str) == donor]
+    )
+    rna = tissues.prepare_tissue("mibi_breast", "rna", (*lineages, "B"))
+    assert match_tissues(protein, rna).reports[-1].failure is None
+
+
 def test_scaled_genes_are_checked_like_counts(tissues):
     protein = tissues.prepare_tissue("mibi_breast", "protein", None, lambda cells: cells[::2])
     rna = tissues.prepare_tissue("mibi_breast", "rna", None, lambda cells: scale_genes(remove_epithelium(cells)))

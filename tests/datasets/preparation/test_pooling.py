@@ -87,7 +87,9 @@ def test_any_selection_of_features_gets_the_linkable_values(tmp_path, monkeypatc
     actual, expected = actual[[0, 2]], dataset.linkable_values[[3, 0], : dataset.shared_metacell_count]
     is_pooled = expected != dataset.feature_backgrounds[[3, 0], None]
     np.testing.assert_array_equal(actual[is_pooled], expected[is_pooled])
-    assert (actual <= expected).all()
+    np.testing.assert_array_equal(actual[1], expected[1])  # A background of 0 has no deficits.
+    assert (actual[0] <= expected[0]).all()
+    assert actual[0].min() >= values[:, OUTLIER].min()
 
 
 def test_extra_genes_change_no_other_value(tmp_path):

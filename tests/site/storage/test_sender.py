@@ -72,6 +72,13 @@ def site(tmp_path):
 def test_released_gene_is_a_function_of_the_linked_one(site):
     from_source = site.sender.pool_genes([*GENES, "background0"])[:-1]
     np.testing.assert_array_equal(site.sender.pool_genes(GENES), from_source)
+    dataset = site.dataset
+    linked = dataset.linkable_values[dataset.linkable_features.index("dense")][: dataset.shared_metacell_count]
+    is_pooled = linked != dataset.feature_backgrounds[dataset.feature_names.index("dense")]
+    assert is_pooled.mean() > 0.9
+    np.testing.assert_array_equal(from_source[0, is_pooled], linked[is_pooled])
+    assert (from_source[0] <= linked).all()
+    assert from_source[0].min() >= site.cells[:, "dense"].X.min()
     site.path.unlink()  # Only the first gene has a nonzero background, whose deficits are not stored.
     np.testing.assert_array_equal(site.sender.pool_genes(GENES[1:]), from_source[1:])
 

@@ -1,0 +1,33 @@
+# A filter on several cell types matched the partner's other types
+
+**Found by** an independent test on real tissue, as a regression of the [fix for regions](bug-region-filter.md). A filter on the
+epithelial and myeloid cells of `mibi_dcis` matched all of the partner's T cells, mostly with myeloid cells. 0.3.0 matched about 5%.
+
+**Cause.** The tumour set the typical rate, so the mixed populations of the second type were not enriched. The few selected
+meta-cells of other populations faced that type and not the tumour, so they counted as lying on the far side, like a region's.
+
+**Fix.** In `method/shard/selection.py`, the near side is now the gradient of a regression of all populations' rates, so every
+selected type contributes. The whole dataset must pass the test, not only a lineage. The depleted populations also need 7.5% of the
+typical rate, because a type that is too rare for a population of its own has no direction.
+
+I tried every filter on one, two or three lineages, and random sets of labels, on each side of ten pairs of real datasets. The table
+has the mean percentage of the partner's cells of other lineages that are in matched populations, or of all lineages for a region.
+
+| Filter | The rule of 0.3.0 | Before | After |
+|---|---|---|---|
+| One lineage | 2.5 | 2.5 | 2.5 |
+| Two | 5.9 | 9.7 | 5.9 |
+| Three | 11.1 | 20.7 | 11.1 |
+| Two or three random labels | 4.8 | 7.5 | 4.7 |
+| A region with 90% of one lineage and 30% of the others | 32 | 85 | 82 |
+| A half of the spleen | 93 | 100 | 100 |
+| A quadrant | 61 | 80 | 65 |
+
+Of the 771 filters on types, 59 were over 10 points worse than with the rule of 0.3.0, and now none is. The limits were chosen on
+those. None of 960 filters on eight other pairings and preparations of these datasets is either.
+
+**Test.** The tests on several types and on rare types in `tests/method/test_filters.py`.
+
+**Cost.** The meta-cells of a quadrant are about as biased as those of three types, so quadrants are nearly back at 0.3.0: 7% to 100% of
+the partner is matched. A limit of 30% instead of 33% keeps more of them, but let one of the 960 filters through, and a wrong
+match is worse than an unmatched cell. An expected failure in the same file shows it.
