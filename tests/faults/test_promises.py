@@ -4,6 +4,7 @@ import copy
 
 import pytest
 
+from fedmatch.cli.withdraw import _UNCONFIRMED_MESSAGE
 from tests.faults.checker import OPERATION_TOTALS, count_coverage, find_violations, list_mid_round_faults
 from tests.faults.checks import (
     CHECKS,
@@ -324,7 +325,7 @@ DOCTORED_RECORDS = [
     (answers.check_statuses_keep_cancellations_and_notices, drop_notice),
     (answers.check_statuses_keep_cancellations_and_notices, drop_cancellation),
     (withdrawals.check_stewards_confirm_only_after_the_loss_of_a_quorum, append_injector_event("steward-confirmation")),
-    (withdrawals.check_withdrawals_succeed, append_injector_event("withdrawal", code=2)),
+    (withdrawals.check_withdrawals_succeed, append_injector_event("withdrawal", code=2, is_complete=False)),
     (withdrawals.check_withdrawn_datasets_send_nothing, send_after_withdrawal("StepOutput")),
     (withdrawals.check_withdrawn_datasets_send_nothing, send_after_withdrawal("Release")),
     (withdrawals.check_withdrawn_donors_are_not_exported, export_withdrawn_donor),
@@ -455,6 +456,30 @@ DOCTORED_RECORDS = [
         lambda d: d.append_event(d.find_event("site", "receive", "Step"), node="other"),
     ),
 ]
+
+
+@pytest.mark.parametrize(("delay_seconds", "violation_count"), [(-5, 1), (5, 0)])
+def test_only_earlier_losses_of_servers_justify_a_confirmation(record, delay_seconds, violation_count):
+    editor, confirmation_time = RecordEditor(record), LATE_TIME + delay_seconds
+    template, times = editor.history.faults[0], {"start_time": LATE_TIME - 20, "end_time": LATE_TIME - 10}
+    editor.append_event(template, kind="restored-disk-and-mirror", role="site", target=editor.site, **times)
+    for server in ("server-1", "server-2"):
+        editor.append_fault("replaced-lost-server", "server", server)
+    times = {"start_time": confirmation_time, "time": confirmation_time}
+    editor.append_event(template, event="steward-confirmation", site=editor.site, **times)
+    violations = withdrawals.check_stewards_confirm_only_after_the_loss_of_a_quorum(History(editor.processes))
+    assert len(list(violations)) == violation_count
+
+
+@pytest.mark.parametrize(
+    ("code", "error", "violation_count"),
+    [(3, "{}", 0), (0, "{}", 1), (2, "{}", 1), (3, "the disk is full", 1), (3, "{}; the disk is full", 1)],
+)
+def test_only_an_unconfirmed_withdrawal_exits_with_3(record, code, error, violation_count):
+    editor = RecordEditor(record)
+    fields = {"code": code, "text": f"error: {error.format(_UNCONFIRMED_MESSAGE)}\n", "is_complete": True}
+    editor.append_event(editor.history.faults[0], event="withdrawal", site=editor.site, **fields)
+    assert len(list(withdrawals.check_withdrawals_succeed(History(editor.processes)))) == violation_count
 
 
 def test_every_check_has_a_doctored_record():

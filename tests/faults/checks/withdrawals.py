@@ -1,8 +1,11 @@
 """Once `site withdraw` has succeeded, nothing of the dataset leaves the site, and no export has the donor's cells."""
 
 import math
+import re
 
 from tests.faults.history import CLOCK_TOLERANCE_SECONDS, LOSS_OF_BOTH_COPIES, LOSS_WINDOW_SECONDS
+
+_UNCONFIRMED_ERROR = re.compile(r"error: the withdrawal is in effect at this site, .* when the servers answer$")
 
 
 def _find_effective_withdrawal(history, run_id, site, time):
@@ -17,10 +20,14 @@ def _find_effective_withdrawal(history, run_id, site, time):
 
 
 def check_withdrawals_succeed(history):
-    """The command may fail only on a dataset that a fault has damaged, and must then name it."""
+    """The command may fail only on a dataset that a fault has damaged, and must then name it.
+
+    A complete withdrawal that too few servers have confirmed must exit with 3, and have no other error.
+    """
     for withdrawal in history.list_events("injector", "withdrawal"):
         is_damaged = history.list_faults(withdrawal["site"], 0, withdrawal["time"], LOSS_OF_BOTH_COPIES)
-        if withdrawal["code"] and not (is_damaged and "both copies of dataset" in withdrawal["text"]):
+        expected_code = 3 if withdrawal["is_complete"] and _UNCONFIRMED_ERROR.search(withdrawal["text"]) else 0
+        if withdrawal["code"] != expected_code and not (is_damaged and "both copies of dataset" in withdrawal["text"]):
             yield f"`site withdraw` at {withdrawal['site']} exited with code {withdrawal['code']}: {withdrawal['text']}"
 
 
@@ -35,7 +42,11 @@ def check_stewards_confirm_only_after_the_loss_of_a_quorum(history):
             if start_time < process.start["time"] < event["time"]
             and history.list_faults(process.node, start_time - LOSS_WINDOW_SECONDS, process.start["time"] + 1.0)
         }
-        lost |= {f["target"] for f in history.faults if "lost-server" in f["kind"] and start_time < f["end_time"]}
+        lost |= {
+            fault["target"]
+            for fault in history.faults
+            if "lost-server" in fault["kind"] and start_time < fault["end_time"] and fault["start_time"] < event["time"]
+        }
         if len(lost) < 2:
             yield f"{event['site']} waited for its steward, although only {lost} could not vouch for its withdrawals"
 
