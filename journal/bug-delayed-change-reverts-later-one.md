@@ -6,4 +6,5 @@
 - **Fix.** Its version directly follows the joint one, and the command fails if a server replies with another
   membership.
 - **Test.** `test_delayed_change_does_not_revert_a_later_one` in `tests/simulator/cluster/test_membership.py`. The
-  ported reproduction first signs the unchanged list, so that it can route a new server through its proxy.
+  ported reproduction first signs the unchanged list, so that it can route a new server through its proxy. The
+  proxy stops the command at the reply to its copy request.

@@ -15,6 +15,7 @@ from fedmatch.site.export import load_result
 from fedmatch.storage.ledger import LEDGER_FILE_NAME
 from tests.faults.cluster import RecordedCluster, list_site_names
 from tests.faults.collector import describe_export
+from tests.server.test_catch_up import call_until_available
 from tests.system.commands import wait_until
 
 SITES, OTHER_SITES = ("protein-1", "rna-1"), ("protein-2", "rna-2")
@@ -239,7 +240,7 @@ def test_server_whose_ledger_becomes_corrupt_while_it_serves_never_denies_a_run(
         database.execute("UPDATE runs SET checksum = checksum + 1 WHERE run_id = ?", (reference.run_id,))
     with pytest.raises(UnavailableError):
         cluster.client.get_status(reference.run_id)
-    assert cluster.client.get_status(run_id).version == reference.version
+    assert call_until_available(lambda: cluster.client.get_status(run_id)).version == reference.version
 
 
 def test_corrupt_dataset_is_never_exported(cluster, reference):

@@ -1,5 +1,6 @@
 """Nodes that return with an empty or restored disk, or that missed a write. The tests run in order."""
 
+import itertools
 import shutil
 
 import anndata
@@ -17,6 +18,7 @@ from fedmatch.site.governance.policy import load_policy, write_policy
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.storage.continuity import write_stamp
 from fedmatch.synthetic.writer import simulate_pair
+from fedmatch.transport.quorum_client import IncompleteListError
 from tests.faults.cluster import RecordedCluster
 from tests.system.commands import run_command, wait_until
 
@@ -65,12 +67,17 @@ def call_until_available(function):
     return wait_until(call_function)[0]
 
 
-def wait_for_sites(cluster, servers, sites):
+def wait_for_sites(cluster, servers, sites, blocked_site=None):
+    """Wait until exactly `servers` and `sites` are connected, and all sites but `blocked_site` have caught up."""
+
     def list_links():
         overviews = call_until_available(Client(cluster.directory).get_overviews)
-        return {overview.server: {site.name for site in overview.sites if site.is_connected} for overview in overviews}
+        return {
+            overview.server: {s.name: s.is_ready or s.name == blocked_site for s in overview.sites if s.is_connected}
+            for overview in overviews
+        }
 
-    wait_until(lambda: list_links() == {server: set(sites) for server in servers})
+    wait_until(lambda: list_links() == {server: dict.fromkeys(sites, True) for server in servers})
 
 
 def restore_node(cluster, name, backup_path):
@@ -125,6 +132,7 @@ def test_submit_with_one_site_needs_all_servers(cluster):
     with pytest.raises(UnavailableError, match="not confirmed"):
         cluster.client.submit_plan(plan)
     start_nodes(cluster, "server-2")
+    wait_for_sites(cluster, SERVERS, ["protein"])
     assert call_until_available(lambda: cluster.client.submit_plan(plan)).waiting_for == ("rna",)
     assert cluster.client.cancel_run(plan.run_id).is_cancel_requested
     assert cluster.client.list_runs(1)[0].run_id == plan.run_id
@@ -148,7 +156,16 @@ def test_emptied_server_shortens_no_list(cluster):
     start_nodes(cluster, "server-3")
     wait_for_sites(cluster, SERVERS, ["protein"])
     assert all([s.run_id for s in Client(cluster.directory).list_runs()] == expected for _ in range(15))
-    kill_nodes(cluster, "server-1", "server-2", "protein")
+
+    kill_nodes(cluster, "server-3", "protein")  # No site can now refill server-3 before the query.
+    shutil.rmtree(cluster.nodes["server-3"].data_directory)
+    start_nodes(cluster, "server-3")
+    wait_for_sites(cluster, SERVERS, [])
+    for _ in range(15):
+        with pytest.raises(IncompleteListError) as refusal:
+            Client(cluster.directory).list_runs()
+        assert [status.run_id for status in refusal.value.statuses] == expected
+    kill_nodes(cluster, "server-1", "server-2")
     with pytest.raises(UnavailableError, match="have not reported their runs: protein, rna"):
         cluster.client.list_runs()
 
@@ -184,7 +201,19 @@ def test_restored_server_hides_no_removal(cluster, tmp_path):
     client = Client(cluster.directory)
     assert all(client.get_status(run_id).notice and client.get_record(run_id).notices for run_id in run_ids)
     assert [status.run_id for status in client.list_runs(3) if status.notice] == run_ids[::-1]
-    kill_nodes(cluster, "server-1", "server-2", "protein")
+
+    kill_nodes(cluster, "server-3", "protein")  # No site can now refill server-3 before the query.
+    restore_node(cluster, "server-3", tmp_path / "server.zip")
+    start_nodes(cluster, "server-3")
+    wait_for_sites(cluster, SERVERS, [])
+    client = Client(cluster.directory)
+    for method, run_id in itertools.product((client.get_status, client.get_record), run_ids):
+        with pytest.raises(UnavailableError, match="server-3 has not caught up with protein, rna"):
+            method(run_id)
+    with pytest.raises(IncompleteListError) as refusal:
+        client.list_runs(3)
+    assert [status.run_id for status in refusal.value.statuses if status.notice] == run_ids[::-1]
+    kill_nodes(cluster, "server-1", "server-2")
     with pytest.raises(UnavailableError, match="have not caught up: protein, rna"):
         client.get_status(run_ids[0])
 
@@ -232,7 +261,7 @@ def test_steward_lets_a_restored_site_send_with_one_server(cluster, tmp_path):
     kill_nodes(cluster, "protein", "server-1", "server-2")
     restore_node(cluster, "protein", tmp_path / "site.zip")
     start_nodes(cluster, "protein")
-    wait_for_sites(cluster, ["server-3"], SIDES)
+    wait_for_sites(cluster, ["server-3"], SIDES, blocked_site="protein")
     run_id = cluster.client.submit_run(*SIDES).run_id
     wait_until(lambda: "not caught up with server-1 or server-2" in (cluster.client.get_status(run_id).reason or ""))
     run_command("site", "confirm-withdrawals", "--directory", directory, "--yes")
@@ -251,7 +280,7 @@ def test_restored_site_needs_its_steward_if_two_servers_were_replaced_too(cluste
         restore_node(cluster, name, tmp_path / name)
     shutil.rmtree(cluster.nodes["server-2"].data_directory)
     start_nodes(cluster, "protein", "server-1", "server-2")
-    wait_for_sites(cluster, SERVERS, SIDES)
+    wait_for_sites(cluster, SERVERS, SIDES, blocked_site="protein")
     run_id = cluster.client.submit_run(*SIDES).run_id
     wait_until(lambda: "may have lost withdrawals" in (cluster.client.get_status(run_id).reason or ""))
     run_command("site", "confirm-withdrawals", "--directory", cluster.nodes["protein"].directory, "--yes")
@@ -286,7 +315,7 @@ def test_restored_site_sends_nothing_of_a_donor_whose_withdrawal_its_only_server
     write_stamp(cluster.nodes["protein"].data_directory)  # As after the rollback of a snapshot.
     kill_nodes(cluster, "server-1", "server-2")  # The shard moves to server-3.
     start_nodes(cluster, "protein")
-    wait_for_sites(cluster, ["server-3"], SIDES)
+    wait_for_sites(cluster, ["server-3"], SIDES, blocked_site="protein")
     cluster.client.submit_plan(plan)
     status = wait_until(lambda: (s := cluster.client.get_status(plan.run_id)).state != "queued" and s)
     assert (status.state, "has not caught up" in status.reason) == ("paused", True)

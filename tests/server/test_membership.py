@@ -188,6 +188,7 @@ def test_client_with_the_first_configuration_finds_every_run(cluster, first_rese
 
 def test_records_and_cancellations_move_to_a_new_server_while_the_sites_are_down(cluster):
     client = Client(cluster.directory)
+    cluster.wait_until_ready()  # Without the sites, a list needs every server to have pulled them since the change.
     cluster.stop_processes(["rna-1"])
     first_id, second_id = (client.submit_run(*SITES).run_id for _ in range(2))
     wait_until(lambda: {client.cancel_run(run_id).state for run_id in (first_id, second_id)} == {"cancelled"})

@@ -162,6 +162,23 @@ async def remove_the_confirming_server(scenario):
     await scenario.keep_running(*SITES, *OTHER_SERVERS)
 
 
+async def replace_the_dead_confirming_server(scenario):
+    """The new holder is empty, and the servers from which it copies lack the run."""
+    await list_without_the_confirming_nodes(scenario)
+    await scenario.change_servers([scenario.consortium.create_server()], ["server-1"])
+    await scenario.send_request(scenario.checker.get_status, *scenario.checker.runs)
+
+
+async def replace_the_confirming_server(scenario):
+    """It has the last copy, which only the new holder gets."""
+    await list_without_the_confirming_nodes(scenario)
+    await scenario.restart_nodes("server-1")
+    await scenario.change_servers([address := scenario.consortium.create_server()], ["server-1"])
+    for site in SITES:
+        scenario.consortium.replace_disk(site)
+    await scenario.keep_running(*SITES, *OTHER_SERVERS, address.name)
+
+
 async def remove_three_dead_servers_of_five(scenario):
     """The cursors of the two servers that stay have passed a run that only the dead ones held."""
     consortium, dead_servers = scenario.consortium, {"server-1", "server-2", "server-3"}
@@ -200,6 +217,14 @@ CASES = [
     (empty_a_confirming_site, 3, ResearcherApi._list_runs, "and page.is_caught_up", ""),
     (remove_the_dead_confirming_server, 3, CatchUp.follow_placement, "self._create_history()", "self._history"),
     (remove_the_confirming_server, 3, placement._select_copy_targets, "len(groups[0]) < len(groups[-1])", "False"),
+    (
+        replace_the_dead_confirming_server,
+        3,
+        CatchUp.follow_placement,
+        "self._on_reset()",
+        "list(map(self._history.add_trusted_peer, self.known_sites))",
+    ),
+    (replace_the_confirming_server, 3, placement._select_copy_targets, "groups[0] - groups[-1]", "frozenset()"),
     (remove_three_dead_servers_of_five, 5, site_catch_up.CatchUp._offer_moved_records, "if not ", "if False and "),
 ]
 
