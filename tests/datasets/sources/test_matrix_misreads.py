@@ -183,10 +183,10 @@ def test_zarr_column_without_a_chunk_is_refused(tmp_path):
 
 def write_chunked_donors(path, codes):
     """Write a store whose column `donor` has four chunks, without those of zeros, as Zarr 3 does."""
-    with anndata.settings.override(zarr_write_format=2):  # Format 3 may put all chunks into one shard.
-        create_anndata(COUNTS, donor=pd.Categorical.from_codes(codes, ["a", "b"])).write_zarr(path)
-        group = zarr.open_group(path / "obs/donor", mode="r+")
-        write_elem(group, "codes", np.array(codes, np.int8), dataset_kwargs={"chunks": (100,)})
+    create_anndata(COUNTS, donor=pd.Categorical.from_codes(codes, ["a", "b"])).write_zarr(path)
+    group = zarr.open_group(path / "obs/donor", mode="r+")
+    sharding = {"shards": (100,)} if (path / "zarr.json").exists() else {}  # Format 3 may put all chunks into one file.
+    write_elem(group, "codes", np.array(codes, np.int8), dataset_kwargs={"chunks": (100,), **sharding})
     files = sorted(file for file in (path / "obs/donor/codes").rglob("[0-9]*") if file.is_file())
     for file in files:
         if not np.reshape(codes, (4, 100))[int(file.name)].any():

@@ -247,12 +247,17 @@ def materialize_source(source: Source, scratch_directory: Path, thread_count: in
     return scratch_directory / "source.h5ad"
 
 
-def _corrects_lineages(layout: SiteLayout, current: Registration, new: Registration) -> bool:
-    """Return whether `new` has the source path and the options of `current`, except for other lineages."""
+def _corrects_lineages(layout: SiteLayout, current: Registration, new: Registration, dataset: PreparedDataset) -> bool:
+    """Return whether `new` has the source path and the options of `current`, but other lineages or calls."""
     corrected_options = replace(current.options, lineages=new.options.lineages, value_scale=new.options.value_scale)
     is_equal = have_equal_options(corrected_options, new.options, list_withdrawals(layout))
     has_equal_source = (current.source, current.value_scale) == (new.source, new.value_scale)
-    return is_equal and has_equal_source and current.options.lineages != new.options.lineages
+    if not (is_equal and has_equal_source) or current.options.lineages != new.options.lineages:
+        return is_equal and has_equal_source
+    with suppress(DamagedDatasetError):  # A later release can call the lineages of the same cells differently.
+        stored = open_dataset(layout, current.info.digest)
+        return stored.source_hash == dataset.source_hash and stored.lineages != dataset.lineages
+    return False
 
 
 def _update_predecessors(layout: SiteLayout, registration: Registration, source_hash: bytes) -> Registration:
@@ -310,7 +315,7 @@ def _check_name(layout: SiteLayout, name: str, source: Source, path: Path, optio
             raise _create_name_error(name) from error
 
 
-def _link_registration(layout: SiteLayout, new: Registration) -> Registration:
+def _link_registration(layout: SiteLayout, new: Registration, dataset: PreparedDataset) -> Registration:
     """Return `new` as it replaces the registration of its name. Raise `InputError` if it is another dataset."""
     current = next((item for item in list_registrations(layout) if item.info.name == new.info.name), None)
     if current is None:
@@ -319,7 +324,7 @@ def _link_registration(layout: SiteLayout, new: Registration) -> Registration:
         return replace(new, registered_at=current.registered_at, predecessors=current.predecessors)
     if searches := list_undecided_searches(layout, current.info.digest):
         raise InputError(searches[0].describe_remedy())
-    is_replaceable = _is_outdated(layout, current, new.options) or _corrects_lineages(layout, current, new)
+    is_replaceable = _is_outdated(layout, current, new.options) or _corrects_lineages(layout, current, new, dataset)
     if current.info.side == new.info.side and is_replaceable:
         predecessors = (item for item in current.list_versions() if item.info.digest != new.info.digest)
         return replace(new, predecessors=tuple(predecessors))
@@ -381,7 +386,8 @@ def register_dataset(
                 if predecessor_digest:
                     find_registration(layout, name)  # The steward may have removed it meanwhile.
                 registration = Registration(info, source, dataset.options, dataset.value_scale, time.time())
-                registration = _link_registration(layout, replace(registration, interpretation=dataset.interpretation))
+                registration = replace(registration, interpretation=dataset.interpretation)
+                registration = _link_registration(layout, registration, dataset)
                 registration = _update_predecessors(layout, registration, dataset.source_hash)
                 install_copies(info.digest)
                 write_registration(layout, registration)
