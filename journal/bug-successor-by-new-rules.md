@@ -9,4 +9,6 @@ dataset without a successor, although its source was unchanged.
 interpretation that 0.3.0 stored, restricted to the remaining files. The rules come first, because the steward may have saved the
 source in another form while deleting the donor. Cost: such a withdrawal can prepare twice.
 
+A second independent test showed that the first fix looked only in the catalog; 0.3.0 stored the interpretation in the manifest.
+
 **Test.** `tests/site/governance/test_successor_interpretation.py`

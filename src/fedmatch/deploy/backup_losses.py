@@ -64,14 +64,15 @@ def _repair_files(layout: SiteLayout, role: Role) -> Iterator[str]:
 def _list_deleted_files(layout: SiteLayout, previous: Manifest, current: Manifest) -> Iterator[str]:
     """Yield the files of `previous` that `current` lacks, unless the site deletes such a file itself."""
     previous_names, names = ({member.partition("/")[2] for member in item.checksums} for item in (previous, current))
-    removed_names = {
-        key.name
+    removed_keys = {
+        key
         for name, removal in read_tombstones(layout, DatasetRemoval).items()
         if not any(previous_name.startswith(f"removed-datasets/{name}") for previous_name in previous_names)
         for key in removal.registrations
     }
+    removed_names = {key.name for key in removed_keys}
     kept_digests = {item.info.digest for item in list_all_registrations(layout) if item.info.name not in removed_names}
-    kept_digests -= {item.digest for item in list_withdrawals(layout)}
+    kept_digests -= {item.digest for item in list_withdrawals(layout)} | {key.digest for key in removed_keys}
     run_digests = {item.request.spec.get_dataset(side) for item in list_runs(layout) if item.commits for side in SIDES}
     lost_dataset_prefixes = tuple(
         f"datasets/{digest}" for digest in run_digests - list_stored_directories(layout).keys()

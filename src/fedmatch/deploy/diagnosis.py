@@ -123,7 +123,7 @@ def _check_datasets(directory: Path) -> Iterator[Finding]:
     try:
         for status in list_dataset_statuses(layout, policy, verifies_content=True):
             subject = f"dataset {status.name}" + (f" {status.digest[:12]}" if status.state == "superseded" else "")
-            is_ok = status.is_intact and not (status.problem and status.state == "published")
+            is_ok = status.is_intact and not (status.problem and status.state in ("published", "withdrawn"))
             yield Finding(subject, is_ok, status.problem or f"{status.state}; both copies are intact")
         if count := count_pending_erasures(layout):
             detail = f"{count} removal(s) or withdrawal(s) are incomplete; start the site, or read its log"

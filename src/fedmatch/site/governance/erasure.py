@@ -31,6 +31,7 @@ from fedmatch.site.storage.catalog import (
     list_removed_registration_names,
     write_registration,
 )
+from fedmatch.site.storage.columns import ColumnStore, create_column_store
 from fedmatch.site.storage.datasets import (
     delete_columns,
     get_dataset_directories,
@@ -82,10 +83,20 @@ def _list_removed_digests(layout: SiteLayout) -> set[str]:
     return {digest for digest in digests if not select_dataset_runs(records, {digest})}
 
 
+def _list_removed_columns(layout: SiteLayout) -> list[str]:
+    """Return the column files of removed names. Another name may keep their digest's directory."""
+    keys = {(key.digest, key.name) for key in list_removed_keys(layout) if has_columns(layout, key.digest)}
+    if keys:
+        keys -= {(item.info.digest, item.info.name) for item in list_all_registrations(layout)}
+    return [name for key in keys for name in ColumnStore(layout, *key).list_names()]
+
+
 def _delete_removed_datasets(layout: SiteLayout) -> None:
-    if not (list_removed_registration_names(layout) or _list_removed_digests(layout)):
+    if not (list_removed_registration_names(layout) or _list_removed_digests(layout) or _list_removed_columns(layout)):
         return
     with lock_datasets(layout):
+        for name in _list_removed_columns(layout):
+            create_column_store(layout).delete_file(name)
         for name in list_removed_registration_names(layout):
             delete_registration(layout, name)
         directories = list_stored_directories(layout)

@@ -27,6 +27,8 @@ from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.migration import have_conflicting_manifests
 from fedmatch.site.storage.tombstones import list_withdrawals
 
+_State = Literal["published", "private", "withdrawn", "superseded", "unregistered"]
+
 
 class DatasetStatus(msgspec.Struct, frozen=True):
     name: str
@@ -34,7 +36,7 @@ class DatasetStatus(msgspec.Struct, frozen=True):
     digest: str
     cell_count: int | None
     metacell_count: int | None
-    state: Literal["published", "private", "superseded", "unregistered"]
+    state: _State
     run_count: int
     source: str | None
     problem: str | None
@@ -103,6 +105,8 @@ def list_dataset_statuses(layout: SiteLayout, policy: Policy, *, verifies_conten
                 counts = compute_composition(open_dataset(layout, info.digest)).counts if is_current else []
             except DamagedDatasetError:
                 damage, obstacle, counts = _describe_loss(layout, version), None, []
+            has_withdrawal = bool(list_withdrawals(layout, info.digest))
+            state: _State = "withdrawn" if has_withdrawal else "published"
             statuses.append(
                 DatasetStatus(
                     info.name,
@@ -110,7 +114,7 @@ def list_dataset_statuses(layout: SiteLayout, policy: Policy, *, verifies_conten
                     info.digest,
                     info.cell_count,
                     info.metacell_count,
-                    ("published" if policy.is_published(info.name) else "private") if is_current else "superseded",
+                    (state if policy.is_published(info.name) else "private") if is_current else "superseded",
                     len(select_dataset_runs(records, {info.digest})),
                     _get_source_name(version),
                     "; and ".join(filter(None, (damage, obstacle))) or None,

@@ -47,10 +47,14 @@ class ColumnStore:
     def __init__(self, layout: SiteLayout, digest: str, dataset_name: str | None) -> None:
         """Releases up to 0.3.0 stored masks without a `dataset_name`. The donors do not depend on it."""
         self._files, self._digest = create_column_store(layout), digest
-        self._key_suffix = () if dataset_name is None else (dataset_name,)
+        self._name_suffix = "" if dataset_name is None else f"-{compute_digest(dataset_name.encode())}"
 
     def _get_name(self, prefix: str, *key: object) -> str:
-        return f"{self._digest}/{prefix}-{compute_digest(msgspec.msgpack.encode(key + self._key_suffix))}"
+        return f"{self._digest}/{prefix}-{compute_digest(msgspec.msgpack.encode(key))}{self._name_suffix}"
+
+    def list_names(self) -> list[str]:
+        """Return the masks and caches of `dataset_name`, as names in `create_column_store`."""
+        return self._files.list_names(f"{self._digest}/*{self._name_suffix}")
 
     def _get_masks_name(self, cell_filter: CellFilter, prefix: str = "masks") -> str:
         return self._get_name(prefix, cell_filter.column, sorted(set(cell_filter.values)))
