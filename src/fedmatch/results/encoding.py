@@ -74,6 +74,13 @@ def decode_result(data: bytes) -> Arrays:
     return arrays
 
 
+def count_redactable_values(data: bytes) -> int:
+    """Return the number of values in the encoded result `data` that `redact_cells` would change for all cells."""
+    arrays = decode_result(data)
+    counts = (np.count_nonzero(array) for name, array in arrays.items() if name.startswith(CELL_PREFIX))
+    return int(np.count_nonzero(arrays["pair"] >= 0) + sum(counts))
+
+
 def redact_cells(data: bytes, cell_indices: Array) -> bytes:
     """Return the encoded result `data`, with the cells at `cell_indices` unmatched and zero in every array by cell."""
     arrays = decode_arrays(data)

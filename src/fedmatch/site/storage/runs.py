@@ -12,7 +12,7 @@ from fedmatch.arrays import Array, Arrays, decode_arrays, encode_arrays
 from fedmatch.errors import InputError
 from fedmatch.protocol.instructions import Checkpoint
 from fedmatch.protocol.records import OutcomeStage, RunRecord
-from fedmatch.results.encoding import decode_result, encode_result, redact_cells
+from fedmatch.results.encoding import count_redactable_values, decode_result, encode_result, redact_cells
 from fedmatch.results.version_1 import merge_final_state
 from fedmatch.site.storage.content import encode_content, read_content, write_content, write_copies
 from fedmatch.site.storage.layout import SiteLayout
@@ -34,6 +34,13 @@ class _Selection(msgspec.Struct, frozen=True):
     arrays: bytes
 
 
+def _select_redacted_copy(first: _Result, last: _Result) -> _Result:
+    """Return the `last` copy, unless it has missed a redaction of the `first`, as a mirror that was absent has."""
+    if first.version != last.version or first == last:
+        return last
+    return min(last, first, key=lambda result: count_redactable_values(result.arrays))
+
+
 class RunStorage:
     """A result and the final checkpoint are also mirrored. A later release of the method cannot recompute a result."""
 
@@ -42,7 +49,9 @@ class RunStorage:
         self._checkpoint_roots = [directory / "checkpoints" for directory in directories]
         self._admission_roots = [directory / "admitted-runs" for directory in directories]
         self.result_store = replace(
-            create_content_store(layout, "results", _Result), read_copy=self._read_copy, restore_copy=self._convert_copy
+            create_content_store(layout, "results", _Result, merge_copies=_select_redacted_copy),
+            read_copy=self._read_copy,
+            restore_copy=self._convert_copy,
         )
         self._release_store = create_release_store(layout)
         store = create_content_store(layout, "selections", _Selection)
