@@ -72,6 +72,13 @@ def test_a_filter_on_several_types_leaves_the_other_types_of_the_partner_unmatch
     assert get_matched_share(run, "rna", rna.labels == "Epithelial") > 0.9
 
 
+def test_a_selected_type_with_its_own_population_is_not_taken_for_spillover(carcinoma):
+    protein, rna = carcinoma
+    is_t_cell = find_cells(protein, "CD4 T", "CD8 T")
+    masks = {"protein": is_t_cell | (protein.labels == "Myeloid"), "rna": find_cells(rna, "B", "Plasma", "Myeloid")}
+    assert get_matched_share(match_tissues(protein, rna, **masks), "protein", is_t_cell) < 0.4
+
+
 def test_a_filter_on_rare_types_leaves_the_other_types_of_the_partner_unmatched(tissues, spleen):
     protein, rna = spleen
     run = match_tissues(protein, rna, tissues.read_links(SPLEEN), protein=find_cells(protein, "NK", "Ery", "ery"))

@@ -19,6 +19,8 @@ _CELLS_PER_READ = 100_000
 _RIDGE = 0.1
 _MIN_CONTRAST, _DECISIVE_SCORE = 0.15, 0.7
 """On a scale from 0, for the unselected cells, to 1, for the matched ones. A related subtype lies between the two."""
+_SELECTED_POPULATION_SCORE = 0.5
+"""What a wholly selected population needs, and others in proportion: it can be a second type that the filter lists."""
 
 
 def _sample_cells(is_included: Array) -> Array:
@@ -68,5 +70,6 @@ def find_confirmed_populations(components: Array, populations: Array, is_selecte
     lower_bounds = selected_means - compute_deviations(scores[~is_reference]) / np.sqrt(np.maximum(sample_sizes, 1))
     # The unselected cells of a mostly selected population are no example of another type.
     baselines = np.maximum(other_means, 0) * divide_safely(sizes[0], sizes.sum(axis=0))
-    has_contrast = lower_bounds > baselines + _MIN_CONTRAST
+    min_scores = _SELECTED_POPULATION_SCORE * divide_safely(sizes[1], sizes.sum(axis=0))
+    has_contrast = lower_bounds > np.maximum(baselines + _MIN_CONTRAST, min_scores)
     return (has_contrast & _find_minorities(sizes, final_state)) | (lower_bounds > _DECISIVE_SCORE)
