@@ -4,6 +4,7 @@ The cluster has two servers and one shard, whose home is server-1.
 """
 
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from unittest.mock import Mock
 
@@ -55,11 +56,14 @@ def freeze_volume(node):
     return inject_fault(node, "frozen-volume", node.data_directory)
 
 
-def submit_run(cluster, first_server="server-1"):
-    plan = wait_until(
-        lambda: rank_servers((p := cluster.client.plan_run(*SITES)).run_id, SERVERS)[0] == first_server and p
+def plan_run(cluster):
+    return wait_until(
+        lambda: rank_servers((p := cluster.client.plan_run(*SITES)).run_id, SERVERS)[0] == "server-1" and p
     )
-    return cluster.client.submit_plan(plan).run_id
+
+
+def submit_run(cluster):
+    return cluster.client.submit_plan(plan_run(cluster)).run_id
 
 
 def wait_for_reason(cluster, run_id, state, text):
@@ -127,7 +131,11 @@ def test_runs_without_a_shard_wait_and_say_what_for(cluster):
 
 def test_queued_run_names_the_site_that_it_waits_for_and_its_position(cluster):
     wait_until(lambda: all(status.is_terminal for status in cluster.client.list_runs()))
-    run_ids = [submit_run(cluster) for _ in range(20)]
+    plans = [plan_run(cluster) for _ in range(20)]
+    with ThreadPoolExecutor(len(plans)) as executor:  # Sequential submits can be too slow to build a queue.
+        list(executor.map(cluster.client.submit_plan, plans[:-1]))
+    cluster.client.submit_plan(plans[-1])
+    run_ids = [plan.run_id for plan in plans]
     wait_for_reason(cluster, run_ids[-1], "queued", "waiting for capacity at site protein-1, at position")
     for run_id in run_ids:
         cluster.client.cancel_run(run_id)
