@@ -40,7 +40,8 @@ a busy machine, gave:
 | None | 0 |
 
 The parse options are now cached, and other encodings are transcoded to an unnamed file first. Two attempts at a test, with a
-long switch interval and with `SCHED_IDLE` threads, passed without the fix too, so there is none.
+long switch interval and with `SCHED_IDLE` threads, passed without the fix too. The test therefore checks the cause:
+`test_arrow_gets_no_python_object_to_free` in `tests/datasets/sources/test_cell_tables.py`.
 
 ## Smaller decisions
 

@@ -1,8 +1,12 @@
+import gc
 import gzip
 import io
+import weakref
+from pathlib import Path
 
 import numpy as np
 import pandas as pd
+import pyarrow.csv
 import pytest
 
 from fedmatch.datasets.sources import cell_tables
@@ -206,3 +210,21 @@ def test_windows_encodings_are_read(tmp_path, encoding):
 def test_group_names_distinguish_repeated_columns(tmp_path):
     (tmp_path / "cells.csv").write_text("Nuclei,Nuclei,Cells,Cells\nCD3,CD4,CD3,CD4\n1,2,3,4\n5,6,7,8\n")
     assert read_contents(tmp_path / "cells.csv")["values"] == [[3, 4], [7, 8]]
+
+
+@pytest.mark.parametrize("encoding", ["utf-8", "cp1252", "utf-16"])
+def test_arrow_gets_no_python_object_to_free(tmp_path, monkeypatch, encoding):
+    """An Arrow thread that frees a row handler, a file object or a transcoder during Python's exit causes SIGABRT."""
+    open_csv, handlers = pyarrow.csv.open_csv, []
+
+    def open_checked_csv(path, read_options, parse_options, convert_options):
+        assert isinstance(path, Path) and read_options.encoding == "utf8"
+        handlers.append(weakref.ref(parse_options.invalid_row_handler))
+        return open_csv(path, read_options, parse_options, convert_options)
+
+    monkeypatch.setattr(pyarrow.csv, "open_csv", open_checked_csv)
+    path = tmp_path / "cells.csv"
+    path.write_text(TABLE.replace("Area", "Area µm^2"), encoding=encoding)
+    assert read_contents(path) == EXPECTED
+    gc.collect()
+    assert handlers and all(handler() is not None for handler in handlers)
