@@ -56,15 +56,16 @@ def solve_round(
     matching = (
         match_all_metacells(summaries, pool) if is_last else match_samples(summaries, parameters, round_index, pool)
     )
-    verdict = decide_verdict(
-        overlap, link_test, matching.pair_count, matching.doubtful_shares, parameters.accept_inconclusive
-    )
+    evidence = overlap, link_test, matching.pair_count, matching.doubtful_shares
+    verdict = decide_verdict(*evidence, parameters.accept_inconclusive)
 
     is_final = is_last or verdict.failure is not None
     metrics = dict(matching.metrics)
     if round_index == 0 or is_final:
         metrics |= {name: list(link_test)[fields] for name, fields in _LINK_TEST_METRICS.items()}
         metrics |= {name: first_metrics[name] for name in OVERLAP_METRICS}
+    if round_index == 0 and not is_final and decide_verdict(*evidence, accept_inconclusive=False).failure:
+        metrics["is_inconclusive"] = [1]  # Each site's policy then decides whether its latent scores may leave.
     if not is_final:
         del metrics["link_agreement"]
     if round_index:
