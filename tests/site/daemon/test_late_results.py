@@ -19,6 +19,7 @@ def test_result_that_is_written_after_its_redaction_is_redacted_again(tmp_path):
     layout, run_id = load_layout(archive.get_node_directory("rna")), archive.run_ids["succeeded"]
     store, registration = RunStorage(layout).result_store, find_registration(layout, "cells")
     original = store.read_file(run_id)
+    checkpoint = RunStorage(layout).read_checkpoint(run_id, original.version)
     withdraw_donor(layout, registration, open_dataset(layout, registration.info.digest).donor_names[0])
     complete_erasures(layout)
     expected = store.read_file(run_id)
@@ -32,3 +33,7 @@ def test_result_that_is_written_after_its_redaction_is_redacted_again(tmp_path):
     store.write_file(run_id, original)
     worker._update_pending_runs()
     assert store.read_file(run_id) == expected != original
+    worker._update_pending_runs()
+    RunStorage(layout).write_checkpoint(run_id, checkpoint)
+    worker._update_pending_runs()
+    assert not RunStorage(layout).list_checkpoints(run_id)

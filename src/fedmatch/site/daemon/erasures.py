@@ -61,10 +61,11 @@ class ErasureWorker:
         """The withdrawals from each dataset digest."""
         self._pending_run_ids: set[str] = set()
         """The runs to update at the next sweep."""
-        self._results = RunStorage(layout).result_store
-        self._result_changes = ChangeDetector(self._results.roots)
+        storage = RunStorage(layout)
+        self._result_roots = *storage.result_store.roots, *storage.checkpoint_roots
+        self._result_changes = ChangeDetector(self._result_roots)
         self._redacted_times: dict[str, list[int]] = {}
-        """For each run of a dataset with a withdrawal, the change times of its result before its last redaction."""
+        """For each run of a dataset with a withdrawal, the change times of its files before its last redaction."""
         self._retry_times: dict[WithdrawalKey, float] = {}
         """When to try again to restore the tombstone of each withdrawal."""
 
@@ -111,10 +112,10 @@ class ErasureWorker:
             self._update_pending_runs()
 
     def _read_result_times(self, run_id: str) -> list[int]:
-        return [path.stat().st_ctime_ns for path in self._results.get_paths(run_id) if path.exists()]
+        return [(root / run_id).stat().st_ctime_ns for root in self._result_roots if (root / run_id).exists()]
 
     def _update_pending_runs(self) -> None:
-        """A result that was computed before a withdrawal can be written after its redaction."""
+        """A result or checkpoint that was computed before a withdrawal can be written after its redaction."""
         if self._redacted_times and self._result_changes.poll_paths():
             self._pending_run_ids |= {
                 run_id for run_id, times in self._redacted_times.items() if times != self._read_result_times(run_id)

@@ -117,11 +117,17 @@ def _delete_sharing_records(layout: SiteLayout) -> None:
 
 
 def redact_result(layout: SiteLayout, record: RunRecord) -> None:
-    """Erase the cells of withdrawn donors from the run's result, if it has any."""
+    """Erase the cells of withdrawn donors from the run's result, and delete the checkpoints, which aggregate them.
+
+    No round and no result can be computed from a redacted dataset, so nothing would read those checkpoints.
+    """
     storage = RunStorage(layout)
     for digest in map(record.request.spec.get_dataset, SIDES):
-        if storage.has_result(record.run_id) and len(rows := read_withdrawn_rows(layout, digest)):
-            storage.redact_result(record.run_id, np.flatnonzero(np.isin(open_dataset(layout, digest).cell_order, rows)))
+        if len(rows := read_withdrawn_rows(layout, digest)):
+            if storage.has_result(record.run_id):
+                cell_order = open_dataset(layout, digest).cell_order
+                storage.redact_result(record.run_id, np.flatnonzero(np.isin(cell_order, rows)))
+            storage.delete_checkpoints(record.run_id)
 
 
 def _list_outdated_directories(layout: SiteLayout, digest: str) -> list[Path]:

@@ -46,7 +46,7 @@ class RunStorage:
 
     def __init__(self, layout: SiteLayout) -> None:
         directories = (layout.data_directory, layout.mirror_directory)
-        self._checkpoint_roots = [directory / "checkpoints" for directory in directories]
+        self.checkpoint_roots = [directory / "checkpoints" for directory in directories]
         self._admission_roots = [directory / "admitted-runs" for directory in directories]
         self.result_store = replace(
             create_content_store(layout, "results", _Result, merge_copies=_select_redacted_copy),
@@ -60,7 +60,7 @@ class RunStorage:
         self._roots = (
             *self.result_store.roots,
             *self._release_store.roots,
-            *self._checkpoint_roots,
+            *self.checkpoint_roots,
             *self._admission_roots,
             *self.selection_store.roots,
         )
@@ -114,18 +114,18 @@ class RunStorage:
 
     def write_checkpoint(self, run_id: str, checkpoint: Checkpoint) -> None:
         (self._computing_run_ids.discard if checkpoint.is_final else self._computing_run_ids.add)(run_id)
-        roots = self._checkpoint_roots[: 2 if checkpoint.is_final else 1]
+        roots = self.checkpoint_roots[: 2 if checkpoint.is_final else 1]
         write_copies([root / run_id / checkpoint.version for root in roots], encode_content(checkpoint))
 
     def read_checkpoint(self, run_id: str, version: str) -> Checkpoint | None:
-        for root in self._checkpoint_roots:
+        for root in self.checkpoint_roots:
             checkpoint = read_content(root / run_id / version, Checkpoint)
             if checkpoint is not None and checkpoint.version == version:
                 return checkpoint
         return None
 
     def list_checkpoints(self, run_id: str) -> tuple[str, ...]:
-        versions = _list_names([root / run_id for root in self._checkpoint_roots])
+        versions = _list_names([root / run_id for root in self.checkpoint_roots])
         return tuple(version for version in sorted(versions) if self.read_checkpoint(run_id, version))
 
     def write_result(self, run_id: str, version: str, encoded_arrays: bytes) -> None:
@@ -181,8 +181,13 @@ class RunStorage:
             self.result_store.delete_file(run_id)
             return
         encoded_arrays = redact_cells(status.content.arrays, cell_indices)
-        if encoded_arrays != status.content.arrays or status.damaged_paths:
+        may_need_checkpoint = self.read_checkpoint(run_id, status.content.version) is not None  # In format version 1.
+        if encoded_arrays != status.content.arrays or status.damaged_paths or may_need_checkpoint:
             self.write_result(run_id, status.content.version, encoded_arrays)
+
+    def delete_checkpoints(self, run_id: str) -> None:
+        for root in self.checkpoint_roots:
+            delete_path(root / run_id)
 
     def has_result(self, run_id: str) -> bool:
         return self.result_store.has_file(run_id)
@@ -224,7 +229,8 @@ class RunStorage:
         self.result_store.delete_file(run_id)
         self._release_store.delete_file(run_id)
         self.selection_store.delete_file(run_id)
-        for root in (*self._checkpoint_roots, *self._admission_roots):
+        self.delete_checkpoints(run_id)
+        for root in self._admission_roots:
             delete_path(root / run_id)
 
     def discard_obsolete_files(self, record: RunRecord) -> None:
@@ -237,7 +243,7 @@ class RunStorage:
         elif record.has_result:
             for root in self._admission_roots:
                 delete_path(root / record.run_id)
-            paths = list((self._checkpoint_roots[0] / record.run_id).glob("[0-9a-f]*"))
+            paths = list((self.checkpoint_roots[0] / record.run_id).glob("[0-9a-f]*"))
             is_replaying = record.run_id in self._computing_run_ids and not record.signed_notices
             for path in () if is_replaying else paths:
                 if path.name != record.commits[-1].version:
