@@ -18,6 +18,7 @@ from fedmatch.client import Client
 from fedmatch.datasets.options import PrepareOptions
 from fedmatch.datasets.preparation.prepare import prepare_dataset
 from fedmatch.errors import FedmatchError, InputError
+from fedmatch.site.governance.policy import Rules
 from tests.privacy.cohorts import (
     COMMON_GENES,
     LINKS,
@@ -362,16 +363,28 @@ def test_rows_of_two_runs_cannot_be_linked_by_their_values(consortium, run):
     check_figures(linked_share=(np.mean(guesses == run.pair_metacells), 1 / FLOOR))
 
 
-ACCEPTED_VERDICT = expect_disclosure("the researcher's option overrides the verdict, and no policy key forbids it")
-
-
-@pytest.mark.parametrize("accept_inconclusive", [False, pytest.param(True, marks=ACCEPTED_VERDICT)])
-def test_no_latent_score_leaves_after_an_inconclusive_round_0(consortium, cells, accept_inconclusive):
+def run_shuffled_links(consortium, accept_inconclusive):
+    """Return the run's status, and the number of arrays with latent scores that the server received from the sender."""
     links = list(zip(dict(LINKS), np.random.default_rng(0).permutation(MARKER_GENES).tolist(), strict=True))
     status = consortium.finish_plan(consortium.plan_run("blood", links, accept_inconclusive=accept_inconclusive))
     names = [name for arrays in consortium.list_sent_arrays(status.run_id) for name in arrays]
-    assert "shuffled links" in (status.warning or status.reason) and "links" in names
-    check_figures(score_arrays=(np.isin(names, ["scores", "score_codes", "direction_codes"]).sum(), 0))
+    assert "links" in names
+    return status, np.isin(names, ["scores", "score_codes", "direction_codes"]).sum()
+
+
+@pytest.mark.parametrize("accept_inconclusive", [False, True])
+def test_no_latent_score_leaves_after_an_inconclusive_round_0(consortium, cells, accept_inconclusive):
+    with consortium.restrict_policy(accept_inconclusive=Rules().accept_inconclusive):
+        status, score_count = run_shuffled_links(consortium, accept_inconclusive)
+        consortium.complete_run("blood", LINKS, accept_inconclusive=accept_inconclusive, seed=5)
+    check_figures(score_arrays=(score_count, 0))
+    assert status.state == "failed"
+    assert ("policy lacks accept_inconclusive" if accept_inconclusive else "shuffled links") in status.reason
+
+
+def test_policy_can_allow_an_inconclusive_run(consortium, cells):
+    status, score_count = run_shuffled_links(consortium, accept_inconclusive=True)
+    assert status.state == "succeeded" and "shuffled links" in status.warning and score_count
 
 
 def test_filter_on_a_value_below_the_floors_is_refused_like_one_on_an_absent_value(consortium, cells):

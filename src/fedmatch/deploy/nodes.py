@@ -95,5 +95,6 @@ def write_open_policy(node_directory: Path, min_metacell_donors: int = DEFAULT_M
         released_labels=(WILDCARD,),
         released_genes=(WILDCARD,),
         min_metacell_donors=min_metacell_donors,
+        accept_inconclusive=True,
     )
     write_policy(load_layout(node_directory).policy_path, policy)

@@ -112,6 +112,7 @@ class SiteHost:
                     raise SignatureError("the certificate that has signed the run's removal is revoked")
             if isinstance(message, messages.Step | messages.Accept):
                 self._check_researcher(context.participant.record)
+                self._check_verdict(context.participant.record, message)
                 if message.partner_serial_number and self.verifier.is_revoked(int(message.partner_serial_number, 16)):
                     raise RejectionError("unavailable", "the certificate of its partner is revoked")
             try:
@@ -201,6 +202,21 @@ class SiteHost:
         except SignatureError as error:
             has_started = record.commits or self.storage.list_checkpoints(record.run_id)
             raise RejectionError("failed" if has_started else "refused", str(error)) from error
+
+    def _check_verdict(self, record: RunRecord, message: messages.Step | messages.Accept) -> None:
+        """The reply to the `Accept` of round 0 is the first message with latent scores."""
+        if isinstance(message, messages.Accept) and message.position.round_index == 0:
+            metrics = message.report.metrics
+        else:
+            commits = record.commits or (message.record.commits if isinstance(message, messages.Accept) else ())
+            metrics = commits[0].report.metrics if commits else {}
+        if "is_inconclusive" in metrics and not self.registry.accepts_inconclusive_run(record.request):
+            # A refusal pauses a run with a commit, and cannot end one of which the partner holds a checkpoint.
+            raise RejectionError(
+                "refused" if record.commits or message.position.round_index else "failed",
+                "the quality check of round 0 is inconclusive, and the policy lacks accept_inconclusive = true. "
+                "Without --accept-inconclusive, the run reports the cause",
+            )
 
     def _is_removal_refused(self, record: RunRecord) -> bool:
         return self.verifier.has_revoked_tombstone(record) and self.storage.has_result(record.run_id)

@@ -151,6 +151,10 @@ class DatasetRegistry:
         policy = self.read_policy()
         return policy.get_rules(self._find_registration(policy, request).info.name)
 
+    def accepts_inconclusive_run(self, request: RunRequest) -> bool:
+        with _convert_policy_error():
+            return self.get_rules(request).accept_inconclusive
+
     def authorize_run(self, request: RunRequest, *, is_finished: bool = False) -> PreparedDataset:
         """Return the run's dataset, or raise `RejectionError` if this site may not or cannot compute for the run.
 

@@ -32,6 +32,8 @@ partners = []
 # Markers or genes that a run may link. Their pooled meta-cell averages go to the shards. Of the genes, "*" allows only
 # those in released_genes. "built-in" allows each gene of the built-in table in the link to its own marker.
 linkable_features = []
+# Whether latent scores may leave in a run with --accept-inconclusive whose round 0 has not passed its quality check.
+accept_inconclusive = false
 
 # Annotation columns whose meta-cell labels may be released to the partner of a succeeded run, or filter a run.
 released_labels = []
@@ -62,6 +64,7 @@ class Rules(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     released_genes: tuple[str, ...] = ()
     min_metacell_size: Annotated[int, msgspec.Meta(ge=2)] = 10
     min_metacell_donors: Annotated[int, msgspec.Meta(ge=1)] = DEFAULT_MIN_DONOR_COUNT
+    accept_inconclusive: bool = False
 
     def check_spec(self, request: RunRequest, site: str) -> None:
         """Raise `PolicyError` unless the run may use its links and its filter at `site`."""
