@@ -9,7 +9,7 @@ from fedmatch.arrays import decode_arrays
 from fedmatch.datasets.options import PrepareOptions
 from fedmatch.protocol.releases import ReleaseRequest
 from fedmatch.releases.genes import apply_releases, compute_release
-from fedmatch.releases.interfaces import ReceivedRelease, ReleasedFields
+from fedmatch.releases.interfaces import ReceivedRelease, ReleasedFields, ReleaseError
 from fedmatch.site.storage.catalog import register_dataset
 from fedmatch.site.storage.datasets import open_dataset
 from fedmatch.site.storage.sender import DatasetSender
@@ -88,3 +88,10 @@ def test_every_gene_gets_its_own_valid_column(tmp_path):
         for name in ("_index", *fields.imputed_names):
             file[name] = [0]
         assert set(file) == {"_index", *fields.imputed_names}
+
+
+def test_value_beyond_the_range_of_float16_is_refused(site, monkeypatch):
+    means = np.full((1, site.dataset.shared_metacell_count), 70_000, np.float32)
+    monkeypatch.setattr(site.sender, "pool_genes", lambda genes: means)
+    with pytest.raises(ReleaseError, match="exceed 65,504"):
+        site.release_genes("gene0")

@@ -78,7 +78,9 @@ def compute_release(
 ) -> ReleaseContent:
     """Average each meta-cell with its neighbours. That reads only pool means, so it reveals nothing beyond them."""
     means = np.ascontiguousarray(sender.pool_genes(request.names).T)
-    values = _average_mutual_neighbors(means, dataset.neighbors[:], pair_metacells).clip(-_MAX_VALUE, _MAX_VALUE)
+    values = _average_mutual_neighbors(means, dataset.neighbors[:], pair_metacells)
+    if (np.abs(values) > _MAX_VALUE).any():
+        raise ReleaseError(f"a gene's values exceed {_MAX_VALUE:,.0f}; the RNA site has to rescale its source")
     return ReleaseContent(encode_arrays({"values": values.astype(np.float16)}))
 
 
