@@ -11,6 +11,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from fedmatch.arrays import Array
+from fedmatch.datasets.preparation.scan import find_hash_extensions
 from fedmatch.datasets.prepared import PreparedDataset
 
 MIN_PAIR_COUNT = 20
@@ -19,6 +20,7 @@ _MAX_PAIR_COUNT = 300
 _MIN_AGREEMENT = 0.9
 _MIN_FOUND_FRACTION = 0.1
 _MIN_Z_SCORE = 5
+_MIN_SHARED_FRACTION = 0.2
 
 
 class Match(NamedTuple):
@@ -93,13 +95,18 @@ def match_hashes(known_hashes: Array, is_withdrawn: Array, hashes: Array, donors
     return Match(is_own, is_foreign, is_found & ~is_own & (has_no_repeats or (is_frequent and not is_own.any())))
 
 
-def extend_to_donors(match: Match, donors: Array) -> Match:
+def extend_to_donors(match: Match, donors: Array, known_count: int, has_known_id: Array) -> Match:
     """Add the other cells of each donor of the searched dataset whose shared cells are all `match.is_own`.
 
     An id with cells of several people, such as a pool, keeps those of the others. Its unshared cells are suspected.
+    So are those of an id that shares only a small part of its cells and of the withdrawn donor's `known_count`, as
+    after a few cells were reassigned, unless it `has_known_id`.
     """
-    has_own_id = (donors >= 0) & (_count_by_donor(donors, match.is_own) > 0)
-    is_own = match.is_own | (has_own_id & (_count_by_donor(donors, match.is_foreign) == 0))
+    own_counts = _count_by_donor(donors, match.is_own)
+    has_own_id = (donors >= 0) & (own_counts > 0)
+    possible_counts = np.minimum(_count_by_donor(donors, donors >= 0), known_count)
+    is_identified = has_known_id | (own_counts >= _MIN_SHARED_FRACTION * possible_counts)
+    is_own = match.is_own | (has_own_id & is_identified & (_count_by_donor(donors, match.is_foreign) == 0))
     is_suspected = match.is_suspected | (has_own_id & ~match.is_foreign)
     return Match(is_own, match.is_foreign, is_suspected & ~is_own)
 
@@ -110,6 +117,15 @@ def find_rows_by_content(hashes: Array, donor_hashes: Array) -> Array:
     count, repeat_count = np.asarray(len(np.unique(hashes[rows]))), find_repeated_hashes(hashes).sum()
     is_frequent = count >= _MIN_FOUND_FRACTION * len(donor_hashes)
     return rows if is_frequent or _exceeds_chance(count, repeat_count, repeat_count) else rows[:0]
+
+
+def find_reduced_rows(hashes: Array, donor_hashes: Array, is_missing: Array) -> Array:
+    """Like `find_rows_by_content`, for a sample of the cells that lack one value of a feature that `is_missing`."""
+    sample = donor_hashes[:_MAX_PAIR_COUNT]
+    indices = find_hash_extensions(hashes, sample, is_missing)
+    rows = np.flatnonzero(indices >= 0)
+    chance_count = find_repeated_hashes(hashes).sum() + len(sample) * len(hashes) * is_missing.sum() / 2**32
+    return rows if _exceeds_chance(np.asarray(len(np.unique(indices[rows]))), chance_count, chance_count) else rows[:0]
 
 
 def has_numbered_names(names: pa.Array) -> bool:

@@ -1,5 +1,7 @@
 """Cohorts whose persons are known, and a site without servers that prepares and withdraws from them."""
 
+from itertools import product
+
 import anndata
 import numpy as np
 import pandas as pd
@@ -16,6 +18,9 @@ from tests.site.sites import create_site, remove_servers
 
 CELL_COUNT = 1200
 PERSON_COUNT = 6
+REMAINING_COUNTS = [200, 0, 200, 200, 200, 200]
+"""The cells of each person in a whole cohort after the withdrawal of person 1."""
+BARCODES = ["".join(bases) for bases in product("ACGT", repeat=6)][:CELL_COUNT]
 
 
 def create_cohort(seed=0, counts=None):

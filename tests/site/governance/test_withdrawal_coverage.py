@@ -1,7 +1,6 @@
 """Which datasets and cells a withdrawal covers."""
 
 import shutil
-from itertools import product
 
 import numpy as np
 import pandas as pd
@@ -23,21 +22,18 @@ from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.tombstones import Withdrawal, list_withdrawals, write_tombstone
 from tests.archives.archive import extract_archive
 from tests.datasets.preparation.fixtures import get_members
-from tests.site.governance.cohorts import CELL_COUNT, Site, create_cohort, get_persons, rename_cells, rename_donors
+from tests.site.governance.cohorts import (
+    BARCODES,
+    CELL_COUNT,
+    REMAINING_COUNTS,
+    create_cohort,
+    get_persons,
+    rename_cells,
+    rename_donors,
+)
 from tests.site.governance.crash_states import collect_crash_states
 
 ALL_COUNTS = [200] * 6
-REMAINING_COUNTS = [200, 0, 200, 200, 200, 200]
-
-
-@pytest.fixture
-def site(tmp_path):
-    return Site(tmp_path)
-
-
-@pytest.fixture
-def cohort():
-    return create_cohort()
 
 
 def test_same_id_of_another_person_is_no_repetition(site, cohort):
@@ -91,8 +87,7 @@ def test_dataset_that_overlaps_only_a_covered_one_is_covered_after_any_kill(site
 def test_other_cohort_at_the_same_path_is_listed_and_unchanged(site, cohort, features, capsys):
     other = create_cohort(1)[:, features].copy()
     if other.n_vars < cohort.n_vars:  # With row numbers as names, it could be a sorted copy.
-        barcodes = ["".join(bases) + "-1" for bases in product("ACGT", repeat=6)][:CELL_COUNT]
-        cohort.obs_names = other.obs_names = pd.Index(barcodes, dtype=object)
+        cohort.obs_names = other.obs_names = pd.Index([f"{barcode}-1" for barcode in BARCODES], dtype=object)
     site.prepare_source("pilot", site.write_source("export", cohort))
     site.prepare_source("blood", site.write_source("export", other))
     site.withdraw_donor("pilot", "P1")

@@ -1,25 +1,24 @@
 """Shared control files, pools and row numbers as cell names, which prove less about a cell than they seem to."""
 
-from contextlib import suppress
-
+import anndata
 import numpy as np
+import pandas as pd
 import pytest
 
 from fedmatch.datasets.sources.base import Exclusion, Sample, SourceOptions
 from fedmatch.errors import InputError
-from tests.site.governance.cohorts import CELL_COUNT, Site, create_cohort, get_persons, rename_cells, rename_donors
+from fedmatch.site.governance.removal import remove_dataset
+from tests.site.governance.cohorts import (
+    BARCODES,
+    CELL_COUNT,
+    REMAINING_COUNTS,
+    create_cohort,
+    get_persons,
+    rename_cells,
+    rename_donors,
+)
 
 POOL_IDS = ["A", "B", "B", "C", "D", "E"]
-
-
-@pytest.fixture
-def site(tmp_path):
-    return Site(tmp_path)
-
-
-@pytest.fixture
-def cohort():
-    return create_cohort()
 
 
 def test_shared_control_file_does_not_identify_the_donors_of_other_files(site):
@@ -45,7 +44,7 @@ def test_pool_member_that_the_named_dataset_excludes_is_kept(site, cohort, file_
     if deletes_rows:
         site.write_source("pools", cohort[get_persons(cohort) != 1])
     site.withdraw_donor("study", "P1")
-    assert site.count_cells("pools", 0) == [200, 0, 200, 200, 200, 200]
+    assert site.count_cells("pools", 0) == REMAINING_COUNTS
 
 
 def test_small_pool_member_is_kept(site, cohort):
@@ -62,7 +61,7 @@ def test_pool_that_only_a_third_dataset_reveals_is_undecided(site, cohort):
     site.prepare_cells("study", cohort[get_persons(cohort) != 2])
     with pytest.raises(InputError, match="dataset pools is not used"):
         site.withdraw_donor("study", "P1")
-    assert site.count_cells("pools", 0) == site.count_cells("full", 0) == [200, 0, 200, 200, 200, 200]
+    assert site.count_cells("pools", 0) == site.count_cells("full", 0) == REMAINING_COUNTS
 
 
 @pytest.mark.parametrize("is_file_deleted", [False, True])
@@ -80,12 +79,130 @@ def test_renumbered_subset_is_undecided_without_the_donors_values(site, cohort, 
     assert site.count_cells("subset") == [40] * 6
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no remaining value or name connects the datasets")
-def test_renamed_extract_of_only_the_donor_is_found_after_the_donors_rows_were_deleted(site, cohort):
+@pytest.mark.parametrize("has_other_cohort", [False, True])
+def test_renamed_extract_of_only_the_donor_is_undecided_after_the_donors_rows_were_deleted(
+    site, cohort, has_other_cohort
+):
     site.prepare_cells("full", cohort)
-    extract = rename_cells(cohort[get_persons(cohort) == 1][::-1, 10:])
-    site.prepare_cells("extract", extract, min_metacell_donors=1, min_metacell_size=5)
+    other = rename_cells(rename_donors(create_cohort(1)), "other")
+    extract = anndata.concat([cohort[get_persons(cohort) == 1], *[other] * has_other_cohort])
+    site.prepare_cells("extract", rename_cells(extract[::-1, 10:]), min_metacell_donors=1, min_metacell_size=5)
     site.write_source("full", cohort[get_persons(cohort) != 1])
-    with suppress(InputError):
+    with pytest.raises(InputError, match="dataset extract is not used"):
         site.withdraw_donor("full", "P1")
     assert not site.is_usable("extract")
+
+
+def test_renumbered_barcode_suffixes_do_not_hide_the_donor(site, cohort):
+    def add_suffixes(cells):
+        rows, suffixes = cells.obsm["spatial"][:, 1].astype(int), pd.factorize(cells.obs["donor"])[0]
+        cells = cells.copy()
+        cells.obs_names = pd.Index(map("{}-{}".format, np.array(BARCODES)[rows], suffixes), dtype=object)
+        return cells
+
+    cohort.X[:, 0] += 1
+    cohort = cohort[np.argsort(get_persons(cohort), kind="stable")]
+    site.prepare_cells("full", add_suffixes(cohort))
+    site.prepare_cells("subset", add_suffixes(cohort[get_persons(cohort) != 1][:, 1:]))
+    (site.directory / "subset.h5ad").unlink()
+    (site.directory / "full.h5ad").unlink()
+    with pytest.raises(InputError, match="dataset subset is not used"):
+        site.withdraw_donor("full", "P2")
+
+
+@pytest.mark.parametrize("has_donor", [False, True])
+def test_reassigned_cell_does_not_erase_the_person_whose_id_it_has(site, cohort, has_donor):
+    site.prepare_cells("study", cohort[get_persons(cohort) != 5])
+    cohort.obs.loc["cell-1", "donor"] = "P5"
+    site.prepare_cells("atlas", cohort[has_donor | (cohort.obs["donor"] != "P1")])
+    with pytest.raises(InputError, match="dataset atlas is not used"):
+        site.withdraw_donor("study", "P1")
+    assert site.count_cells("atlas", 0) == REMAINING_COUNTS
+
+
+@pytest.mark.parametrize("has_donor_column", [False, True])
+def test_pool_of_which_a_dataset_keeps_one_member_does_not_erase_the_other(site, cohort, has_donor_column):
+    cohort.obs["pool"] = rename_donors(cohort, POOL_IDS).obs["donor"]
+    cohort.obs["group"] = np.where(get_persons(cohort) == 2, "healthy", "case")
+    site.prepare_source("study", path := site.write_source("study", cohort))
+    if not has_donor_column:
+        del cohort.obs["donor"]
+        path = site.write_source("pools", cohort)
+    options = SourceOptions(exclusions=(Exclusion("group", ("healthy",)),))
+    site.prepare_source("cases", path, donor_column="pool", source=options)
+    site.prepare_source("pools", path, donor_column="pool")
+    site.withdraw_donor("study", "P1")
+    assert site.count_cells("study", 0) == site.count_cells("pools", 0) == REMAINING_COUNTS
+
+
+def add_specimens(cohort):
+    cohort.obs["specimen"] = cohort.obs["donor"] + np.where(np.arange(CELL_COUNT) < 600, "-a", "-b")
+
+
+def test_dataset_by_specimen_does_not_hide_the_donors_other_specimen(site, cohort):
+    add_specimens(cohort)
+    for name, cells in {"baseline": cohort[:600], "followup": cohort[600:], "atlas": cohort}.items():
+        site.prepare_cells(name, cells)
+    site.prepare_cells("pilot", cohort[:400], donor_column="specimen")
+    site.withdraw_donor("baseline", "P1")
+    assert site.count_cells("atlas", 0) == REMAINING_COUNTS
+    assert site.count_cells("followup", 0) == [100, 0, 100, 100, 100, 100]
+
+
+def test_all_specimens_are_covered_if_their_source_has_the_donor_column(site, cohort):
+    add_specimens(cohort)
+    site.prepare_cells("baseline", cohort[:600])
+    site.prepare_cells("specimens", cohort, donor_column="specimen")
+    site.withdraw_donor("baseline", "P1")
+    assert site.count_cells("specimens", 0) == REMAINING_COUNTS
+    assert site.is_usable("specimens")
+
+
+def test_copy_of_undecided_cells_is_undecided(site, cohort):
+    add_specimens(cohort)
+    site.prepare_cells("baseline", cohort[:600])
+    site.prepare_cells("followup", rename_donors(cohort[600:]))
+    site.prepare_cells("atlas", rename_donors(cohort))
+    site.prepare_cells("pilot", cohort[:400], donor_column="specimen")
+    with pytest.raises(InputError, match="dataset followup is not used"):
+        site.withdraw_donor("baseline", "P1")
+    site.withdraw_donor("atlas", "S1")
+    assert site.is_usable("atlas") and site.is_usable("followup")
+
+
+@pytest.mark.parametrize("names", [("1", "2"), ("first", "second")])
+def test_sample_column_of_the_files_is_not_taken_for_their_names(site, cohort, names):
+    cohort.obs["sample"] = get_persons(cohort).astype(str)
+    cohort.obs["region"] = np.where(np.arange(CELL_COUNT) < 600, "tumour", "margin")
+    paths = [site.write_source(name, cohort[get_persons(cohort) // 3 == index]) for index, name in enumerate(names)]
+    samples = tuple(Sample(path.name, path.stem, {}) for path in paths)
+    for name, region in (("tumour", "margin"), ("margin", "tumour")):
+        options = SourceOptions(samples=samples, exclusions=(Exclusion("region", (region,)),))
+        site.prepare_source(name, site.directory, donor_column="sample", source=options)
+    site.withdraw_donor("tumour", "1")
+    assert site.count_cells("tumour") == site.count_cells("margin") == [100, 0, 100, 100, 100, 100]
+    assert site.is_usable("tumour") and site.is_usable("margin")
+    site.prepare_source("both", site.directory, donor_column="sample", source=SourceOptions(samples=samples))
+    assert site.count_cells("both") == REMAINING_COUNTS
+
+
+def test_dataset_is_kept_until_its_withdrawal_is_decided(site, cohort):
+    site.prepare_source("pilot", site.write_source("export", cohort))
+    site.prepare_source("blood", site.write_source("export", rename_cells(create_cohort(1)[:, 1:])))
+    with pytest.raises(InputError, match="--absent-from blood"):
+        site.withdraw_donor("pilot", "P1")
+    with pytest.raises(InputError, match="--absent-from blood"):
+        remove_dataset(site.layout, "pilot")
+    site.withdraw_donor("pilot", "P1", absent_names=["blood"])
+    remove_dataset(site.layout, "pilot")
+    assert site.is_usable("blood")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the site's data equals that of one person with more cells"
+)
+def test_pool_member_that_nothing_tells_apart_is_kept(site, cohort):
+    site.prepare_cells("pools", rename_donors(cohort, POOL_IDS))
+    site.prepare_cells("study", cohort[get_persons(cohort) != 2])
+    site.withdraw_donor("study", "P1")
+    assert site.count_cells("pools", 0) == REMAINING_COUNTS

@@ -7,14 +7,14 @@ import pytest
 from fedmatch.errors import InputError
 from fedmatch.site.daemon.registry import DatasetRegistry
 from fedmatch.site.storage.catalog import find_registration, restore_dataset
-from tests.site.governance.cohorts import CELL_COUNT, Site, create_cohort, get_persons, rename_cells, rename_donors
-
-REMAINING_COUNTS = [200, 0, 200, 200, 200, 200]
-
-
-@pytest.fixture
-def site(tmp_path):
-    return Site(tmp_path)
+from tests.site.governance.cohorts import (
+    CELL_COUNT,
+    REMAINING_COUNTS,
+    create_cohort,
+    get_persons,
+    rename_cells,
+    rename_donors,
+)
 
 
 @pytest.mark.parametrize("change", ["other cohort", "more cells", "fewer cells", "more features", "other ids"])
@@ -104,9 +104,24 @@ def test_dataset_without_a_successor_is_erased_and_no_longer_published(site):
     assert registry.get_catalog().list_names(digest) == ["blood"]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a tombstone's hashes cover all features")
-def test_withdrawn_cells_are_refused_with_another_id_and_fewer_features(site):
-    site.prepare_cells("blood", cohort := create_cohort())
-    site.withdraw_donor("blood", "P1")
+DELETED_VALUES = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="a hash of all features cannot be completed with several values"
+)
+
+
+@pytest.mark.parametrize(
+    ("missing_count", "deletes_rows"),
+    [(1, False), (1, True), (5, False), (20, False), pytest.param(5, True, marks=DELETED_VALUES)],
+)
+def test_withdrawn_cells_are_refused_with_another_id_and_fewer_features(site, cohort, missing_count, deletes_rows):
+    cohort.X += 1
+    site.prepare_cells("blood", cohort)
+    for donor in ("P1", "P2"):
+        site.withdraw_donor("blood", donor)
+    if deletes_rows:
+        site.write_source("blood", cohort[get_persons(cohort) != 1])
+    copy = rename_cells(rename_donors(cohort[get_persons(cohort) != 2][::-1, missing_count:]))
+    site.prepare_cells("remaining", copy[get_persons(copy) != 1])
+    site.prepare_cells("unrelated", rename_donors(create_cohort(1)[:, missing_count:]))
     with pytest.raises(InputError, match="are those of donor 'P1'"):
-        site.prepare_cells("copy", rename_donors(cohort[:, 5:]))
+        site.prepare_cells("copy", copy)

@@ -17,15 +17,15 @@ from fedmatch.datasets.donor_cells import (
     Match,
     correlate_cells,
     extend_to_donors,
+    find_repeated_hashes,
     has_numbered_names,
     match_hashes,
 )
 from fedmatch.datasets.source_cells import pair_names
-from fedmatch.datasets.sources.base import Sample
 from fedmatch.datasets.sources.samples import SAMPLE_COLUMN
 from fedmatch.datasets.verified import DamagedDatasetError
 from fedmatch.site.governance.dataset_cells import DatasetCells
-from fedmatch.site.storage.suppression import has_donor
+from fedmatch.site.storage.suppression import has_donor, select_spellings
 
 _MIN_SUSPECTED_CORRELATION = 0.1
 _MIN_CERTAIN_CORRELATION = 0.3
@@ -61,8 +61,18 @@ def _find_lost_cells(cells: DatasetCells, hashes: Array) -> Array:
     return (hashes == 0) & (cells.stored_hashes != 0) & ~cells.is_erased
 
 
-def _is_sample_column(samples: Sequence[Sample], column: str) -> bool:
-    return any(column in (SAMPLE_COLUMN, *sample.annotations) for sample in samples)
+def _is_sample_column(cells: DatasetCells, column: str) -> bool:
+    """Return whether `column` comes from a sample sheet or from the names of the files, instead of their content."""
+    assert cells.source is not None
+    samples = cells.source.samples
+    if any(column in sample.annotations for sample in samples):
+        return True
+    if column != SAMPLE_COLUMN or not samples:
+        return False
+    (indices, values), (file_indices, paths) = cells.read_column(column), cells.read_files()
+    names = {str((cells.source.path / sample.path).resolve()): sample.name for sample in samples}
+    name_indices = [values.index(names[path]) if names.get(path) in values else -1 for path in paths]
+    return np.array_equal(np.array([*name_indices, -1])[file_indices], indices)
 
 
 def _list_exclusive_values(indices: Array, values: Sequence[str], is_selected: Array) -> set[str]:
@@ -86,7 +96,7 @@ class _Comparison:
         self._common_files = set(map(str, self._known.files & other.files))
         self._is_own, self._is_foreign, self._is_suspected = np.zeros((3, len(other.is_erased)), bool)
         self.is_compared = self.is_complete = True
-        self._has_renamed_cells = False
+        self.has_lost_cells = self._has_renamed_cells = False
         self._has_common_names = np.count_nonzero(self._name_rows >= 0) >= MIN_PAIR_COUNT
 
     def _compare_hashes(self, known_hashes: Array, hashes: Array) -> None:
@@ -112,13 +122,22 @@ class _Comparison:
                 self.is_compared |= is_common
                 lost_cells = _find_lost_cells(known, known_hashes) & self._is_withdrawn, _find_lost_cells(other, hashes)
                 if is_common and not any(map(np.any, lost_cells)):
-                    self.is_complete = True
+                    self.is_complete, self.has_lost_cells = True, False
                     return
+                if is_common:  # Equal cells cannot be located in a renumbered source, although it has them.
+                    self.has_lost_cells |= any(
+                        (is_lost & ~find_repeated_hashes(cells.stored_hashes)).any()
+                        for is_lost, cells in zip(lost_cells, (known, other), strict=True)
+                    )
+
+    def find_copies(self) -> Array:
+        """Return whether each cell of the other dataset has the values of a marked cell."""
+        self._compare_values()
+        return self._is_own
 
     def find_donors(self) -> set[int]:
         """Return the donor indices that the other dataset gives to the cells with the marked cells' values."""
-        self._compare_values()
-        return set(np.unique(self._other.donors.indices[self._is_own]).tolist()) - {-1}
+        return set(np.unique(self._other.donors.indices[self.find_copies()]).tolist()) - {-1}
 
     def _compare_files(self) -> None:
         """A file with the cells of both datasets gives an id one meaning in that file, also without a shared cell."""
@@ -127,8 +146,9 @@ class _Comparison:
         if known.source and other.source:
             indices, values = known.read_column(column)
             ids = _list_exclusive_values(indices, values, self._is_withdrawn)
-            if _is_sample_column((*known.source.samples, *other.source.samples), column):  # Sample sheets can differ.
-                samples = (sample for sample in known.source.samples if has_donor(sample, column, ids))
+            uses_name = _is_sample_column(known, column)
+            if uses_name or _is_sample_column(other, column):  # Sample sheets can differ.
+                samples = (item for item in known.source.samples if has_donor(item, column, ids, uses_name=uses_name))
                 files = {str((known.source.path / sample.path).resolve()) for sample in samples}
                 self._is_own |= _select_values(*other.read_files(), files)
             else:
@@ -168,25 +188,33 @@ class _Comparison:
                 )
 
     def has_reliable_names(self) -> bool:
-        """Return whether a cell of both datasets would have one name. A subset or a sorted copy renumbers its rows."""
-        known, other = self._known, self._other
-        if not any(has_numbered_names(cells.read_names()) for cells in (known, other)):
-            return bool(self._has_common_names)
-        is_paired = self._name_rows >= 0
+        """Return whether a donor's cell in both datasets would have one name.
+
+        A subset or a sorted copy renumbers its rows, and an aggregation renumbers some donors' barcode suffixes.
+        """
+        known, other, is_paired = self._known, self._other, self._name_rows >= 0
         is_subset = bool((is_paired | other.is_erased).all())
+        if not any(has_numbered_names(cells.read_names()) for cells in (known, other)):
+            return is_subset or bool(
+                2 * self._is_withdrawn[self._name_rows[is_paired]].sum() > self._is_withdrawn.sum()
+            )
         return is_subset and self._correlate_pairs(self._name_rows, is_paired) >= _MIN_CERTAIN_CORRELATION
 
     def _create_match(self) -> Match:
         is_foreign = self._is_foreign & ~self._is_own
         return Match(self._is_own, is_foreign, self._is_suspected & ~is_foreign)
 
-    def match_cells(self) -> Match:
+    def match_cells(self, is_disputed: Array) -> Match:
+        """`is_disputed` marks the cells that a covered dataset gives to somebody else. A file's id may pool them."""
         if self._known.dataset.source_hash == self._other.dataset.source_hash:
             self._is_own, self._is_foreign = self._is_withdrawn, ~self._is_withdrawn
             return self._create_match()
         self._compare_values()
         if self._common_files:
+            is_equal = self._is_own.copy()
             self._compare_files()
+            self._is_suspected |= self._is_own & is_disputed
+            self._is_own &= is_equal | ~is_disputed
         if self._has_common_names:
             self._compare_components(self._name_rows)
         elif len(self._is_withdrawn) == len(self._is_own):
@@ -206,12 +234,16 @@ class CoverageSearch:
         self.found_digests: list[str] = []
         """The datasets with cells of the donor, in the order of their discovery."""
         self._searched_keys: set[object] = set()
+        self._is_other_person = {item.digest: np.zeros(len(item.is_erased), bool) for item in datasets}
+        """The cells that the first covered dataset, whose ids define the person, gives to somebody else."""
 
     def add_id(self, digest: str, donor: str) -> None:
         """Withdraw `donor` from a version of the named dataset, unless shared cells show that it is somebody else."""
         coverage = self.coverages[digest]
         is_selected = coverage.cells.select_donors([donor])
         if 2 * np.count_nonzero(is_selected & self._is_foreign[digest]) < np.count_nonzero(is_selected):
+            if not self.found_digests:
+                self._is_other_person[digest] = ~is_selected & (coverage.cells.donors.indices >= 0)
             self.add_cells(digest, is_selected)
 
     def add_cells(self, digest: str, is_selected: Array) -> None:
@@ -252,38 +284,66 @@ class CoverageSearch:
                 return True
         return False
 
-    def _extend_match(self, coverage: Coverage, match: Match) -> Match:
+    def _extend_match(self, known: Coverage, coverage: Coverage, match: Match) -> Match:
         """Add the other cells of the ids that `match` has found, unless they may be those of other people.
 
-        The dataset's source may tell those apart by the donor column of a covered dataset.
+        The dataset's source may have the donor column of a covered dataset. Only that of the first one is known to
+        name the person: any other may name specimens or pools.
         """
-        cells, extended = coverage.cells, extend_to_donors(match, coverage.cells.donors.indices)
-        is_open = ~match.is_own & ~coverage.is_withdrawn & ~cells.is_erased
-        if not (match.is_own.any() and (is_open & (extended.is_own | extended.is_suspected)).any()):
-            return extended
-        covered = map(self.coverages.__getitem__, self.found_digests[::-1])
-        others = {item.cells.donor_column: item for item in covered if item.cells.donor_column != cells.donor_column}
-        for column, known in others.items():
+        if not match.is_own.any():
+            return match
+        cells, (first, *others) = coverage.cells, map(self.coverages.__getitem__, self.found_digests)
+        first_ids, column = _list_stored_ids(first.cells, first.is_undisputed), first.cells.donor_column
+        is_open, is_confirmed = ~coverage.is_withdrawn & ~cells.is_erased, cells.select_donors(first_ids)
+        if column != cells.donor_column:
             indices, values = cells.read_column(column)
-            ids = _list_stored_ids(known.cells, known.is_undisputed)
-            has_own_value = np.isin(indices, indices[match.is_own]) | _select_values(indices, values, ids)
-            match = match._replace(is_foreign=match.is_foreign | ((indices >= 0) & ~has_own_value))
-        extended = extend_to_donors(match, cells.donors.indices)
-        is_added = extended.is_own & is_open
-        if is_added.any() and ((others and not cells.source) or self._is_pool(cells, match.is_own, is_added)):
+            is_confirmed = _select_values(indices, values, set(select_spellings(first_ids, values)))
+            has_own_value = (indices >= 0) & np.isin(indices, indices[match.is_own])
+            added = extend_to_donors(match, indices, 0, is_confirmed)
+            match = Match(
+                match.is_own | (added.is_own & is_confirmed),
+                match.is_foreign | ((indices >= 0) & ~has_own_value & ~is_confirmed),
+                match.is_suspected | added.is_own,
+            )
+        has_known_id = is_confirmed | cells.select_donors(_list_stored_ids(known.cells, known.is_undisputed))
+        extended = extend_to_donors(match, cells.donors.indices, int(known.is_undisputed.sum()), has_known_id)
+        if not (is_added := extended.is_own & ~match.is_own & is_open).any():
+            return extended
+        columns = {item.cells.donor_column for item in (first, *others)} - {cells.donor_column}
+        is_divided = (is_added & ~is_confirmed).any() and any(
+            not cells.source or not np.isin(indices[is_added], [-1, *np.unique(indices[match.is_own])]).all()
+            for indices, _ in map(cells.read_column, columns)
+        )
+        if is_divided or self._is_pool(cells, match.is_own, is_added):
             return Match(match.is_own, extended.is_foreign, extended.is_suspected | is_added)
         return extended
 
     def _search(self, known: Coverage, digest: str) -> bool:
-        coverage = self.coverages[digest]
+        coverage, is_other_person = self.coverages[digest], self._is_other_person[digest]
         comparison = _Comparison(known.cells, known.is_undisputed, coverage.cells)
-        match = self._extend_match(coverage, comparison.match_cells())
-        is_repetition = known.cells.is_erased[known.is_undisputed].all()
-        if not (comparison.is_compared or is_repetition):
-            lost = coverage.cells if known.cells.source else known.cells
-            coverage.lost_source = f"the source of dataset {lost.name} cannot be used: {lost.source_error}"
-            are_current = self._current_digests >= {known.cells.digest, digest}
-            coverage.is_unknown |= are_current and not comparison.has_reliable_names()
-        elif not (comparison.is_complete or is_repetition or coverage.lost_source):
-            coverage.lost_source = f"cells have been deleted from its source or from that of dataset {known.cells.name}"
+        is_own, is_foreign, is_suspected = comparison.match_cells(self._is_foreign[digest])
+        match = Match(is_own & ~is_other_person, is_foreign | is_other_person, is_suspected & ~is_other_person)
+        match = self._extend_match(known, coverage, match)
+        if known.cells.digest == self.found_digests[0] and self._is_other_person[known.cells.digest].any():
+            is_other_person |= match.is_foreign
+        if not (comparison.is_complete or known.cells.is_erased[known.is_undisputed].all()):
+            if not comparison.is_compared:
+                lost = coverage.cells if known.cells.source else known.cells
+                coverage.lost_source = f"the source of dataset {lost.name} cannot be used: {lost.source_error}"
+            elif not coverage.lost_source:
+                coverage.lost_source = (
+                    f"cells have been deleted from its source or from that of dataset {known.cells.name}"
+                )
+            if (comparison.has_lost_cells or not comparison.is_compared) and not comparison.has_reliable_names():
+                has_open_cells = (~match.is_foreign & ~coverage.cells.is_erased).any()
+                coverage.is_unknown |= bool(has_open_cells) and self._current_digests >= {known.cells.digest, digest}
         return self._store_match(digest, match)
+
+    def spread_suspicion(self) -> None:
+        """Suspect the copies of suspected cells, in the datasets that have no id for the donor."""
+        suspects = [(item.cells, item.is_suspected & ~item.is_withdrawn) for item in self.coverages.values()]
+        for cells, is_suspected in suspects:
+            for digest, other in self.coverages.items() if (is_suspected & ~cells.is_erased).any() else ():
+                if other.cells is not cells and not (other.cells.donors.indices[other.is_withdrawn] >= 0).any():
+                    is_copy = _Comparison(cells, is_suspected & ~cells.is_erased, other.cells).find_copies()
+                    other.is_suspected |= is_copy & ~self._is_other_person[digest]

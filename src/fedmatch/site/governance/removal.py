@@ -11,6 +11,7 @@ from fedmatch.site.storage.catalog import (
     list_registrations,
 )
 from fedmatch.site.storage.datasets import list_stored_directories, lock_datasets
+from fedmatch.site.storage.deferred_searches import list_undecided_searches
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.records import list_site_records, list_site_run_ids
 from fedmatch.site.storage.runs import RunStorage
@@ -72,5 +73,10 @@ def remove_dataset(layout: SiteLayout, name: str) -> None:
                 f"{len(records)} run(s) refer to dataset {name}; remove them first with `fedmatch site remove-run`: "
                 + " ".join(record.run_id for record in records[:_MAX_REPORTED_RUNS])
             )
+        for search in list_undecided_searches(layout):
+            if keys and search.requested_dataset == name and search.digest in kept_digests:
+                raise InputError(
+                    f"a withdrawal from dataset {name} has to be decided first: {search.describe_remedy()}"
+                )
         if keys:
             write_tombstone(layout, DatasetRemoval(tuple(keys)))

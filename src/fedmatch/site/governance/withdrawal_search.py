@@ -102,6 +102,7 @@ class WithdrawalSearch:
             for withdrawal in filter(self._is_requested, coverage.cells.withdrawals):
                 if withdrawal.requested_dataset or is_deferred:
                     search.add_cells(digest, np.isin(np.arange(len(coverage.is_withdrawn)), withdrawal.rows))
+        search.spread_suspicion()
         return search
 
     def _create_withdrawal(self, coverage: Coverage) -> Withdrawal | None:

@@ -33,7 +33,6 @@ from fedmatch.site.storage.mirror import MirroredStore
 from fedmatch.site.storage.scratch import create_scratch_directory
 from fedmatch.site.storage.secret import load_site_secret
 from fedmatch.site.storage.suppression import (
-    check_no_withdrawn_cells,
     check_successor,
     exclude_withdrawn_donors,
     have_equal_options,
@@ -353,6 +352,7 @@ def register_dataset(
     `interpretation` replaces the readers' rules.
     """
     from fedmatch.datasets.preparation.prepare import prepare_dataset
+    from fedmatch.site.governance.withdrawn_cells import check_no_withdrawn_cells
 
     validate_name(name)
     options.check_limits()
@@ -374,7 +374,7 @@ def register_dataset(
             )
             if predecessor_digest:
                 check_successor(layout, dataset, predecessor_digest)
-            check_no_withdrawn_cells(dataset, withdrawals)
+            check_no_withdrawn_cells(layout, dataset, withdrawals)
             info = describe_dataset(name, dataset)
             with (
                 stage_dataset(layout, dataset.directory) as install_copies,

@@ -5,14 +5,12 @@ The readers take a second to import, so each function imports them when it needs
 
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
-from functools import cache
 from pathlib import Path
 
 import numpy as np
 from msgspec.structs import replace
 
 from fedmatch.arrays import Array
-from fedmatch.datasets.donor_cells import find_rows_by_content
 from fedmatch.datasets.options import PrepareOptions
 from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.datasets.sources.base import Exclusion, Interpretation, Sample, SourceOptions
@@ -30,11 +28,15 @@ def select_spellings(ids: Iterable[str], values: Iterable[str]) -> list[str]:
     return sorted(value for value in values if value and (_normalize_spelling(value) or value) in spellings)
 
 
-def has_donor(sample: Sample, column: str, ids: Iterable[str]) -> bool:
-    """Return whether the name or the annotations of `sample` give all its cells one of `ids` in `column`."""
+def has_donor(sample: Sample, column: str, ids: Iterable[str], *, uses_name: bool = False) -> bool:
+    """Return whether the annotations of `sample` give all its cells one of `ids` in `column`.
+
+    With `uses_name`, its name counts too. That is the value of `SAMPLE_COLUMN` only if the file has no such column.
+    """
     from fedmatch.datasets.sources.samples import SAMPLE_COLUMN
 
-    return bool(select_spellings(ids, [({SAMPLE_COLUMN: sample.name} | sample.annotations).get(column, "")]))
+    annotations = {SAMPLE_COLUMN: sample.name if uses_name else ""} | sample.annotations
+    return bool(select_spellings(ids, [annotations.get(column, "")]))
 
 
 def erase_annotations(options: PrepareOptions, withdrawals: Sequence[Withdrawal]) -> PrepareOptions:
@@ -45,7 +47,8 @@ def erase_annotations(options: PrepareOptions, withdrawals: Sequence[Withdrawal]
 
     def erase_sample(sample: Sample) -> Sample:
         for item in withdrawals if sample.annotations else ():
-            if sample.name in item.sample_names or has_donor(sample, item.donor_column, item.dataset_ids):
+            has_id = has_donor(sample, item.donor_column, item.dataset_ids, uses_name=not item.requested_dataset)
+            if has_id or sample.name in item.sample_names:
                 exclusions = options.source.exclusions
                 columns = {item.donor_column, *(e.column for e in exclusions if has_donor(sample, e.column, e.values))}
                 return replace(
@@ -76,7 +79,9 @@ def _exclude_ids(
     samples = tuple(
         sample
         for sample in options.source.samples
-        if not any(has_donor(sample, column, ids) for column, ids in ids_by_column.items())
+        if not any(
+            has_donor(sample, *item, uses_name=not (path / sample.path).exists()) for item in ids_by_column.items()
+        )
     )
     if options.source.samples and not samples:
         raise InputError("every file of the source is of a withdrawn donor")
@@ -130,7 +135,7 @@ def exclude_withdrawn_donors(
     return replace(options, source=_exclude_ids(path, options, ids_by_column, interpretation))
 
 
-def _hash_cells(dataset: PreparedDataset, feature_names: tuple[str, ...]) -> Array:
+def hash_dataset_cells(dataset: PreparedDataset, feature_names: tuple[str, ...]) -> Array:
     """Return the hashes over `feature_names` of the cells of a dataset that has just been prepared, in input order."""
     from fedmatch.datasets.source_cells import hash_source
     from fedmatch.datasets.sources.formats import open_source
@@ -143,22 +148,6 @@ def _hash_cells(dataset: PreparedDataset, feature_names: tuple[str, ...]) -> Arr
         return hash_source(source, feature_names)
 
 
-def check_no_withdrawn_cells(dataset: PreparedDataset, withdrawals: Sequence[Withdrawal]) -> None:
-    """Raise `InputError` if the new `dataset` has a withdrawn donor's cells under another id."""
-    hash_cells = cache(lambda feature_names: _hash_cells(dataset, feature_names))
-    for withdrawal in withdrawals:
-        names = withdrawal.feature_names
-        is_comparable = 2 * len(set(names).intersection(dataset.feature_names)) > len(names)
-        for feature_names in dict.fromkeys([dataset.feature_names, *[names] * is_comparable]):
-            if len(rows := find_rows_by_content(hash_cells(feature_names), withdrawal.cell_hashes)):
-                raise InputError(
-                    f"{len(rows):,} cells of the source, such as {dataset.read_cell_names()[rows[0]].as_py()!r}, are "
-                    f"those of donor {withdrawal.donor!r}, who was withdrawn from dataset "
-                    f"{withdrawal.requested_dataset or withdrawal.dataset_name}; delete them from the source, or "
-                    "leave them out with --exclude"
-                )
-
-
 def check_successor(layout: SiteLayout, dataset: PreparedDataset, predecessor_digest: str) -> None:
     """Raise `InputError` unless the new `dataset` has exactly the features and remaining cells of its predecessor."""
     predecessor = open_copies(list_stored_directories(layout).get(predecessor_digest, ())).create_view()
@@ -166,7 +155,7 @@ def check_successor(layout: SiteLayout, dataset: PreparedDataset, predecessor_di
     hashes = predecessor.restore_input_order(predecessor.cell_hashes)
     expected_hashes = np.sort(np.delete(hashes, read_withdrawn_rows(layout, predecessor_digest)))
     if set(dataset.feature_names) != set(predecessor.feature_names) or not np.array_equal(
-        np.sort(_hash_cells(dataset, predecessor.feature_names)), expected_hashes
+        np.sort(hash_dataset_cells(dataset, predecessor.feature_names)), expected_hashes
     ):
         raise InputError(
             f"without the withdrawn ids, its source does not have exactly the dataset's features and its "
