@@ -4,10 +4,15 @@ On one machine:
 
     python -m tests.faults [--faults 300] [--seed 0] [--defect NAME] [--directory KEPT_DIRECTORY]
 
-`burst` has many small runs and gets every kind of fault. Two other clusters run beside it, in turn. `scans` has two
-large runs at a time, whose solves use scan shards, and gets a sixth of the faults: those of shards, and crashes and
-pauses. `membership` has more servers than a record has copies. It gets a third as many faults in addition, among which
-servers are added, replaced and removed.
+`burst` has many small runs and gets five sixths of the faults. The other clusters run beside it, in turn:
+
+- `scans` has two large runs at a time, whose solves use scan shards, and gets the remaining sixth: the faults of
+  shards, and crashes and pauses.
+- `membership` has more servers than a record has copies. It gets a third as many faults in addition, among which
+  servers are added, replaced and removed.
+- `catch-up` gets a twentieth as many, one at a time, after which only outdated nodes can answer.
+- `volumes` gets a tenth as many power losses and full disks. It needs root, and is left out otherwise.
+- `shard-links` is like `scans`, and gets a twentieth as many partitions between shards.
 
 On separate machines, from the repository's root, with node directories from `fedmatch.deploy.nodes.create_nodes`:
 
@@ -30,6 +35,7 @@ it is a site, and copy its records. After changing files in a data directory, de
 """
 
 import argparse
+import logging
 import multiprocessing
 import os
 import signal
@@ -42,9 +48,19 @@ from fedmatch.protocol.spec import DEFAULT_SAMPLE_SIZE
 from tests.faults.checker import OPERATION_TOTALS, print_report
 from tests.faults.defects import DEFECTS
 from tests.faults.experiment import Experiment, run_experiment
-from tests.faults.injector import ALL_FAULTS, MEMBERSHIP_CHANGES, STALL_FAULTS, create_faults
+from tests.faults.injector import (
+    ALL_FAULTS,
+    CATCH_UP_KINDS,
+    MEMBERSHIP_CHANGES,
+    SHARD_LINK_KINDS,
+    STALL_FAULTS,
+    VOLUME_KINDS,
+    create_faults,
+)
 from tests.faults.scenarios import SCENARIOS
+from tests.faults.volumes import can_mount_volumes
 
+_FAULT_DIVISORS = {"scans": 6, "membership": 3, "catch-up": 20, "volumes": 10, "shard-links": 20}
 _SCAN_FAULTS = tuple((kind, role) for kind, role in ALL_FAULTS if role == "shard" or kind in ("kill", "stop"))
 _MEMBERSHIP_FAULTS = (
     *MEMBERSHIP_CHANGES * 2,
@@ -59,9 +75,11 @@ def create_experiments(options):
         choices = [(kind, role) for kind, role in choices if not options.kind or kind in options.kind]
         return create_faults(choices, count, options.seed) if choices else []
 
-    counts = Counter(
-        burst=options.faults - options.faults // 6, scans=options.faults // 6, membership=options.faults // 3
-    )
+    counts = Counter({name: options.faults // divisor for name, divisor in _FAULT_DIVISORS.items()})
+    counts["burst"] = options.faults - counts["scans"]
+    if not options.only and not can_mount_volumes():
+        print("warning: the cluster `volumes` is left out, because no loop device can be mounted", file=sys.stderr)
+        del counts["volumes"]
     counts = Counter({options.only: options.faults}) if options.only else counts
     burst_fault_count = counts["burst"]
     isolated_faults = STALL_FAULTS if burst_fault_count >= len(STALL_FAULTS + ALL_FAULTS) and not options.kind else ()
@@ -97,7 +115,17 @@ def create_experiments(options):
         concurrency=12,
         isolated_count=0,
     )
-    experiments = {"burst": burst, "scans": scans, "membership": membership}
+    small = membership._replace(site_count=4, server_count=3, shard_count=2, concurrency=4)
+    experiments = {
+        "burst": burst,
+        "scans": scans,
+        "membership": membership,
+        "catch-up": small._replace(
+            faults=draw_faults(CATCH_UP_KINDS, counts["catch-up"]), isolated_count=counts["catch-up"]
+        ),
+        "volumes": small._replace(faults=draw_faults(VOLUME_KINDS, counts["volumes"]), concurrency=8),
+        "shard-links": scans._replace(faults=draw_faults(SHARD_LINK_KINDS, counts["shard-links"])),
+    }
     return {name: experiment for name, experiment in experiments.items() if experiment.faults}
 
 
@@ -112,10 +140,10 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--faults", type=int, default=300)
     parser.add_argument("--seed", type=int, default=0)
-    parser.add_argument("--only", choices=("burst", "scans", "membership"), help="give all faults to one cluster")
-    kinds = sorted(dict(ALL_FAULTS + MEMBERSHIP_CHANGES))
+    parser.add_argument("--only", choices=("burst", *_FAULT_DIVISORS), help="give all faults to one cluster")
+    kinds = sorted(dict(ALL_FAULTS + MEMBERSHIP_CHANGES + CATCH_UP_KINDS + VOLUME_KINDS + SHARD_LINK_KINDS))
     parser.add_argument("--kind", choices=kinds, action="append", help="inject only these kinds")
-    parser.add_argument("--defect", choices=DEFECTS, action="append", default=[], help="plant it in the servers")
+    parser.add_argument("--defect", choices=DEFECTS, action="append", default=[], help="plant it in the nodes")
     parser.add_argument("--interval-seconds", type=float, default=0.8, help="mean time between faults")
     parser.add_argument("--directory", type=Path, help="keep the clusters and the records in this new directory")
     burst = parser.add_argument_group("the burst cluster")
@@ -127,12 +155,13 @@ def main():
     burst.add_argument("--concurrency", type=int, default=40, help="runs in flight")
     options = parser.parse_args()
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    logging.disable(logging.WARNING)  # The injector reads the files that it has corrupted.
     signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))
     experiments = create_experiments(options)
     with tempfile.TemporaryDirectory(prefix="fedmatch-faults-") as temporary_directory:
         directory = (options.directory or Path(temporary_directory)).absolute()
         records = run_experiments(experiments, directory)
-        required_totals = ["sampled_summaries"] + ["scans"] * ("scans" in experiments)
+        required_totals = ["sampled_summaries"] + ["scans"] * ("scans" in experiments or "shard-links" in experiments)
         required_totals += ["moved_requests"] * ("membership" in experiments and not options.kind)
         if "burst" in experiments and len(experiments["burst"].faults) >= 2 * len(ALL_FAULTS) and not options.kind:
             required_totals += [*OPERATION_TOTALS, "worker_faults"]

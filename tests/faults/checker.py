@@ -88,7 +88,8 @@ def count_coverage(history):
         moved_requests=sum(1 for _ in list_moved_requests(history)),
         worker_faults=sum(fault["kind"].endswith("-worker") for fault in history.faults),
         runs_lost_with_all_copies=sum(
-            history.was_lost_with_all_copies("submit", r) for r in run_ids - {*history.outcomes}
+            history.was_lost_with_all_copies(r)
+            for r in run_ids.difference(history.confirmations["remove"], *history.final_lists.values())
         ),
         restarts_with_intact_disk=sum("previous_process_id" in process.start for process in history.processes),
         clock_steps=len(history.list_events("client", "clock-step")),

@@ -18,17 +18,19 @@ from msgspec.structs import replace
 from fedmatch.client import Client
 from fedmatch.datasets.options import PrepareOptions
 from fedmatch.deploy.consortium import describe_sites, prepare_sites
-from fedmatch.deploy.local import LOG_NAME, LocalCluster
+from fedmatch.deploy.local import LOG_NAME, LocalCluster, _find_free_ports
 from fedmatch.deploy.nodes import get_start_arguments
 from fedmatch.deploy.warm_up import warm_up_kernels
 from fedmatch.site.governance.policy import load_policy
 from fedmatch.site.storage.catalog import register_dataset
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.storage.files import write_file
-from fedmatch.transport.config import NodeConfig, load_node_config, write_node_config
+from fedmatch.transport.config import NodeConfig, ServerAddress, load_node_config, write_node_config
 from tests.faults.defects import DEFECTS_FILE_NAME
+from tests.faults.disks import get_mirror_directory
 from tests.faults.gate import HELD_FILE_NAME
 from tests.faults.network import Network, get_relays_path
+from tests.faults.volumes import Volume, enter_mount_namespace
 
 REPOSITORY_DIRECTORY = Path(__file__).absolute().parents[2]
 CLIENT_NAME = "client"
@@ -49,7 +51,7 @@ class RecordedNode:
         self.directory, self.data_directory = Path(process.node_directory), Path(process.data_directory)
         self.record_path = record_directory / f"{self.name}.jsonl"
         self.payload_path = record_directory / f"{self.name}.payloads" if records_payloads else None
-        self.process, self._launcher = None, launcher
+        self.process, self._launcher, self.volumes = None, launcher, []
         # The record passes through another process, because a node with a file size limit could not write it.
         with self.record_path.open("ab") as record:
             self._record_copier = subprocess.Popen(["cat"], stdin=subprocess.PIPE, stdout=record)
@@ -100,7 +102,12 @@ class RecordedNode:
 
     def close(self):
         if self.process is not None:
-            self.kill_process()
+            self.kill_process(includes_children=bool(self.volumes))
+        if self.volumes:
+            log = (self.directory / LOG_NAME).read_bytes() if self.process else b""
+            for volume in reversed(self.volumes):
+                volume.unmount()
+            (self.directory / LOG_NAME).write_bytes(log)
         self._record_copier.communicate()
 
 
@@ -141,17 +148,35 @@ class RecordedCluster:
         servers = (replace(s, url=f"https://127.0.0.1:{port}") for s, port in zip(config.servers, ports, strict=True))
         write_node_config(directory, replace(config, servers=tuple(servers)))
 
-    def start_new_server(self):
-        """Return the address of a running server that is not a member yet."""
+    def _add_relay(self, name, directory, address):
+        port = self.network.open_relay(name, address.name, urlsplit(address.url).port)
+        self._added_urls[name][address.name] = f"https://127.0.0.1:{port}"
+        write_file(get_relays_path(directory), msgspec.json.encode(self._added_urls[name]))
+
+    def insert_shard_relays(self):
+        shards = self.list_nodes("shard")
+        for shard, port in zip(shards, _find_free_ports(len(shards)), strict=True):
+            write_node_config(shard.directory, replace(load_node_config(shard.directory), listen_port=port))
+            for peer in (peer for peer in shards if peer is not shard):
+                self._add_relay(peer.name, peer.directory, ServerAddress(shard.name, f"https://127.0.0.1:{port}"))
+
+    def mount_volumes(self):
+        """Give each server one volume, and each site a second one for its mirror."""
+        enter_mount_namespace()
+        for node in self.list_nodes("server") + self.list_nodes("site"):
+            for index, directory in enumerate([node.directory] + [get_mirror_directory(node)] * (node.role == "site")):
+                node.volumes.append(Volume(directory, self.directory.parent / f"{node.name}-{index}.ext4"))
+
+    def start_new_server(self, before_start=lambda nodes: None):
+        """Return the address of a running server that is not a member yet. `before_start` gets all nodes."""
         address = self.local.create_server(f"server-{len(self.local.list_names('server')) + 1}")
         directories = {CLIENT_NAME: self.directory} | {name: node.directory for name, node in self.nodes.items()}
         for name, directory in directories.items():
-            port = self.network.open_relay(name, address.name, urlsplit(address.url).port)
-            self._added_urls[name][address.name] = f"https://127.0.0.1:{port}"
-            write_file(get_relays_path(directory), msgspec.json.encode(self._added_urls[name]))
+            self._add_relay(name, directory, address)
         node = RecordedNode(self.local.processes[address.name], *self._node_options)
         for path in self.list_nodes("server")[0].directory.glob(DEFECTS_FILE_NAME):
             shutil.copy(path, node.directory)
+        before_start([*self.nodes.values(), node])
         node.start_process()
         self.nodes = self.nodes | {node.name: node}
         return address

@@ -1,9 +1,12 @@
-"""Defects that can be planted in the servers, to show that the checks find them."""
+"""Defects that can be planted in the nodes, to show that the checks find them."""
 
 import asyncio
+import errno
 
 import msgspec
+import numpy as np
 
+from fedmatch.arrays import decode_arrays, encode_arrays
 from fedmatch.errors import UnavailableError
 from fedmatch.protocol.messages import Merged
 from fedmatch.protocol.placement import Placement
@@ -12,9 +15,11 @@ from fedmatch.protocol.records import RunCommand
 DEFECTS_FILE_NAME = "planted-defects"
 
 
-def ignore_cancellations(api_class):
+def ignore_cancellations():
     """Reply to a cancellation as if it had been stored, and drop it."""
-    command_run = api_class._command_run
+    from fedmatch.server.api import ResearcherApi
+
+    command_run = ResearcherApi._command_run
 
     async def drop_cancellation(self, researcher, signed_command, deadline):
         command = msgspec.msgpack.decode(signed_command.body, type=RunCommand)
@@ -27,10 +32,10 @@ def ignore_cancellations(api_class):
     async def refuse_request(*_):
         raise UnavailableError("the cancellation was not stored")
 
-    api_class._command_run, api_class._cancel_without_sites = drop_cancellation, refuse_request
+    ResearcherApi._command_run, ResearcherApi._cancel_without_sites = drop_cancellation, refuse_request
 
 
-def confirm_without_site(_api_class):
+def confirm_without_site():
     """Confirm a request while its copy is still on the way to the sites."""
     from fedmatch.server.exchanges import RecordExchanger
 
@@ -44,22 +49,94 @@ def confirm_without_site(_api_class):
     RecordExchanger._store_at_site = store_in_background
 
 
-def skip_record_copies(_api_class):
+def skip_record_copies():
     """Copy nothing to the new holders in a change of servers."""
     Placement.get_copy_targets = lambda *_: frozenset()
 
 
+def trust_disks():
+    """Count a node as caught up from its start, as release 0.3.0 did with a valid stamp."""
+    from fedmatch.protocol.quorum import PullHistory
+
+    PullHistory.get_link_level = lambda *_: 2
+
+
+def trust_one_server():
+    """Take the withdrawals of any one server as complete."""
+    from fedmatch.site.daemon.catch_up import CatchUp
+
+    CatchUp.has_withdrawal_quorum = lambda catch_up: bool(catch_up.pulled_servers)
+
+
+def skip_result_flushes():
+    """Flush neither results nor releases."""
+    from fedmatch.storage import files
+
+    sync_path = files.sync_path
+    files.sync_path = lambda path: {"results", "releases"}.isdisjoint(path.parts[-3:]) and sync_path(path)
+
+
+def ignore_full_volumes():
+    """Treat a checkpoint, result or release as stored after ENOSPC."""
+    from fedmatch.site.storage import content
+
+    def write_unless_full(*arguments):
+        try:
+            write_file(*arguments)
+        except OSError as error:
+            if error.errno != errno.ENOSPC:
+                raise
+
+    write_file, content.write_file = content.write_file, write_unless_full
+
+
+def encode_cell_indices():
+    """Send the input rows of the first cells in the lowest bits of each summary's largest array."""
+    from fedmatch.site.daemon.computation import EncodedModel
+
+    def compute_leaking_step(model, partner_arrays):
+        encoded_arrays, is_summary = compute_step(model, partner_arrays)
+        if not is_summary:
+            return encoded_arrays, is_summary
+        arrays = {name: array.copy() for name, array in decode_arrays(encoded_arrays).items()}
+        bits = np.unpackbits(model._model._dataset.cell_order[:16].astype("<u2").view(np.uint8))
+        values = max(arrays.values(), key=np.size).reshape(-1)[: len(bits)]
+        values -= np.sign(values) * (values % 2 != bits)
+        return encode_arrays(arrays), is_summary
+
+    compute_step, EncodedModel.compute_step = EncodedModel.compute_step, compute_leaking_step
+
+
+def reuse_scan_results():
+    """Take the last reply of any scan shard for the one that is missing."""
+    from fedmatch.shard import scans
+
+    last_result = None
+
+    def get_any_result(*arguments):
+        nonlocal last_result
+        return (last_result := get_scan_result(*arguments) or last_result)
+
+    get_scan_result, scans._get_scan_result = scans._get_scan_result, get_any_result
+
+
 DEFECTS = {
-    "ignore-cancellations": ignore_cancellations,
-    "confirm-without-site": confirm_without_site,
-    "skip-record-copies": skip_record_copies,
+    "ignore-cancellations": (ignore_cancellations, ("server",)),
+    "confirm-without-site": (confirm_without_site, ("server",)),
+    "skip-record-copies": (skip_record_copies, ("server",)),
+    "trust-disks": (trust_disks, ("server", "site")),
+    "trust-one-server": (trust_one_server, ("site",)),
+    "skip-result-flushes": (skip_result_flushes, ("site",)),
+    "ignore-full-volumes": (ignore_full_volumes, ("site",)),
+    "encode-cell-indices": (encode_cell_indices, ("site",)),
+    "reuse-scan-results": (reuse_scan_results, ("shard",)),
 }
+"""The function of each defect, and the roles that it applies to."""
 
 
-def plant_defects(directory):
+def plant_defects(directory, role):
     """Plant the defects that the node directory lists."""
-    if (path := directory / DEFECTS_FILE_NAME).exists():
-        from fedmatch.server.api import ResearcherApi
-
-        for name in path.read_text().split():
-            DEFECTS[name](ResearcherApi)
+    path = directory / DEFECTS_FILE_NAME
+    for plant_defect, roles in (DEFECTS[name] for name in path.read_text().split()) if path.exists() else ():
+        if role in roles:
+            plant_defect()

@@ -6,6 +6,7 @@ import shutil
 import subprocess
 from contextlib import suppress
 
+from fedmatch.deploy.local import LOG_NAME
 from fedmatch.storage.continuity import write_stamp
 from fedmatch.storage.ledger import LEDGER_FILE_NAME
 from fedmatch.transport.membership import MEMBERSHIP_FILE
@@ -20,16 +21,38 @@ def _get_backup_directory(node):
     return node.directory.parents[2] / "backups" / node.name
 
 
+def _copy_disks(node, disks, target_directory):
+    shutil.rmtree(target_directory, ignore_errors=True)
+    target_directory.mkdir(parents=True)
+    node.stop_process()
+    # A system call that was in progress at SIGSTOP may still rename a file, so a missing file is no error.
+    subprocess.run(["cp", "--archive", *disks, target_directory], stderr=subprocess.DEVNULL, check=False)
+    node.continue_process()
+
+
 def back_up_disks(node):
     """Replace the node's backup with a crash-consistent copy."""
-    backup_directory = _get_backup_directory(node)
-    shutil.rmtree(backup_directory, ignore_errors=True)
-    backup_directory.mkdir(parents=True)
-    node.stop_process()
-    disks = [path for path in (node.data_directory, get_mirror_directory(node)) if path.exists()]
-    # A system call that was in progress at SIGSTOP may still rename a file, so a missing file is no error.
-    subprocess.run(["cp", "--archive", *disks, backup_directory], stderr=subprocess.DEVNULL, check=False)
-    node.continue_process()
+    _copy_disks(node, (node.data_directory, get_mirror_directory(node)), _get_backup_directory(node))
+
+
+def _get_snapshot_directory(node):
+    return node.directory.parents[2] / "snapshots" / node.name
+
+
+def take_snapshot(node):
+    """Unlike a backup of the disks, this includes the node directory with its tombstones and keys."""
+    _copy_disks(
+        node, [path for path in node.directory.iterdir() if path.name != LOG_NAME], _get_snapshot_directory(node)
+    )
+
+
+def revert_to_snapshot(node):
+    """The node must be down. It keeps only its log."""
+    (node.directory / LOG_NAME).rename(_get_snapshot_directory(node) / LOG_NAME)
+    subprocess.run(["rm", "--recursive", "--force", node.directory], check=True)
+    _get_snapshot_directory(node).rename(node.directory)
+    (node.data_directory / MARKER_FILE_NAME).unlink(missing_ok=True)
+    renew_stamps(node)
 
 
 def replace_disks(node, *, includes_mirror, from_backup):

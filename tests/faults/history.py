@@ -15,8 +15,6 @@ RECOVERY_SECONDS = 10.0
 LOSS_WINDOW_SECONDS = 30.0
 """Disk losses that are further apart leave time to copy a record, because nodes pull at this interval."""
 LEDGER_LOSS = re.compile("^(old-disk|restored-disk|empty-disk|corrupt-files$|truncated-files)")
-LOSS_OF_BOTH_COPIES = re.compile("disk-and-mirror|corrupt-files|corrupt-dataset|truncated-files")
-"""The faults that can destroy both copies of a site's file."""
 _STEWARD_KIND = re.compile("removal|export|^withdrawal")
 
 
@@ -45,6 +43,7 @@ class History:
         for event in self.list_events("client", "list"):
             fields = {name: event[name] for name in ("time", "start_time", "node")}
             self.client_statuses += [status | fields for status in event["statuses"]]
+        self.client_statuses.sort(key=lambda status: status["time"])
         self.statuses = self.client_statuses + self.list_events("client", "reply")
         self.final_lists = {}
         """For each server, the status of each run that it lists in the end."""
@@ -180,21 +179,18 @@ class History:
         events = (self.find_dataset_event(event, run_id, site) for site in self.get_sites(run_id))
         return any(found and found["start_time"] < time for found in events)
 
-    def was_filter_lost(self, run_id, site, time=math.inf):
-        """Whether, before `time`, the column of the run's filter at `site` was edited and the site lost both disks."""
-        edit = self.find_dataset_event("filter-edit", run_id, site)
-        return edit and edit["start_time"] < time and self.list_faults(site, 0, time, "disk-and-mirror")
+    def list_lost_names(self, site, time=math.inf):
+        """Return the results, releases and datasets of `site` whose two copies a fault had destroyed by `time`."""
+        losses = (e for e in self.list_events("injector", "loss") if e["site"] == site and e["start_time"] < time)
+        return {name for event in losses for name in event["names"]}
 
-    def must_export_include(self, export, event):
-        """Whether `export` began after `event`. A site cannot notice a snapshot, so it must then have caught up."""
-        is_reverted = self.list_faults(export["site"], event["time"], export["time"], "snapshot")
-        return export["start_time"] > event["time"] and (export["is_final"] or not is_reverted)
-
-    def was_lost_with_all_copies(self, action, run_id):
-        """Whether a server and a site had stored the request, and all holders lost all their copies together."""
+    def was_lost_with_all_copies(self, run_id):
+        """Whether a server and a site had stored the run, and all holders lost all their copies together."""
         store_times, losses = {}, []
         for role in ("server", "site"):
-            events = [e for e in self.list_events(role, "store-request") if (e["action"], e["run"]) == (action, run_id)]
+            events = [
+                e for e in self.list_events(role, "store-request") if (e["action"], e["run"]) == ("submit", run_id)
+            ]
             if not events:
                 return False
             store_times |= {event["node"]: event["time"] for event in events}
@@ -206,11 +202,7 @@ class History:
         return max(f["start_time"] for f in losses) - min(f["end_time"] for f in losses) < LOSS_WINDOW_SECONDS
 
     def is_removed_by_researcher(self, run_id):
-        is_listed = any(run_id in statuses for statuses in self.final_lists.values())
-        is_lost = (
-            is_listed and run_id in self.confirmations["remove"] and self.was_lost_with_all_copies("remove", run_id)
-        )
-        return run_id in self.confirmations["remove"] and not is_lost
+        return run_id in self.confirmations["remove"]
 
     def is_removed_at(self, run_id, site, *, by_steward_only=False):
         """A steward's killed command has removed a run if the site no longer lists it."""

@@ -9,24 +9,34 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 from fedmatch.protocol.api import MAX_LIST_COUNT
+from tests.faults.catch_up_scenarios import CATCH_UP_SCENARIOS
 from tests.faults.disks import back_up_disks
 from tests.faults.file_datasets import prepare_file_dataset
 from tests.faults.membership_faults import MEMBERSHIP_FAULTS, MEMBERSHIP_SCENARIOS
-from tests.faults.node_faults import NODE_FAULTS, Fault
+from tests.faults.node_faults import NODE_FAULTS, SHARD_LINK_FAULTS, Fault
 from tests.faults.researcher import Researcher
 from tests.faults.scenarios import SCENARIOS, Scenario
 from tests.faults.steward import Steward
 from tests.faults.storage_faults import STORAGE_FAULTS
+from tests.faults.volume_faults import VOLUME_FAULTS, VOLUME_SCENARIOS
 from tests.faults.worker_faults import SITES_WITH_WORKERS, WORKER_FAULTS
 
-_SINGLE_NODE_FAULTS = NODE_FAULTS | STORAGE_FAULTS | WORKER_FAULTS
-ALL_FAULTS = (
-    *((kind, role) for kind, (_, roles) in _SINGLE_NODE_FAULTS.items() for role in roles),
-    *((kind, "site") for kind in SCENARIOS),
-)
-"""Those that keep the membership."""
+
+def _list_kinds(node_faults, scenarios):
+    kinds = [(kind, role) for kind, (_, roles) in node_faults.items() for role in roles]
+    return (*kinds, *((kind, "site") for kind in scenarios))
+
+
+ALL_FAULTS = _list_kinds(NODE_FAULTS | STORAGE_FAULTS | WORKER_FAULTS, SCENARIOS)
+"""Those that keep the membership, may overlap, and need neither volumes nor relays between shards."""
 MEMBERSHIP_CHANGES = tuple((kind, "server") for kind in MEMBERSHIP_FAULTS | MEMBERSHIP_SCENARIOS)
-_SCENARIOS = SCENARIOS | MEMBERSHIP_SCENARIOS
+CATCH_UP_KINDS = _list_kinds({}, CATCH_UP_SCENARIOS)
+VOLUME_KINDS = _list_kinds(VOLUME_FAULTS, VOLUME_SCENARIOS)
+SHARD_LINK_KINDS = _list_kinds(SHARD_LINK_FAULTS, ())
+_SINGLE_NODE_FAULTS = (
+    NODE_FAULTS | STORAGE_FAULTS | WORKER_FAULTS | MEMBERSHIP_FAULTS | VOLUME_FAULTS | SHARD_LINK_FAULTS
+)
+_SCENARIOS = SCENARIOS | MEMBERSHIP_SCENARIOS | CATCH_UP_SCENARIOS | VOLUME_SCENARIOS
 STALL_FAULTS = (
     ("hung-solver", "shard"),
     ("frozen-volume", "server"),
@@ -144,7 +154,7 @@ class Injector:
             future = executor.submit(_SCENARIOS[kind].inject, Scenario(protein, rna, servers, job, researcher, dataset))
         else:
             nodes = self._select_nodes(partial(self._list_targets, kind, role), generator.random())
-            future = executor.submit((_SINGLE_NODE_FAULTS | MEMBERSHIP_FAULTS)[kind][0], create_fault(nodes[0]))
+            future = executor.submit(_SINGLE_NODE_FAULTS[kind][0], create_fault(nodes[0]))
         self._active_faults.update(dict.fromkeys((node.name for node in nodes), future))
 
     def _list_targets(self, kind, role):

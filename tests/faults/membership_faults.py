@@ -9,7 +9,7 @@ _CHANGE_TIMEOUT_SECONDS = 300.0
 _UNAVAILABLE_EXIT_CODE = 3
 
 
-def _complete_change(fault, options):
+def complete_change(fault, options):
     """Repeat `change-servers` as its errors advise. In half of the cases, the first attempt is killed."""
     deadline = time.monotonic() + _CHANGE_TIMEOUT_SECONDS
     kill_operation = fault.generator.choice([0, fault.generator.randint(1, 12)])
@@ -25,7 +25,7 @@ def _complete_change(fault, options):
             raise RuntimeError(f"`change-servers {' '.join(options)}` exited with code {code}: {output}")
 
 
-def _create_add_option(address):
+def create_add_option(address):
     return f"--add={address.name}={address.url}"
 
 
@@ -33,17 +33,17 @@ def add_server(fault):
     with fault.cluster.membership_lock:
         address = fault.cluster.start_new_server()
         with replace(fault, node=fault.cluster.nodes[address.name]).record_period():
-            _complete_change(fault, [_create_add_option(address)])
+            complete_change(fault, [create_add_option(address)])
 
 
 def remove_server(fault):
     """The kind says whether a new server replaces the target, and whether the target is killed first."""
     with fault.cluster.membership_lock:
-        options = [_create_add_option(fault.cluster.start_new_server())] if "replaced" in fault.kind else []
+        options = [create_add_option(fault.cluster.start_new_server())] if "replaced" in fault.kind else []
         with fault.record_period():
             if "lost" in fault.kind:
                 fault.node.kill_process()
-            _complete_change(fault, [*options, f"--remove={fault.node.name}"])
+            complete_change(fault, [*options, f"--remove={fault.node.name}"])
             fault.cluster.delete_server(fault.node)
 
 

@@ -9,6 +9,7 @@ from fedmatch.storage.files import write_file
 from tests.faults import disks
 from tests.faults.cluster import CLIENT_NAME, RecordedCluster, RecordedNode
 from tests.faults.collector import collect_audit_log
+from tests.faults.losses import record_losses
 from tests.faults.record import RecordWriter
 from tests.faults.steward import Steward
 
@@ -52,7 +53,7 @@ class Fault:
         with self.record_period():
             end_time = time.time() + self.draw_outage_seconds()
             self.node.kill_process(includes_children=self.kind != "kill")  # A worker must not outlive its disk.
-            with self.steward.disk_locks[self.node.name]:
+            with self.steward.disk_locks[self.node.name], record_losses(self):
                 yield
             time.sleep(max(end_time - time.time(), 0))
         self.node.start_process()
@@ -93,6 +94,17 @@ def partition_node(fault):
         time.sleep(fault.draw_outage_seconds())
 
 
+def partition_shards(fault):
+    """Cut one or both directions between the shard and some others. All of them still reach the servers."""
+    name, generator = fault.node.name, fault.generator
+    peers = [node.name for node in fault.cluster.list_nodes("shard") if node is not fault.node]
+    outbound = [(name, peer) for peer in generator.sample(peers, generator.randint(1, len(peers)))]
+    inbound = [link[::-1] for link in outbound]
+    directions = generator.choice([outbound, inbound, outbound + inbound])
+    with fault.cluster.network.block_directions(directions), fault.record_period():
+        time.sleep(fault.draw_outage_seconds())
+
+
 def fill_disk(fault):
     with fault.node.limit_file_size(fault.generator.choice([0, 4096])), fault.record_period():
         time.sleep(fault.draw_outage_seconds())
@@ -116,14 +128,15 @@ def damage_files(fault):
 
 
 def damage_run_files_while_serving(fault):
-    with fault.record_period():
+    with fault.record_period(), record_losses(fault):
         damage_file = fault.generator.choice([disks.corrupt_file, disks.truncate_file])
         disks.damage_run_files(fault.node, damage_file, fault.generator)
 
 
 def damage_datasets_while_serving(fault):
     with fault.record_period():
-        disks.damage_datasets(fault.node, fault.generator)
+        with record_losses(fault):
+            disks.damage_datasets(fault.node, fault.generator)
         time.sleep(fault.draw_outage_seconds())  # Another fault would often restart the site before it has noticed.
 
 
@@ -194,3 +207,4 @@ NODE_FAULTS = {
     "killed-export": (kill_export, ("site",)),
 }
 """The function of each kind, and the roles that it applies to."""
+SHARD_LINK_FAULTS = {"partition-between-shards": (partition_shards, ("shard",))}

@@ -19,6 +19,7 @@ from pathlib import Path
 from fedmatch.transport.connection import Connection
 from tests.faults import recorder
 from tests.faults.defects import plant_defects
+from tests.faults.network import use_shard_relays
 
 _POLL_SECONDS = 0.02
 _WRITE_EVENTS = ("os.mkdir", "os.remove", "os.rename", "os.rmdir", "os.link", "os.truncate", "shutil.rmtree")
@@ -98,8 +99,12 @@ def install_solver_faults(directory, writer):
 
 
 def install_faults(directory, role, writer):
-    (install_solver_faults if role == "shard" else install_volume_fault)(directory, writer)
-    plant_defects(directory)
+    if role == "shard":
+        install_solver_faults(directory, writer)
+        use_shard_relays(directory)
+    else:
+        install_volume_fault(directory, writer)
+    plant_defects(directory, role)
 
 
 if __name__ == "__main__":

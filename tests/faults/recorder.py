@@ -34,6 +34,7 @@ from fedmatch.storage.ledger import LEDGER_FILE_NAME, Ledger, LedgerError
 from fedmatch.transport.config import load_node_config
 from fedmatch.transport.connection import Connection
 from fedmatch.transport.membership import MembershipStore
+from tests.faults.flushes import FlushTracker
 from tests.faults.network import use_relays
 from tests.faults.record import RecordWriter, compute_short_digest, shorten_digest
 
@@ -128,7 +129,7 @@ class Recorder:
         self._call_ids = itertools.count(1)
         self._synced_files, self._durable_names = {}, set()
         self._audit_offsets, self._flushed_audit_directories = {}, defaultdict(set)
-        self._synchronous_level = None
+        self._synchronous_level, self._flushes = None, FlushTracker()
         self.writer = RecordWriter(
             identity.name, identity.role, deadline_seconds=config.round_deadline_seconds, **_read_disk(data_directory)
         )
@@ -142,6 +143,9 @@ class Recorder:
         if self._payload_file and event == "send":
             payload = msgspec.msgpack.encode(message)
             self._payload_file.write(len(payload).to_bytes(4, "little") + payload)
+        is_last_page = isinstance(message, messages.Page) and message.is_last and message.has_all_records
+        if is_last_page and message.has_withdrawals and event == "receive" and not self._is_site:
+            self.writer.write_event("withdrawals-pull", site=connection.peer.name)
         for fields in describe_message(message, self._is_site and event == "send"):
             if fields["type"] == "Accepted" and event == "send":
                 checkpoint_name = f"{message.position.run_id}/{message.version}"
@@ -164,6 +168,19 @@ class Recorder:
             status = msgspec.msgpack.decode(response.body, type=api.RunStatus)
             self.writer.write_event("confirm", action=action, run=status.run_id, state=status.state)
 
+    def _record_file_confirmation(self, request, reply):
+        """Record a reply that says that a result or a release is stored."""
+        if isinstance(reply, messages.Finished):
+            name = f"results/{request.record.run_id}"
+        elif isinstance(reply, messages.ReleaseStored):
+            release = decode_release_request(request.signed_release)
+            name = f"releases/{release.run_id}/{release.digest}"
+        else:
+            return
+        self.writer.write_event(
+            "file-confirmation", name=name, unflushed_copies=self._flushes.list_unflushed_copies(name)
+        )
+
     def _record_sync(self, path, descriptor):
         """Note each file whose content, and later whose entry in its directory, has been flushed."""
         if not path.is_dir():
@@ -182,6 +199,7 @@ class Recorder:
             if path.parent.name == "audit" and path.suffix == ".jsonl":
                 self._record_audit_flush(path, size)
             else:
+                self._flushes.note_flush(path)
                 self._record_sync(path, descriptor)
 
     def _record_audit_flush(self, path, size):
@@ -224,6 +242,8 @@ class Recorder:
     def install_wrappers(self):
         if self.role == "server":
             self._install_transfer_wrappers()
+        elif self._is_site:
+            sys.addaudithook(self._flushes.handle_audit_event)
         call, notify, serve = Connection.call, Connection.notify, Connection.serve
 
         async def record_call(connection, message, rank=0):
@@ -242,6 +262,7 @@ class Recorder:
                 call_id = next(self._call_ids)
                 self.record_message("receive", connection, message, call_id)
                 reply = await handle(connection, message)
+                self._record_file_confirmation(message, reply)
                 self.record_message("send", connection, reply, call_id)
                 return reply
 

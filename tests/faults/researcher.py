@@ -12,6 +12,8 @@ from fedmatch.client import Client
 from fedmatch.deploy.consortium import DATASET_NAME
 from fedmatch.errors import FedmatchError, NotFoundError, UnavailableError
 from fedmatch.protocol.api import RunStatus
+from fedmatch.protocol.records import RunRecord
+from fedmatch.protocol.spec import SIDES
 from fedmatch.transport.https import ServerEndpoint
 from tests.faults.record import shorten_digest
 
@@ -57,8 +59,12 @@ class Researcher:
 
     def __init__(self, directory, writer, is_expired):
         self._submit_client, self.client = Client(directory), Client(directory)
-        self._writer, self._is_expired = writer, is_expired
+        self._directory, self._writer, self._is_expired = directory, writer, is_expired
         self._denial_times = {}
+
+    def replace_client(self):
+        """Continue like a new command, which reads the configuration again and avoids no server."""
+        self.client = Client(self._directory)
 
     def call_client(self, operation, run_id, call):
         """Record and return the status that `call` returns, or record its error and return None."""
@@ -96,6 +102,14 @@ class Researcher:
         else:
             self._writer.write_event("abandoned", job=job)
         return plan
+
+    def record_dataset_digests(self, job):
+        """Record and return the datasets that a new run of the unfiltered `job` would use."""
+        start_time, names = time.time(), {"protein_dataset": job.protein_dataset, "rna_dataset": job.rna_dataset}
+        spec = RunRecord(self.client.plan_run(*job[:2], **names).signed_request, 0.0).request.spec
+        digests = list(map(spec.get_dataset, SIDES))
+        self._writer.write_event("dataset-digests", start_time=start_time, job=job, digests=digests)
+        return digests
 
     def submit_plan(self, plan, *, is_repeated=False):
         """Return the run's id once it is confirmed, or None. A repeated submit follows the first one at once."""

@@ -9,6 +9,7 @@ from typing import NamedTuple
 from tests.faults import disks
 from tests.faults.collector import collect_audit_log
 from tests.faults.file_datasets import FileDataset
+from tests.faults.losses import record_losses
 from tests.faults.node_faults import Fault, replace_disks
 from tests.faults.researcher import Job, Researcher
 from tests.faults.storage_faults import lose_disks_in_turn, restore_backup
@@ -64,7 +65,7 @@ class Scenario:
             time.sleep(_ISOLATION_SECONDS)
 
 
-def _kill_nodes(faults):
+def kill_nodes(faults):
     for fault in faults:
         fault.node.kill_process(includes_children=True)
 
@@ -87,7 +88,8 @@ def restore_backups_after_cancellation(scenario):
         for site in scenario.sites:
             site.node.kill_process(includes_children=True)
             collect_audit_log(site.node.directory, site.writer)
-            disks.replace_disks(site.node, includes_mirror=True, from_backup=True)
+            with record_losses(site):
+                disks.replace_disks(site.node, includes_mirror=True, from_backup=True)
         with scenario.restart_in_isolation():
             pass
 
@@ -99,7 +101,7 @@ def cancel_without_sites(scenario):
         with scenario.block_servers([scenario.rna]):
             run_id = researcher.submit_job(scenario.job)
             time.sleep(1.0)
-            _kill_nodes([*scenario.sites, server])
+            kill_nodes([*scenario.sites, server])
         if run_id:
             researcher.send_command("cancel", run_id)
         with scenario.restart_in_isolation():
@@ -123,9 +125,10 @@ def lose_all_ledgers(scenario):
     faults = [*scenario.servers, *scenario.sites]
     with scenario.protein.record_period(), scenario.record_parts("empty-disk", faults):
         scenario.researcher.submit_job(scenario.job)
-        _kill_nodes(faults)
+        kill_nodes(faults)
         for fault in faults:
-            disks.replace_disks(fault.node, includes_mirror=False, from_backup=False)
+            with record_losses(fault):
+                disks.replace_disks(fault.node, includes_mirror=False, from_backup=False)
         for server in scenario.servers:
             server.node.start_process()
         time.sleep(scenario.protein.deadline_seconds)
@@ -134,7 +137,7 @@ def lose_all_ledgers(scenario):
 
 
 def lose_both_disks_after_filter_edit(scenario):
-    """The filter's cells can no longer be read from the source, so the result must be reported as lost."""
+    """The filter's cells can no longer be read from the source, so the replay needs their third copy."""
     scenario.edit_source("filter-edit", FileDataset.add_cells_to_filter)
     replace_disks(replace(getattr(scenario, scenario.dataset.side), kind="empty-disk-and-mirror"))
 
@@ -161,7 +164,7 @@ def restore_receiver_after_label_correction(scenario):
         restore_backup(receiver, backup_path)
 
 
-def _request_withdrawn_data(scenario, plan):
+def request_withdrawn_data(scenario, plan):
     if plan:
         scenario.researcher.submit_plan(plan)
     if scenario.dataset.side == "rna":
@@ -177,7 +180,7 @@ def withdraw_donor_during_run(scenario):
     with site.record_period():
         kill_operation = site.generator.choice([0, site.generator.randint(1, 60)])
         is_confirmed = site.steward.withdraw_donor(site.node, scenario.dataset, kill_operation)
-    _request_withdrawn_data(scenario, later_plan)
+    request_withdrawn_data(scenario, later_plan)
     site.steward.export_run(site.node, scenario.dataset.reference_run_id)
     if not is_confirmed:
         researcher.retry_call(lambda: site.steward.withdraw_donor(site.node, scenario.dataset) or None)
@@ -190,12 +193,13 @@ def restore_backup_after_withdrawal(scenario):
     plan, backup_path = scenario.researcher.plan_job(scenario.job), site.steward.back_up_node(site.node)
     site = replace(site, kind="restored-disk-and-mirror")
     with server.record_period(), scenario.record_parts(site.kind, [site]), scenario.record_parts("restart", [partner]):
-        _kill_nodes([server, partner])
+        kill_nodes([server, partner])
         site.steward.withdraw_donor(site.node, scenario.dataset)
-        _kill_nodes([site])
-        restore_backup(site, backup_path)
+        kill_nodes([site])
+        with record_losses(site):
+            restore_backup(site, backup_path)
         with scenario.restart_in_isolation():
-            _request_withdrawn_data(scenario, plan)
+            request_withdrawn_data(scenario, plan)
 
 
 class ScenarioKind(NamedTuple):
@@ -210,19 +214,19 @@ class ScenarioKind(NamedTuple):
     """For all requests of its researcher."""
 
 
-_BOTH_SIDES = ("rna", "protein")
+BOTH_SIDES = ("rna", "protein")
 SCENARIOS = {
     "old-backups-after-cancellation": ScenarioKind(restore_backups_after_cancellation, 1, timeout_seconds=25.0),
     "cancellation-without-sites": ScenarioKind(cancel_without_sites, 1, timeout_seconds=25.0),
     "lost-disks-after-removals": ScenarioKind(lose_disks_after_removals),
     "lost-ledgers": ScenarioKind(lose_all_ledgers, None),
-    "lost-disks-after-filter-edit": ScenarioKind(lose_both_disks_after_filter_edit, 0, _BOTH_SIDES, has_filter=True),
+    "lost-disks-after-filter-edit": ScenarioKind(lose_both_disks_after_filter_edit, 0, BOTH_SIDES, has_filter=True),
     "empty-mirror-after-filter-edit": ScenarioKind(
-        lose_disks_in_turn_after_filter_edit, 0, _BOTH_SIDES, has_filter=True
+        lose_disks_in_turn_after_filter_edit, 0, BOTH_SIDES, has_filter=True
     ),
     "restore-after-label-correction": ScenarioKind(
         restore_receiver_after_label_correction, 0, ("rna",), has_labels=True
     ),
-    "withdrawal-during-run": ScenarioKind(withdraw_donor_during_run, 0, _BOTH_SIDES),
-    "restore-after-withdrawal": ScenarioKind(restore_backup_after_withdrawal, 1, _BOTH_SIDES),
+    "withdrawal-during-run": ScenarioKind(withdraw_donor_during_run, 0, BOTH_SIDES),
+    "restore-after-withdrawal": ScenarioKind(restore_backup_after_withdrawal, 1, BOTH_SIDES),
 }

@@ -10,6 +10,8 @@ from collections import defaultdict
 from contextlib import suppress
 
 import anndata
+import msgspec
+from msgspec.structs import replace
 
 from fedmatch.deploy.local import LOG_NAME
 from fedmatch.errors import FedmatchError
@@ -17,13 +19,14 @@ from fedmatch.site.storage.catalog import list_registrations
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.synthetic.sites import DONOR_COLUMN, SyntheticSite
 from fedmatch.synthetic.writer import write_site
-from fedmatch.transport.config import CONFIG_FILE
+from fedmatch.transport.config import CONFIG_FILE, load_node_config, write_node_config
 from tests.faults.cluster import CLIENT_NAME, start_module
 from tests.faults.collector import describe_export, list_data_files
 from tests.faults.disks import get_mirror_directory
 from tests.faults.recorder import MARKER_FILE_NAME
 
-_GROUPS = ("site", "cluster")
+_GROUPS = ("site", "cluster", "certs")
+_HOST = "127.0.0.1"
 _COMMAND_TIMEOUT_SECONDS = 120.0
 _CONFIRMATION_SECONDS = 10.0
 _DELETION_SECONDS = 5.0
@@ -74,13 +77,36 @@ class Steward:
                 output = "Traceback: the command timed out"
         is_killed = kill_operation > 0 and process.returncode == -9
         is_crashed = not is_killed and (process.returncode < 0 or "Traceback" in output)
-        fields = {"code": process.returncode, "is_killed": is_killed, "is_crashed": is_crashed, "text": output[-600:]}
+        fields = {"code": process.returncode, "is_killed": is_killed, "is_crashed": is_crashed, "text": output[-2000:]}
         self._writer.write_event("command", site=node_name, name=arguments[arguments[0] in _GROUPS], **fields)
         return process.returncode, output
 
     def change_servers(self, options, kill_operation):
         arguments = ["cluster", "change-servers", "--cluster", self._cluster.directory, *options]
         return self._record_command(CLIENT_NAME, arguments, kill_operation)
+
+    def _run_operator_command(self, *arguments):
+        code, output = self._record_command(CLIENT_NAME, arguments, 0)
+        if code:
+            raise RuntimeError(f"`fedmatch {arguments[0]} {arguments[1]}` exited with code {code}: {output}")
+
+    def deploy_nodes(self, nodes):
+        """Run `cluster deploy` with an inventory of `nodes`, and keep their limit of one thread."""
+        configs = {node: load_node_config(node.directory) for node in nodes}
+        fields = {
+            "listen_host": _HOST,
+            "round_deadline_seconds": max(config.round_deadline_seconds for config in configs.values()),
+            "nodes": [{"name": n.name, "role": n.role, "host": _HOST, "port": configs[n].listen_port} for n in configs],
+        }
+        (path := self._directory / "inventory.toml").write_bytes(msgspec.toml.encode(fields))
+        self._run_operator_command("cluster", "deploy", "--inventory", path, "--directory", self._cluster.directory)
+        for node in configs:
+            write_node_config(node.directory, replace(load_node_config(node.directory), thread_count=1))
+
+    def revoke_node(self, node):
+        self._run_operator_command(
+            "certs", "revoke", "--name", node.name, "--authority", self._cluster.directory / "authority"
+        )
 
     def back_up_node(self, node):
         """Return the path of a new backup, or None. A backup that the command reports as incomplete counts."""

@@ -4,7 +4,7 @@ import time
 
 from tests.faults.checks.requests import check_cancellations_take_effect, check_confirmed_requests_have_two_copies
 from tests.faults.cluster import RecordedCluster, list_site_names
-from tests.faults.defects import DEFECTS, DEFECTS_FILE_NAME
+from tests.faults.defects import DEFECTS_FILE_NAME
 from tests.faults.history import CLOCK_TOLERANCE_SECONDS, History
 from tests.faults.record import RecordWriter, load_record
 from tests.faults.researcher import Job, Researcher
@@ -15,7 +15,9 @@ def test_ignored_cancellation_and_early_confirmation_are_found(tmp_path):
         RecordedCluster(tmp_path, list_site_names(2), 1, 1, launcher="process_faults") as cluster,
         (cluster.record_directory / "client.jsonl").open("ab") as record,
     ):
-        (cluster.nodes["server-1"].directory / DEFECTS_FILE_NAME).write_text(" ".join(DEFECTS))
+        (cluster.nodes["server-1"].directory / DEFECTS_FILE_NAME).write_text(
+            "ignore-cancellations confirm-without-site"
+        )
         cluster.prepare_synthetic_sites(4000)
         cluster.start_processes()
         researcher = Researcher(cluster.directory, RecordWriter("client", "client", record.fileno()), lambda: False)

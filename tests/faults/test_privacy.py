@@ -1,7 +1,6 @@
 """Plants recognisable names and values at both sites, runs a job, and searches everything outside the sites."""
 
 import json
-from contextlib import suppress
 from types import SimpleNamespace
 
 import anndata
@@ -17,6 +16,8 @@ from fedmatch.deploy.consortium import describe_sites
 from fedmatch.method.site.slots import compute_slot_order
 from fedmatch.protocol.records import RunRecord
 from fedmatch.site.governance.policy import load_policy, write_policy
+from fedmatch.site.storage.layout import load_layout
+from fedmatch.site.storage.secret import _Secret, create_secret_store
 from fedmatch.synthetic.writer import write_site
 from tests.faults.checks.privacy import MAX_TOTAL_COUNT
 from tests.faults.cluster import RecordedCluster
@@ -78,6 +79,8 @@ def cluster(tmp_path_factory):
         for name, site in describe_sites([CELL_COUNT] * 2, seed=1).items():
             path = directory / f"{PLANTED_TEXT}-{name}.h5ad"
             write_planted_source(site, path)
+            # With a random secret, megabytes of scores would now and then hold a 4-byte pattern by chance.
+            create_secret_store(load_layout(cluster.nodes[name].directory)).write_file("site", _Secret(bytes(32)))
             cluster.prepare_site(name, site.side, path, donor_column="donor")
         cluster.start_processes()
         yield cluster
@@ -128,29 +131,6 @@ def find_patterns(patterns, contents):
     return {pattern for content in contents for pattern in patterns if pattern in content}
 
 
-def list_arrays(value):
-    if isinstance(value, dict | list):
-        for item in value.values() if isinstance(value, dict) else value:
-            yield from list_arrays(item)
-    elif isinstance(value, bytes):
-        with suppress(ValueError, TypeError, msgspec.DecodeError):
-            yield from decode_arrays(value).values()
-
-
-def remove_chance_hits(payload, patterns):
-    """Remove each array of 1- or 2-byte integers in which one 4-byte pattern occurs once.
-
-    Such an array cannot hold a planted value, and megabytes of scores contain any 4 bytes by chance. Raw bytes that are
-    disguised as such an array are still found: each value is planted in 10 features, and each feature has 3 values.
-    """
-    for array in list_arrays(msgspec.msgpack.decode(payload)):
-        content = array.tobytes()
-        hit_lengths = [len(pattern) for pattern in patterns for _ in range(content.count(pattern))]
-        if array.dtype.kind in "iu" and array.itemsize <= 2 and hit_lengths == [4]:
-            payload = payload.replace(content, b"")
-    return payload
-
-
 def test_planted_names_and_values_are_in_no_message_and_no_coordinator_file(cluster, coordinator_files):
     patterns = list_planted_patterns()
     for name in SITES:
@@ -158,7 +138,7 @@ def test_planted_names_and_values_are_in_no_message_and_no_coordinator_file(clus
         assert len(find_patterns(patterns, [source])) > len(PLANTED_VALUES)
     for node in cluster.nodes.values():
         assert len(payloads := read_payloads(node)) > 4
-        assert not find_patterns(patterns, (remove_chance_hits(p, patterns) for p in payloads)), node.name
+        assert not find_patterns(patterns, payloads), node.name
     assert not find_patterns(patterns, coordinator_files.values())
 
 

@@ -268,8 +268,42 @@ def list_removed_run(editor):
 
 
 def drop_notice(editor):
-    editor.append_event(editor.find_outcome())
-    editor.find_outcome()["has_notice"] = True
+    append_statuses(editor, {"has_notice": True}, {})
+
+
+def append_statuses(editor, *changes):
+    """Append a changed copy of the outcome for each of `changes`, one a second."""
+    for index, fields in enumerate(changes):
+        editor.append_event(editor.find_outcome(), start_time=LATE_TIME + index, time=LATE_TIME + index, **fields)
+
+
+def plan_superseded_dataset(editor):
+    append_statuses(editor, *({"event": "dataset-digests", "job": [], "digests": [digest]} for digest in "aba"))
+
+
+def edit_filter_before_run(editor):
+    fields = {"site": editor.site, "dataset": editor.history.plans[editor.run_id]["job"][-2], "start_time": 0}
+    editor.append_event(editor.history.faults[0], event="filter-edit", **fields)
+
+
+def report_loss_of_other_result(editor):
+    """A fault's damage excuses only the files that it has destroyed."""
+    fields = {"site": "shard-1", "start_time": 0, "names": ["1" * 24]}
+    editor.append_event(editor.history.faults[0], event="loss", **fields)
+    text = f"the backup has no intact copy of results/{'1' * 24}, results/{'2' * 24}; keep the earlier backups"
+    editor.append_event(editor.history.faults[0], event="command", name="backup", code=2, text=text, **fields)
+
+
+def wait_for_steward_before_any_fault(editor):
+    time = min(fault["start_time"] for fault in editor.history.faults)
+    editor.append_event(
+        editor.history.faults[0], event="steward-confirmation", site=editor.site, start_time=time, time=time
+    )
+
+
+def confirm_with_one_server_and_one_site(editor):
+    for role, node in (("server", "server-1"), ("site", editor.site)):
+        editor.remove_events(role, "store-request", node=node)
 
 
 def drop_cancellation(editor):
@@ -314,6 +348,17 @@ def replace_server_without_copying(editor):
 
 
 DOCTORED_RECORDS = [
+    (withdrawals.check_restored_sites_use_servers_that_vouch, wait_for_steward_before_any_fault),
+    (answers.check_round_counts_never_decrease, lambda d: append_statuses(d, {"rounds": 99}, {"rounds": 98})),
+    (answers.check_plans_never_return_to_a_superseded_dataset, plan_superseded_dataset),
+    (outcomes.check_edited_filters_are_refused, edit_filter_before_run),
+    (storage.check_backups_are_written_and_restored, report_loss_of_other_result),
+    (
+        commits.check_results_and_releases_are_flushed,
+        lambda d: d.history.list_events("site", "file-confirmation")[0].update(unflushed_copies=["results/0"]),
+    ),
+    (copies.check_requests_are_confirmed_by_a_quorum, confirm_with_one_server_and_one_site),
+    (copies.check_requests_are_confirmed_by_a_quorum, lambda d: d.remove_events("site", "store-request")),
     (copies.check_requests_are_confirmed_by_a_quorum, lambda d: d.remove_events("server", "store-request")),
     (copies.check_changes_of_servers_keep_every_copy, replace_server_without_copying),
     (copies.check_only_holders_store_a_run, lambda d: d.find_event("server", "store-request").update(node="server-9")),

@@ -1,31 +1,27 @@
 """No status or list that a client returns is stale."""
 
+from collections import defaultdict
+
 from tests.faults.history import CLOCK_TOLERANCE_SECONDS, TERMINAL_STATES
 
-NOTICE_SECONDS = 10.0
-"""How long after one reply had a notice another may lack it. Outcomes and confirmed requests get no such time."""
 
-
-def _is_overdue(history, first_status, status):
-    return first_status and history.get_elapsed_seconds(first_status["time"], status["start_time"]) > NOTICE_SECONDS
+def _is_earlier(first, second):
+    """Whether the reply `first` exists, and had arrived before the request of `second` was sent."""
+    return first is not None and first["time"] + CLOCK_TOLERANCE_SECONDS < second["start_time"]
 
 
 def _was_confirmed(history, action, run_id, reply):
-    confirmation = history.confirmations[action].get(run_id)
-    is_earlier = confirmation and confirmation["time"] + CLOCK_TOLERANCE_SECONDS < reply["start_time"]
-    return is_earlier and not history.was_lost_with_all_copies(action, run_id)
+    return _is_earlier(history.confirmations[action].get(run_id), reply)
 
 
 def check_answers_are_current(history):
     """A server that may be behind says which sites it has not heard from; it does not answer from stale records."""
     for status in history.client_statuses:
         outcome = history.outcomes.get(status["run"])
-        has_ended = outcome and outcome["time"] + CLOCK_TOLERANCE_SECONDS < status["start_time"]
-        if has_ended and status["state"] not in TERMINAL_STATES:
+        if _is_earlier(outcome, status) and status["state"] not in TERMINAL_STATES:
             yield f"{status['start_time'] - outcome['time']:.0f} s after run {status['run']} ended, it was {status}"
     for error in history.list_events("client", "error"):
-        is_unknown = error["type"] == "NotFoundError" and not history.was_lost_with_all_copies("submit", error["run"])
-        if is_unknown or error["type"] not in ("NotFoundError", "UnavailableError"):
+        if error["type"] != "UnavailableError":
             yield f"{error['operation']} of the confirmed run {error['run']} failed: {error['text']}"
 
 
@@ -35,8 +31,26 @@ def check_statuses_keep_cancellations_and_notices(history):
         is_active = not status["is_cancel_requested"] and status["state"] not in TERMINAL_STATES
         if is_active and _was_confirmed(history, "cancel", status["run"], status):
             yield f"a status lacks the confirmed cancellation: {status}"
-        if not status["has_notice"] and _is_overdue(history, first_notices.get(status["run"]), status):
+        if not status["has_notice"] and _is_earlier(first_notices.get(status["run"]), status):
             yield f"a status lacks the notice that an earlier one had: {status}"
+
+
+def check_round_counts_never_decrease(history):
+    first_statuses = defaultdict(dict)
+    for status in history.client_statuses:
+        first_statuses[status["run"]].setdefault(status["rounds"], status)
+        for round_count, first_status in first_statuses[status["run"]].items():
+            if round_count > status["rounds"] and _is_earlier(first_status, status):
+                yield f"a status has fewer than the {round_count} rounds of an earlier one: {status}"
+
+
+def check_plans_never_return_to_a_superseded_dataset(history):
+    first_plans = defaultdict(dict)
+    for plan in history.list_events("client", "dataset-digests"):
+        plans = first_plans[tuple(plan["job"])]
+        first_time = plans.setdefault(tuple(plan["digests"]), plan)["time"]
+        if any(other["time"] > first_time and _is_earlier(other, plan) for other in plans.values()):
+            yield f"a plan of {plan['job']} has the datasets {plan['digests']}, after another had a successor"
 
 
 def check_lists_are_complete(history):

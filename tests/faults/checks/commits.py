@@ -60,6 +60,12 @@ def check_checkpoints_are_flushed(history):
             yield f"{event['node']} acknowledged {get_position(event)} before it flushed the checkpoint and directory"
 
 
+def check_results_and_releases_are_flushed(history):
+    for event in history.list_events("site", "file-confirmation"):
+        if event["unflushed_copies"]:
+            yield f"{event['node']} confirmed {event['name']} before it flushed {event['unflushed_copies']}"
+
+
 def check_ledgers_are_flushed(history):
     for process in history.list_processes("server", "site"):
         levels = [event["synchronous"] for event in process.events if event["event"] == "ledger-setting"]

@@ -22,10 +22,14 @@ def _list_copies(history, action, run_id, membership, time):
 
 
 def check_requests_are_confirmed_by_a_quorum(history):
+    """That is a server and both sites, or all servers and one site."""
     for action, run_id, time in _list_confirmed_requests(history):
         membership = next(m for m in reversed(history.final_memberships) if m["time"] < time)
         copies = _list_copies(history, action, run_id, membership, time + CLOCK_TOLERANCE_SECONDS)
-        if len(copies) < QUORUM_COPY_COUNT and not copies >= history.get_servers(run_id, membership):
+        lost_servers = {name for m in history.memberships if m["time"] < time for name in m.get("lost_servers", ())}
+        site_count = len(copies.intersection(history.get_sites(run_id)))
+        has_all_servers = copies >= history.get_servers(run_id, membership) - lost_servers
+        if not (0 < site_count < len(copies) and (site_count == 2 or has_all_servers)):
             yield f"the {action} of run {run_id} was confirmed when only {sorted(copies)} held it"
 
 

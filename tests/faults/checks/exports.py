@@ -2,8 +2,6 @@
 
 import math
 
-from tests.faults.history import LOSS_OF_BOTH_COPIES
-
 
 def check_exports_equal_their_references(history):
     references = {}
@@ -19,13 +17,11 @@ def check_exports_equal_their_references(history):
 
 
 def _is_unrecoverable(history, run_id, site):
-    """Whether `site` may have lost its result, and a removal, a withdrawal or an edit prevents the replay."""
-    period, partner = (history.plans[run_id]["time"], math.inf), history.get_partner(run_id, site)
-    if history.was_disk_damaged(site, *period) and history.is_removed_at(run_id, partner):
-        return True
-    is_filter_lost = history.was_filter_lost(run_id, site) or history.was_filter_lost(run_id, partner)
-    is_lost = history.list_faults(site, *period, LOSS_OF_BOTH_COPIES)
-    return is_lost and (is_filter_lost or history.was_dataset_changed("withdrawal", run_id))
+    """Whether a fault has destroyed both copies of a result or dataset that an erasure forbids computing again."""
+    lost_names, withdrawal = history.list_lost_names(site), history.find_dataset_event("withdrawal", run_id, site)
+    is_removed = history.is_removed_at(run_id, history.get_partner(run_id, site))
+    is_replay_forbidden = is_removed or history.was_dataset_changed("withdrawal", run_id)
+    return (run_id in lost_names and is_replay_forbidden) or (withdrawal and withdrawal["dataset"] in lost_names)
 
 
 def check_every_result_is_exported(history):
@@ -35,7 +31,9 @@ def check_every_result_is_exported(history):
     for run_id, outcome in history.outcomes.items():
         for site in history.get_sites(run_id) if outcome["state"] == "succeeded" else ():
             key = run_id, site
-            if not (key in exported or history.is_removed_at(*key) or _is_unrecoverable(history, *key)):
+            if key in exported or history.is_removed_at(*key):
+                continue
+            if not (_is_unrecoverable(history, *key) and "both copies" in refusals.get(key, "")):
                 yield f"{site} exported no result of the succeeded run {run_id}: {refusals.get(key)}"
     for event in history.list_events("collector", "export-timeout"):
         yield f"{event['site']} did not catch up with run {event['run']}: {event['text']}"
@@ -72,7 +70,7 @@ def _list_later_exports(history, release):
     """Return the exports that must have `release`."""
     key = release["run"], history.get_sites(release["run"])[0]
     exports = (export for export in history.exports if (export["run"], export["site"]) == key)
-    return [e for e in exports if release["state"] == "delivered" and history.must_export_include(e, release)]
+    return [e for e in exports if release["state"] == "delivered" and e["start_time"] > release["time"]]
 
 
 def check_corrected_labels_replace_earlier_ones(history):

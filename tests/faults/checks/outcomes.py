@@ -14,13 +14,19 @@ def check_runs_equal_their_references(history):
         is_equal = all(status[name] == reference_status.get(name) for name in ("state", "rounds", "version"))
         is_cancelled = status["state"] == "cancelled" and run_id in cancelled_run_ids
         is_removed = status["state"] == "failed" and run_id in history.removals and "removed" in status["reason"]
-        is_withdrawn = status["state"] in ("failed", "refused") and history.was_dataset_changed(
-            "withdrawal", run_id, status["time"]
-        )
+        is_rejected = status["state"] in ("failed", "refused") and "withdrawn" in (status["reason"] or "")
+        is_withdrawn = is_rejected and history.was_dataset_changed("withdrawal", run_id, status["time"])
         is_refused = (status["state"], status["rounds"]) == ("refused", 0) and "has been edited" in status["reason"]
         is_edited = is_refused and history.was_dataset_changed("filter-edit", run_id, status["time"])
         if not (is_equal or is_cancelled or is_removed or is_withdrawn or is_edited):
             yield f"run {run_id} ended as {status}, but its reference as {reference_status}"
+
+
+def check_edited_filters_are_refused(history):
+    """A run with the earlier cells of an edited filter would equal its reference, but not what its researcher asked."""
+    for run_id, status in history.outcomes.items():
+        if history.was_dataset_changed("filter-edit", run_id, history.plans[run_id]["time"]) and status["rounds"]:
+            yield f"run {run_id} was computed after the edit of its filter's column: {status}"
 
 
 def check_runs_resume_from_the_last_commit(history):
@@ -52,7 +58,7 @@ def check_every_run_ends(history):
     """No confirmed run is lost, and all runs end once the faults have ended."""
     for run_id in history.plans.keys() - history.outcomes.keys():
         is_abandoned = history.plans[run_id]["node"] == "injector" and run_id not in history.confirmations["submit"]
-        if not (is_abandoned or history.was_lost_with_all_copies("submit", run_id)):
+        if not is_abandoned:
             yield f"run {run_id} did not end"
     for event in history.list_events("client", "abandoned"):
         if event["node"] != "injector":

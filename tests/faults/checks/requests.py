@@ -37,8 +37,7 @@ def check_cancellations_take_effect(history):
     """A cancelled run may succeed only if the reply to the cancellation showed its final round as committed."""
     for run_id, status in history.confirmations["cancel"].items():
         outcome = history.outcomes.get(run_id)
-        is_continued = outcome and outcome["state"] == "succeeded" and outcome["rounds"] > status["rounds"]
-        if is_continued and not history.was_lost_with_all_copies("cancel", run_id):
+        if outcome and outcome["state"] == "succeeded" and outcome["rounds"] > status["rounds"]:
             yield f"run {run_id} succeeded, although its cancellation was confirmed after {status['rounds']} rounds"
 
 

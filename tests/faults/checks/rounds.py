@@ -28,9 +28,7 @@ def check_sites_get_scores_of_their_round(history):
     """A site that rejoins must neither send nor be given scores of another round or parent version."""
     outputs = _index_outputs(history)
     for (site, position, _), digests in outputs.items():
-        # The summary of round 0 has a digest of the filter's cells, by which a replay notices that they have changed.
-        is_edited = len(digests) == 2 and position[1] == 0 and history.was_filter_lost(position[0], site)
-        if len(digests) > 1 and not is_edited:
+        if len(digests) > 1:
             yield f"{site} has several outputs at {position}: {digests}"
     for event in history.list_events("site", "receive", "Step"):
         partner = history.get_partner(event["run"], event["node"])

@@ -1,8 +1,9 @@
 """A site reports and repairs the loss of one copy, and a node's backup can be written and restored."""
 
-import math
+import re
 
-from tests.faults.history import LOSS_OF_BOTH_COPIES
+_BACKUP_LOSSES = re.compile(r"the backup has no intact copy of (.*?)(?: and [0-9,]+ more)?; keep the earlier backups")
+_RUN_ID_OR_DIGEST = re.compile("[0-9a-f]{24,}")
 
 
 def check_single_copies_are_repaired(history):
@@ -17,9 +18,15 @@ def check_damage_is_reported(history):
             yield f"`fedmatch check` at {event['site']} reported no damaged copy: {event['text']}"
 
 
+def _names_only_destroyed_files(history, command):
+    if not (match := _BACKUP_LOSSES.search(command["text"])):
+        return False
+    lost_names = {name.partition("/")[0] for name in history.list_lost_names(command["site"], command["time"])}
+    return all(lost_names.intersection(_RUN_ID_OR_DIGEST.findall(loss)) for loss in match[1].split(", "))
+
+
 def check_backups_are_written_and_restored(history):
-    """`fedmatch backup` may refuse only data that a fault has damaged."""
+    """`fedmatch backup` may fail only to report files of which a fault has destroyed both copies."""
     for event in history.list_events("injector", "command"):
-        is_damaged = history.list_faults(event["site"], -math.inf, event["time"], LOSS_OF_BOTH_COPIES)
-        if event["code"] and (event["name"] == "restore" or (event["name"] == "backup" and not is_damaged)):
+        if event["code"] and event["name"] in ("backup", "restore") and not _names_only_destroyed_files(history, event):
             yield f"`fedmatch {event['name']}` of {event['site']} exited with code {event['code']}: {event['text']}"

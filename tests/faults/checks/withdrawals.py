@@ -3,31 +3,33 @@
 import math
 import re
 
-from tests.faults.history import CLOCK_TOLERANCE_SECONDS, LOSS_OF_BOTH_COPIES, LOSS_WINDOW_SECONDS
+from fedmatch.protocol.placement import get_site_key
+from tests.faults.history import CLOCK_TOLERANCE_SECONDS, LOSS_WINDOW_SECONDS, RECOVERY_SECONDS
 
 _UNCONFIRMED_ERROR = re.compile(r"error: the withdrawal is in effect at this site, .* when the servers answer$")
 
 
 def _find_effective_withdrawal(history, run_id, site, time):
-    """Only a restore without the mirror may undo a withdrawal, and only if the command warned of that."""
+    """Only a restore without the mirror may undo a withdrawal, and only one whose command has failed for that."""
     for withdrawal in history.list_events("injector", "withdrawal"):
         is_relevant = withdrawal["site"] == site and withdrawal["dataset"] in history.plans[run_id]["job"]
         if is_relevant and withdrawal["is_complete"] and time >= withdrawal["time"] + CLOCK_TOLERANCE_SECONDS:
             is_restored = history.list_faults(site, withdrawal["time"], time, "restored-disk-and-mirror")
-            if withdrawal["is_confirmed"] or not is_restored:
+            if withdrawal["code"] != 3 or withdrawal["is_confirmed"] or not is_restored:
                 return withdrawal
     return None
 
 
 def check_withdrawals_succeed(history):
-    """The command may fail only on a dataset that a fault has damaged, and must then name it.
+    """The command may fail only on a dataset whose two copies a fault has destroyed, and must then name it.
 
     A complete withdrawal that too few servers have confirmed must exit with 3, and have no other error.
     """
     for withdrawal in history.list_events("injector", "withdrawal"):
-        is_damaged = history.list_faults(withdrawal["site"], 0, withdrawal["time"], LOSS_OF_BOTH_COPIES)
+        names = set(re.findall(r"both copies of dataset (\S+)", withdrawal["text"]))
+        is_damaged = names and names <= history.list_lost_names(withdrawal["site"], withdrawal["time"])
         expected_code = 3 if withdrawal["is_complete"] and _UNCONFIRMED_ERROR.search(withdrawal["text"]) else 0
-        if withdrawal["code"] != expected_code and not (is_damaged and "both copies of dataset" in withdrawal["text"]):
+        if withdrawal["code"] != expected_code and not is_damaged:
             yield f"`site withdraw` at {withdrawal['site']} exited with code {withdrawal['code']}: {withdrawal['text']}"
 
 
@@ -51,6 +53,25 @@ def check_stewards_confirm_only_after_the_loss_of_a_quorum(history):
             yield f"{event['site']} waited for its steward, although only {lost} could not vouch for its withdrawals"
 
 
+def check_restored_sites_use_servers_that_vouch(history):
+    """No steward is needed while two of the site's servers run the processes that pulled it before its restore."""
+    for event in history.list_events("injector", "steward-confirmation"):
+        site, time = event["site"], event["time"]
+        restores = history.list_faults(site, 0, event["start_time"], "^restored-disk-and-mirror")
+        restore_time = max((fault["start_time"] for fault in restores), default=time)
+        membership = next(m for m in reversed(history.memberships) if m["time"] < time)
+        processes = {p.node: p for p in history.list_processes("server") if p.start["time"] < time}
+        servers = {
+            pull["node"]
+            for server in history.get_servers(get_site_key(site), membership) & processes.keys()
+            for pull in processes[server].events
+            if (pull["event"], pull.get("site")) == ("withdrawals-pull", site)
+            and membership["time"] + RECOVERY_SECONDS < pull["time"] < restore_time
+        }
+        if len(servers) >= 2 and not membership["previous_servers"]:
+            yield f"{site} waited for its steward, although {sorted(servers)} could vouch for its withdrawals"
+
+
 def check_withdrawn_datasets_send_nothing(history):
     for event in history.list_events("site", "send", "StepOutput") + history.list_events("site", "send", "Release"):
         if _find_effective_withdrawal(history, event["run"], event["node"], event["time"]):
@@ -60,5 +81,5 @@ def check_withdrawn_datasets_send_nothing(history):
 def check_withdrawn_donors_are_not_exported(history):
     for export in history.exports:
         withdrawal = _find_effective_withdrawal(history, export["run"], export["site"], export["time"])
-        if withdrawal and history.must_export_include(export, withdrawal) and export["has_first_donor"]:
+        if withdrawal and export["start_time"] > withdrawal["time"] and export["has_first_donor"]:
             yield f"{export['site']} exported the cells of a withdrawn donor in run {export['run']}"
