@@ -87,9 +87,12 @@ def revert_nodes_after_requests(server_kind, scenario):
         scenario.record_parts(server_kind, servers),
         scenario.record_parts("restart", [site, *intact]),
     ):
+        unfinished_run_id = scenario.researcher.submit_job(scenario.job)
         for fault in (site, *servers):
             disks.take_snapshot(fault.node)
         run_ids = _confirm_requests(scenario, first_run_id)
+        if unfinished_run_id and scenario.researcher.wait_for_end(unfinished_run_id):
+            run_ids.append(unfinished_run_id)
         kill_nodes([*servers, site, *intact])
         _revert_nodes(site, servers, server_kind)
         _start_nodes([site, *servers])

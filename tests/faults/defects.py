@@ -107,17 +107,17 @@ def encode_cell_indices():
     compute_step, EncodedModel.compute_step = EncodedModel.compute_step, compute_leaking_step
 
 
-def reuse_scan_results():
-    """Take the last reply of any scan shard for the one that is missing."""
-    from fedmatch.shard import scans
+def rescan_without_prices():
+    """Omit the prices when the lead takes over from a lost scan shard."""
+    from fedmatch.shard.scans import RemoteScanPool
 
-    last_result = None
+    def run_defective_tasks(pool, tasks, run_locally):
+        shard_count, results = len(pool._usable_shards), run_tasks(pool, tasks, run_locally)
+        if len(pool._usable_shards) == shard_count:
+            return results
+        return [run_locally(task | {"prices": np.zeros_like(task["prices"])}) for task in tasks]
 
-    def get_any_result(*arguments):
-        nonlocal last_result
-        return (last_result := get_scan_result(*arguments) or last_result)
-
-    get_scan_result, scans._get_scan_result = scans._get_scan_result, get_any_result
+    run_tasks, RemoteScanPool.run_tasks = RemoteScanPool.run_tasks, run_defective_tasks
 
 
 DEFECTS = {
@@ -129,7 +129,7 @@ DEFECTS = {
     "skip-result-flushes": (skip_result_flushes, ("site",)),
     "ignore-full-volumes": (ignore_full_volumes, ("site",)),
     "encode-cell-indices": (encode_cell_indices, ("site",)),
-    "reuse-scan-results": (reuse_scan_results, ("shard",)),
+    "rescan-without-prices": (rescan_without_prices, ("shard",)),
 }
 """The function of each defect, and the roles that it applies to."""
 

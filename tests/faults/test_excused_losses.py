@@ -1,0 +1,80 @@
+"""The strict forms of the two losses that the checks accept, each on a fixed schedule without load."""
+
+from contextlib import suppress
+from types import SimpleNamespace
+
+import pytest
+
+from fedmatch.errors import InputError, UnavailableError
+from fedmatch.site.export import load_result
+from fedmatch.site.storage.layout import load_layout
+from fedmatch.site.storage.runs import RunStorage
+from fedmatch.storage.files import delete_path
+from tests.faults.cluster import RecordedCluster, list_site_names
+from tests.faults.collector import describe_export
+from tests.faults.file_datasets import prepare_file_dataset
+from tests.faults.record import RecordWriter
+from tests.faults.researcher import Job, Researcher
+from tests.faults.steward import Steward
+from tests.system.commands import wait_until
+
+
+@pytest.fixture(scope="module")
+def consortium(tmp_path_factory):
+    with (
+        RecordedCluster(tmp_path_factory.mktemp("losses"), list_site_names(2), 1, 1) as cluster,
+        (cluster.record_directory / "client.jsonl").open("ab") as record,
+    ):
+        cluster.prepare_synthetic_sites(4000)
+        datasets = [prepare_file_dataset(cluster, i, Job("protein-1", "rna-1", 0, 200), "protein") for i in range(3)]
+        cluster.start_processes()
+        writer = RecordWriter("client", "client", record.fileno())
+        for dataset in datasets:
+            status = Researcher(cluster.directory, writer, lambda: False).complete_job(dataset.job)
+            assert status.state == "succeeded", status
+            dataset.reference_run_id = status.run_id
+        site = cluster.nodes["protein-1"]
+        yield SimpleNamespace(cluster=cluster, steward=Steward(cluster, writer), site=site, datasets=datasets)
+
+
+def export_result(site, dataset):
+    def try_export():
+        with suppress(UnavailableError):
+            return describe_export(load_result(site.directory, dataset.reference_run_id))
+        return None
+
+    return wait_until(try_export)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the erasure forbids a replay")
+@pytest.mark.parametrize("erasure", ["removal", "withdrawal"])
+def test_result_survives_the_loss_of_both_copies_after_an_erasure(consortium, erasure):
+    site, dataset = consortium.site, consortium.datasets.pop()
+    if erasure == "removal":
+        consortium.steward.remove_runs(consortium.cluster.nodes["rna-1"], [dataset.reference_run_id])
+    else:
+        consortium.steward.withdraw_donor(site, dataset)
+    site.kill_process(includes_children=True)
+    RunStorage(load_layout(site.directory)).result_store.delete_file(dataset.reference_run_id)
+    for disk in ("data", "mirror"):
+        delete_path(site.directory / disk / "checkpoints" / dataset.reference_run_id)
+    consortium.cluster.start_processes()
+    try:
+        export_result(site, dataset)
+    except InputError as error:
+        if "both copies of the result" not in str(error):
+            raise
+        pytest.fail(str(error))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no remaining node has heard of the withdrawal")
+def test_unconfirmed_withdrawal_survives_a_restore_without_the_mirror(consortium):
+    site, steward, dataset = consortium.site, consortium.steward, consortium.datasets.pop()
+    backup_path = steward.back_up_node(site)
+    site.kill_process(includes_children=True)
+    with consortium.cluster.network.block_directions([("server-1", site.name)]):
+        assert not steward.withdraw_donor(site, dataset)
+    steward.restore_node(site, backup_path, keeps_mirror=False)
+    consortium.cluster.start_processes()
+    if export_result(site, dataset)["has_first_donor"]:
+        pytest.fail("the export has the withdrawn donor's cells")
