@@ -4,13 +4,15 @@ import json
 import re
 import sys
 import tarfile
+from collections import deque
 from dataclasses import dataclass
 from pathlib import Path
 
 import anndata
 
-from fedmatch.deploy.local import MANIFEST_NAME, LocalCluster, _find_free_ports
+from fedmatch.deploy.local import MANIFEST_NAME, LocalCluster
 from fedmatch.deploy.nodes import get_node_directory, get_start_arguments
+from fedmatch.deploy.ports import PortReservations
 from fedmatch.pki.authority import create_authority, issue_node
 from fedmatch.pki.identity import CA_FILE
 from fedmatch.storage.continuity import write_stamp
@@ -78,9 +80,14 @@ def extract_archive(directory, release="0.1.0"):
     )
 
 
+_RECENT_RESERVATIONS = deque(maxlen=8)
+"""They keep the ports of the most recently extracted archives from the tests of other processes."""
+
+
 def _replace_ports(directory):
+    _RECENT_RESERVATIONS.append(reservations := PortReservations())
     old_ports = re.findall(r"127\.0\.0\.1:(\d+)", (directory / "node.toml").read_text())
-    ports = dict(zip(old_ports, map(str, _find_free_ports(len(old_ports))), strict=True))
+    ports = {port: str(reservations.reserve_port()) for port in old_ports}
     for path in directory.rglob("node.toml"):
         path.write_text(re.sub(r"\d+", lambda match: ports.get(match[0], match[0]), path.read_text()))
 

@@ -1,7 +1,6 @@
 """The tutorial's consortium, and what its server and its partner site receive."""
 
 import random
-import socket
 import subprocess
 import sys
 import tomllib
@@ -18,6 +17,7 @@ from typer.testing import CliRunner
 from fedmatch.arrays import decode_arrays
 from fedmatch.cli.main import app
 from fedmatch.client import Client
+from fedmatch.deploy.ports import PortReservations
 from fedmatch.errors import UnavailableError
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.secret import load_site_secret
@@ -67,7 +67,8 @@ class Consortium:
     def __init__(self, directory, links):
         self.directory, self.links = directory, links
         self._calls, self._recorded_size = [], 0
-        port = _find_free_port()
+        self._reservations = PortReservations()
+        port = self._reservations.reserve_port()
         run_command("certs", "init", "--authority", directory / "ca")
         for name, role in _ROLES.items():
             node, bundle, identity = directory / name, directory / f"{name}.pem", ("--name", name, "--role", role)
@@ -217,11 +218,3 @@ class Consortium:
         content = self._read_newest_release(run)
         arrays = decode_arrays(content["arrays"])
         return np.array([*content["label_names"], ""])[arrays.pop("labels")], arrays
-
-
-def _find_free_port():
-    """Return a port below the ephemeral range, which no outgoing connection takes before the server starts."""
-    while True:
-        port = random.SystemRandom().randrange(20_000, 32_000)
-        with suppress(OSError), socket.create_server(("127.0.0.1", port)):
-            return port

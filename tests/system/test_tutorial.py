@@ -11,7 +11,7 @@ from pathlib import Path
 import anndata
 import pandas as pd
 
-from fedmatch.deploy.local import _find_free_ports
+from fedmatch.deploy.ports import PortReservations
 
 TUTORIAL_PATH = Path(__file__).parents[2] / "docs" / "tutorial.md"
 
@@ -24,8 +24,9 @@ def extract_script():
 
 def test_tutorial_leads_to_labels_genes_and_reports(tmp_path):
     data_directory, log_path = tmp_path / "data", tmp_path / "tutorial.log"
+    reservations = PortReservations()
     environment = os.environ | {
-        "PORT": str(_find_free_ports(1)[0]),
+        "PORT": str(reservations.reserve_port()),
         "PATH": f"{Path(sys.executable).parent}{os.pathsep}{os.environ['PATH']}",
     }
     with log_path.open("w") as log:

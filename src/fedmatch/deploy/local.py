@@ -1,8 +1,6 @@
 """A consortium of real processes on this machine."""
 
 import logging
-import random
-import socket
 import subprocess
 import sys
 import time
@@ -23,6 +21,7 @@ from fedmatch.deploy.nodes import (
     get_start_arguments,
     write_open_policy,
 )
+from fedmatch.deploy.ports import HOST, PortReservations
 from fedmatch.errors import InputError, UnavailableError
 from fedmatch.pki.authority import issue_node
 from fedmatch.protocol.api import SiteInfo
@@ -34,9 +33,6 @@ from fedmatch.transport.membership import read_server_names
 
 MANIFEST_NAME = "cluster.json"
 LOG_NAME = "service.log"
-_HOST = "127.0.0.1"
-_SERVER_PORTS = range(20_000, 32_000)
-"""Below Linux's ephemeral ports, so that no outgoing connection takes the port of a server that is restarting."""
 _READY_TIMEOUT_SECONDS = 600.0
 _WARNING_INTERVAL_SECONDS = 60.0
 _STOP_TIMEOUT_SECONDS = 5.0
@@ -56,16 +52,6 @@ class Process(msgspec.Struct):
 class _Manifest(msgspec.Struct):
     processes: list[Process]
     format_version: Literal[1] = 1
-
-
-def _find_free_ports(count: int) -> list[int]:
-    ports = []
-    for port in random.SystemRandom().sample(_SERVER_PORTS, len(_SERVER_PORTS)):
-        with suppress(OSError), socket.create_server((_HOST, port)):
-            ports.append(port)
-        if len(ports) == count:
-            return ports
-    raise UnavailableError(f"fewer than {count} ports from {_SERVER_PORTS.start} to {_SERVER_PORTS.stop} are free")
 
 
 def _create_process(directory: Path, name: str, role: ProcessRole) -> Process:
@@ -91,6 +77,7 @@ class LocalCluster:
             if not is_any_of(get_node_directory(self.directory, name), [Path(process.node_directory)]):
                 self.processes[name] = _create_process(self.directory, name, process.role)
         self._children: dict[str, subprocess.Popen[bytes]] = {}
+        self._reservations = PortReservations()
 
     @classmethod
     def create(
@@ -100,25 +87,28 @@ class LocalCluster:
         directory = directory.absolute()
         if directory.exists() and any(directory.iterdir()):
             raise InputError(f"{directory} is not empty")
-        ports = _find_free_ports(server_count)
-        nodes = [Node(f"server-{number}", "server", _HOST, port) for number, port in enumerate(ports, 1)]
-        nodes += [Node(f"shard-{number}", "shard", _HOST) for number in range(1, shard_count + 1)]
-        nodes += [Node(site, "site", _HOST) for site in sites]
+        reservations = PortReservations()
+        ports = [reservations.reserve_port() for _ in range(server_count)]
+        nodes = [Node(f"server-{number}", "server", HOST, port) for number, port in enumerate(ports, 1)]
+        nodes += [Node(f"shard-{number}", "shard", HOST) for number in range(1, shard_count + 1)]
+        nodes += [Node(site, "site", HOST) for site in sites]
         create_nodes(directory, nodes, defaults)
         for site in sites:
             write_open_policy(get_node_directory(directory, site))
         _write_manifest(directory, [_create_process(directory, node.name, node.role) for node in nodes])
-        return cls(directory)
+        cluster = cls(directory)
+        cluster._reservations = reservations
+        return cluster
 
     def create_server(self, name: str) -> ServerAddress:
         """Write the files of a further server. Once it runs, `change_servers` makes it a member."""
-        node_directory, (port,) = get_node_directory(self.directory, name), _find_free_ports(1)
+        node_directory, port = get_node_directory(self.directory, name), self._reservations.reserve_port()
         config = load_node_config(get_node_directory(self.directory, self.list_names("server")[0]))
         issue_node(self.directory / "authority", node_directory, name, "server")
         write_node_config(node_directory, msgspec.structs.replace(config, listen_port=port))
         self.processes[name] = _create_process(self.directory, name, "server")
         _write_manifest(self.directory, list(self.processes.values()))
-        return ServerAddress(name, f"https://{_HOST}:{port}")
+        return ServerAddress(name, f"https://{HOST}:{port}")
 
     def list_names(self, role: ProcessRole) -> list[str]:
         return [name for name, process in self.processes.items() if process.role == role]
