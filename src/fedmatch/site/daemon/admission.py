@@ -12,6 +12,8 @@ from fedmatch.protocol.spec import Side, Spec
 MAX_OPEN_RUNS = 32
 """Of weight 1."""
 BYTES_PER_WEIGHT = 12 << 20
+_FIRST_RUN_FACTOR = 4
+"""A partner without an open run gets one up to this multiple of the limit, so that slow partners cannot block it."""
 
 
 class Footprint(NamedTuple):
@@ -116,7 +118,7 @@ class Admission:
     def _has_capacity(self, lease: Lease, weights: defaultdict[Hashable, float]) -> bool:
         researcher, pair = _get_keys(lease.record.request)
         reserve = get_reserve(weights[researcher] > 0, weights[pair] > 0) * lease.footprint.weight
-        is_full = weights[None] >= self.max_weight + reserve
+        is_full = weights[None] >= self.max_weight * (1 if weights[pair] else _FIRST_RUN_FACTOR) + reserve
         is_pair_full = weights[pair] >= get_fair_share(self.max_weight) + reserve
         return lease.record.run_id in self._leases or not (is_full or is_pair_full)
 
