@@ -9,4 +9,4 @@ of the data directory undid a correction.
 
 **Test.** The last test of `tests/site/daemon/test_scrubber.py`.
 
-**Cost.** Files that the site wrote below the empty mount point are hidden by the mount, and no erasure reaches them.
+A site that knows its volume [does not start without it](bug-files-below-mount-point.md).

@@ -4,13 +4,11 @@ A review of the recorded limits found open bugs without a test. Each now has a s
 
 | Bug | Why it is open | Test |
 |---|---|---|
-| Export and backup fail if one of a site's two disks returns `EIO` for every access | Reads fall back to the other copy, but listings and `stat` calls raise. Skipping a disk in a listing could miss its only copy of a tombstone | `tests/site/storage/test_unreadable_disk.py` |
-| A shard or site that computes wrong bytes goes unnoticed | Detection needs each round to be computed twice | `tests/protocol/test_faulty_computation.py` |
-| Three slow partners fill a site | Leases cannot be preempted | `tests/site/daemon/test_slow_partners.py` |
+| A shard or site that computes wrong bytes goes unnoticed | [Computing twice is not enough](bug-faulty-computation.md) | `tests/protocol/test_faulty_computation.py` |
 | A final checkpoint keeps aggregates that include a withdrawn donor | Later filters read that state | `tests/site/governance/test_withdrawal_limits.py` |
 | After two withdrawals, a restore of an earlier backup without the mirror needs `site confirm-withdrawals` | The second withdrawal also has a token of the first successor, which the backup lacks. Ignoring unknown tokens could miss a withdrawal | The same file |
 | A server without the revocation list shows a revoked key's removal as done | Nodes do not exchange those lists | `tests/simulator/cluster/test_revoked_removal.py` |
-| An incomplete backup of format 1 is restored, and a changed audit entry from before 0.3.0 is listed | Those formats store no member list and no checksum | `tests/deploy/test_unverified_formats.py` |
+| A changed audit entry from before 0.3.0 is listed | [It has no checksum](bug-incomplete-old-backup.md) | `tests/deploy/test_unverified_formats.py` |
 
 ## Loosened limits
 

@@ -16,8 +16,7 @@ def archive(tmp_path):
     return extract_archive(tmp_path / "archive", "0.2.0")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="backup format 1 does not list its members")
-def test_backup_of_format_1_without_a_registration_is_refused(archive, tmp_path):
+def test_backup_of_format_1_without_a_registration_is_reported(archive, tmp_path):
     with (
         zipfile.ZipFile(archive.directory / "expected" / "backup-rna.zip") as source,
         zipfile.ZipFile(tmp_path / "incomplete.zip", "w") as target,

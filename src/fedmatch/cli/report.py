@@ -81,10 +81,10 @@ def _load_summary(run_id: str, cluster: Path | None, site_directory: Path | None
     """Return the summary, and whether the site in `site_directory` has removed the run."""
     if site_directory is not None:
         from fedmatch.pki.signatures import read_identity
-        from fedmatch.site.storage.layout import load_layout
+        from fedmatch.site.storage.layout import load_readable_layout
         from fedmatch.site.storage.results import expand_site_run_id, read_record
 
-        layout = load_layout(site_directory)
+        layout = load_readable_layout(site_directory)
         record = read_record(layout, expand_site_run_id(layout, run_id))
         removed_site = read_identity(site_directory).name if layout.is_run_removed(record.run_id) else None
         return summarize_run(record, removed_site=removed_site), removed_site is not None

@@ -170,10 +170,10 @@ def export_site_result(
 ) -> None:
     """Write this site's result of a succeeded run, one row for each cell, with the labels and genes received."""
     from fedmatch.site.export import export_result
-    from fedmatch.site.storage.layout import load_layout
+    from fedmatch.site.storage.layout import load_readable_layout
     from fedmatch.site.storage.results import expand_site_run_id
 
-    run_id = expand_site_run_id(load_layout(directory), run_id)
+    run_id = expand_site_run_id(load_readable_layout(directory), run_id)
     warnings = export_result(directory, run_id, output_path, label_column, accept_lost_releases=accept_lost_releases)
     for warning in warnings:
         print_warning(warning)

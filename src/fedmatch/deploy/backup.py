@@ -28,13 +28,14 @@ from fedmatch.deploy.backup_format import (
     verify_members,
 )
 from fedmatch.deploy.backup_losses import list_new_losses, repair_node
+from fedmatch.deploy.lost_results import list_incomplete_runs, list_unregistered_digests
 from fedmatch.errors import InputError, UnavailableError
 from fedmatch.pki.identity import Identity, Role
 from fedmatch.pki.signatures import read_identity
 from fedmatch.protocol.versions import compute_digest
-from fedmatch.site.governance.erasure import complete_erasures
+from fedmatch.site.governance.erasure import complete_erasures, count_pending_erasures
 from fedmatch.site.storage.datasets import lock_datasets
-from fedmatch.site.storage.layout import SiteLayout
+from fedmatch.site.storage.layout import SiteLayout, load_readable_layout
 from fedmatch.site.storage.scratch import SCRATCH_PREFIX, replace_output_file
 from fedmatch.site.storage.secret import create_secret_store
 from fedmatch.site.storage.tombstones import DIRECTORY_NAMES
@@ -116,10 +117,8 @@ def _add_site_files(archive: zipfile.ZipFile, layout: SiteLayout) -> list[str]:
 def _check_output_path(path: Path, layout: SiteLayout, role: Role) -> None:
     if path.is_dir() or not path.parent.is_dir():
         raise InputError(f"the output {path} must be a file in an existing directory")
-    if role == "site" and any(
-        path.resolve().is_relative_to(root.resolve())
-        for root in (layout.directory, layout.data_directory, layout.mirror_directory)
-    ):
+    names = ".", layout.config.data_directory, layout.config.mirror_directory or "."
+    if role == "site" and any(path.resolve().is_relative_to((layout.directory / name).resolve()) for name in names):
         raise InputError(f"the output {path} must lie outside the site's node, data and mirror directories")
 
 
@@ -135,12 +134,16 @@ def _read_previous_manifest(path: Path, identity: Identity) -> Manifest | None:
 
 def write_backup(directory: Path, output_path: Path) -> Manifest:
     """Write the backup of the node in `directory`. It replaces only its own backup, and none from before a loss."""
-    layout, identity = SiteLayout(directory, load_node_config(directory)), read_identity(directory)
+    layout, identity = SiteLayout(directory, config := load_node_config(directory)), read_identity(directory)
     _check_output_path(output_path, layout, identity.role)
     previous = _read_previous_manifest(output_path, identity)
     is_site, time = identity.role == "site", datetime.now(UTC)
     if is_site:
-        complete_erasures(layout)
+        layout = load_readable_layout(directory)
+        if layout.disk_error is None:
+            complete_erasures(layout)
+        elif count_pending_erasures(layout):
+            raise UnavailableError(f"{layout.disk_error}, so a removal or a withdrawal cannot be completed first")
     losses = list(repair_node(layout, identity.role))
     with ExitStack() as stack:
         if is_site:
@@ -157,7 +160,7 @@ def write_backup(directory: Path, output_path: Path) -> Manifest:
         run_count = _add_ledger(archive, ledger_path, output_path.parent) if ledger_path.exists() else 0
         mirrored_paths = _add_site_files(archive, layout) if is_site else []
         manifest = Manifest(
-            FORMAT_VERSION, *identity, time, layout.config, mirrored_paths, get_checksums(archive), run_count, losses
+            FORMAT_VERSION, *identity, time, config, mirrored_paths, get_checksums(archive), run_count, losses
         )
         if previous and (new_losses := list_new_losses(layout, output_path, previous, manifest)):
             raise InputError(
@@ -232,7 +235,21 @@ def restore_backup(
             write_node_config(directory, config)
     marker_path.replace(directory / _COMPLETION_NAME)
     sync_path(directory)
+    # A surviving mirror has the records of later runs, whose registrations an intact backup lacks.
+    if manifest.format_version == 1 and manifest.role == "site" and not (layout.mirror_directory / "records").exists():
+        _check_restored_runs(layout, backup_path)
     return manifest
+
+
+def _check_restored_runs(layout: SiteLayout, backup_path: Path) -> None:
+    """Format 1 has no list of members, but its run records show which files there must be."""
+    losses = [f"the registration of dataset {digest}" for digest in list_unregistered_digests(layout)]
+    losses += [f"the result or a release of run {run_id}" for run_id in list_incomplete_runs(layout)]
+    if losses:
+        raise InputError(
+            f"the backup {backup_path} is damaged, or its site was: it lacks {format_names(losses)}. "
+            f"Everything else has been restored in {layout.directory}"
+        )
 
 
 def _is_repetition(directory: Path, marker: bytes) -> bool:

@@ -7,7 +7,7 @@ from zipfile import BadZipFile
 
 from fedmatch.deploy.backup_format import Manifest, get_checksums, open_archive
 from fedmatch.deploy.lost_results import list_incomplete_runs
-from fedmatch.errors import FedmatchError, InputError, PolicyError
+from fedmatch.errors import FedmatchError, InputError, PolicyError, UnavailableError
 from fedmatch.pki.identity import Role
 from fedmatch.pki.tls import create_client_context
 from fedmatch.protocol.spec import SIDES
@@ -52,6 +52,8 @@ def _repair_files(layout: SiteLayout, role: Role) -> Iterator[str]:
             load_policy(layout.policy_path)
     except PolicyError:
         yield layout.policy_path.name
+    if layout.disk_error:  # A repair would fill the directory that stands for that disk.
+        raise UnavailableError(layout.disk_error)
     try:
         if not _is_deployment_template(layout):
             load_site_secret(layout)  # This creates it, so that a restored site cannot create a second one.

@@ -4,6 +4,7 @@ from collections.abc import Iterator
 
 from fedmatch.pki.signatures import read_identity
 from fedmatch.site.governance.removal import list_runs
+from fedmatch.site.storage.catalog import list_all_registrations
 from fedmatch.site.storage.deliveries import describe_lost_releases
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.releases import find_releases
@@ -21,6 +22,16 @@ def list_incomplete_runs(layout: SiteLayout) -> list[str]:
             run_ids.add(record.run_id)
     # A run may have been removed since the first listing.
     return [record.run_id for record in list_runs(layout) if record.run_id in run_ids] if run_ids else []
+
+
+def list_unregistered_digests(layout: SiteLayout) -> list[str]:
+    """Return the datasets of succeeded runs that the catalog lacks. A dataset is removed only after its runs."""
+    site, requests = (
+        read_identity(layout.directory).name,
+        (item.request for item in list_runs(layout) if item.has_result),
+    )
+    digests = {request.spec.get_dataset(request.get_side(site)) for request in requests}
+    return sorted(digests - {item.info.digest for item in list_all_registrations(layout)})
 
 
 def list_deleted_stores(layout: SiteLayout) -> Iterator[str]:

@@ -14,7 +14,7 @@ from fedmatch.site.governance.staleness import check_site_is_current
 from fedmatch.site.storage.catalog import list_all_registrations
 from fedmatch.site.storage.dataset_loss import explain_dataset_loss
 from fedmatch.site.storage.deliveries import describe_lost_releases, is_superseded
-from fedmatch.site.storage.layout import SiteLayout, load_layout
+from fedmatch.site.storage.layout import SiteLayout, load_readable_layout
 from fedmatch.site.storage.releases import find_releases
 from fedmatch.site.storage.results import load_stored_result
 from fedmatch.site.storage.scratch import replace_output_file
@@ -28,19 +28,21 @@ WARNING_KEYS = "warning", "filter_warning", "notice"
 def open_fields(
     directory: Path, run_id: str, label_column: str | None = None, accept_lost_releases: bool = False
 ) -> Iterator[ResultFields]:
-    check_site_is_current(load_layout(directory), run_id)
+    layout = load_readable_layout(directory)
+    check_site_is_current(layout, run_id)
     result = load_stored_result(directory, run_id)
     record, side = result.record, result.dataset.side
-    stored_releases = find_releases(load_layout(directory), run_id, record.commits[-1].version)
+    stored_releases = find_releases(layout, run_id, record.commits[-1].version)
     releases = [release for header, release in stored_releases.items() if not is_superseded(record, header)]
     loss = describe_lost_releases(record, side, stored_releases)
     if loss and not accept_lost_releases:
+        layout.check_disks_are_readable()
         raise InputError(
             f"{loss}. Researcher {record.request.researcher} can repeat the same requests, which `fedmatch site audit "
             f"--run {run_id}` lists at site {record.request.get_site(PARTNER_SIDES[side])}; "
             "`fedmatch site export --accept-lost-releases` exports the rest"
         )
-    with explain_dataset_loss(load_layout(directory), result.dataset.digest):  # Its arrays are read on demand.
+    with explain_dataset_loss(layout, result.dataset.digest):  # Its arrays are read on demand.
         fields = ResultFields(result, releases, label_column)
         if loss:
             fields.description["lost_releases"] = loss
@@ -76,11 +78,11 @@ def export_result(
 ) -> list[str]:
     """Write the result of `load_result` in the format of the suffix of `output_path`. Return its warnings."""
     check_output_path(output_path)
-    layout = load_layout(directory)
+    layout = load_readable_layout(directory)
     _check_sources_are_kept(layout, output_path)
     with (
         open_fields(directory, run_id, label_column, accept_lost_releases) as fields,
         replace_output_file(layout, output_path) as temporary_path,
     ):
         write_result(fields, temporary_path, output_path.suffix)
-    return list(filter(None, map(fields.description.get, WARNING_KEYS)))
+    return list(filter(None, (*map(fields.description.get, WARNING_KEYS), layout.disk_error)))

@@ -1,26 +1,42 @@
 """One flipped bit in each kind of file that a site stores, in each copy."""
 
+import numpy as np
 import pytest
 
 from fedmatch.checksums import append_checksum, has_invalid_checksum, has_valid_checksum
+from fedmatch.errors import FedmatchError, UnavailableError
+from fedmatch.protocol.messages import Rejected
 from fedmatch.protocol.releases import ReleaseContent, create_release_request
 from fedmatch.protocol.spec import CellFilter
+from fedmatch.protocol.versions import compute_digest
 from fedmatch.site.daemon.release_jobs import FilterJob, ReleaseJob
 from fedmatch.site.daemon.release_worker import compute_output
 from fedmatch.site.export import load_result
 from fedmatch.site.governance.audit import read_audit_entries
 from fedmatch.site.governance.inventory import list_dataset_statuses
 from fedmatch.site.governance.policy import Policy
+from fedmatch.site.governance.withdrawal import resume_withdrawals
 from fedmatch.site.storage.catalog import find_registration, list_all_registrations
 from fedmatch.site.storage.columns import ColumnStore
 from fedmatch.site.storage.datasets import delete_columns, get_dataset_directories, open_dataset
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.migration import migrate_dataset
 from fedmatch.site.storage.records import read_site_record
+from fedmatch.site.storage.replays import create_loss_error, write_replay_failures
+from fedmatch.site.storage.restores import end_restored_state
 from fedmatch.site.storage.runs import RunStorage
 from fedmatch.site.storage.stores import repair_site_files
+from fedmatch.site.storage.tombstones import (
+    DatasetRemoval,
+    DeferredSearch,
+    RegistrationKey,
+    UndecidedSearch,
+    write_tombstone,
+)
+from fedmatch.storage.continuity import has_valid_stamp
 from tests.archives.archive import extract_archive
 from tests.archives.exports import assert_same_export
+from tests.simulator.simulation import create_record
 
 FILTER = CellFilter("label", ("B naive",))
 MIRRORED_FILES = [
@@ -28,6 +44,11 @@ MIRRORED_FILES = [
     "catalog/secret.sha256",
     "secrets/site",
     "withdrawals/*",
+    "removed-datasets/*",
+    "deferred-searches/*",
+    "undecided-searches/*",
+    "selections/{run_id}",
+    "columns/{digest}/donors",
     "audit/*.jsonl",
     "records/{run_id}",
     "results/{run_id}",
@@ -75,6 +96,14 @@ def site(tmp_path_factory):
     for registration in list_all_registrations(site.layout):
         migrate_dataset(site.layout, registration.info.digest)
     delete_columns(site.layout, site.digest)
+    for tombstone in (
+        DatasetRemoval((RegistrationKey("other", "0" * 64, 0.0),)),
+        DeferredSearch("donor-9", "donor", "other", "0" * 64, is_related=False),
+        UndecidedSearch("donor-9", "cohort", "other", "0" * 64, "its source is missing", (1, 2)),
+    ):
+        write_tombstone(site.layout, tombstone)
+    RunStorage(site.layout).write_metacell_mask(site.run_id, np.arange(100) % 2 == 0)
+    ColumnStore(site.layout, site.digest, None).write_donors(np.arange(100, dtype=np.int32), 3)
     site.expected = site.read_outputs()
     (site.layout.mirror_directory / "records" / site.run_id).unlink()  # A repair writes it in the current encoding.
     assert len(list(repair_site_files(site.layout))) == 1
@@ -119,6 +148,36 @@ def test_damaged_checkpoint_is_read_from_the_other_copy(site, disk):
     assert storage.read_checkpoint(site.run_id, site.version) == expected is not None
     assert site.read_outputs() == site.expected
     flip_bit(path, -100)
+
+
+def test_damaged_request_of_a_withdrawal_is_reported_and_blocks_exports(tmp_path):
+    site, content = Site(tmp_path), b'["cells","donor-1","donor",""]'
+    site.layout.pending_withdrawal_directory.mkdir(exist_ok=True)
+    (path := site.layout.pending_withdrawal_directory / compute_digest(content)).write_bytes(content)
+    flip_bit(path, content.index(b"1"))
+    with pytest.raises(FedmatchError, match="is damaged"):
+        resume_withdrawals(site.layout)
+    with pytest.raises(UnavailableError, match="has not yet searched"):
+        site.read_outputs()
+
+
+@pytest.mark.parametrize("directory", ["data", "mirror", ".continuity"])
+@pytest.mark.parametrize("name", [".anchor", ".caught-up"])
+def test_damaged_stamp_is_written_again_after_the_catch_up(site, directory, name):
+    end_restored_state(site.layout)
+    flip_bit(site.layout.directory / directory / name, 5)
+    end_restored_state(site.layout)
+    assert has_valid_stamp(site.layout.directory / directory)
+    assert site.read_outputs() == site.expected
+
+
+def test_damaged_replay_failures_still_give_the_error_of_a_lost_result(tmp_path):
+    record, path = create_record(0), tmp_path / "replay-failures.json"
+    write_replay_failures(tmp_path, {record.run_id: Rejected("unavailable", "a site is unreachable")})
+    for index in range(8 * path.stat().st_size):
+        flip_bit(path, *divmod(index, 8))
+        assert isinstance(create_loss_error(tmp_path, record), UnavailableError)
+        flip_bit(path, *divmod(index, 8))
 
 
 def test_every_bit_of_a_json_object_is_covered():

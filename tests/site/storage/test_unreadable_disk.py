@@ -9,16 +9,16 @@ from pathlib import Path
 
 import pytest
 
-from fedmatch.deploy.backup import write_backup
+from fedmatch.deploy.backup import restore_backup, write_backup
+from fedmatch.errors import InputError, UnavailableError
 from fedmatch.site.export import load_result
 from fedmatch.site.storage.layout import load_layout
+from fedmatch.site.storage.restores import end_restored_state
+from fedmatch.site.storage.tombstones import write_run_tombstone
 from tests.archives.archive import extract_archive
 from tests.site.sites import remove_servers
 
-pytestmark = [
-    pytest.mark.parametrize("disk", ["data", "mirror"]),
-    pytest.mark.xfail(strict=True, raises=OSError, reason="a listing or a stat raises the error of either disk"),
-]
+pytestmark = pytest.mark.parametrize("disk", ["data", "mirror"])
 
 
 @pytest.fixture
@@ -48,12 +48,45 @@ def inject_io_errors(root):
 
 
 def test_export_reads_the_intact_disk(archive, directory, disk):
-    expected = load_result(directory, archive.run_ids["succeeded"])
+    expected = load_result(directory, archive.run_ids["released"])
     with inject_io_errors(directory / disk):
-        assert load_result(directory, archive.run_ids["succeeded"]).obs.equals(expected.obs)
+        assert load_result(directory, archive.run_ids["released"]).obs.equals(expected.obs)
 
 
 def test_backup_reads_the_intact_disk(archive, directory, disk, tmp_path):
     with inject_io_errors(directory / disk):
         manifest = write_backup(directory, tmp_path / "backup.zip")
-    assert any(member.endswith(f"/results/{archive.run_ids['succeeded']}") for member in manifest.checksums)
+    assert any(member.endswith(f"/results/{archive.run_ids['released']}") for member in manifest.checksums)
+    assert f"{disk}_directory is unreadable" in manifest.losses[0]
+    restore_backup(tmp_path / "backup.zip", restored := tmp_path / "restored")
+    (restored / "data").mkdir(exist_ok=True)
+    end_restored_state(load_layout(restored))
+    run_id = archive.run_ids["released"]
+    assert load_result(restored, run_id).obs.equals(load_result(directory, run_id).obs)
+
+
+def test_backup_of_one_disk_does_not_replace_that_of_both(directory, disk, tmp_path):
+    expected = (tmp_path / "intact.zip").read_bytes()
+    with inject_io_errors(directory / disk), pytest.raises(InputError, match="was not replaced"):
+        write_backup(directory, tmp_path / "intact.zip")
+    assert (tmp_path / "intact.zip").read_bytes() == expected
+
+
+@pytest.mark.parametrize("kind", ["results", "releases", "datasets"])
+def test_corrupt_copy_on_the_readable_disk_is_not_reported_as_a_loss(archive, directory, disk, kind):
+    root = directory / ({"data", "mirror"} - {disk}).pop() / kind
+    paths = list(filter(Path.is_file, root.rglob("*")))
+    for path in paths:
+        path.write_bytes(b"corrupt")
+    with inject_io_errors(directory / disk), pytest.raises(UnavailableError, match="is unreadable"):
+        load_result(directory, archive.run_ids["released"])
+    assert all(map(Path.exists, paths))
+
+
+def test_removed_run_is_neither_exported_nor_backed_up(archive, directory, disk, tmp_path):
+    write_run_tombstone(load_layout(directory), run_id := archive.run_ids["released"])
+    with inject_io_errors(directory / disk):
+        with pytest.raises(InputError, match="has been removed"):
+            load_result(directory, run_id)
+        with pytest.raises(UnavailableError, match="cannot be completed"):
+            write_backup(directory, tmp_path / "backup.zip")

@@ -50,6 +50,7 @@ def explain_dataset_loss(layout: SiteLayout, digest: str, alternative: str = "su
     try:
         yield
     except DamagedDatasetError as error:
+        layout.check_disks_are_readable()
         if set(list_stored_directories(layout).get(digest, ())).difference(get_dataset_directories(layout, digest)):
             raise  # A withdrawal is replacing its files.
         registrations = [item for item in list_all_registrations(layout) if item.info.digest == digest]

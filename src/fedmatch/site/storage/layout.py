@@ -5,11 +5,17 @@ the data directory can be recomputed, except for what is also written to the mir
 removals and withdrawals, are in all three, so that restoring an old backup of one or two of them undoes nothing.
 """
 
+import shutil
+import tempfile
+import weakref
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
 
-from fedmatch.errors import InputError
+from msgspec.structs import replace
+
+from fedmatch.errors import InputError, UnavailableError, is_transient_error
+from fedmatch.site.storage.volumes import check_volume_is_mounted
 from fedmatch.transport.config import CONFIG_FILE, NodeConfig, load_node_config
 
 REMOVED_RUNS = "removed-runs"
@@ -19,6 +25,8 @@ REMOVED_RUNS = "removed-runs"
 class SiteLayout:
     directory: Path
     config: NodeConfig
+    disk_error: str | None = None
+    """Why an empty directory stands for the data or the mirror directory; see `load_readable_layout`."""
 
     @cached_property
     def policy_path(self) -> Path:
@@ -30,15 +38,18 @@ class SiteLayout:
 
     @cached_property
     def data_directory(self) -> Path:
-        return self.directory / self.config.data_directory
+        data_directory = self.directory / self.config.data_directory
+        check_volume_is_mounted(self.directory, data_directory)
+        return data_directory
 
     @cached_property
     def mirror_directory(self) -> Path:
         if self.config.mirror_directory is None:
             raise InputError(f"{self.directory / CONFIG_FILE} must set mirror_directory, preferably on a second disk")
         mirror_directory = self.directory / self.config.mirror_directory
-        if mirror_directory.resolve().is_relative_to(self.data_directory.resolve()):
+        if mirror_directory.resolve().is_relative_to((self.directory / self.config.data_directory).resolve()):
             raise InputError(f"mirror_directory in {self.directory / CONFIG_FILE} must lie outside data_directory")
+        check_volume_is_mounted(self.directory, mirror_directory)
         return mirror_directory
 
     @cached_property
@@ -62,6 +73,35 @@ class SiteLayout:
         """Return whether the run has been removed from this site."""
         return any(root.joinpath(REMOVED_RUNS, run_id).exists() for root in self.tombstone_roots)
 
+    def check_disks_are_readable(self) -> None:
+        """Call it before reporting that no copy of a file is intact."""
+        if self.disk_error:
+            raise UnavailableError(f"{self.disk_error}, and the other disk lacks an intact copy of a required file")
+
 
 def load_layout(directory: Path) -> SiteLayout:
     return SiteLayout(directory, load_node_config(directory))
+
+
+def _describe_disk_error(layout: SiteLayout, setting: str) -> str | None:
+    try:
+        list(getattr(layout, setting).iterdir())
+    except (OSError, UnavailableError) as error:
+        if isinstance(error, UnavailableError) or is_transient_error(error):
+            return f"the site's {setting} is unreadable ({error})"
+    return None
+
+
+def load_readable_layout(directory: Path) -> SiteLayout:
+    """Return the layout for a command that changes nothing. If one disk has failed, it reads as an empty one.
+
+    That hides no erasure, because the first copy of every tombstone is in the node directory.
+    """
+    layout = load_layout(directory)
+    errors = {name: _describe_disk_error(layout, name) for name in ("data_directory", "mirror_directory")}
+    if len(settings := [name for name in errors if errors[name]]) != 1:
+        return layout
+    empty_directory = tempfile.mkdtemp(prefix="fedmatch-empty-")
+    layout = SiteLayout(directory, replace(layout.config, **{settings[0]: empty_directory}), errors[settings[0]])
+    weakref.finalize(layout, shutil.rmtree, empty_directory, ignore_errors=True)
+    return layout

@@ -13,7 +13,7 @@ from fedmatch.results.version_1 import resolve_pair_slots
 from fedmatch.site.storage.dataset_loss import explain_dataset_loss
 from fedmatch.site.storage.datasets import open_dataset, read_withdrawn_rows
 from fedmatch.site.storage.deferred_searches import describe_incomplete_search
-from fedmatch.site.storage.layout import SiteLayout, load_layout
+from fedmatch.site.storage.layout import SiteLayout, load_readable_layout
 from fedmatch.site.storage.records import list_site_run_ids, read_site_record
 from fedmatch.site.storage.replays import create_loss_error, find_replay_obstacle
 from fedmatch.site.storage.runs import RunStorage
@@ -26,6 +26,7 @@ def expand_site_run_id(layout: SiteLayout, prefix: str) -> str:
 def read_record(layout: SiteLayout, run_id: str) -> RunRecord:
     if (record := read_site_record(layout, run_id)) is not None:
         return record
+    layout.check_disks_are_readable()
     if run_id in RunStorage(layout).list_run_ids():
         raise UnavailableError(f"the record of run {run_id} is lost; `fedmatch site serve` copies it from a server")
     raise NotFoundError(f"run {run_id} is unknown at this site; `fedmatch site runs` lists its runs")
@@ -49,6 +50,7 @@ def read_stored_result(layout: SiteLayout, record: RunRecord, dataset: PreparedD
     if arrays is not None:
         resolve_pair_slots(arrays, dataset, spec)
         return StoredResult(record, dataset, arrays, read_withdrawn_rows(layout, dataset.digest))
+    layout.check_disks_are_readable()
     if not find_replay_obstacle(record):
         with suppress(OSError):  # The directory may be read-only.
             storage.request_replay(record.run_id)
@@ -57,7 +59,7 @@ def read_stored_result(layout: SiteLayout, record: RunRecord, dataset: PreparedD
 
 def load_stored_result(directory: Path, run_id: str) -> StoredResult:
     """Return the result of the site in `directory`, or raise an error that says why it has none."""
-    layout = load_layout(directory)
+    layout = load_readable_layout(directory)
     record = _read_succeeded_record(layout, run_id)
     digest = record.request.spec.get_dataset(record.request.get_side(read_identity(directory).name))
     with explain_dataset_loss(layout, digest):

@@ -24,7 +24,7 @@ from fedmatch.site.storage.catalog import (
     materialize_source,
 )
 from fedmatch.site.storage.fingerprints import is_verified, mark_verified
-from fedmatch.site.storage.layout import SiteLayout, load_layout
+from fedmatch.site.storage.layout import SiteLayout, load_readable_layout
 from fedmatch.site.storage.results import load_stored_result
 from fedmatch.site.storage.scratch import create_scratch_directory
 from fedmatch.site.storage.tombstones import list_withdrawals
@@ -133,7 +133,7 @@ def read_source_columns(
     """Return the relevant columns of the source that this site used in the run, for the rows of its export."""
     import pandas as pd
 
-    layout, result = load_layout(directory), load_stored_result(directory, run_id)
+    layout, result = load_readable_layout(directory), load_stored_result(directory, run_id)
     registration = find_result_registration(layout, result)
     with ExitStack() as stack:
         rows: Array | slice = slice(None)

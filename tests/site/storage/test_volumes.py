@@ -1,0 +1,78 @@
+"""A site whose data or mirror directory is a mount point."""
+
+import os
+from pathlib import Path
+
+import pytest
+
+from fedmatch.cli.serve import start_site
+from fedmatch.deploy.backup import write_backup
+from fedmatch.errors import UnavailableError
+from fedmatch.site.export import load_result
+from fedmatch.site.governance.removal import remove_runs
+from fedmatch.site.storage.layout import load_layout
+from fedmatch.site.storage.ownership import claim_mirror
+from fedmatch.site.storage.stores import repair_stored_files
+from tests.archives.archive import extract_archive
+from tests.site.sites import remove_servers
+
+
+class Site:
+    def __init__(self, archive, disk, volume):
+        self.directory, self.run_id = archive.get_node_directory("rna"), archive.run_ids["succeeded"]
+        self.mount_point, self.volume, self.is_mounted = self.directory.resolve() / disk, volume, True
+
+    def is_mount_point(self, path):
+        return Path(os.fsdecode(path)) in (Path("/"), self.is_mounted and self.mount_point)
+
+    def repair_files(self):
+        claim_mirror(load_layout(self.directory), "rna")
+        list(repair_stored_files(load_layout(self.directory)))
+
+
+@pytest.fixture(params=["data", "mirror"])
+def site(request, tmp_path, monkeypatch):
+    """Return a site that has served with its volume, which is now unmounted."""
+    site = Site(extract_archive(tmp_path / "archive", "0.3.0"), request.param, tmp_path / "volume")
+    monkeypatch.setattr(os.path, "ismount", site.is_mount_point)
+    remove_servers(load_layout(site.directory))
+    site.repair_files()
+    site.mount_point.rename(site.volume)
+    site.mount_point.mkdir()
+    site.is_mounted = False
+    return site
+
+
+def test_nothing_is_written_below_the_mount_point(site, tmp_path):
+    for command in (
+        lambda: start_site(site.directory),
+        lambda: list(repair_stored_files(load_layout(site.directory))),
+        lambda: remove_runs(load_layout(site.directory), [site.run_id]),
+    ):
+        with pytest.raises(UnavailableError, match="is not mounted"):
+            command()
+    assert len(load_result(site.directory, site.run_id))
+    assert "is not mounted" in write_backup(site.directory, tmp_path / "backup.zip").losses[0]
+    assert list(site.mount_point.iterdir()) == []
+
+
+def test_corrupt_record_is_reported_and_written_again(site, caplog):
+    site.volume.replace(site.mount_point)
+    site.is_mounted, path = True, site.directory / "mount-points"
+    content = path.read_bytes()
+    path.write_bytes(content[:-1] + bytes([content[-1] ^ 1]))
+    site.repair_files()
+    assert f"corrupt file {path}" in caplog.text
+    assert path.read_bytes() == content
+
+
+@pytest.mark.parametrize("remedy", ["new volume", "copied files", "deleted record"])
+def test_site_continues_without_its_volume(site, remedy):
+    if remedy == "new volume":
+        site.is_mounted = True
+    elif remedy == "copied files":
+        site.volume.replace(site.mount_point)
+    else:
+        (site.directory / "mount-points").unlink()
+    site.repair_files()
+    assert (site.mount_point / "results" / site.run_id).exists()
