@@ -32,6 +32,7 @@ from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.mirror import MirroredStore
 from fedmatch.site.storage.scratch import create_scratch_directory
 from fedmatch.site.storage.secret import load_site_secret
+from fedmatch.site.storage.supersessions import is_marked_superseded
 from fedmatch.site.storage.suppression import (
     check_successor,
     exclude_withdrawn_donors,
@@ -320,7 +321,8 @@ def _link_registration(layout: SiteLayout, new: Registration, dataset: PreparedD
     if current is None:
         return new
     if current.info.digest == new.info.digest:
-        return replace(new, registered_at=current.registered_at, predecessors=current.predecessors)
+        registered_at = (new if is_marked_superseded(layout, current.key) else current).registered_at
+        return replace(new, registered_at=registered_at, predecessors=current.predecessors)
     if searches := list_undecided_searches(layout, current.info.digest):
         raise InputError(searches[0].describe_remedy())
     is_replaceable = _is_outdated(layout, current, new.options) or _corrects_lineages(layout, current, new, dataset)
