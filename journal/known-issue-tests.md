@@ -17,7 +17,7 @@ Where the strict form fails, the looser test stays beside its `xfail`.
 | Strict form | Measured | Now |
 |---|---|---|
 | Local share below 0.2 with strong donor effects | 0.133 and 0.196 | Restored |
-| Mean duality gap of at most 1e-4 | 8.3e-4. With only the tolerance lowered, the exact passes end at 3.1e-4 and the solve raises | `xfail` |
+| Mean duality gap of at most 1e-4 | 8.3e-4. A bid increment of 400 instead of 2,500 meets it and recovers the permuted copy. But 30,000 rows then take four times as long, and 40 copies scan 56,061 entries, which also breaks the looser limit below | `xfail` |
 | All 3,000 rows of a permuted copy | 2,998 | `xfail` |
 | Fewer than 30,000 scanned entries | 11,543 and 14,041 with 1,500 copies; 30,862 and 34,345 with 40 | Restored for 1,500; `xfail` for 40 |
 | Over 99% of a population of two donors stays local, in every draw | 98.5% and 95.3% in two of ten draws; 100% in the others | `xfail` for those two |
