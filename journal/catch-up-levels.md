@@ -27,7 +27,7 @@ three of its directories, so that one which has kept any of them needs no stewar
   restarted. Such a status now needs a reply from every server, at any level.
 - **Passing on configured site names** made a misspelling permanent.
 - **Two read quorums always agree on the rounds.** The simulator's third seed split the sites and the servers, and one side
-  lacked the last commit. A commit is not a confirmed write, so the checker allows that one round.
+  lacked the last commit. That took [a further condition](bug-partition-hides-round.md).
 
 ## Evidence
 
@@ -54,3 +54,11 @@ Three servers and two sites of 4,000 cells on one shared machine, alternately, t
 | The same for all nodes, s | 2.3, 2.6, 2.4 | 4.2, 2.9, 2.2 |
 
 The second column also has the other changes since that release. Nothing was measured with hundreds of sites.
+
+## The loss of every confirming copy
+
+A submit that a server and both sites confirm is unknown if all three lose their disks while the other servers are down
+(`test_submit_survives_the_loss_of_all_three_confirming_copies`, an `xfail`). Afterwards every disk and every process is in
+the state of a history without that submit, so no rule can answer differently in the two. A site already announces a new
+run to every connected server before it replies. Only a confirmation by all five holders would add copies; it would refuse
+every submit while one node is down, and the loss of five disks would remain.

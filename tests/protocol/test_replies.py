@@ -15,4 +15,7 @@ def test_list_without_a_site_needs_all_servers_at_level_1_or_a_site_and_a_server
     for replies in (run_lists, run_lists | {"server-1": informed}, {"server-1": informed, "server-2": informed}):
         assert describe_list_gap(replies, [SERVERS]).startswith("these sites have not reported their runs: protein;")
     assert describe_list_gap(dict.fromkeys(SERVERS, informed), [SERVERS]) is None
-    assert describe_list_gap({"server-1": replace(informed, covered_partners={"rna": sites})}, [SERVERS]) is None
+    at_level_2 = replace(informed, covered_partners={"rna": sites})
+    assert describe_list_gap({"server-1": at_level_2, "server-2": RunList([])}, [SERVERS]) is None
+    assert describe_list_gap({"server-1": replace(at_level_2, replying_sites=sites)}, [SERVERS]) is None
+    assert "start server-2, server-3" in describe_list_gap({"server-1": at_level_2}, [SERVERS])

@@ -157,6 +157,10 @@ class StatusReply(RunStatus, frozen=True):
     """The run's servers. A client's node.toml may lack some."""
     epoch: str = ""
     """Changes whenever the server may have lost a write."""
+    has_unreported_commit: bool = False
+    """Whether `rounds` omits this server's last commit, which a site may lack. Another server may report it."""
+    site_notice: str | None = None
+    """The part of `notice` that the sites have added. Unlike a researcher's request, it has had no write quorum."""
 
 
 class CatalogView(msgspec.Struct, frozen=True):
@@ -187,6 +191,15 @@ class RunList(msgspec.Struct, frozen=True):
     catalogs: dict[str, CatalogView] = {}
     dataset_keys: dict[str, tuple[str, ...]] = {}
     """By run id, the datasets of each listed run of another researcher."""
+    replying_sites: frozenset[str] = frozenset()
+    """Like `current_sites`, but at any level."""
+    uncertain_run_ids: set[str] = set()
+    """The runs with `StatusReply.has_unreported_commit` whose commit may have reached a site."""
+    sort_times: dict[str, float] = {}
+    """By run id, each `RunRecord.sort_time` that differs from `submitted_at`."""
+
+    def get_sort_time(self, status: RunStatus) -> float:
+        return self.sort_times.get(status.run_id, status.submitted_at)
 
 
 class CancellationStored(msgspec.Struct, frozen=True):

@@ -23,8 +23,13 @@ def is_read_quorum(levels: Mapping[str, int], sites: Collection[str], servers: C
 
 
 def has_majority(nodes: Set[str], group: Set[str]) -> bool:
-    """Return whether `nodes` can confirm a withdrawal whose holders are `group`."""
+    """Return whether `nodes` are most of `group`, and so can confirm a withdrawal that it holds."""
     return 2 * len(nodes & group) > len(group)
+
+
+def is_report_quorum(nodes: Set[str], sites: Collection[str], servers: Set[str]) -> bool:
+    """Return whether `nodes` may report rounds and notices. The two sides of a partition cannot both do so."""
+    return all(site in nodes for site in sites) or has_majority(nodes, servers)
 
 
 def intersects_majorities(nodes: Set[str], group: Set[str]) -> bool:

@@ -149,6 +149,8 @@ class RunRecord(msgspec.Struct, frozen=True):
     """The least loaded of the run's servers when the run was submitted."""
     removed_at: float = 0.0
     """The Unix time at which a server received the tombstone. Release 0.3.0 stored none."""
+    logical_time: float = 0.0
+    """`submitted_at`, raised above the `sort_time` of each run that the server knew. Release 0.3.0 stored none."""
 
     def __post_init__(self) -> None:
         _decode_request(self.signed_request.body)
@@ -164,6 +166,11 @@ class RunRecord(msgspec.Struct, frozen=True):
     @property
     def request(self) -> RunRequest:
         return _decode_request(self.signed_request.body)[1]
+
+    @property
+    def sort_time(self) -> float:
+        """Orders the runs of a list, also after a step of a server's clock."""
+        return self.logical_time or self.submitted_at
 
     @property
     def notices(self) -> tuple[SiteNotice, ...]:
@@ -264,6 +271,7 @@ def merge_records(stored: RunRecord | None, received: RunRecord) -> RunRecord:
         signed_notices=_merge_notices(stored.signed_notices, received.signed_notices),
         deliveries=_merge_deliveries(stored.deliveries, received.deliveries),
         preferred_server=min(filter(None, (stored.preferred_server, received.preferred_server)), default=None),
+        logical_time=min(filter(None, (stored.logical_time, received.logical_time)), default=0.0),
     )
 
 

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from fedmatch.protocol.api import CatalogView, RunList, RunStatus
 from fedmatch.protocol.placement import Group, Placement
+from fedmatch.protocol.quorum import has_majority, is_report_quorum
 
 
 def merge_statuses(statuses: Mapping[str, RunStatus]) -> RunStatus:
@@ -46,6 +47,12 @@ def _list_hidden_run_ids(run_lists: Mapping[str, RunList]) -> set[str]:
     }
 
 
+def _merge_sort_times(run_lists: Mapping[str, RunList]) -> dict[str, float]:
+    """Return the latest of each run, because a server of release 0.3.0 knows only `submitted_at`."""
+    replies = run_lists.values()
+    return dict(sorted((status.run_id, reply.get_sort_time(status)) for reply in replies for status in reply.statuses))
+
+
 def merge_run_lists(
     run_lists: Mapping[str, RunList], placement: Placement, count: int, include_unfinished: bool
 ) -> list[RunStatus]:
@@ -57,7 +64,8 @@ def merge_run_lists(
         for status in run_list.statuses:
             if status.run_id not in excluded_run_ids and server in placement.get_holders(status.run_id):
                 copies[status.run_id][server] = status
-    statuses = sorted(map(merge_statuses, copies.values()), key=lambda status: -status.submitted_at)
+    sort_times = _merge_sort_times(run_lists)
+    statuses = sorted(map(merge_statuses, copies.values()), key=lambda status: -sort_times[status.run_id])
     return statuses[:count] + [status for status in statuses[count:] if include_unfinished and not status.is_terminal]
 
 
@@ -68,9 +76,26 @@ def has_newest_runs(
 
     That happens if the merge drops a run which a server has listed, because it was removed meanwhile.
     """
-    truncated = (run_list.statuses for run_list in run_lists.values() if len(run_list.statuses) >= requested_count)
-    cutoff_times = [statuses[requested_count - 1].submitted_at for statuses in truncated]
-    return not cutoff_times or (len(merged) >= count and merged[count - 1].submitted_at >= max(cutoff_times))
+    truncated = (run_list for run_list in run_lists.values() if len(run_list.statuses) >= requested_count)
+    cutoff_times = [run_list.get_sort_time(run_list.statuses[requested_count - 1]) for run_list in truncated]
+    return not cutoff_times or (
+        len(merged) >= count and _merge_sort_times(run_lists)[merged[count - 1].run_id] >= max(cutoff_times)
+    )
+
+
+def list_uncertain_run_ids(merged: list[RunStatus], run_lists: Mapping[str, RunList], placement: Placement) -> set[str]:
+    """Return the runs of `merged` for which another quorum may report a further round, or lack a notice."""
+    notices = {(name, item.run_id): item.notice for name, reply in run_lists.items() for item in reply.statuses}
+    unreported_run_ids = set[str]().union(*(reply.uncertain_run_ids for reply in run_lists.values()))
+
+    def is_uncertain(status: RunStatus) -> bool:
+        holders = placement.get_holders(status.run_id)
+        if status.run_id in unreported_run_ids and not status.is_terminal and not run_lists.keys() >= holders:
+            return True
+        outdated = {name for name in run_lists.keys() & holders if notices.get((name, status.run_id)) != status.notice}
+        return bool(outdated) and not has_majority(run_lists.keys() - outdated, holders)
+
+    return {status.run_id for status in merged if is_uncertain(status)}
 
 
 def describe_list_gap(run_lists: Mapping[str, RunList], groups: Iterable[Group]) -> str | None:
@@ -92,13 +117,15 @@ def _describe_group_gap(run_lists: Mapping[str, RunList], sites: frozenset[str],
     if pulled_sites == sites:
         return None
     current_sites = frozenset[str]().union(*(reply.current_sites for reply in replies))
+    nodes = current_sites.union(run_lists, *(reply.replying_sites for reply in replies))
 
     def is_covered(site: str, absent_site: str) -> bool:
         pair = {site, absent_site}
         if any(pair & reply.retired_sites and pair <= reply.retired_partners for reply in replies):
             return True
         return pair <= pulled_sites or any(
-            reply.covered_partners is None or absent_site in reply.covered_partners.get(site, ())
+            reply.covered_partners is None
+            or (absent_site in reply.covered_partners.get(site, ()) and is_report_quorum(nodes, pair, servers))
             for reply in replies
             if site in reply.current_sites
         )

@@ -20,7 +20,7 @@ from fedmatch.protocol.spec import SIDES
 from fedmatch.server.exchanges import Exchange, RecordExchanger
 from fedmatch.server.releases import relay_release
 from fedmatch.server.scheduler import Scheduler
-from fedmatch.server.status import get_run_status
+from fedmatch.server.status import get_run_status, has_unreported_commit
 from fedmatch.server.visibility import (
     create_catalog_view,
     find_hiding_site,
@@ -142,6 +142,8 @@ class ResearcherApi:
             missing_pulls=exchange.missing_pulls,
             holders=self._members.placement.get_holders(record.run_id),
             epoch=self._catch_up.epoch,
+            has_unreported_commit=has_unreported_commit(record, self._scheduler),
+            site_notice=record.notice_text,
         )
 
     def _get_confirmation(self, exchange: Exchange) -> api.StatusReply:
@@ -205,17 +207,17 @@ class ResearcherApi:
         covered_partners = self._list_covered_partners(pages, pulled_sites, pulls) if pages else {}
         retired_sites = self._catch_up.retired_sites.difference(self._sites.links)
         retired_partners = self._select_level_2_sites(pulled_sites if retired_sites else ())
-        statuses, dataset_keys = await self._list_statuses(researcher, request)
-        is_truncated = len(statuses) >= request.count and not request.include_unfinished
+        run_list = await self._list_statuses(researcher, request, frozenset(pulls))
+        is_truncated = len(run_list.statuses) >= request.count and not request.include_unfinished
         removed_run_ids = await self._runs.worker.call(
             self._runs.ledger.list_removed_run_ids,
-            statuses[-1].submitted_at if is_truncated else 0.0,
+            run_list.get_sort_time(run_list.statuses[-1]) if is_truncated else 0.0,
             api.MAX_LIST_COUNT,
         )
         self._catch_up.check_epoch(epoch)
-        run_list = api.RunList(
-            statuses,
-            removed_run_ids,
+        run_list = replace(
+            run_list,
+            removed_run_ids=removed_run_ids,
             known_sites=self._catch_up.known_sites,
             retired_sites=retired_sites,
             retired_partners=retired_partners,
@@ -224,7 +226,7 @@ class ResearcherApi:
             covered_partners=covered_partners,
             servers=placement.servers if self._members.list_configured_servers() else frozenset(),
             catalogs={site: create_catalog_view(catalog, researcher) for site, catalog in self._sites.catalogs.items()},
-            dataset_keys=dataset_keys,
+            replying_sites=frozenset(pulls),
         )
         if request.allow_partial:
             return run_list
@@ -240,9 +242,9 @@ class ResearcherApi:
             raise PolicyError(f"run {record.run_id} is hidden: the policy of {name} does not list {researcher} for it")
 
     async def _list_statuses(
-        self, researcher: str, request: api.ListRuns
-    ) -> tuple[list[api.RunStatus], dict[str, tuple[str, ...]]]:
-        """Return the statuses and `RunList.dataset_keys`.
+        self, researcher: str, request: api.ListRuns, replying_sites: frozenset[str]
+    ) -> api.RunList:
+        """Return a list with the fields that describe single runs.
 
         The records are read in pages, so that a long list delays neither commits nor heartbeats.
         """
@@ -251,6 +253,12 @@ class ResearcherApi:
             is_held = self._members.is_holder(record.run_id)
             return is_held and is_status_visible(self._sites.received_catalogs, researcher, record.request)
 
+        def is_uncertain(record: RunRecord) -> bool:
+            if not has_unreported_commit(record, self._scheduler):
+                return False
+            copy_count = self._runs.active[record.run_id].count_site_copies(record)
+            return copy_count > 0 or not replying_sites.issuperset(record.request.sites)
+
         if len(self._members.placement.servers) > 1 and (fault := self._runs.describe_ledger_fault()):
             raise UnavailableError(fault)  # The other servers know of newer runs.
         async with self._list_pages:
@@ -258,16 +266,22 @@ class ResearcherApi:
         if request.include_unfinished:
             unfinished = (run_id for run_id, run in self._runs.active.items() if not run.record.is_settled)
             run_ids = list(dict.fromkeys((*run_ids, *unfinished)))
-        statuses, dataset_keys = [], {}
+        run_list = api.RunList([])
         for start in range(0, len(run_ids), _LIST_PAGE_COUNT):
             async with self._list_pages:
                 page = run_ids[start : start + _LIST_PAGE_COUNT]
                 records = await self._runs.worker.call(self._runs.ledger.read_records, page)
                 for record in filter(is_visible, records):
-                    statuses.append(get_run_status(record, self._scheduler))
+                    run_list.statuses.append(get_run_status(record, self._scheduler))
                     if record.request.researcher != researcher:
-                        dataset_keys[record.run_id] = tuple(get_dataset_key(record.request, side) for side in SIDES)
-        return sorted(statuses, key=lambda status: -status.submitted_at), dataset_keys
+                        keys = tuple(get_dataset_key(record.request, side) for side in SIDES)
+                        run_list.dataset_keys[record.run_id] = keys
+                    if record.sort_time != record.submitted_at:
+                        run_list.sort_times[record.run_id] = record.sort_time
+                    if is_uncertain(record):
+                        run_list.uncertain_run_ids.add(record.run_id)
+        run_list.statuses.sort(key=run_list.get_sort_time, reverse=True)
+        return run_list
 
     async def _list_held_run_ids(self, researcher: str, count: int) -> list[str]:
         """After a change of servers, the ledger also has runs that this server no longer holds."""
@@ -357,6 +371,8 @@ class ResearcherApi:
         if request.is_assigned or await self._runs.read_record(record.run_id):
             return self._get_confirmation(await self._store_durably(record, deadline))
         self._check_capacity(researcher)
+        await self._wait_for_sites(record.request.sites)
+        record = replace(record, logical_time=self._runs.create_logical_time(record.submitted_at))
         with self._scheduler.balancer.assign_run(record, request.loads) as assigned:
             return self._get_confirmation(await self._store_durably(assigned, deadline))
 
@@ -424,11 +440,19 @@ class ResearcherApi:
         exchange = await self._store_durably(record, deadline)
         return api.CancellationStored(self._get_confirmation(exchange), exchange.record.is_success_excluded)
 
+    async def _wait_for_sites(self, sites: tuple[str, str]) -> None:
+        """After a start, give `sites` a moment to connect and to report their runs."""
+
+        def has_reported(site: str) -> bool:
+            return self._sites.get_status(site) is not None and site in self._catch_up.history.peers
+
+        await _wait_until(lambda: all(map(has_reported, sites)) or self._is_caught_up(sites))
+
     async def _store_durably(self, record: RunRecord, deadline: float) -> Exchange:
         """Store `record` here, and then at one or both of its sites."""
         self._verifier.verify_record(record)
         sites, epoch = record.request.sites, self._catch_up.epoch
-        await _wait_until(lambda: all(map(self._sites.get_status, sites)) or self._is_caught_up(sites))
+        await self._wait_for_sites(sites)
         if not any(map(self._sites.get_status, sites)):
             raise UnavailableError(f"neither site {sites[0]} nor site {sites[1]} is connected to this server")
         record = await self._runs.store_record(record)

@@ -75,8 +75,9 @@ class RecordExchanger:
         outdated_sites = [site for site, reply in replies.items() if reply.record != exchange.record]
         await self._call_sites(rejections, outdated_sites, exchange.record, lambda _: True, deadline)
         catch_up.check_epoch(epoch)
-        if replies and (run := self._runs.active.get(record.run_id)):
-            run.note_site_copy(exchange.record)
+        if run := self._runs.active.get(record.run_id):
+            for site, reply in replies.items():
+                run.note_site_copy(site, reply.record)
         return exchange
 
     async def _call_sites(

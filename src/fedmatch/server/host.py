@@ -73,7 +73,7 @@ class DriverHost:
                 return await self._solve_round(message)
             case instructions.StoreRecord(record):
                 if len(record.commits) > max(len(self._run.record.commits), self._received_round_count):
-                    self._run.uncopied_round_count = len(record.commits)
+                    self._run.own_round_count = len(record.commits)
                 return await self._runs.store_record(record)
             case instructions.ReadClock():
                 return time.time()
@@ -102,7 +102,7 @@ class DriverHost:
                 case messages.Opened(record=record) | messages.Merged(record=record):
                     self._verifier.verify_record(record, self._connections[side].peer.name)
                     self._received_round_count = max(self._received_round_count, len(record.commits))
-                    self._run.note_site_copy(record)
+                    self._run.note_site_copy(self._connections[side].peer.name, record)
                 case messages.StepOutput(arrays=arrays) | messages.Accepted(next_output=messages.StepOutput(_, arrays)):
                     self._run.is_computing = True
                     _SITE_BYTES.inc(len(arrays))

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -50,8 +51,10 @@ class ActiveRun:
     decline_count: int = 0
     has_missed_quorum: bool = False
     """Whether attempts have failed for lack of a read quorum, which a server at level 2 may have."""
-    uncopied_round_count: int | None = None
-    """The length of the commits after this server's last one, until a site has stored that."""
+    own_round_count: int | None = None
+    """The length of the commits after the last one that this server has made."""
+    site_round_counts: dict[str, int] = field(default_factory=dict)
+    """The most commits that each site is known to have stored."""
     solve_context: SolveContext = field(init=False)
     progress: asyncio.Event = field(default_factory=asyncio.Event)
     """Set, and replaced, when the record changes."""
@@ -60,9 +63,12 @@ class ActiveRun:
     def __post_init__(self) -> None:
         self.solve_context = SolveContext(self.record.request.researcher)
 
-    def note_site_copy(self, record: RunRecord) -> None:
-        if len(record.commits) >= (self.uncopied_round_count or 0):
-            self.uncopied_round_count = None
+    def note_site_copy(self, site: str, record: RunRecord) -> None:
+        self.site_round_counts[site] = max(self.site_round_counts.get(site, 0), len(record.commits))
+
+    def count_site_copies(self, record: RunRecord) -> int:
+        """Return the number of sites that are known to have stored the last commit of `record`."""
+        return sum(count >= len(record.commits) for count in self.site_round_counts.values())
 
     def update_record(self, record: RunRecord) -> None:
         merged = merge_records(self.record, record)
@@ -82,12 +88,18 @@ class RunTable:
         """Called with each record that has gained something which its sites may not learn from a driver."""
         self._server, self._on_change = server, on_change
         self._last_write: tuple[WriteBatch, asyncio.Future[_Changes]] | None = None
+        self._max_sort_time = ledger.read_max_sort_time()
         self._write_error: str | None = None
         self._write_retry: asyncio.Task[None] | None = None
 
     def describe_ledger_fault(self) -> str | None:
         """Return why the ledger cannot be written, or None. Other servers take over until a write succeeds again."""
         return self.worker.describe_blockage() or self._write_error
+
+    def create_logical_time(self, clock_time: float) -> float:
+        """Return the `RunRecord.logical_time` of a new run that was submitted at `clock_time`."""
+        self._max_sort_time = max(clock_time, math.nextafter(self._max_sort_time, math.inf))
+        return self._max_sort_time
 
     async def read_record(self, run_id: str) -> RunRecord | None:
         run = self.active.get(run_id)
@@ -132,6 +144,7 @@ class RunTable:
             self._on_change()
 
     def _apply_change(self, previous: RunRecord | None, record: RunRecord) -> None:
+        self._max_sort_time = max(self._max_sort_time, record.sort_time)
         if run := self.active.get(record.run_id):
             run.update_record(record)
             if record.is_settled and not (previous and previous.is_settled):

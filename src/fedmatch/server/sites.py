@@ -218,7 +218,8 @@ class SiteRegistry:
         site = connection.peer.name
         if previous := self.links.get(site):
             previous.connection.close("replaced by a new connection")
-        puller = RecordPuller(connection, site, self._runs.ledger, self._verifier, self._store_pulled_records)
+        store_records = partial(self._store_pulled_records, site)
+        puller = RecordPuller(connection, site, self._runs.ledger, self._verifier, store_records)
         link = self.links[site] = SiteLink(connection, puller, time.monotonic())
         connection.is_needed = partial(self._is_needed, site)
         link.pull_task = asyncio.create_task(
@@ -234,12 +235,14 @@ class SiteRegistry:
                 self._disconnect_times[site] = time.monotonic() - connection.silence_seconds
             self._on_change()
 
-    async def _store_pulled_records(self, records: Sequence[RunRecord], cursor: tuple[str, messages.Cursor]) -> None:
+    async def _store_pulled_records(
+        self, site: str, records: Sequence[RunRecord], cursor: tuple[str, messages.Cursor]
+    ) -> None:
         await self._runs.store_records(records, cursor)
-        self.catch_up.seen_sites |= {site for record in records for site in record.request.sites}
+        self.catch_up.seen_sites |= {name for record in records for name in record.request.sites}
         for record in records:
             if run := self._runs.active.get(record.run_id):
-                run.note_site_copy(record)
+                run.note_site_copy(site, record)
 
     def _finish_pull(self, link: SiteLink, page: messages.Page) -> None:
         site, pulled_sites = link.connection.peer.name, self.catch_up.history.peers

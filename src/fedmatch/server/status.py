@@ -16,6 +16,15 @@ class _Delay(NamedTuple):
     site: str | None = None
 
 
+def has_unreported_commit(record: RunRecord, scheduler: Scheduler) -> bool:
+    """Return whether this server has made the last commit, and a later status without this server could lack it."""
+    run = scheduler.runs.active.get(record.run_id)
+    if run is None or run.own_round_count != len(record.commits) or record.outcome_stage >= OutcomeStage.COPIED:
+        return False
+    is_only_server = len(scheduler.members.placement.get_holders(record.run_id)) == 1
+    return run.count_site_copies(record) < (1 if is_only_server else len(record.request.sites))
+
+
 def get_run_status(record: RunRecord, scheduler: Scheduler) -> RunStatus:
     request = record.request
     state: RunState
@@ -26,9 +35,7 @@ def get_run_status(record: RunRecord, scheduler: Scheduler) -> RunStatus:
     else:
         owner, run_seconds = scheduler.sites.select_owner(record), max(time.time() - record.submitted_at, 0.0)
         state, reason, waiting_for = _get_unsettled_state(record, scheduler, owner)
-    commits, run = record.commits, scheduler.runs.active.get(record.run_id)
-    if run and record.outcome is None and run.uncopied_round_count == len(commits):
-        commits = commits[:-1]  # After the loss of this server, the next status would lack the last one.
+    commits = record.commits[:-1] if has_unreported_commit(record, scheduler) else record.commits
     overlap = read_overlap(commits[0].report.metrics) if commits else None
     removal_notice = f"researcher {request.researcher} has removed the run" if record.tombstone else None
     return RunStatus(

@@ -172,6 +172,11 @@ class Ledger:
         with self._open_transaction() as database:
             return select_newest_run_ids(database, researcher, datasets, count)
 
+    def read_max_sort_time(self) -> float:
+        query = "SELECT coalesce(max(submitted_at), 0) FROM listings"
+        with self._open_transaction() as database:
+            return float(database.execute(query).fetchone()[0])
+
     def list_removed_run_ids(self, min_submitted_at: float, count: int) -> frozenset[str]:
         query = "SELECT run_id FROM runs WHERE is_removed AND submitted_at >= ? ORDER BY submitted_at DESC LIMIT ?"
         with self._open_transaction() as database:
@@ -299,5 +304,5 @@ def _replace_record(database: sqlite3.Connection, record: RunRecord) -> None:
     flags = (record.is_settled, record.tombstone is not None, record.has_result)
     database.execute(
         "REPLACE INTO runs VALUES (NULL, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
-        (record.run_id, *record.request.sites, record.submitted_at, *flags, *encode_record(record)),
+        (record.run_id, *record.request.sites, record.sort_time, *flags, *encode_record(record)),
     )

@@ -1,6 +1,7 @@
 """The ledger's index of the runs that are not removed, by researcher and by pair of datasets.
 
-It is a table of its own, so that the commit of a round does not rewrite it.
+It is a table of its own, so that the commit of a round does not rewrite it. Here and in the table `runs`, the column
+`submitted_at` holds `RunRecord.sort_time`.
 """
 
 import hashlib
@@ -30,7 +31,7 @@ def _compute_dataset_key(site: str, digest: str) -> int:
 
 
 def _get_listed_time(record: RunRecord | None) -> float | None:
-    return record.submitted_at if record and record.tombstone is None else None
+    return record.sort_time if record and record.tombstone is None else None
 
 
 def update_listing(database: sqlite3.Connection, previous: RunRecord | None, record: RunRecord) -> None:
@@ -40,13 +41,13 @@ def update_listing(database: sqlite3.Connection, previous: RunRecord | None, rec
     if previous:
         database.execute(
             "DELETE FROM listings WHERE researcher = ? AND submitted_at = ? AND run_id = ?",
-            (request.researcher, previous.submitted_at, record.run_id),
+            (request.researcher, previous.sort_time, record.run_id),
         )
     if record.tombstone is None:
         keys = (_compute_dataset_key(request.get_site(side), request.spec.get_dataset(side)) for side in SIDES)
         database.execute(
             "INSERT INTO listings VALUES (?, ?, ?, ?, ?)",
-            (record.run_id, record.submitted_at, request.researcher, *keys),
+            (record.run_id, record.sort_time, request.researcher, *keys),
         )
 
 

@@ -15,9 +15,15 @@ from fedmatch.protocol import api
 from fedmatch.protocol.messages import describe_upgrade
 from fedmatch.protocol.ownership import rank_servers
 from fedmatch.protocol.placement import COPY_COUNT, Group
-from fedmatch.protocol.quorum import describe_missing_pulls, is_read_quorum, is_write_quorum
+from fedmatch.protocol.quorum import describe_missing_pulls, is_read_quorum, is_report_quorum, is_write_quorum
 from fedmatch.protocol.records import RunRecord, Signed, merge_records
-from fedmatch.protocol.replies import describe_list_gap, has_newest_runs, merge_run_lists, merge_statuses
+from fedmatch.protocol.replies import (
+    describe_list_gap,
+    has_newest_runs,
+    list_uncertain_run_ids,
+    merge_run_lists,
+    merge_statuses,
+)
 from fedmatch.transport.servers import ServerPool, combine_errors
 
 _Reply = TypeVar("_Reply")
@@ -91,7 +97,46 @@ class QuorumClient(ServerPool):
         )
         if is_ending and not (replies.keys() >= holders or any(reply.is_current for reply in replies.values())):
             return False  # Any one server may have settled the cancellation.
-        return is_read_quorum(_merge_levels(replies), _get_sites(status), holders)
+        levels, sites = _merge_levels(replies), _get_sites(status)
+        return is_read_quorum(levels, sites, holders) and is_report_quorum(levels.keys() | replies, sites, holders)
+
+    def _is_progress_replicated(self, replies: Mapping[str, api.StatusReply]) -> bool:
+        """Return whether no earlier status had more rounds than `replies`, and no later one lacks a round or notice."""
+        if any(reply.levels is None for reply in replies.values()):
+            return True
+        status = merge_statuses(replies)
+        holders = self._list_holders(status.run_id, replies)
+        notice = max((reply.site_notice or "" for reply in replies.values()), key=len)
+
+        def has_quorum(is_current: Callable[[api.StatusReply], bool]) -> bool:
+            current = {server: reply for server, reply in replies.items() if is_current(reply)}
+            return is_report_quorum(_merge_levels(current).keys(), _get_sites(status), holders)
+
+        if notice and not has_quorum(lambda reply: reply.site_notice == notice):
+            return False
+        round_count = max(reply.rounds + reply.has_unreported_commit for reply in replies.values())
+        if _merge_levels(replies).keys() >= set(_get_sites(status)):  # Another server learns a commit from a site.
+            round_count = status.rounds
+        return (
+            status.is_terminal
+            or replies.keys() >= holders
+            or has_quorum(lambda reply: reply.rounds + reply.has_unreported_commit >= round_count)
+        )
+
+    def _check_membership(self, run_id: str) -> None:
+        """Raise `UnavailableError` if the run's servers, which no site reaches, may have been removed unawares.
+
+        At least one server of a membership stores its successor, but it need not be one of this run's.
+        """
+        placement = self.members.placement
+        servers = placement.live_servers - placement.get_holders(run_id)
+        replies, errors = self.broadcast_request(servers, api.GetSites(()), list[api.SiteInfo])
+        if errors:
+            names = ", ".join(sorted(servers - replies.keys()))
+            raise UnavailableError(
+                f"no site has confirmed the servers of run {run_id}, and {names} may know of a change of servers; "
+                + describe_missing_pulls({})
+            )
 
     def _has_write_quorum(self, replies: Mapping[str, api.StatusReply]) -> bool:
         if not replies or any(reply.witnesses is None for reply in replies.values()):
@@ -110,7 +155,7 @@ class QuorumClient(ServerPool):
             status = merge_statuses(replies)
             missing_pulls = {node: peers for reply in replies.values() for node, peers in reply.missing_pulls.items()}
             absent_nodes = holders.union(_get_sites(status)) - _list_witnesses(replies)
-            names = ", ".join(sorted(absent_nodes.union(missing_pulls)))
+            names = ", ".join(sorted(absent_nodes.union(missing_pulls) or _get_sites(status)))
             causes = (
                 f"too many nodes that hold run {run_id} are unreachable or have not caught up: {names}",
                 status.reason if status.waiting_for else None,
@@ -119,6 +164,11 @@ class QuorumClient(ServerPool):
             return combine_errors([*(UnavailableError(cause) for cause in causes if cause), *errors])
         if all(map(self.is_avoided, holders)):  # If they have all been removed, any other server says so.
             self._probe_loads([name for name in self._shuffle_servers() if name not in holders][:COPY_COUNT])
+        if isinstance(combine_errors(errors), NotFoundError):
+            try:
+                self._check_membership(run_id)
+            except UnavailableError as error:
+                return combine_errors([*errors, error])
         return combine_errors(errors)
 
     def _shuffle_servers(self) -> list[str]:
@@ -186,16 +236,26 @@ class QuorumClient(ServerPool):
                 raise refusal
         if not self._has_read_quorum(replies):
             raise self._create_quorum_error(run_id, replies, errors)
-        self._update_outdated_servers(replies)
+        replies |= self._update_outdated_servers(replies)
+        if not self._is_progress_replicated(replies):
+            raise self._create_quorum_error(run_id, replies, errors)
+        if (witnesses := _list_witnesses(replies)) and witnesses <= replies.keys():
+            self._check_membership(run_id)
         return replies | self._query_outdated_owner(request, replies, wait_seconds)
 
-    def _update_outdated_servers(self, replies: Mapping[str, api.StatusReply]) -> None:
+    def _update_outdated_servers(self, replies: Mapping[str, api.StatusReply]) -> dict[str, api.StatusReply]:
         """With one site, an answer lasts only if all servers have it. Each gets it from that site when it is asked."""
         merged = merge_statuses(replies)
-        if not any(reply.is_current for reply in replies.values()):
+        if not self._is_progress_replicated(replies):
+            servers = list(replies)
+        elif any(reply.is_current for reply in replies.values()):
+            return {}
+        else:
             get_progress = attrgetter("rounds", "is_terminal", "is_cancel_requested", "notice")
             servers = [server for server, reply in replies.items() if get_progress(reply) != get_progress(merged)]
-            self.broadcast_request(servers, api.GetStatus(merged.run_id, allow_partial=True), api.StatusReply)
+        request = api.GetStatus(merged.run_id, allow_partial=True)
+        repeated, _ = self.broadcast_request(servers, request, api.StatusReply)
+        return {server: reply for server, reply in repeated.items() if reply.epoch == replies[server].epoch}
 
     def _query_outdated_owner(
         self, request: api.GetStatus | api.ResumeRun, replies: Mapping[str, api.StatusReply], wait_seconds: float
@@ -287,8 +347,16 @@ class QuorumClient(ServerPool):
             run_lists = self._read_run_lists(requested_count, include_unfinished, key)
             statuses = merge_run_lists(run_lists, self.members.placement, count, include_unfinished)
             if requested_count >= api.MAX_LIST_COUNT or has_newest_runs(statuses, count, run_lists, requested_count):
-                return statuses
+                break
             requested_count = min(2 * requested_count, api.MAX_LIST_COUNT)
+        run_ids = list_uncertain_run_ids(statuses, run_lists, self.members.placement)
+        try:
+            return [self._read_status(status.run_id) if status.run_id in run_ids else status for status in statuses]
+        except (UnavailableError, PolicyError) as error:
+            raise IncompleteListError(f"the list of runs may be outdated: {error}", statuses) from error
+
+    def _read_status(self, run_id: str) -> api.RunStatus:
+        return merge_statuses(self.read_statuses(api.GetStatus(run_id, allow_partial=True), run_id))
 
     def _read_run_lists(self, count: int, include_unfinished: bool, key: str | None) -> dict[str, api.RunList]:
         placement = self.members.placement

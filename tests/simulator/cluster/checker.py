@@ -25,6 +25,7 @@ class _Run:
     is_removal_requested: bool = False
     is_cancelled_in_time: bool = False
     round_times: dict[int, float] = field(default_factory=dict)
+    notice_times: dict[str, float] = field(default_factory=dict)
 
 
 class HistoryChecker:
@@ -59,11 +60,12 @@ class HistoryChecker:
         if not (run := self.runs.get(run_id := status.run_id)):
             return
         round_count = max((count for count, end_time in run.round_times.items() if end_time <= due_time), default=0)
-        # Across a partition, only one of the sites may have heard of the last commit.
-        require(
-            status.rounds >= round_count - 1, "run %s had %s rounds, and has %s", run_id, round_count, status.rounds
-        )
+        require(status.rounds >= round_count, "run %s had %s rounds, and has %s", run_id, round_count, status.rounds)
         run.round_times.setdefault(status.rounds, time.monotonic())
+        notices = {text for text in (status.notice or "").split("; ") if "site" in text}
+        for text, end_time in run.notice_times.items():
+            require(end_time > due_time or text in notices, "stale answer: run %s lacks the notice: %s", run_id, text)
+        run.notice_times = dict.fromkeys(notices, time.monotonic()) | run.notice_times
         if status.is_terminal:
             require(run.state in (None, status.state), "run %s was %s, and is %s", run_id, run.state, status.state)
             run.state, run.end_time = status.state, min(run.end_time, time.monotonic())

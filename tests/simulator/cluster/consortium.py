@@ -17,6 +17,8 @@ from fedmatch.protocol.records import RunRequest, Signed, compute_run_id
 from fedmatch.server.service import serve_server
 from fedmatch.shard.service import serve_shard
 from fedmatch.site.daemon.service import serve_site
+from fedmatch.site.storage.layout import load_layout
+from fedmatch.site.storage.tombstones import write_run_tombstone
 from fedmatch.storage.continuity import invalidate_stamp, write_stamp
 from fedmatch.storage.ledger import Ledger
 from fedmatch.transport.config import NodeConfig, ServerAddress, write_node_config
@@ -90,6 +92,10 @@ class Consortium:
         for path in get_node_directory(self.directory, name).iterdir():
             if path.suffix != ".pem" and path.name != "node.toml":
                 (shutil.rmtree if path.is_dir() else Path.unlink)(path)
+
+    def remove_run_at_site(self, name, run_id):
+        """The first step of `fedmatch site remove-run`. The serving site then adds its notice."""
+        write_run_tombstone(load_layout(get_node_directory(self.directory, name)), run_id)
 
     def block_routes(self, routes, change=1):
         for route in routes:

@@ -1,6 +1,7 @@
 """What the catch-up rule answers, what it refuses, and which runs it lets finish."""
 
 import asyncio
+import itertools
 import time
 from unittest.mock import patch
 
@@ -11,12 +12,14 @@ from msgspec.structs import replace
 from fedmatch.deploy.nodes import get_node_directory
 from fedmatch.errors import NotFoundError, UnavailableError
 from fedmatch.protocol import messages
+from fedmatch.protocol.placement import Placement
 from fedmatch.server import sites
 from fedmatch.storage.ledger import Ledger, LedgerError
 from fedmatch.transport.config import load_node_config, write_node_config
 from tests.simulator.cluster.consortium import SITES
 from tests.simulator.cluster.loop import CURRENT_PROCESS
 from tests.simulator.cluster.scenario import STEP_SECONDS, simulate_scenario
+from tests.simulator.method import ViolationError
 
 SERVERS = ("server-1", "server-2", "server-3")
 
@@ -227,15 +230,30 @@ def test_client_accepts_numpy_scalars():
     simulate_scenario(execute_schedule, 1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="runs are ordered by the servers' clocks")
-def test_newest_run_is_listed_first_after_a_step_of_the_clock():
-    async def execute_schedule(scenario):
-        with patch.object(time, "time", lambda read_clock=time.time: read_clock() + 3600):
-            await scenario.submit_runs()
-        run_id = await scenario.submit_runs()
-        assert (await scenario.call_client("list_runs", 1))[0].run_id == run_id
+def shift_clocks(seconds):
+    return patch.object(time, "time", lambda read_clock=time.time: read_clock() + seconds)
 
-    simulate_scenario(execute_schedule, 1)
+
+@pytest.mark.parametrize(("server_count", "fault"), [(1, None), (1, "restart"), (1, "empty disk"), (3, None)])
+def test_newest_run_is_listed_first_after_a_step_of_the_clock(server_count, fault):
+    async def execute_schedule(scenario):
+        with shift_clocks(3600):
+            run_ids = [await scenario.submit_runs()]
+        if fault:
+            scenario.kill_nodes("server-1")
+            if fault == "empty disk":
+                scenario.consortium.replace_disk("server-1")
+            scenario.consortium.start_node("server-1")
+            await asyncio.sleep(0.1)
+        run_ids += [await scenario.submit_runs() for _ in range(3)]
+        for count in (1, 2, 4):
+            statuses = await scenario.call_client("list_runs", count)
+            assert [status.run_id for status in statuses] == run_ids[::-1][:count]
+        assert statuses[0].submitted_at < time.time() and statuses[0].run_seconds > 0
+        await scenario.send_request(scenario.checker.remove_run, run_ids.pop())
+        assert (await scenario.call_client("list_runs", 1))[0].run_id == run_ids[-1]
+
+    simulate_scenario(execute_schedule, server_count)
 
 
 async def stop_after_first_commit(scenario):
@@ -248,7 +266,7 @@ async def stop_after_first_commit(scenario):
             owner.set_result(sender)
 
     scenario.consortium.network.on_message = observe_message
-    await scenario.call_client("submit_plan", plan := scenario.consortium.create_plan("run", "rna-1", 2))
+    await scenario.send_request(scenario.checker.submit_run, plan := scenario.consortium.create_plan("run", "rna-1", 2))
     return plan.run_id, await owner
 
 
@@ -265,15 +283,45 @@ def test_reported_round_survives_the_loss_of_its_server(is_listed):
     simulate_scenario(execute_schedule)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only one site hears of the last commit")
-def test_reported_round_shows_on_the_other_side_of_a_partition():
+async def read_run(scenario, run_id, is_listed):
+    await scenario.send_request(*([scenario.checker.list_runs] if is_listed else [scenario.checker.get_status, run_id]))
+
+
+@pytest.mark.parametrize("is_listed", [False, True])
+@pytest.mark.parametrize("has_notice", [False, True])
+@pytest.mark.parametrize("unreachable_count", [0, 1, 2])
+def test_reported_progress_shows_on_the_other_side_of_a_partition(unreachable_count, has_notice, is_listed):
+    """The first request does not reach `unreachable_count` servers of the larger side."""
+
+    async def execute_schedule(scenario):
+        run_id, server = (
+            (await scenario.submit_runs(), "server-1") if has_notice else await stop_after_first_commit(scenario)
+        )
+        other_servers = sorted({*SERVERS} - {server})
+        with scenario.separate_nodes((server, "protein-1"), ("rna-1", *other_servers)):
+            if has_notice:
+                scenario.consortium.remove_run_at_site("protein-1", run_id)
+            await asyncio.sleep(STEP_SECONDS)
+            with scenario.separate_nodes(["client"], other_servers[:unreachable_count]):
+                await read_run(scenario, run_id, is_listed)
+            await scenario.keep_running(*SITES[1:], *other_servers)
+            error_count = scenario.checker.totals["errors"]
+            await read_run(scenario, run_id, is_listed)
+            assert scenario.checker.totals["errors"] == error_count
+
+    simulate_scenario(execute_schedule)
+
+
+@pytest.mark.parametrize("is_listed", [False, True])
+def test_owner_reports_the_round_that_another_server_has_reported(is_listed):
     async def execute_schedule(scenario):
         run_id, owner = await stop_after_first_commit(scenario)
-        other_side = {"rna-1", *SERVERS} - {owner}
-        with scenario.separate_nodes((owner, "protein-1"), other_side):
-            rounds = (await scenario.call_client("get_status", run_id)).rounds
-            await scenario.keep_running(*other_side)
-            assert (await scenario.call_client("get_status", run_id)).rounds >= rounds
+        first, second = sorted({*SERVERS} - {owner})
+        for absent_nodes in ({"rna-1", second}, {"protein-1", first}):
+            with scenario.separate_nodes(absent_nodes, ("client", *SITES, *SERVERS)):
+                await asyncio.sleep(STEP_SECONDS)
+                await read_run(scenario, run_id, is_listed and first in absent_nodes)
+        assert scenario.checker.totals["errors"] == 0 and 1 in scenario.checker.runs[run_id].round_times
 
     simulate_scenario(execute_schedule)
 
@@ -289,3 +337,34 @@ def test_submit_survives_the_loss_of_all_three_confirming_copies():
         await scenario.call_client("get_status", run_id)
 
     simulate_scenario(execute_schedule)
+
+
+@pytest.mark.xfail(strict=True, raises=ViolationError, reason="two report quorums may share only the reverted node")
+def test_reported_round_survives_a_partition_and_a_reverted_server():
+    async def execute_schedule(scenario):
+        snapshots = await scenario.take_snapshots(*SERVERS)
+        run_id, owner = await stop_after_first_commit(scenario)
+        first, second = sorted({*SERVERS} - {owner})
+        with scenario.separate_nodes(("client", "protein-1", owner, first), ("rna-1", second)):
+            await asyncio.sleep(STEP_SECONDS)
+            await scenario.send_request(scenario.checker.get_status, run_id)
+            await scenario.keep_running(*SITES[1:], second)
+        await scenario.restart_nodes(first, snapshots=snapshots)
+        await scenario.send_request(scenario.checker.get_status, run_id)
+
+    simulate_scenario(execute_schedule)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a server orders a run only after those that it holds")
+def test_newest_run_is_listed_first_if_other_servers_hold_the_run_before_the_step():
+    async def execute_schedule(scenario):
+        consortium = scenario.consortium
+        get_holders = Placement(consortium.list_names("server")).get_holders
+        with shift_clocks(3600):
+            holders = get_holders(await scenario.submit_runs())
+        plans = (consortium.create_plan(f"later-{index}", "rna-2", 2) for index in itertools.count())
+        plan = next(plan for plan in plans if holders.isdisjoint(get_holders(plan.run_id)))
+        await scenario.call_client("submit_plan", plan)
+        assert (await scenario.call_client("list_runs", 1))[0].run_id == plan.run_id
+
+    simulate_scenario(execute_schedule, 6)

@@ -1,6 +1,7 @@
 """Interrupted and concurrent changes of servers, and nodes that disagree about the servers."""
 
 import asyncio
+import itertools
 import shutil
 import time
 from contextlib import suppress
@@ -8,6 +9,7 @@ from unittest.mock import patch
 
 import pytest
 
+from fedmatch.client import Client
 from fedmatch.deploy import servers
 from fedmatch.errors import InputError, UnavailableError
 from fedmatch.protocol.placement import Placement
@@ -16,6 +18,7 @@ from fedmatch.transport.config import NodeConfig, ServerAddress, load_node_confi
 from tests.simulator.cluster.consortium import SITES
 from tests.simulator.cluster.scenario import STEP_SECONDS, simulate_scenario
 from tests.simulator.cluster.test_catch_up import assert_runs_succeed, edit_config
+from tests.simulator.method import ViolationError
 
 
 def test_site_that_lists_further_servers_affects_no_other_sites_runs():
@@ -137,6 +140,59 @@ def test_removed_servers_neither_report_nor_cancel_a_run():
                     await scenario.call_client(method, run_id)
 
     simulate_scenario(execute_schedule, 6)
+
+
+def test_removed_servers_that_keep_running_give_no_outdated_answer():
+    async def execute_schedule(scenario):
+        consortium, run_id = scenario.consortium, await scenario.submit_queued_run()
+        get_holders = Placement(consortium.list_names("server")).get_holders
+        holders = get_holders(run_id)
+        other_nodes = set(consortium.list_names("server", "site", "shard")) - holders
+        plans = (consortium.create_plan(f"later-{index}", SITES[1], 2) for index in itertools.count())
+        plan = next(plan for plan in plans if get_holders(plan.run_id) == holders)
+        with scenario.separate_nodes(holders, {"operator", *other_nodes}):
+            await scenario.change_servers([], sorted(holders))
+            await scenario.restart_nodes(*consortium.list_names("shard"))
+            await asyncio.sleep(5 * STEP_SECONDS)
+            assert consortium.read_record("protein-1", run_id).has_result
+            await consortium.start_researcher("operator", lambda: Client(consortium.directory).submit_plan(plan))
+            with scenario.separate_nodes(["client"], other_nodes):
+                for arguments in (("get_status", run_id), ("get_status", plan.run_id), ("list_runs",)):
+                    with pytest.raises(UnavailableError):
+                        await scenario.call_client(*arguments)
+            assert (await scenario.call_client("get_status", run_id)).state == "succeeded"
+
+    simulate_scenario(execute_schedule, 6)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=ViolationError, reason="removed servers and a site form a quorum of the old list"
+)
+def test_removed_servers_that_keep_a_site_give_no_outdated_answer():
+    async def execute_schedule(scenario):
+        consortium, run_id = scenario.consortium, await scenario.submit_runs()
+        side = "client", "protein-1", "rna-2", "server-1", "server-2"
+        with scenario.separate_nodes(side, ("operator", "rna-1", "server-3")):
+            await scenario.change_servers([], ["server-1", "server-2"])
+            await asyncio.sleep(STEP_SECONDS)
+            with suppress(UnavailableError):
+                await consortium.start_researcher(
+                    "operator", lambda: scenario.checker.remove_run(Client(consortium.directory), run_id)
+                )
+            await scenario.send_request(scenario.checker.list_runs)
+
+    simulate_scenario(execute_schedule)
+
+
+@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="no node dials a site, and it knows no current address")
+def test_site_whose_servers_were_all_removed_finds_the_new_ones():
+    async def execute_schedule(scenario):
+        scenario.kill_nodes("rna-1")
+        await scenario.change_servers([scenario.consortium.create_server()], ["server-1"])
+        await scenario.keep_running(*SITES, "server-2")
+        await assert_runs_succeed(scenario, 1)
+
+    simulate_scenario(execute_schedule, 1)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the run's servers may hold its cancellation")

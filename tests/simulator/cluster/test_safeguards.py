@@ -43,11 +43,12 @@ async def submit_with_two_holders(scenario):
 
 
 async def remove_at_two_servers(scenario):
-    run_id = await scenario.submit_runs()
+    run_id, snapshots = await scenario.submit_runs(), await scenario.take_snapshots("server-1")
     with scenario.separate_nodes(("client", "protein-1", "server-1", "server-2"), (*SITES[1:], "server-3")):
         await asyncio.sleep(STEP_SECONDS)
         await scenario.send_request(scenario.checker.remove_run, run_id)
         await scenario.keep_running(*SITES[1:], "server-3")
+    await scenario.restart_nodes("server-1", snapshots=snapshots)
 
 
 async def lose_a_cancellation(scenario, *reverted_nodes):

@@ -148,4 +148,4 @@ def list_site_records(layout: SiteLayout) -> list[RunRecord]:
     """Return the runs that their researcher has not removed, newest first."""
     with closing(SiteLedger(layout, is_owner=False)) as ledger:
         records = filter(None, map(ledger.read_merged_record, ledger.store.list_names()))
-        return sorted((record for record in records if record.tombstone is None), key=lambda item: -item.submitted_at)
+        return sorted((record for record in records if record.tombstone is None), key=lambda item: -item.sort_time)
