@@ -93,6 +93,8 @@ class ListRuns(Message, frozen=True):
     """As in `GetStatus`. The reply is then a `RunList`."""
     needs_sites: bool = True
     """Whether the server first pulls its sites. That is unnecessary if all servers answer and have caught up."""
+    run_id_prefix: Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{0,64}\Z")] = ""
+    """Selects the runs before `count` applies. A server of release 0.3.0 ignores it."""
 
 
 class GetSites(Message, frozen=True):

@@ -1,5 +1,6 @@
 """Which of the waiting runs a server starts next."""
 
+import time
 from collections import Counter
 from collections.abc import Callable, Hashable, Iterable
 
@@ -10,6 +11,9 @@ from fedmatch.server.runs import ActiveRun
 _RUNS_PER_SHARD = 8
 _MAX_DRIVER_COUNT = 48
 """Bounds memory and traffic. With more, a one-core server gains no throughput, and its links time out."""
+_BLOCKED_SECONDS = 2.0
+"""If a full site or server has started no run for this long, slow runs hold its capacity."""
+_MAX_BLOCKED_DRIVER_COUNT = 4 * _MAX_DRIVER_COUNT
 
 
 class Admission:
@@ -21,6 +25,8 @@ class Admission:
         self._counts = Counter[Hashable]()
         self._ranks: dict[str, tuple[str, int]] = {}
         """The researcher and the rank of each driven run."""
+        self._start_times: dict[str | None, float] = {}
+        """When a run of each site, and any run (key None), last started."""
 
     def add_run(self, run: ActiveRun) -> None:
         """The run's rank follows those of its researcher's other runs. A researcher's first run waits for no other."""
@@ -38,6 +44,8 @@ class Admission:
         self.driver_count += change
         for key in (*request.sites, request.sites, _get_researcher_key(request), _get_queue_key(request)):
             self._counts[key] += change
+        if change > 0:
+            self._start_times |= dict.fromkeys((None, *request.sites), time.monotonic())
 
     def sort_runs(self, runs: Iterable[ActiveRun]) -> list[ActiveRun]:
         """Researchers take turns, and so do the pairs of sites of one researcher. Otherwise the oldest run is first."""
@@ -60,9 +68,16 @@ class Admission:
         max_driver_count = min(_MAX_DRIVER_COUNT, _RUNS_PER_SHARD * max(shard_count, 1))
         for site, max_count in max_open_runs.items():
             is_site_full = self._counts[site] >= min(max_count, get_fair_share(max_driver_count)) + reserve
+            is_site_full = is_site_full and not self._may_exceed_limit(request, site)
             if is_site_full or self._counts[request.sites] >= get_fair_share(max_count) + reserve:
                 return f"site {site}"
-        return f"server {self._server}" if self.driver_count >= max_driver_count + reserve else None
+        is_full = self.driver_count >= max_driver_count + reserve and not self._may_exceed_limit(request, None)
+        return f"server {self._server}" if is_full else None
+
+    def _may_exceed_limit(self, request: RunRequest, site: str | None) -> bool:
+        """A pair of sites without a driven run does not wait for the slow runs of other pairs."""
+        is_blocked = time.monotonic() > self._start_times.get(site, 0.0) + _BLOCKED_SECONDS
+        return is_blocked and not self._counts[request.sites] and self.driver_count < _MAX_BLOCKED_DRIVER_COUNT
 
 
 def _get_researcher_key(request: RunRequest) -> Hashable:

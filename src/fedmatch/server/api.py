@@ -262,7 +262,7 @@ class ResearcherApi:
         if len(self._members.placement.servers) > 1 and (fault := self._runs.describe_ledger_fault()):
             raise UnavailableError(fault)  # The other servers know of newer runs.
         async with self._list_pages:
-            run_ids = await self._list_held_run_ids(researcher, request.count)
+            run_ids = await self._list_held_run_ids(researcher, request.count, request.run_id_prefix)
         if request.include_unfinished:
             unfinished = (run_id for run_id, run in self._runs.active.items() if not run.record.is_settled)
             run_ids = list(dict.fromkeys((*run_ids, *unfinished)))
@@ -283,12 +283,14 @@ class ResearcherApi:
         run_list.statuses.sort(key=run_list.get_sort_time, reverse=True)
         return run_list
 
-    async def _list_held_run_ids(self, researcher: str, count: int) -> list[str]:
+    async def _list_held_run_ids(self, researcher: str, count: int, prefix: str) -> list[str]:
         """After a change of servers, the ledger also has runs that this server no longer holds."""
         runs, scanned_count = self._runs, count
         datasets = group_visible_datasets(self._sites.received_catalogs, researcher)
         while self._scheduler.name in self._members.placement.all_servers:
-            scanned = await runs.worker.call(runs.ledger.list_newest_run_ids, researcher, datasets, scanned_count)
+            scanned = await runs.worker.call(
+                runs.ledger.list_newest_run_ids, researcher, datasets, scanned_count, prefix
+            )
             run_ids = list(filter(self._members.is_holder, scanned))
             if len(run_ids) >= count or len(scanned) < scanned_count:
                 return run_ids[:count]

@@ -167,10 +167,10 @@ class Ledger:
         with self._open_transaction() as database:
             return [record for run_id in run_ids if (record := _select_record(database, run_id))]
 
-    def list_newest_run_ids(self, researcher: str, datasets: Datasets, count: int) -> list[str]:
+    def list_newest_run_ids(self, researcher: str, datasets: Datasets, count: int, prefix: str = "") -> list[str]:
         """Return the runs of `researcher` and those between two of `datasets`, unless removed, newest first."""
         with self._open_transaction() as database:
-            return select_newest_run_ids(database, researcher, datasets, count)
+            return select_newest_run_ids(database, researcher, datasets, count, prefix)
 
     def read_max_sort_time(self) -> float:
         query = "SELECT coalesce(max(submitted_at), 0) FROM listings"

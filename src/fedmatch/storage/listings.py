@@ -17,11 +17,13 @@ Datasets = Mapping[Side, Iterable[tuple[str, str]]]
 
 # SQLite leaves the rows of a pair at the first one that is too old, so the cost is one seek for each pair.
 _NEWEST_RUNS = """
-    SELECT * FROM (SELECT submitted_at, run_id FROM listings WHERE researcher = ?1 ORDER BY submitted_at DESC LIMIT ?2)
-    UNION SELECT * FROM (
+    SELECT * FROM (
+        SELECT submitted_at, run_id FROM listings WHERE researcher = ?1 AND run_id GLOB ?5
+        ORDER BY submitted_at DESC LIMIT ?2
+    ) UNION SELECT * FROM (
         SELECT submitted_at, run_id FROM listings
         WHERE protein_key IN (SELECT value FROM json_each(?3)) AND rna_key IN (SELECT value FROM json_each(?4))
-        ORDER BY submitted_at DESC LIMIT ?2
+        AND run_id GLOB ?5 ORDER BY submitted_at DESC LIMIT ?2
     ) ORDER BY submitted_at DESC LIMIT ?2
 """
 
@@ -51,6 +53,8 @@ def update_listing(database: sqlite3.Connection, previous: RunRecord | None, rec
         )
 
 
-def select_newest_run_ids(database: sqlite3.Connection, researcher: str, datasets: Datasets, count: int) -> list[str]:
+def select_newest_run_ids(
+    database: sqlite3.Connection, researcher: str, datasets: Datasets, count: int, prefix: str
+) -> list[str]:
     keys = (json.dumps([_compute_dataset_key(*dataset) for dataset in datasets[side]]) for side in SIDES)
-    return [run_id for _, run_id in database.execute(_NEWEST_RUNS, (researcher, count, *keys))]
+    return [run_id for _, run_id in database.execute(_NEWEST_RUNS, (researcher, count, *keys, f"{prefix}*"))]

@@ -5,6 +5,7 @@ that a peer has passed on in servers.toml.
 """
 
 import threading
+import zlib
 from pathlib import Path
 from typing import Literal
 
@@ -22,6 +23,16 @@ MEMBERSHIP_FILE = "servers.toml"
 class _MembershipFile(msgspec.Struct, frozen=True):
     format_version: Literal[1]
     membership: Membership
+    crc32: int | None = None
+    """Release 0.3.0 wrote none. The signature cannot serve as a checksum, because the CA may have been replaced."""
+
+    def __post_init__(self) -> None:
+        if self.crc32 not in (None, _compute_checksum(self.membership)):
+            raise ValueError("the content does not match crc32")
+
+
+def _compute_checksum(membership: Membership) -> int:
+    return zlib.crc32(membership.encode_body() + membership.signature)
 
 
 class MembershipStore:
@@ -62,7 +73,8 @@ class MembershipStore:
             if self.is_newer(membership):
                 self._set_membership(membership)
             if self._stored_version < self.membership.version:
-                write_file(self._path, msgspec.toml.encode(_MembershipFile(1, self.membership)))
+                content = _MembershipFile(1, self.membership, _compute_checksum(self.membership))
+                write_file(self._path, msgspec.toml.encode(content))
                 self._stored_version = self.membership.version
 
 

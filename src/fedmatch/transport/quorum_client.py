@@ -341,7 +341,7 @@ class QuorumClient(ServerPool):
 
     @_repeat_for_new_servers
     def list_runs(self, count: int, include_unfinished: bool, key: str | None = None) -> list[api.RunStatus]:
-        """Return the newest runs of all servers, or only of the servers of `key`."""
+        """Return the newest runs of all servers, or those of the servers of the run id prefix `key`."""
         requested_count = count
         while True:
             run_lists = self._read_run_lists(requested_count, include_unfinished, key)
@@ -366,7 +366,9 @@ class QuorumClient(ServerPool):
         run_lists, errors = dict[str, api.RunList](), list[FedmatchError]()
 
         def query_servers(servers: Iterable[str], *, needs_sites: bool) -> str | None:
-            request = api.ListRuns(count, include_unfinished, allow_partial=True, needs_sites=needs_sites)
+            request = api.ListRuns(
+                count, include_unfinished, allow_partial=True, needs_sites=needs_sites, run_id_prefix=key or ""
+            )
             replies, new_errors = self.broadcast_request(sorted(servers), request, cast(type[_ListReply], _ListReply))
             run_lists.update({name: api.RunList(r) if isinstance(r, list) else r for name, r in replies.items()})
             errors.extend(new_errors)

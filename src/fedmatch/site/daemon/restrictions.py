@@ -1,6 +1,7 @@
 """Compares a serving site's removals, supersessions and policy with those that its servers have reported."""
 
 import threading
+import zlib
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from typing import Literal
@@ -33,6 +34,15 @@ POLICY_KEY_FILE = "policy-key.toml"
 class _PolicyKeyFile(msgspec.Struct, frozen=True):
     format_version: Literal[1]
     key: WithdrawalKey
+    crc32: int
+
+    def __post_init__(self) -> None:
+        if self.crc32 != _compute_checksum(self.key):
+            raise ValueError("key does not match crc32")
+
+
+def _compute_checksum(key: WithdrawalKey) -> int:
+    return zlib.crc32(msgspec.msgpack.encode(key))
 
 
 class RestrictionTracker:
@@ -112,6 +122,5 @@ class RestrictionTracker:
         if own != self._policy:
             self._policy = own
             with suppress(OSError):  # The next process then adopts the servers' key, if the policy is unchanged.
-                write_file(
-                    self._layout.directory / POLICY_KEY_FILE, msgspec.toml.encode(_PolicyKeyFile(1, own.encode_key()))
-                )
+                key_file = _PolicyKeyFile(1, key := own.encode_key(), _compute_checksum(key))
+                write_file(self._layout.directory / POLICY_KEY_FILE, msgspec.toml.encode(key_file))
