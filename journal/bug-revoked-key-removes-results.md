@@ -13,6 +13,6 @@ pulled one. In a merge the later removal wins, so the researcher's new key can r
 
 **Test.** `tests/site/daemon/test_revoked_researcher.py`.
 
-**Cost.** Run records have one more field. The server that accepted the tombstone still shows the run as removed, and
-relays no release of it. A removal from before the revocation that 0.3.0 recorded has no time, and must be repeated for
+**Cost.** Run records have one more field. A server now [learns the list from the sites](bug-restore-undoes-revocation.md),
+and refuses the removal itself. A removal from before the revocation that 0.3.0 recorded has no time, and must be repeated for
 a site that had missed it.

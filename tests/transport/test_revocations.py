@@ -8,11 +8,13 @@ import pytest
 
 from fedmatch.errors import InputError, UnavailableError
 from fedmatch.pki.authority import create_signing_request, install_bundle, install_crl, revoke_node, sign_request
+from fedmatch.pki.certificates import read_certificate
 from fedmatch.pki.credentials import load_credentials
 from fedmatch.pki.signatures import read_identity
+from fedmatch.transport import endpoints
 from fedmatch.transport.config import NodeConfig, write_node_config
 from fedmatch.transport.servers import ServerPool
-from tests.transport.consortium import run_async
+from tests.transport.consortium import Consortium, Echo, run_async, wait_until
 
 
 def install_revocation(consortium, name, directory):
@@ -144,7 +146,6 @@ async def test_running_client_stops_using_a_revoked_server(consortium, is_key_de
     assert consortium.request_count == 1
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nodes do not exchange revocation lists")
 @run_async
 async def test_server_restored_from_before_a_revocation_learns_it_from_its_sites(consortium):
     restored, other_site = copy_directory(consortium.server), consortium.add_node("site-2", "site")
@@ -154,3 +155,43 @@ async def test_server_restored_from_before_a_revocation_learns_it_from_its_sites
         await consortium.assert_serving(directory=other_site)
         with pytest.raises(UnavailableError):
             await consortium.assert_serving()
+
+
+def is_revoked_at(directory, revoked_directory):
+    return load_credentials(directory).is_revoked(read_certificate(revoked_directory / "certificate.pem").serial_number)
+
+
+@run_async
+async def test_connected_nodes_store_the_union_of_their_revocations(consortium):
+    other_site = consortium.add_node("site-2", "site")
+    revoke_node(restored_authority := copy_directory(consortium.authority), "site-2")
+    nodes, revoked_nodes = (consortium.server, consortium.site), (other_site, consortium.researcher)
+    async with consortium.listen(), consortium.connect() as connection:
+        install_crl(consortium.site, restored_authority / "crl.pem")
+        install_revocation(consortium, "researcher-1", consortium.server)
+        await wait_until(lambda: all(is_revoked_at(node, revoked) for node in nodes for revoked in revoked_nodes))
+        assert await connection.call(Echo(1)) == Echo(1)
+    assert all(is_revoked_at(node, revoked) for node in map(copy_directory, nodes) for revoked in revoked_nodes)
+
+
+@run_async
+async def test_peer_of_an_earlier_release_is_sent_no_revocation_list(consortium, monkeypatch):
+    monkeypatch.setattr(endpoints, "_HANDSHAKE_HEADERS", {})
+    install_revocation(consortium, "researcher-1", consortium.server)
+    async with consortium.listen():
+        await consortium.assert_serving()
+    assert not is_revoked_at(consortium.site, consortium.researcher)
+
+
+@pytest.mark.parametrize("is_truncated", [False, True])
+@run_async
+async def test_malformed_or_foreign_list_of_a_peer_is_not_adopted(consortium, tmp_path, is_truncated):
+    foreign = Consortium(tmp_path / "foreign")
+    install_revocation(foreign, "site-1", foreign.server)
+    (data,) = load_credentials(foreign.server).revocation_lists
+    load_credentials(consortium.site).revocation_lists = (data[:-1] if is_truncated else data,)
+    async with consortium.listen():
+        with pytest.raises(UnavailableError):
+            await consortium.assert_serving()
+    assert "revocation list" in consortium.connections[0].close_reason
+    assert not (load_credentials(consortium.server).revocation_lists or list(consortium.server.glob("crl-*")))

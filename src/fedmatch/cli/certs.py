@@ -87,12 +87,13 @@ def renew_certificate(node_directory: _NodeDirectory) -> None:
 
 @app.command("revoke", epilog="Example: fedmatch certs revoke --authority ca --name protein-1")
 def revoke_certificates(authority_directory: _AuthorityDirectory, name: _Name) -> None:
-    """Revoke every certificate of a node. This takes effect on each node that installs the new revocation list."""
+    """Revoke every certificate of a node. This takes effect once a running node has installed the new list."""
     from fedmatch.pki.authority import revoke_node
 
     revoked_count = revoke_node(authority_directory, name)
     print(f"Revoked {revoked_count} certificate(s) of {name}.")
-    print(f"Send {authority_directory / CRL_FILE} to every node and run `fedmatch certs install-crl` there.")
+    print(f"Send {authority_directory / CRL_FILE} to the servers and run `fedmatch certs install-crl` there.")
+    print("They pass it on. Nodes and clients of release 0.3.0 or earlier have to install it themselves.")
 
 
 @app.command("install-crl", epilog="Example: fedmatch certs install-crl crl.pem --directory server")

@@ -1,20 +1,23 @@
 """A node's TLS contexts and revocation list, reloaded when their files are replaced."""
 
 import functools
+import hashlib
 import logging
 import math
 import ssl
 import threading
 import time
+from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
 
 from cryptography import x509
+from cryptography.hazmat.primitives.serialization import Encoding
 
 from fedmatch.errors import InputError
-from fedmatch.pki.certificates import get_identity, read_certificate, read_crl, read_private_key
+from fedmatch.pki.certificates import get_identity, get_public_key, read_certificate, read_crl, read_private_key
 from fedmatch.pki.identity import CA_FILE, CERTIFICATE_FILE, CRL_FILE, KEY_FILE
-from fedmatch.pki.revocations import get_serial_prefix, read_revocations, retain_crl
+from fedmatch.pki.revocations import get_serial_prefix, read_crls, retain_crl
 from fedmatch.pki.tls import PeerCertificate, create_client_context, create_server_context
 
 logger = logging.getLogger(__name__)
@@ -30,6 +33,10 @@ class Credentials:
         self._reload_lock = threading.Lock()
         self._revocation_timestamps: dict[int, float] = {}
         """By serial prefix."""
+        self.revocation_lists: tuple[bytes, ...] = ()
+        """Lists in DER format that together have all these revocations, for the node's peers."""
+        self.revocation_digest = ""
+        """Equal at two nodes that know of the same revocations; empty if there is none."""
         self.ca_certificate: x509.Certificate = read_certificate(directory / CA_FILE)
         self._refresh_time = time.monotonic()
         self._load_files()
@@ -69,11 +76,39 @@ class Credentials:
             return f"the certificate of {certificate.identity} has expired"
         return None
 
+    def adopt_revocations(self, lists: Iterable[bytes]) -> None:
+        """Apply and retain a peer's `revocation_lists`. Raise `InputError` unless this node's CA has signed them."""
+        try:
+            crls = [x509.load_der_x509_crl(data) for data in lists if data not in self.revocation_lists]
+        except (ValueError, x509.InvalidVersion) as error:
+            raise InputError("the peer's revocation list is malformed") from error
+        if not all(crl.is_signature_valid(get_public_key(self.ca_certificate)) for crl in crls):
+            raise InputError("the peer's revocation list was not signed by this node's CA")
+        with self._reload_lock:
+            for crl in self._add_revocations(crls):
+                logger.info("adopted a peer's revocation list with %d certificate(s)", len(crl))
+                try:
+                    retain_crl(self._directory, crl)
+                except OSError as error:  # The peers send it to the next process again.
+                    logger.warning("cannot store the revocation list in %s: %s", self._directory, error.strerror)
+
+    def _add_revocations(self, crls: list[x509.CertificateRevocationList]) -> list[x509.CertificateRevocationList]:
+        """Return those of `crls` that have a further or an earlier revocation."""
+        known = list(map(x509.load_der_x509_crl, self.revocation_lists))
+        timestamps, needed = dict[int, float](), {}
+        for crl in sorted(known + crls, key=len, reverse=True):
+            data = crl.public_bytes(Encoding.DER)
+            for entry in crl:
+                prefix, timestamp = get_serial_prefix(entry.serial_number), entry.revocation_date_utc.timestamp()
+                if timestamp < timestamps.get(prefix, math.inf):
+                    timestamps[prefix], needed[data] = timestamp, crl
+        if timestamps:
+            self._revocation_timestamps, self.revocation_lists = timestamps, tuple(needed)
+            self.revocation_digest = hashlib.sha256(repr(sorted(timestamps)).encode()).hexdigest()
+        return [crl for crl in needed.values() if crl not in known]
+
     def _load_revocations(self) -> None:
-        timestamps = self._revocation_timestamps
-        for entry in read_revocations(self._directory, self.ca_certificate):
-            prefix = get_serial_prefix(entry.serial_number)
-            timestamps[prefix] = min(entry.revocation_date_utc.timestamp(), timestamps.get(prefix, math.inf))
+        self._add_revocations(read_crls(self._directory, self.ca_certificate))
         with suppress(InputError, OSError):  # The list may be invalid, or the directory read-only.
             retain_crl(self._directory, read_crl(self._directory / CRL_FILE, self.ca_certificate))
 
@@ -89,7 +124,7 @@ class Credentials:
         self.identity, self.key_pair = get_identity(certificate), (certificate, key)
         self.client_context, self.server_context = contexts
         if ca_certificate != self.ca_certificate:
-            self.ca_certificate = ca_certificate
+            self.ca_certificate, self.revocation_lists, self.revocation_digest = ca_certificate, (), ""
             self._load_revocations()
 
 

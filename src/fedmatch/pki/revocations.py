@@ -38,17 +38,21 @@ def collect_serial_prefixes(entries: Iterable[x509.RevokedCertificate]) -> froze
     return frozenset(get_serial_prefix(entry.serial_number) for entry in entries)
 
 
-def read_revocations(directory: Path, ca_certificate: x509.Certificate) -> list[x509.RevokedCertificate]:
-    """Return the entries of the installed and the retained lists in `directory`, without those of an invalid file."""
-    entries: list[x509.RevokedCertificate] = []
+def read_crls(directory: Path, ca_certificate: x509.Certificate) -> list[x509.CertificateRevocationList]:
+    """Return the installed and the retained lists in `directory`, without invalid files."""
+    crls = []
     for path in (*directory.glob(CRL_FILE), *directory.glob(f"crl-{'[0-9a-f]' * _DIGEST_LENGTH}.pem")):
         try:
-            entries += read_crl(path, ca_certificate)
+            crls.append(read_crl(path, ca_certificate))
         except InputError as error:
             if is_transient_error(error.__cause__ or error):
                 raise
             logger.warning("%s", error)
-    return entries
+    return crls
+
+
+def read_revocations(directory: Path, ca_certificate: x509.Certificate) -> list[x509.RevokedCertificate]:
+    return [entry for crl in read_crls(directory, ca_certificate) for entry in crl]
 
 
 def retain_crl(directory: Path, crl: x509.CertificateRevocationList) -> None:

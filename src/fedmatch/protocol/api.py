@@ -22,6 +22,10 @@ UNCONFIRMED_ABSENCE_STATUS_CODE = 504
 """The HTTP status for a run that the server does not know, but that other nodes may hold."""
 SERVERS_PARAMETER = "servers"
 """The query parameter with the `Placement.digest` of the sender."""
+REVOCATIONS_PARAMETER = "revocations"
+"""The query parameter with a `Credentials.revocation_digest` whose revocations the sender knows of."""
+OTHER_REVOCATIONS_STATUS_CODE = 412
+"""The HTTP status if the server has revocations with another digest. That digest and its lists are the body."""
 
 RunState = Literal["queued", "running", "paused"] | TerminalState
 

@@ -84,6 +84,7 @@ class ResearcherApi:
         async with self._request_starts:
             await asyncio.sleep(0)
         response = await create_response(lambda: self._dispatch_request(researcher.name, _DECODER.decode(body)))
+        get_request_identity(request, "researcher")  # A site may have reported a revocation while the request waited.
         placement = self._members.placement
         has_other_servers = request.query.get(api.SERVERS_PARAMETER, placement.digest) != placement.digest
         if response.status == 404 and has_other_servers and self._members.list_configured_servers():
@@ -371,12 +372,12 @@ class ResearcherApi:
                 f"the request names researcher {record.request.researcher}, but researcher {researcher} sent it"
             )
         if request.is_assigned or await self._runs.read_record(record.run_id):
-            return self._get_confirmation(await self._store_durably(record, deadline))
+            return self._get_confirmation(await self._store_durably(record, request.signed_request, deadline))
         self._check_capacity(researcher)
         await self._wait_for_sites(record.request.sites)
         record = replace(record, logical_time=self._runs.create_logical_time(record.submitted_at))
         with self._scheduler.balancer.assign_run(record, request.loads) as assigned:
-            return self._get_confirmation(await self._store_durably(assigned, deadline))
+            return self._get_confirmation(await self._store_durably(assigned, request.signed_request, deadline))
 
     def _check_capacity(self, researcher: str) -> None:
         if len(runs := self._runs.active.values()) < _MAX_UNFINISHED_COUNT:
@@ -402,7 +403,7 @@ class ResearcherApi:
             return self._get_status(await self._read_record(record, deadline))
         else:
             record = replace(record, cancellation=signed_command)
-        return self._get_confirmation(await self._store_durably(record, deadline))
+        return self._get_confirmation(await self._store_durably(record, signed_command, deadline))
 
     async def _request_release(self, researcher: str, signed_release: Signed) -> api.ReleaseStatus:
         """Both sites first merge a read quorum. A delivery is confirmed once this server and both sites list it."""
@@ -439,7 +440,7 @@ class ResearcherApi:
             record = replace(record, cancellation=request.signed_command)
             if self._members.placement.get_holders(record.run_id).issubset(request.confirming_servers):
                 record = settle_cancellation(record, request.run_seconds)
-        exchange = await self._store_durably(record, deadline)
+        exchange = await self._store_durably(record, request.signed_command, deadline)
         return api.CancellationStored(self._get_confirmation(exchange), exchange.record.is_success_excluded)
 
     async def _wait_for_sites(self, sites: tuple[str, str]) -> None:
@@ -450,13 +451,14 @@ class ResearcherApi:
 
         await _wait_until(lambda: all(map(has_reported, sites)) or self._is_caught_up(sites))
 
-    async def _store_durably(self, record: RunRecord, deadline: float) -> Exchange:
-        """Store `record` here, and then at one or both of its sites."""
+    async def _store_durably(self, record: RunRecord, statement: Signed, deadline: float) -> Exchange:
+        """Store `record`, which has the researcher's new `statement`, here, and then at one or both of its sites."""
         self._verifier.verify_record(record)
         sites, epoch = record.request.sites, self._catch_up.epoch
         await self._wait_for_sites(sites)
         if not any(map(self._sites.get_status, sites)):
             raise UnavailableError(f"neither site {sites[0]} nor site {sites[1]} is connected to this server")
+        self._verifier.check_not_revoked(statement)  # The sites' revocations precede their statuses.
         record = await self._runs.store_record(record)
         exchange = await self._exchanger.exchange_record(record, self._exchanger.has_write_quorum, deadline)
         self._catch_up.check_epoch(epoch)

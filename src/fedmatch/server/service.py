@@ -9,6 +9,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from fedmatch.errors import NotFoundError
+from fedmatch.pki.credentials import load_credentials
 from fedmatch.pki.signatures import read_identity
 from fedmatch.protocol import api, messages
 from fedmatch.protocol.records import RunRecord
@@ -37,7 +38,7 @@ def _is_sender_outdated(request: web.Request, members: Members) -> bool:
 
 async def serve_server(directory: Path) -> None:
     config = load_node_config(directory)
-    verifier = RecordVerifier(directory)
+    verifier, credentials = RecordVerifier(directory), load_credentials(directory)
     data_directory = directory / config.data_directory
     ledger = Ledger(data_directory)
     name = read_identity(directory).name
@@ -81,8 +82,18 @@ async def serve_server(directory: Path) -> None:
                 return response
         return web.Response(status=api.OUTDATED_MEMBERSHIP_STATUS_CODE, body=msgspec.msgpack.encode(members.membership))
 
+    @web.middleware
+    async def check_revocations(request: web.Request, handler: Handler) -> web.StreamResponse:
+        credentials.refresh_files()
+        if (digest := credentials.revocation_digest) and request.query.get(api.REVOCATIONS_PARAMETER, digest) != digest:
+            body = msgspec.msgpack.encode((digest, credentials.revocation_lists))
+            return web.Response(status=api.OTHER_REVOCATIONS_STATUS_CODE, body=body)
+        return await handler(request)
+
     researcher_api = ResearcherApi(scheduler, verifier)
-    application = web.Application(client_max_size=api.MAX_REQUEST_BYTES, middlewares=[check_membership])
+    application = web.Application(
+        client_max_size=api.MAX_REQUEST_BYTES, middlewares=[check_revocations, check_membership]
+    )
     application.router.add_get(messages.SITE_PATH, accept_site)
     application.router.add_get(messages.SHARD_PATH, accept_shard)
     application.router.add_post(api.API_PATH, researcher_api.handle_request)

@@ -63,6 +63,10 @@ class RecordVerifier:
         if rejection := self._credentials.find_rejection(self._get_signer(record.signed_request), record.submitted_at):
             raise SignatureError(rejection)
 
+    def check_not_revoked(self, signed: Signed) -> None:
+        if self.is_revoked((signer := self._get_signer(signed)).serial_number):
+            raise SignatureError(f"the certificate of {signer.identity} is revoked")
+
     def has_revoked_tombstone(self, record: RunRecord) -> bool:
         """Return whether the tombstone's certificate is revoked, unless the removal is known to have preceded that."""
         if record.tombstone is None:

@@ -4,20 +4,21 @@ import asyncio
 import functools
 import logging
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Mapping
 from dataclasses import dataclass
 from typing import Annotated, Any
 
 import msgspec
 from aiohttp import ClientWebSocketResponse, WebSocketError, WSMsgType, web
 
-from fedmatch.errors import UnavailableError
+from fedmatch.errors import InputError, UnavailableError
 from fedmatch.pki.credentials import Credentials
 from fedmatch.pki.tls import get_peer_certificate
 from fedmatch.transport.framing import (
     CHUNK_BYTES,
     MAX_RANK,
     RANK_SHIFT,
+    REVOCATIONS_HEADER,
     Envelope,
     FrameAssembler,
     FrameKind,
@@ -83,6 +84,7 @@ class Connection:
         transport: asyncio.Transport,
         credentials: Credentials,
         options: LinkOptions,
+        peer_headers: Mapping[str, str],
     ) -> None:
         self._peer_certificate = get_peer_certificate(transport.get_extra_info("ssl_object"))
         self.peer, self.peer_serial_number = self._peer_certificate.identity, self._peer_certificate.serial_number
@@ -112,6 +114,9 @@ class Connection:
         self._is_probing = False
         self._tasks = [self._loop.create_task(self._write_frames())]
         self._schedule_check(self._send_time)
+        self._accepts_revocations = REVOCATIONS_HEADER in peer_headers
+        self._sent_revocation_lists: tuple[bytes, ...] = ()
+        self._send_revocations()
 
     @property
     def is_closed(self) -> bool:
@@ -189,6 +194,17 @@ class Connection:
     def _send_heartbeat(self, flags: int = 0) -> None:
         self._send_envelope(Envelope(FrameKind.HEARTBEAT, _IDLE_FLAG if self._watch_time is None else flags, b""))
 
+    def _send_revocations(self) -> None:
+        if self._accepts_revocations and (lists := self._credentials.revocation_lists) != self._sent_revocation_lists:
+            self._sent_revocation_lists = lists
+            self._send_envelope(Envelope(FrameKind.REVOCATIONS, 0, _ENCODER.encode(lists)))
+
+    def _adopt_revocations(self, lists: list[bytes]) -> None:
+        try:
+            self._credentials.adopt_revocations(lists)
+        except InputError as error:
+            raise ProtocolError(str(error)) from None
+
     async def _write_frames(self) -> None:
         unyielded_bytes = 0
         try:
@@ -232,7 +248,11 @@ class Connection:
 
     def _dispatch_envelope(self, envelope: Envelope, handle: Handler) -> None:
         kind, call_id, payload = envelope
-        if kind in (FrameKind.CALL, FrameKind.NOTIFICATION):
+        if self._credentials.is_revoked(self.peer_serial_number):  # Another peer may have just reported that.
+            raise ProtocolError(self._credentials.find_rejection(self._peer_certificate))
+        if kind == FrameKind.REVOCATIONS:
+            self._adopt_revocations(_decode_payload(_get_decoder(list[bytes]), payload))
+        elif kind in (FrameKind.CALL, FrameKind.NOTIFICATION):
             message = _decode_payload(self._message_decoder, payload)
             self._handler_count += 1
             self._handler_bytes += len(payload)
@@ -306,6 +326,7 @@ class Connection:
             return
         self._schedule_check(now)
         self._credentials.refresh_files(_CREDENTIALS_REFRESH_SECONDS)
+        self._send_revocations()
         if rejection := self._credentials.find_rejection(self._peer_certificate):
             self.close(rejection, logging.WARNING)
         elif now > self._get_timeout_time():

@@ -14,6 +14,8 @@ from enum import IntEnum
 from typing import NamedTuple
 
 SUBPROTOCOL = "fedmatch.v1"
+REVOCATIONS_HEADER = "Fedmatch-Revocations"
+"""In the handshake of a node that accepts `FrameKind.REVOCATIONS`. Release 0.3.0 does not."""
 CHUNK_BYTES = 256 << 10
 HEADER = struct.Struct("<BQI")
 MAX_FRAME_BYTES = HEADER.size + CHUNK_BYTES
@@ -29,6 +31,8 @@ class FrameKind(IntEnum):
     CALL = 2
     REPLY = 3
     ERROR = 4
+    REVOCATIONS = 5
+    """The sender's revocation lists. They precede its first message, and are repeated when they change."""
 
 
 class ProtocolError(Exception):
@@ -100,7 +104,7 @@ class FrameAssembler:
         if len(frame) < HEADER.size:
             raise ProtocolError(f"a frame of {len(frame)} bytes is shorter than its header")
         header = kind, call_id, payload_bytes = HEADER.unpack_from(frame)
-        if kind > FrameKind.ERROR:
+        if kind > FrameKind.REVOCATIONS:
             raise ProtocolError("unknown frame kind")
         if payload_bytes > self._max_payload_bytes:
             raise ProtocolError(f"a message exceeds max_message_bytes={self._max_payload_bytes}")

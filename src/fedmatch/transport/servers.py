@@ -53,6 +53,8 @@ class ServerPool:
         self._endpoints: dict[ServerAddress, tuple[ssl.SSLContext, ServerEndpoint]] = {}
         self._other_addresses: dict[str, ServerAddress] = {}
         self._failure_times: dict[str, float] = {}
+        self._revocation_digests: dict[str, str] = {}
+        """That of each server whose lists this node has adopted. The node may know of further revocations."""
 
     @property
     def names(self) -> tuple[str, ...]:
@@ -84,21 +86,31 @@ class ServerPool:
     ) -> _Reply:
         return self._post_request(server, request, reply_type, _TIMEOUT_SECONDS + wait_seconds, path)
 
-    def _post_request(
-        self, server: str, request: Message, reply_type: type[_Reply], timeout_seconds: float, path: str
-    ) -> _Reply:
+    def _send_request(self, server: str, request: Message, timeout_seconds: float, path: str) -> tuple[int, bytes]:
         if not (address := self.members.addresses.get(server) or self._other_addresses.get(server)):
             raise UnavailableError(f"{server} is not a server of the consortium")
+        revocation_digest = self._revocation_digests.get(server) or self._credentials.revocation_digest or "none"
         try:
-            status, data = self._get_endpoint(address).post_request(
+            return self._get_endpoint(address).post_request(
                 f"{path}?{api.MEMBERSHIP_PARAMETER}={self.members.membership.version}"
-                f"&{api.SERVERS_PARAMETER}={self.members.placement.digest}",
+                f"&{api.SERVERS_PARAMETER}={self.members.placement.digest}"
+                f"&{api.REVOCATIONS_PARAMETER}={revocation_digest}",
                 encode_request(request),
                 timeout_seconds=timeout_seconds,
             )
         except UnavailableError:
             self._failure_times[server] = time.monotonic()
             raise
+
+    def _post_request(
+        self, server: str, request: Message, reply_type: type[_Reply], timeout_seconds: float, path: str
+    ) -> _Reply:
+        status, data = self._send_request(server, request, timeout_seconds, path)
+        while status == api.OTHER_REVOCATIONS_STATUS_CODE:
+            digest, lists = msgspec.msgpack.decode(data, type=tuple[str, list[bytes]])
+            self._credentials.adopt_revocations(lists)
+            self._revocation_digests[server] = digest
+            status, data = self._send_request(server, request, timeout_seconds, path)
         if status == api.OUTDATED_MEMBERSHIP_STATUS_CODE:
             with suppress(OSError):  # A client with a read-only directory learns it again.
                 self.members.adopt_membership(msgspec.msgpack.decode(data, type=Membership))

@@ -39,7 +39,7 @@ class Consortium:
         nodes += [Node(name, "site", "host.invalid") for name in SITES]
         create_nodes(directory, nodes, NodeConfig(thread_count=1))
         self.identities = {node.name: Identity(node.name, node.role) for node in nodes}
-        self.network = Network(seed, self.identities)
+        self.network = Network(seed, self.identities, directory)
 
     def log_event(self, text):
         self._trace.append(f"{asyncio.get_running_loop().time():8.3f} {text}")

@@ -10,7 +10,9 @@ from urllib.parse import parse_qsl, urlsplit
 
 import msgspec
 
+from fedmatch.deploy.nodes import get_node_directory
 from fedmatch.errors import FedmatchError, UnavailableError
+from fedmatch.pki.credentials import load_credentials
 from fedmatch.transport.connection import ConnectionClosedError, RemoteError
 from tests.simulator.cluster.loop import CURRENT_PROCESS, wait_for_result
 
@@ -24,12 +26,17 @@ class MemoryConnection:
     response, is_needed = None, staticmethod(lambda: True)
 
     def __init__(self, network, process, peer, options):
-        self.peer, self.peer_serial_number, self.remote, self.close_reason = peer, 1, None, None
+        self.peer, self.remote, self.close_reason = peer, None, None
         self._network, self._process, self._options = network, process, options
         self._loop, self._closed = asyncio.get_running_loop(), asyncio.Event()
         self._handler, self._pending_replies = self._loop.create_future(), {}
         self._arrival_time, self._silence_time = 0.0, None
+        self._credentials, self._sent_revocation_lists = network.load_credentials(process.name), ()
         process.connections.append(self)
+
+    @property
+    def peer_serial_number(self):
+        return self.remote._credentials.key_pair[0].serial_number
 
     @property
     def is_closed(self):
@@ -71,6 +78,10 @@ class MemoryConnection:
 
     def _send_message(self, message, reply):
         if not self.is_closed:
+            self._credentials.refresh_files(self._options.heartbeat_seconds)
+            if (lists := self._credentials.revocation_lists) != self._sent_revocation_lists:
+                self._sent_revocation_lists = lists
+                self._transmit(self.remote._credentials.adopt_revocations, lists)
             self._network.observe_message(self._process.name, message)
             self._transmit(self.remote._start_handler, msgspec.msgpack.encode(message), reply)
 
@@ -125,7 +136,8 @@ class MemoryConnection:
 class Network:
     """Its methods replace those of `fedmatch.transport` with the same names."""
 
-    def __init__(self, seed, identities):
+    def __init__(self, seed, identities, directory):
+        self.load_credentials = lambda name: load_credentials(get_node_directory(directory, name))
         self.blocked_routes, self.message_counts = Counter(), Counter()
         self.on_message = lambda sender, message: None
         self._identities, self._listeners = identities, {}

@@ -1,4 +1,4 @@
-"""A removal by a researcher whose revocation only the sites have installed."""
+"""Revocations that only sites have installed."""
 
 import asyncio
 import time
@@ -8,14 +8,15 @@ import pytest
 
 from fedmatch.deploy.nodes import get_node_directory
 from fedmatch.errors import FedmatchError
-from fedmatch.pki.authority import install_crl, revoke_node
+from fedmatch.pki.authority import install_crl, issue_node, revoke_node
+from fedmatch.pki.credentials import Credentials
 from tests.simulator.cluster import environment
 from tests.simulator.cluster.consortium import SITES
 from tests.simulator.cluster.scenario import STEP_SECONDS, simulate_scenario
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nodes do not exchange revocation lists")
-def test_removal_that_both_sites_refuse_is_not_shown_as_done(monkeypatch):
+@pytest.mark.parametrize("is_server_starting", [False, True])
+def test_removal_that_both_sites_refuse_is_not_shown_as_done(monkeypatch, is_server_starting):
     # The revocation has the real clock's time, and the simulated time of the removal must be later.
     monkeypatch.setattr(environment, "_START_TIME", int(time.time()) + 3600.0)
 
@@ -25,12 +26,45 @@ def test_removal_that_both_sites_refuse_is_not_shown_as_done(monkeypatch):
         revoke_node(consortium.directory / "authority", "researcher")
         for site in SITES:
             install_crl(get_node_directory(consortium.directory, site), consortium.directory / "authority" / "crl.pem")
-        await asyncio.sleep(STEP_SECONDS)
+        if is_server_starting:
+            scenario.kill_nodes("server-1")
+        await asyncio.sleep(5 * STEP_SECONDS)  # A simulated link has no heartbeats, so the list waits for a pull.
+        consortium.start_node("server-1")
         with suppress(FedmatchError):
             await scenario.call_client("remove_run", run_id)
         await asyncio.sleep(STEP_SECONDS)
         assert all((consortium.get_data_directory(site) / "results" / run_id).exists() for site in SITES[:2])
         if "has removed" in ((await scenario.call_client("get_status", run_id)).notice or ""):
             pytest.fail("the status shows a removal, but both sites keep their results")
+
+    simulate_scenario(execute_schedule, 1)
+
+
+def test_revocation_at_one_site_reaches_every_node_and_a_client():
+    async def execute_schedule(scenario):
+        consortium = scenario.consortium
+        issue_node(authority := consortium.directory / "authority", consortium.directory / "former", "former", "site")
+        revoke_node(authority, "former")
+        install_crl(get_node_directory(consortium.directory, "rna-2"), authority / "crl.pem")
+        await asyncio.sleep(10 * STEP_SECONDS)
+        await scenario.restart_nodes(*consortium.list_names("shard"))
+        assert await scenario.call_client("list_runs") == []
+        nodes = [
+            get_node_directory(consortium.directory, name) for name in consortium.list_names("site", "server", "shard")
+        ]
+        for directory in (*nodes, consortium.directory / "client"):
+            assert [path.read_bytes() for path in directory.glob("crl-*")] == [(authority / "crl.pem").read_bytes()]
+
+    simulate_scenario(execute_schedule)
+
+
+def test_site_sends_nothing_to_a_revoked_partner_before_the_server_has_the_list(monkeypatch):
+    monkeypatch.setattr(Credentials, "adopt_revocations", lambda *_: None)
+
+    async def execute_schedule(scenario):
+        revoke_node(authority := scenario.consortium.directory / "authority", "protein-1")
+        install_crl(get_node_directory(scenario.consortium.directory, "rna-1"), authority / "crl.pem")
+        status = await scenario.call_client("get_status", await scenario.submit_runs())
+        assert (status.rounds, status.reason) == (0, "site rna-1: the certificate of its partner is revoked")
 
     simulate_scenario(execute_schedule, 1)
