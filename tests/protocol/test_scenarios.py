@@ -234,7 +234,7 @@ def test_failed_verdict_leaves_no_result():
         assert not [path for site in checker.sites for path in site.files.list_files("")]
 
 
-def test_cancelled_run_that_restored_sites_complete_again_ends_as_cancelled_everywhere():
+def test_restored_sites_do_not_complete_a_cancelled_run():
     """One server misses the cancellation, both sites return with earlier backups, and that server starts first."""
     with submit_run(server_count=3) as (simulation, checker):
         *informed_servers, stale_server = simulation.servers
@@ -248,8 +248,9 @@ def test_cancelled_run_that_restored_sites_complete_again_ends_as_cancelled_ever
         stale_server.start_process()
         for site in checker.sites:
             simulation.connect_nodes(stale_server, site)
-        drive_until(stale_server)
-        assert get_record(stale_server).outcome.state == "succeeded"
+        stale_server.schedule_runs(ignore_ownership=True)
+        simulation.execute_events()
+        assert not get_record(stale_server).commits
 
         simulation.recover_runs()
         assert {get_record(node).outcome.state for node in simulation.nodes} == {"cancelled"}
@@ -262,17 +263,16 @@ def test_servers_settle_a_cancellation_although_the_absent_protein_site_has_deci
         (first_server, second_server), (protein, _) = simulation.servers, checker.sites
         drive_until(first_server, lambda: get_record(protein).outcome is not None)
         simulation.events.clear()
-        for site in checker.sites:
-            site.stop_process()
+        protein.stop_process()
         confirming_servers = set()
         for server in (first_server, second_server, first_server):
             server.cancel_without_sites(checker, confirming_servers)
         assert get_record(first_server).is_settled
         first_server.stop_process()
         simulation.events.clear()
-        for site in checker.sites:
-            site.start_process()
-            simulation.connect_nodes(second_server, site)
+        protein.start_process()
+        simulation.connect_nodes(second_server, protein)
+        assert not any(get_record(node).is_settled for node in (second_server, *checker.sites))
         drive_until(second_server)
         assert get_record(second_server).outcome.state == "cancelled"
 

@@ -3,8 +3,7 @@
 The fault model, beyond which two checks are suspended:
 
 - A confirmed submit, cancellation or removal survives the loss of any one ledger.
-- The outcome is unique unless both sites lose a ledger that holds an outcome of the run, or a ledger is lost when the
-  servers have settled a cancellation without the sites. Even then, all nodes agree in the end.
+- The outcome is unique unless, at some time, no ledger has a copy of it. Even then, all nodes agree in the end.
 """
 
 from functools import partial
@@ -19,6 +18,12 @@ from fedmatch.protocol.versions import compute_digest
 from tests.simulator.method import PRIVATE_BYTES, State, compute_reference, require, unpack_values
 from tests.simulator.server import Server
 from tests.simulator.site import FORBIDDEN_RESEARCHER
+
+
+def _get_outcome(record):
+    """Return the outcome and the version of a success. Several nodes may decide a cancellation, each by its clock."""
+    outcome = replace(record.outcome, run_seconds=0.0) if record.outcome.state == "cancelled" else record.outcome
+    return outcome, record.commits[-1].version if outcome.state == "succeeded" else None
 
 
 class RunChecker:
@@ -43,6 +48,8 @@ class RunChecker:
         self._requested_fields = set()
         self._copied_outcomes = set()
         """Each outcome that a ledger has stored at the stage COPIED or later, and whether it was settled."""
+        self._lost_outcomes = set()
+        """Those of `_copied_outcomes` of which, at some time, no ledger had a copy."""
         self._ledger_loss_count = 0
         self._sites_with_lost_outcome = set()
         self._held_outcomes = {site: set() for site in sites}
@@ -66,6 +73,9 @@ class RunChecker:
         self._is_cancelled_in_time = False
         if node in self.sites and lost.outcome and (restored is None or restored.outcome != lost.outcome):
             self._sites_with_lost_outcome.add(node)
+        records = (restored if other is node else other.ledger.read_record(lost.run_id) for other in self._nodes)
+        held = {_get_outcome(record) for record in records if record and record.outcome_stage >= OutcomeStage.COPIED}
+        self._lost_outcomes |= {outcome for outcome, _ in self._copied_outcomes} - held
 
     def note_file_loss(self, site, directory):
         if site in self.sites:
@@ -152,7 +162,7 @@ class RunChecker:
 
     def _check_outcome(self, node, record):
         state = record.outcome.state
-        version = record.commits[-1].version if state == "succeeded" else None
+        _, version = outcome = _get_outcome(record)
         if state == "succeeded":
             is_finished = all(version in versions for versions in self._finished_versions.values())
             require(is_finished, "promise 4: the run succeeded before both sites had stored their results")
@@ -166,8 +176,6 @@ class RunChecker:
             require(is_allowed, "the run was refused although round 0 was committed")
         else:
             require("cancellation" in self._requested_fields, "the run was cancelled without a request")
-        # Several nodes may decide on a cancellation, each with its own clock.
-        outcome = (replace(record.outcome, run_seconds=0.0) if state == "cancelled" else record.outcome, version)
         if node in self.sites:
             self._held_outcomes[node].add(outcome)
         if record.outcome_stage >= OutcomeStage.COPIED:
@@ -185,9 +193,7 @@ class RunChecker:
             # Until it is settled, and so reported, an outcome without a result may give way to a cancellation.
             is_replaceable = "cancelled" in states and "succeeded" not in states and not (is_settled and was_settled)
             if earlier != outcome and not (is_replaceable and may_be_copied_again):
-                is_beyond_model = len(self._sites_with_lost_outcome) == 2
-                is_beyond_model |= self.is_cancelled_without_sites and self._ledger_loss_count > 0
-                require(is_beyond_model, "the outcome changed from %s", earlier)
+                require(self._lost_outcomes & {earlier, outcome}, "the outcome changed from %s", earlier)
                 self.has_second_outcome = True
         self._copied_outcomes.add((outcome, is_settled))
         self.outcome = self.outcome or outcome

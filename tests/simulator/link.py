@@ -76,14 +76,15 @@ class Link:
         """Start a pull in each direction."""
         for source, target in ((self.site, self.server), (self.server, self.site)):
             records = source.ledger.list_records(self.site.name)
+            page = messages.Page((), messages.Cursor(), is_last=True, pulled_peers=source.pull_history.peers)
             if records := [record for record in records if record != target.ledger.read_record(record.run_id)]:
-                self._simulation.schedule_event(self._deliver_page, source, target, records)
-            elif target is self.server:
-                self.server.reported_sites.add(self.site.name)
+                self._simulation.schedule_event(self._deliver_page, source, target, records, page)
+            else:
+                target.pull_history.add_pull(source.name, page)
 
-    def _deliver_page(self, source, target, records):
+    def _deliver_page(self, source, target, records, page):
         if target.is_running:
             self._simulation.log_event("%s pulls from %s", target, source)
             target.store_records(records)
-            if target is self.server and not self.is_closed:
-                self.server.reported_sites.add(self.site.name)
+            if not self.is_closed:
+                target.pull_history.add_pull(source.name, page)

@@ -1,5 +1,6 @@
 """What simulated sites and servers share: a process that can crash, and a ledger that can be lost."""
 
+from fedmatch.protocol.quorum import PullHistory
 from fedmatch.protocol.records import merge_records
 from fedmatch.storage.ledger import LedgerError
 
@@ -47,6 +48,7 @@ class Node:
     def __init__(self, simulation, name):
         self.simulation, self.name = simulation, name
         self.ledger = MemoryLedger(self)
+        self.pull_history = PullHistory()
         self.links = {}
         """The open link to each peer, by the peer's name."""
         self.is_running = self.is_disk_full = False
@@ -74,6 +76,10 @@ class Node:
 
     def stop_process(self):
         self.is_running, self.crash_countdown = False, None
+        self.restart_catch_up()
+
+    def restart_catch_up(self):
+        self.pull_history = PullHistory()
         for link in list(self.links.values()):
             link.close()
 

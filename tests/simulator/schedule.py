@@ -175,6 +175,7 @@ class Schedule:
     def quarantine_ledger(self):
         """A site that finds its ledger corrupt continues with an empty one, without a restart."""
         (site := self._random.choice(self._sites)).replace_ledger({})
+        site.restart_catch_up()
         return site
 
     def corrupt_file(self):

@@ -1,4 +1,4 @@
-"""A simulated server: the production driver and ownership rule, with the scheduler's and the API's decisions."""
+"""A simulated server: the production driver, ownership and quorums, with the scheduler's and the API's decisions."""
 
 from functools import partial
 
@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from fedmatch.protocol import instructions, messages
 from fedmatch.protocol.driver import create_close_message, drive_run
 from fedmatch.protocol.ownership import select_owner
+from fedmatch.protocol.quorum import is_read_quorum
 from fedmatch.protocol.records import settle_cancellation
 from fedmatch.protocol.spec import SIDES
 from fedmatch.storage.ledger import LedgerError
@@ -107,12 +108,10 @@ class Server(Node):
         self.paused_run_ids = set()
         """These runs skip one pass, which stands for the scheduler's backoff."""
         self.blocking_run_ids = set()
-        self.reported_sites = set()
 
     def stop_process(self):
         super().stop_process()
         self.blocking_run_ids.clear()
-        self.reported_sites.clear()
         for attempt in list(self.attempts.values()):
             attempt.end_attempt("the process stopped")
 
@@ -128,7 +127,7 @@ class Server(Node):
                     attempt.end_attempt("cancelled by the scheduler")
             elif run_id in self.paused_run_ids:
                 self.paused_run_ids.remove(run_id)
-            elif is_owner:
+            elif is_owner and self._has_read_quorum(record):
                 self.start_attempt(run_id)
 
     def start_attempt(self, run_id):
@@ -136,6 +135,14 @@ class Server(Node):
         attempt = self.attempts[run_id] = Attempt(self, self.ledger.records[run_id])
         attempt.resume_driver(None)
         return attempt
+
+    def _list_sites(self, record):
+        return [self.links[site].site for site in record.request.sites if site in self.links]
+
+    def _has_read_quorum(self, record):
+        sites, servers = record.request.sites, [server.name for server in self.simulation.servers]
+        levels = {site.name: site.pull_history.get_level(servers, sites) for site in self._list_sites(record)}
+        return is_read_quorum(levels | {self.name: self.pull_history.get_level(sites, servers)}, sites, servers)
 
     def _is_needed(self, record):
         links = [self.links.get(site) for site in record.request.sites]
@@ -151,20 +158,21 @@ class Server(Node):
     def cancel_without_sites(self, checker, confirming_servers):
         """Handle `CancelWithoutSites` as `ResearcherApi` does, and start the client's second phase."""
         record, servers = self.ledger.read_record(checker.record.run_id), self.simulation.servers
-        if (
-            not self.is_running
-            or not record
-            or record.is_settled
-            or self.reported_sites.isdisjoint(record.request.sites)
-        ):
+        if not self.is_running or not record or record.is_settled or not (sites := self._list_sites(record)):
+            return
+        # The client has a read quorum if all servers are at level 1, or one of them has it with its sites.
+        if not (self.pull_history.peers.issuperset(record.request.sites) or self._has_read_quorum(record)):
             return
         checker.note_request("cancellation")
-        record = replace(record, cancellation=record.signed_request)
+        (record,) = self.store_records([replace(record, cancellation=record.signed_request)])
+        for site in sites:
+            site.store_records([record])
+            (record,) = self.store_records([site.ledger.read_record(record.run_id)])
         if len(confirming_servers) == len(servers):
             self.simulation.log_event("%s settles the cancellation of run %.6s", self, record.run_id)
             checker.is_cancelled_without_sites = True
             self.store_records([settle_cancellation(record, float(self.simulation.step_count))])
-        elif self.store_records([record])[0].is_success_excluded:
+        elif record.is_success_excluded:
             confirming_servers.add(self)
             for server in servers if len(confirming_servers) == len(servers) else ():
                 self.simulation.schedule_event(server.cancel_without_sites, checker, confirming_servers)

@@ -18,7 +18,7 @@ def test_promises_hold_under_random_faults(first_seed):
         pytest.fail(f"python -m tests.simulator --seeds {seed}\n{trace_seed(seed)}", pytrace=False)
     assert set(summary.faults) == {*MESSAGE_FAULTS, *(fault.__name__ for fault in FAULTS), "crash at a write"}
     assert all(summary.totals[state] >= 20 for state in ("succeeded", "failed", "refused", "cancelled"))
-    assert summary.totals["second_outcomes"] <= 10, "too many runs leave the fault model and escape the checks"
+    assert summary.totals["second_outcomes"] <= 3, "too many runs lose every copy of their outcome"
 
 
 def test_seed_gives_the_same_trace_in_another_process():

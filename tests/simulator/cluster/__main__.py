@@ -8,18 +8,22 @@ import sys
 import traceback
 from collections import Counter
 
+from tests.simulator.cluster.directed_schedule import simulate_directed_seed
 from tests.simulator.cluster.schedule import simulate_seed
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seeds", default="0:100", help="SEED, or FIRST:END without END")
-    first, _, end = parser.parse_args().seeds.partition(":")
+    parser.add_argument("--directed", action="store_true", help="aim the faults at the nodes that confirm each write")
+    arguments = parser.parse_args()
+    simulate = simulate_directed_seed if arguments.directed else simulate_seed
+    first, _, end = arguments.seeds.partition(":")
     totals = Counter()
     for seed in range(int(first), int(end or int(first) + 1)):
         trace = []
         try:
-            totals += simulate_seed(seed, trace)
+            totals += simulate(seed, trace)
         except Exception as error:
             totals["violations"] += 1
             print(f"seed {seed}: {error!r}", flush=True)

@@ -10,7 +10,7 @@ import msgspec
 
 from fedmatch.client import Client, RunPlan
 from fedmatch.deploy.nodes import Node, create_nodes, get_node_directory
-from fedmatch.pki.authority import issue_node
+from fedmatch.pki.authority import install_crl, issue_node, revoke_node
 from fedmatch.pki.identity import Identity
 from fedmatch.pki.signatures import sign_message
 from fedmatch.protocol.records import RunRequest, Signed, compute_run_id
@@ -38,6 +38,7 @@ class Consortium:
         nodes += [Node(f"shard-{number}", "shard", "host.invalid") for number in range(1, shard_count + 1)]
         nodes += [Node(name, "site", "host.invalid") for name in SITES]
         create_nodes(directory, nodes, NodeConfig(thread_count=1))
+        self._nodes = nodes
         self.identities = {node.name: Identity(node.name, node.role) for node in nodes}
         self.network = Network(seed, self.identities, directory)
 
@@ -112,6 +113,20 @@ class Consortium:
         self.start_node(name)
         return ServerAddress(name, f"https://{name}.invalid:1")
 
+    def deploy_server(self):
+        """Add a server to the inventory, deploy every node again, and start the new one."""
+        number = len(self.list_names("server")) + 1
+        self._nodes.append(Node(name := f"server-{number}", "server", "host.invalid", number))
+        create_nodes(self.directory, self._nodes, NodeConfig(thread_count=1))
+        self.identities[name] = Identity(name, "server")
+        self.start_node(name)
+        return ServerAddress(name, f"https://host.invalid:{number}")
+
+    def revoke_node(self, name, installing_nodes):
+        revoke_node(authority := self.directory / "authority", name)
+        for node in installing_nodes:
+            install_crl(get_node_directory(self.directory, node), authority / "crl.pem")
+
     def create_client(self, name):
         """Return a client with its own copy of the researcher's first directory."""
         (directory := self.directory / name).mkdir(exist_ok=True)
@@ -123,6 +138,13 @@ class Consortium:
         """Return a task that calls the blocking `function` on the researcher's machine `name`."""
         self.identities[name] = Identity("researcher", "researcher")
         return self._start_process(name, asyncio.to_thread(function, *arguments))
+
+    def start_steward(self, site, function, *arguments):
+        """Return a task that calls the blocking `function` with the credentials of `site`."""
+        self.identities["steward"] = self.identities[site]
+        task = self._start_process("steward", asyncio.to_thread(function, *arguments))
+        task.add_done_callback(lambda _: self.identities.pop("steward"))
+        return task
 
     def create_plan(self, nonce, rna_site, seed):
         body = msgspec.msgpack.encode(RunRequest(nonce, "researcher", SITES[0], rna_site, create_spec(seed)))

@@ -100,7 +100,11 @@ def _list_replacements(loop, network, databases):
             "ThreadPoolExecutor": _InlineExecutor,
         },
         operator: {"ThreadPoolExecutor": _InlineExecutor},
-        server: {"start_listener": network.start_listener, "accept": network.accept},
+        server: {
+            "start_listener": network.start_listener,
+            "accept": network.accept,
+            "get_request_identity": network.get_request_identity,
+        },
         api: {"get_request_identity": network.get_request_identity},
         transfers: {"get_request_identity": network.get_request_identity},
         shard: {

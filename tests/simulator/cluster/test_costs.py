@@ -3,6 +3,8 @@
 import asyncio
 from collections import Counter
 
+import pytest
+
 from tests.simulator.cluster.consortium import SITES, simulate_consortium
 
 RUN_COUNT = 40
@@ -24,11 +26,12 @@ async def execute_burst(consortium):
     return consortium.network.message_counts.copy(), Counter(owners)
 
 
-def test_messages_of_a_run_do_not_grow_with_the_number_of_servers():
+@pytest.mark.parametrize("shard_count", [3, 24])
+def test_messages_of_a_run_do_not_grow_with_the_number_of_servers(shard_count):
     (few, few_owners), (many, many_owners) = (
-        simulate_consortium(execute_burst, 0, count, shard_count=24) for count in (3, 24)
+        simulate_consortium(execute_burst, 0, count, shard_count=shard_count) for count in (3, 24)
     )
-    assert many.total() <= 1.1 * few.total()
+    assert many.total() <= 1.1 * few.total(), many - few
     assert many["Pull"] <= 12 * RUN_COUNT
     assert max(few["Open"], many["Open"]) <= 6 * RUN_COUNT
     assert max(few_owners.values()) <= 15

@@ -8,7 +8,7 @@ import pytest
 
 from fedmatch.deploy.nodes import get_node_directory
 from fedmatch.errors import FedmatchError
-from fedmatch.pki.authority import install_crl, issue_node, revoke_node
+from fedmatch.pki.authority import issue_node
 from fedmatch.pki.credentials import Credentials
 from tests.simulator.cluster import environment
 from tests.simulator.cluster.consortium import SITES
@@ -23,9 +23,7 @@ def test_removal_that_both_sites_refuse_is_not_shown_as_done(monkeypatch, is_ser
     async def execute_schedule(scenario):
         consortium, run_id = scenario.consortium, await scenario.submit_runs()
         assert (await scenario.call_client("wait_for_run", run_id)).state == "succeeded"
-        revoke_node(consortium.directory / "authority", "researcher")
-        for site in SITES:
-            install_crl(get_node_directory(consortium.directory, site), consortium.directory / "authority" / "crl.pem")
+        consortium.revoke_node("researcher", SITES)
         if is_server_starting:
             scenario.kill_nodes("server-1")
         await asyncio.sleep(5 * STEP_SECONDS)  # A simulated link has no heartbeats, so the list waits for a pull.
@@ -44,8 +42,7 @@ def test_revocation_at_one_site_reaches_every_node_and_a_client():
     async def execute_schedule(scenario):
         consortium = scenario.consortium
         issue_node(authority := consortium.directory / "authority", consortium.directory / "former", "former", "site")
-        revoke_node(authority, "former")
-        install_crl(get_node_directory(consortium.directory, "rna-2"), authority / "crl.pem")
+        consortium.revoke_node("former", ["rna-2"])
         await asyncio.sleep(10 * STEP_SECONDS)
         await scenario.restart_nodes(*consortium.list_names("shard"))
         assert await scenario.call_client("list_runs") == []
@@ -62,8 +59,7 @@ def test_site_sends_nothing_to_a_revoked_partner_before_the_server_has_the_list(
     monkeypatch.setattr(Credentials, "adopt_revocations", lambda *_: None)
 
     async def execute_schedule(scenario):
-        revoke_node(authority := scenario.consortium.directory / "authority", "protein-1")
-        install_crl(get_node_directory(scenario.consortium.directory, "rna-1"), authority / "crl.pem")
+        scenario.consortium.revoke_node("protein-1", ["rna-1"])
         status = await scenario.call_client("get_status", await scenario.submit_runs())
         assert (status.rounds, status.reason) == (0, "site rna-1: the certificate of its partner is revoked")
 
