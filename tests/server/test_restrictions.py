@@ -89,6 +89,9 @@ def test_site_with_an_outdated_policy_sends_and_publishes_nothing(cluster, layou
             cluster.client.transfer_labels(run_id, "label")
         write_policy(layout.policy_path, policy)
     else:
+        assert (
+            "accepts the policy" in run_command("site", "confirm-withdrawals", "--directory", layout.directory).stdout
+        )
         run_command("site", "confirm-withdrawals", "--directory", layout.directory, "--yes")
         cluster.start_processes()
     assert cluster.client.transfer_labels(run_id, "label").state == "delivered"

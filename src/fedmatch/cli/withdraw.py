@@ -82,7 +82,7 @@ def confirm_site_withdrawals(
     directory: NodeDirectory,
     is_confirmed: Annotated[bool, typer.Option("--yes", help="Confirm that the list is complete.")] = False,
 ) -> None:
-    """List the withdrawn donors. With --yes, let the site send data although it has not caught up."""
+    """List the withdrawn donors. With --yes, let the site send data by its present policy without a catch-up."""
     from fedmatch.site.storage.layout import load_layout
     from fedmatch.site.storage.tombstones import list_withdrawals
     from fedmatch.storage.continuity import write_stamp
@@ -92,6 +92,7 @@ def confirm_site_withdrawals(
     print(f"This site knows of {len(withdrawals)} withdrawal(s).")
     for item in withdrawals:
         print(f"  {item.time:%Y-%m-%d}  donor {item.donor!r}  dataset {item.dataset_name} ({item.digest[:12]})")
+    print(f"A confirmation also accepts the policy in {layout.policy_path}; repeat any edit that followed its backup.")
     if not is_confirmed:
         print("Repeat `fedmatch site withdraw` for each donor who is missing, and then this command with --yes.")
         return

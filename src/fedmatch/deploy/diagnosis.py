@@ -12,10 +12,13 @@ import msgspec
 
 from fedmatch.client import Client
 from fedmatch.deploy.lost_results import list_deleted_stores, list_incomplete_runs
+from fedmatch.deploy.policy_copies import OutdatedPolicyError, has_unconfirmed_policy_edit
 from fedmatch.errors import FedmatchError, InputError, PolicyError, UnavailableError
 from fedmatch.pki.authority import get_certificate_status
 from fedmatch.pki.certificates import get_identity, is_issued_by, read_certificate, read_crl
+from fedmatch.pki.credentials import load_credentials
 from fedmatch.pki.identity import CA_FILE, CERTIFICATE_FILE, CRL_FILE
+from fedmatch.pki.revocations import read_revocations
 from fedmatch.pki.signatures import read_identity
 from fedmatch.pki.tls import create_client_context
 from fedmatch.protocol import api
@@ -59,7 +62,8 @@ def _check_certificate(directory: Path) -> str:
     identity, now = get_identity(certificate), datetime.now(UTC)
     if not is_issued_by(certificate, ca_certificate):
         raise InputError(f"the certificate of {identity} was not issued by the CA in {CA_FILE}")
-    if (status := get_certificate_status(certificate, read_crl(directory / CRL_FILE, ca_certificate))) != "valid":
+    revocations = [*read_crl(directory / CRL_FILE, ca_certificate), *read_revocations(directory, ca_certificate)]
+    if (status := get_certificate_status(certificate, revocations)) != "valid":
         raise InputError(f"the certificate of {identity} is {status}")
     if now < certificate.not_valid_before_utc:
         raise InputError(f"the certificate of {identity} is not valid yet; check this machine's clock")
@@ -90,6 +94,20 @@ def _check_policy(directory: Path) -> str:
                 + ('; "*" stands for the released_genes, so add "built-in"' if sides[name] == "rna" else "")
             )
     return "; ".join([f"publishes {', '.join(names)}", *policy.list_notices(sides)])
+
+
+def _check_policy_copies(directory: Path) -> Iterator[Finding]:
+    try:
+        if has_unconfirmed_policy_edit(load_layout(directory)):
+            detail = (
+                "most servers have not confirmed the last edit, so restoring an older backup could undo it. A serving "
+                "site stores it within seconds at servers of this release"
+            )
+            yield Finding("policy edit", True, detail, is_warning=True)
+    except OutdatedPolicyError as error:
+        yield Finding("policy edit", False, str(error))
+    except PolicyError:  # An unreadable policy has its own finding.
+        return
 
 
 def _check_storage(directory: Path) -> str:
@@ -161,7 +179,8 @@ def _check_server(directory: Path, config: NodeConfig, server: ServerAddress) ->
     """Post to the researcher API, because dialling as a site or shard would displace the running process."""
     proxy = select_proxy(server.url, config.proxy)
     route = f"through the proxy {proxy.address}" if proxy else "without a proxy"
-    endpoint = ServerEndpoint(create_client_context(directory), server, config.proxy)
+    find_rejection = load_credentials(directory).find_rejection
+    endpoint = ServerEndpoint(create_client_context(directory), server, config.proxy, find_rejection)
     body = msgspec.msgpack.encode(api.GetSites(()))
     try:
         status, data = endpoint.post_request(api.API_PATH, body, timeout_seconds=_TIMEOUT_SECONDS)
@@ -197,6 +216,8 @@ def diagnose_node(directory: Path, awaited_sites: Sequence[str], timeout_seconds
         yield _run_check("sites", partial(_wait_for_sites, directory, awaited_sites, timeout_seconds))
     if role == "site":
         yield _run_check("policy", partial(_check_policy, directory))
+        if config.servers:
+            yield from _check_policy_copies(directory)
         yield (storage := _run_check("storage", partial(_check_storage, directory)))
         if storage.is_ok:
             yield from _check_mirror_location(directory)

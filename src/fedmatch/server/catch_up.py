@@ -6,7 +6,7 @@ from collections.abc import Callable
 from fedmatch.errors import UnavailableError
 from fedmatch.protocol.messages import Merged, Opened, Page
 from fedmatch.protocol.placement import get_site_key
-from fedmatch.protocol.quorum import PullHistory
+from fedmatch.protocol.quorum import PullHistory, intersects_majorities
 from fedmatch.protocol.records import RunRecord
 from fedmatch.server.members import Members
 from fedmatch.transport.config import NodeConfig
@@ -22,6 +22,7 @@ class CatchUp:
         self.epoch = uuid.uuid4().hex
         """Changes whenever this server may have lost a write."""
         self._withdrawal_sites: set[str] = set()
+        self._previous_withdrawal_sites: set[str] = set()
         self._placement, self._history = members.placement, self._create_history()
 
     @property
@@ -48,12 +49,23 @@ class CatchUp:
         """Discard the pulls of an earlier placement, which lack the records that this server has gained since."""
         if self._placement is not (placement := self._members.placement):
             self._placement, self._history = placement, self._create_history()
-            self._withdrawal_sites = {
-                site
-                for site in self._withdrawal_sites
-                if self._server not in placement.get_copy_targets(get_site_key(site))
-            }
+            sites = self._withdrawal_sites
+            self._previous_withdrawal_sites = (
+                self._previous_withdrawal_sites | sites if placement.previous_servers else set()
+            )
+            self._withdrawal_sites = {site for site in sites if not self._must_copy_withdrawals(site)}
             self._on_reset()
+
+    def _must_copy_withdrawals(self, site: str) -> bool:
+        """Return whether, under the new placement, this server has to answer for withdrawals that it may lack."""
+        placement, key = self._placement, get_site_key(site)
+        has_confirmed_all = intersects_majorities({self._server}, placement.get_groups(key)[-1])
+        return self._server in placement.get_copy_targets(key) and not has_confirmed_all
+
+    @property
+    def previous_withdrawal_sites(self) -> frozenset[str]:
+        """The `withdrawal_sites` of this server as a member of the old groups, during a change of servers."""
+        return frozenset(self.withdrawal_sites | self._previous_withdrawal_sites)
 
     @property
     def history(self) -> PullHistory:

@@ -27,6 +27,7 @@ _READ_SECONDS = 20.0
 class MembershipApi:
     def __init__(self, directory: Path, store: MembershipStore, scheduler: Scheduler, verifier: RecordVerifier) -> None:
         self._directory, self._store, self._verifier = directory, store, verifier
+        self._server = scheduler.name
         self._runs, self._sites, self._members = scheduler.runs, scheduler.sites, scheduler.members
         self._withdrawal_sites: dict[tuple[int, str], frozenset[str]] = {}
         """For each membership version and source, the sites whose withdrawals it had in full when they were copied."""
@@ -66,7 +67,7 @@ class MembershipApi:
         if not page.is_last:
             return moved
         catalogs = {site: catalog for site, catalog in self._sites.catalogs.items() if site not in request.known_sites}
-        withdrawal_sites = frozenset(self._sites.catch_up.withdrawal_sites)
+        withdrawal_sites = self._sites.catch_up.previous_withdrawal_sites
         withdrawals = await self._runs.worker.call(read_withdrawals, self._directory, ledger)
         return replace(moved, catalogs=catalogs, withdrawals=withdrawals, withdrawal_sites=withdrawal_sites)
 
@@ -87,6 +88,7 @@ class MembershipApi:
     def _count_source(self, request: api.CopyRecords, sites: frozenset[str]) -> list[str]:
         """Return those of `sites` whose withdrawals have been copied from a read quorum of their earlier holders."""
         copied = {key: value for key, value in self._withdrawal_sites.items() if key[0] == request.version}
+        copied[request.version, self._server] = self._sites.catch_up.previous_withdrawal_sites
         self._withdrawal_sites = copied = copied | {(request.version, request.source): sites}
 
         def has_quorum(site: str) -> bool:

@@ -145,6 +145,16 @@ class ServerPool:
                 errors.append(error)
         return replies, errors
 
+    def broadcast_to_holders(
+        self, key: str, request: Message, reply_type: type[_Reply], path: str, timeout_seconds: float = _TIMEOUT_SECONDS
+    ) -> dict[str, _Reply]:
+        """Return the replies of the holders of `key`, by the newest membership that one of them knows."""
+        while True:
+            placement = self.members.placement
+            replies, _ = self.broadcast_request(placement.get_holders(key), request, reply_type, path, timeout_seconds)
+            if self.members.placement is placement:
+                return replies
+
 
 def combine_errors(errors: Collection[FedmatchError]) -> FedmatchError:
     """Return one error for those of several servers. Its cause is a `NotFoundError`, if any of them is or has one."""

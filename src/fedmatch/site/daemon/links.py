@@ -82,13 +82,13 @@ class ServerLinks:
         layout: SiteLayout,
         host: SiteHost,
         handle_request: RequestHandler,
-        on_connect: Callable[[], None],
+        on_restrictions: Callable[[], None],
         on_disconnect: Callable[[Connection], None],
         on_change: Callable[[], None],
     ) -> None:
         self.links: dict[str, ServerLink] = {}
         self._layout, self._host, self._handle_request = layout, host, handle_request
-        self._on_connect, self._on_disconnect, self._on_change = on_connect, on_disconnect, on_change
+        self._on_restrictions, self._on_disconnect, self._on_change = on_restrictions, on_disconnect, on_change
         self._members = MembershipStore(layout.directory, layout.config)
         self._is_membership_changed = asyncio.Event()
         self._needed_servers: set[str] = set()
@@ -223,6 +223,7 @@ class ServerLinks:
         if link.withdrawal_reply != (version, is_complete):
             link.puller.request_pull()
         link.stored_withdrawals, link.withdrawal_reply = known_keys, (version, is_complete)
+        self._on_restrictions()
         self._on_change()
 
     async def _replicate_continuously(self, link: ServerLink) -> None:
@@ -249,7 +250,6 @@ class ServerLinks:
         connection.is_needed = lambda: self._is_needed(link.name)
         pull_task = asyncio.create_task(self._replicate_continuously(link))
         self.catch_up.note_connection(link.name)
-        self._on_connect()
         try:
             await connection.serve(lambda _, message: self._handle_message(link, message))
         finally:

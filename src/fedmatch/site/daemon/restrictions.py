@@ -1,5 +1,6 @@
 """Compares a serving site's removals, supersessions and policy with those that its servers have reported."""
 
+import logging
 import threading
 import zlib
 from collections.abc import Callable, Iterable
@@ -8,7 +9,7 @@ from typing import Literal
 
 import msgspec
 
-from fedmatch.errors import PolicyError
+from fedmatch.errors import PolicyError, is_transient_error
 from fedmatch.protocol.messages import WithdrawalKey
 from fedmatch.protocol.records import RUN_ID_LENGTH
 from fedmatch.protocol.versions import compute_digest
@@ -27,6 +28,11 @@ from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.tombstones import DatasetRemoval, RegistrationKey, write_run_tombstone, write_tombstone
 from fedmatch.storage.files import write_file
 
+_LOGGER = logging.getLogger(__name__)
+OUTDATED_POLICY_MESSAGE = (
+    "the servers hold an edit that the policy lacks, so the site publishes and sends nothing; repeat the edit, or see "
+    "`fedmatch site confirm-withdrawals`"
+)
 POLICY_KEY_FILE = "policy-key.toml"
 """It has no copy outside the node directory, where it would vouch for a restored policy.toml."""
 
@@ -45,6 +51,32 @@ def _compute_checksum(key: WithdrawalKey) -> int:
     return zlib.crc32(msgspec.msgpack.encode(key))
 
 
+def read_policy_restriction(layout: SiteLayout) -> Restriction:
+    """Return the content of `POLICY_KEY_FILE`, or the number 0 if that is missing or corrupt."""
+    try:
+        content = (layout.directory / POLICY_KEY_FILE).read_bytes()
+        return decode_key(msgspec.toml.decode(content, type=_PolicyKeyFile).key)
+    except (OSError, ValueError, msgspec.DecodeError):
+        return Restriction(Kind.POLICY, "")
+
+
+def compute_policy_subject(layout: SiteLayout) -> str:
+    """Raise `PolicyError` for a read error. A missing or invalid file counts as an edit that forbids everything."""
+    try:
+        policy = load_policy(layout.policy_path)
+    except PolicyError as error:
+        if error.__cause__ and is_transient_error(error.__cause__):
+            raise
+        policy = Policy()
+    return compute_digest(msgspec.msgpack.encode(policy, order="deterministic"))[:SUBJECT_LENGTH]
+
+
+def select_newest_policies(own: Restriction, reported: list[Restriction]) -> set[Restriction]:
+    """Return those of `reported` with the highest number, or `own` if its number is higher."""
+    number = max(item.number for item in (own, *reported))
+    return {item for item in reported if item.number == number} or {own}
+
+
 class RestrictionTracker:
     """Thread-safe. The attributes can be read without waiting for the disk."""
 
@@ -53,11 +85,9 @@ class RestrictionTracker:
         self._changes = ChangeDetector([layout.catalog_directory, layout.directory / "removed-datasets"])
         self._reported: set[Restriction] = set()
         self._dataset_restrictions: set[Restriction] = set()
-        self._policy = Restriction(Kind.POLICY, "")
+        self._policy = read_policy_restriction(layout)
         """The last one that this node directory has numbered or adopted."""
-        with suppress(OSError, ValueError, msgspec.DecodeError):
-            content = (layout.directory / POLICY_KEY_FILE).read_bytes()
-            self._policy = decode_key(msgspec.toml.decode(content, type=_PolicyKeyFile).key)
+        self._stored_policy = self._policy
         self.local_keys: frozenset[WithdrawalKey] = frozenset()
         """Without the removals of runs: a serving site replicates those as notices."""
         self.superseded_datasets: frozenset[tuple[str, str]] = frozenset()
@@ -78,7 +108,7 @@ class RestrictionTracker:
             self._apply_restrictions(is_caught_up=is_caught_up, is_confirmed=is_confirmed)
 
     def _apply_restrictions(self, *, is_caught_up: bool, is_confirmed: bool = False) -> None:
-        with suppress(PolicyError):  # An invalid policy forbids everything.
+        with suppress(PolicyError):  # The next pass reads it again.
             self._compare_policy(is_caught_up, is_confirmed)
         if self._changes.poll_paths() or self.has_unapplied_keys:
             self._repeat_removals()
@@ -106,21 +136,19 @@ class RestrictionTracker:
                 self._on_dataset_removal()
 
     def _compare_policy(self, is_caught_up: bool, is_confirmed: bool) -> None:
-        content = msgspec.msgpack.encode(load_policy(self._layout.policy_path), order="deterministic")
-        subject, reported, own = (
-            compute_digest(content)[:SUBJECT_LENGTH],
-            self._list_reported(Kind.POLICY),
-            self._policy,
-        )
-        number = max(item.number for item in (own, *reported))
-        newest = {item for item in reported if item.number == number} or {own}
+        subject, own = compute_policy_subject(self._layout), self._policy
+        newest = select_newest_policies(own, self._list_reported(Kind.POLICY))
+        number = max(item.number for item in newest)
         if (current := Restriction(Kind.POLICY, subject, number)) in newest:
             own = current
         elif is_confirmed or (is_caught_up and own in newest):
             own = current._replace(number=number + 1)
-        self.is_policy_outdated = own.number <= number and own not in newest
-        if own != self._policy:
-            self._policy = own
-            with suppress(OSError):  # The next process then adopts the servers' key, if the policy is unchanged.
+        is_outdated = own.number <= number and own not in newest
+        if is_outdated and not self.is_policy_outdated:
+            _LOGGER.error("%s", OUTDATED_POLICY_MESSAGE)
+        self.is_policy_outdated, self._policy = is_outdated, own
+        if own != self._stored_policy:
+            with suppress(OSError):  # The next pass tries again.
                 key_file = _PolicyKeyFile(1, key := own.encode_key(), _compute_checksum(key))
                 write_file(self._layout.directory / POLICY_KEY_FILE, msgspec.toml.encode(key_file))
+                self._stored_policy = own

@@ -79,7 +79,7 @@ class _Site:
             layout,
             self._host,
             self._handle_message,
-            on_connect=self._are_files_changed.set,
+            on_restrictions=self._are_files_changed.set,
             on_disconnect=self._queue.release_leases,
             on_change=self._is_changed.set,
         )
@@ -143,11 +143,13 @@ class _Site:
         while True:
             self._are_files_changed.clear()
             self._workers.start_workers()
+            # Taken first: a server's restrictions may forbid what the site's own files still publish.
+            links = [link for link in self._links.values() if link.withdrawal_reply]
             current = self._restrict_catalog(await self._call_disk(self._host.registry.get_catalog))
             max_version = max(catalog.version, self._catch_up.max_catalog_version, 1)
             if replace(current, version=max_version) != catalog:
                 catalog = replace(current, version=max(max_version + 1, int(1000 * time.time())))
-            for link in list(self._links.values()):
+            for link in links:
                 await self._publish_catalog(link, catalog)
                 link.is_catalog_pending = False
             self._is_changed.set()
@@ -161,7 +163,7 @@ class _Site:
         """Return `catalog` without what the site had stopped publishing after its backup."""
         restrictions = self._catch_up.restrictions
         if restrictions.is_policy_outdated:
-            return messages.Catalog(())
+            return messages.Catalog((), researchers=(), dataset_researchers={})
         datasets = (
             item for item in catalog.datasets if (item.name, item.digest) not in restrictions.superseded_datasets
         )
@@ -212,8 +214,11 @@ class _Site:
                     self._is_changed.set()
             case messages.Open():
                 reply = await self._queue.handle_message(link.connection, message)
-                if not isinstance(reply, messages.Opened) or reply.rejection:
+                if not isinstance(reply, messages.Opened):
                     return reply
+                if reply.rejection:  # A refusal ends the run, so the policy behind it must be known to be current.
+                    is_premature = rejection and reply.rejection.kind == "refused"
+                    return replace(reply, rejection=rejection) if is_premature else reply
                 rejection = _reject_outdated_server(link) or rejection or self._reject_superseded_dataset(reply.record)
                 return replace(reply, rejection=rejection)
             case _ if rejection:
