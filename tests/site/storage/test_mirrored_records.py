@@ -37,7 +37,14 @@ def fill_mirror(monkeypatch):
     monkeypatch.setattr(content, "write_file", raise_disk_full)
 
 
-def test_a_commit_does_not_write_to_the_mirror(ledger, monkeypatch):
+def test_commits_of_an_unfinished_run_survive_the_loss_of_the_ledger(layout, ledger):
+    ledger.store_records([replace(RECORD, commits=COMMITS)])
+    ledger.close()
+    shutil.rmtree(layout.data_directory)
+    assert read_site_record(layout, RECORD.run_id).commits == COMMITS
+
+
+def test_a_full_mirror_does_not_prevent_a_commit(ledger, monkeypatch):
     fill_mirror(monkeypatch)
     ledger.store_records([replace(RECORD, commits=COMMITS)])
     assert ledger.read_record(RECORD.run_id).commits == COMMITS

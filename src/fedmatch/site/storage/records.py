@@ -1,7 +1,7 @@
 """A site's run records. The first copy of each is in the ledger, and the second is a file in the mirror.
 
-The file is written when a record gains its request, an addition or a stage of its outcome. The commits of an unfinished
-run can be recomputed, so a round writes none.
+The file is written when a record gains its request, a commit, an addition or a stage of its outcome. It is not damaged
+if it lacks commits of an unfinished run, which release 0.3.0 did not write.
 """
 
 import math
@@ -28,7 +28,7 @@ _MERGED_TIME_LAG_SECONDS = 10.0
 
 
 def _get_mirrored_fields(record: RunRecord | None) -> tuple[object, ...] | None:
-    """Return the fields whose change requires a write to the mirror."""
+    """Return the fields that the mirror must have."""
     if record is None:
         return None
     return record.additions, record.outcome_stage, record.outcome, record.outcome and record.commits
@@ -119,16 +119,18 @@ class SiteLedger(Ledger):
         """Return what the ledger has to store. Of two concurrent outcomes, both copies get the mirror's first."""
         stored = self.read_record(run_id := received.run_id)
         record = merge_records(stored, received)
-        if _get_mirrored_fields(record) == _get_mirrored_fields(stored):
+        is_required = _get_mirrored_fields(record) != _get_mirrored_fields(stored)
+        if stored and not is_required and len(record.commits) == len(stored.commits):
             return received
         try:
             with self._run_locks[hash(run_id) % _LOCK_COUNT]:
                 status = self.store.verify_file(run_id)
                 record = merge_records(status.content, record)
-                if status.damaged_paths or _get_mirrored_fields(record) != _get_mirrored_fields(status.content):
+                if status.damaged_paths or record != status.content:
                     self.store.write_file(run_id, record)
         except OSError:
-            if record.tombstone is None:  # A removal must be able to free a full mirror, and gets a tombstone file.
+            # A removal must be able to free a full mirror, and gets a tombstone file.
+            if is_required and record.tombstone is None:
                 raise
         return record
 
