@@ -87,6 +87,8 @@ class GetStatus(Message, frozen=True):
 
 class GetRecord(Message, frozen=True):
     run_id: RunId
+    needs_quorum: bool = False
+    """From a site's command: whether the reply must be that of a read quorum, which the serving site has merged."""
 
 
 class ListRuns(Message, frozen=True):

@@ -169,6 +169,18 @@ class ResearcherApi:
                 return exchange
             await asyncio.sleep(5 * _POLL_SECONDS)
 
+    async def read_site_record(self, site: str, request: api.GetRecord) -> RunRecord:
+        """Return the record of one of the runs of `site`, for a command of its steward."""
+        record = await self._runs.read_record(request.run_id)
+        if record is None or site not in record.request.sites:
+            raise NotFoundError(f"site {site} has no such run")
+        if not request.needs_quorum:
+            return record
+        self._check_read_quorum(exchange := await self._read_record(record, time.monotonic() + _SITE_REPLY_SECONDS))
+        if site not in exchange.witnesses:
+            raise UnavailableError(exchange.describe_failure(site))
+        return exchange.record
+
     async def _pull_sites(self, sites: Collection[str], timeout_seconds: float) -> dict[str, messages.Page | None]:
         """Return `SiteLink.last_page` for each of `sites` that completes a new pull in time."""
         links = {site: self._sites.links[site] for site in sites if self._sites.is_responsive(site)}

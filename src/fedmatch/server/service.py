@@ -8,11 +8,9 @@ import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from fedmatch.errors import NotFoundError
 from fedmatch.pki.credentials import load_credentials
 from fedmatch.pki.signatures import read_identity
 from fedmatch.protocol import api, messages
-from fedmatch.protocol.records import RunRecord
 from fedmatch.server.api import ResearcherApi, create_response
 from fedmatch.server.members import Members
 from fedmatch.server.scheduler import Scheduler
@@ -64,14 +62,8 @@ async def serve_server(directory: Path) -> None:
 
     async def send_record(request: web.Request) -> web.Response:
         site, body = get_request_identity(request, "site").name, await request.read()
-
-        async def read_record() -> RunRecord:
-            record = await scheduler.runs.read_record(msgspec.msgpack.decode(body, type=api.GetRecord).run_id)
-            if record is None or site not in record.request.sites:
-                raise NotFoundError(f"site {site} has no such run")
-            return record
-
-        return await create_response(read_record)
+        decode = msgspec.msgpack.Decoder(api.GetRecord).decode
+        return await create_response(lambda: researcher_api.read_site_record(site, decode(body)))
 
     @web.middleware
     async def check_membership(request: web.Request, handler: Handler) -> web.StreamResponse:

@@ -28,6 +28,20 @@ from tests.simulator.test_mutations import mutate_function
 OTHER_SERVERS = ("server-2", "server-3")
 
 
+CASES = []
+
+
+def require_safeguard(function, fragment, replacement, server_count=3):
+    """Register a schedule that must fail once `replacement` has replaced `fragment` in the source of `function`."""
+
+    def register_schedule(schedule):
+        CASES.append((schedule, server_count, function, fragment, replacement))
+        return schedule
+
+    return register_schedule
+
+
+@require_safeguard(replies._describe_group_gap, "frozenset() if absent_servers else", "")
 async def list_without_the_confirming_nodes(scenario):
     with scenario.separate_nodes(OTHER_SERVERS, SITES):
         await asyncio.sleep(STEP_SECONDS)
@@ -35,6 +49,7 @@ async def list_without_the_confirming_nodes(scenario):
         await scenario.keep_running(*OTHER_SERVERS)
 
 
+@require_safeguard(quorum.is_write_quorum, "site_count == len(sites)", "True")
 async def submit_with_two_holders(scenario):
     with scenario.separate_nodes(("client", "protein-1", "server-1"), (*SITES[1:], *OTHER_SERVERS)):
         await asyncio.sleep(STEP_SECONDS)
@@ -42,6 +57,7 @@ async def submit_with_two_holders(scenario):
         await scenario.keep_running(*SITES[1:], *OTHER_SERVERS)
 
 
+@require_safeguard(quorum.is_write_quorum, "nodes >= group", "has_majority(nodes, group)")
 async def remove_at_two_servers(scenario):
     run_id, snapshots = await scenario.submit_runs(), await scenario.take_snapshots("server-1")
     with scenario.separate_nodes(("client", "protein-1", "server-1", "server-2"), (*SITES[1:], "server-3")):
@@ -62,18 +78,22 @@ async def lose_a_cancellation(scenario, *reverted_nodes):
     return run_id
 
 
+@require_safeguard(quorum.is_read_quorum, "all(max", "any(max")
 async def revert_a_confirming_site(scenario):
     await scenario.send_request(scenario.checker.get_status, await lose_a_cancellation(scenario, "rna-1"))
 
 
+@require_safeguard(quorum.is_read_quorum, "min(side) >= 1", "min(side) >= 0")
 async def revert_the_confirming_server(scenario):
     await scenario.send_request(scenario.checker.get_status, await lose_a_cancellation(scenario, "server-1"))
 
 
+@require_safeguard(quorum.is_read_quorum, ">= 2", ">= 1")
 async def revert_a_site_and_the_server(scenario):
     await scenario.send_request(scenario.checker.get_status, await lose_a_cancellation(scenario, "rna-1", "server-1"))
 
 
+@require_safeguard(Scheduler._check_quorum, "if not is_read", "if False and is_read")
 async def revert_both_sites(scenario):
     run_id = await lose_a_cancellation(scenario, "protein-1", "rna-1")
     await scenario.restart_nodes("shard-2", "shard-3")
@@ -81,6 +101,11 @@ async def revert_both_sites(scenario):
     require(not scenario.consortium.read_record("rna-1", run_id).commits, "a cancelled run was computed")
 
 
+@require_safeguard(
+    RecordExchanger._call_sites,
+    "    return list_replies()",
+    "    return dict.fromkeys(calls, messages.Merged(record)) | list_replies()",
+)
 async def ask_a_server_whose_sites_have_just_gone_silent(scenario):
     run_id = await scenario.submit_queued_run()
     (process := scenario.consortium.processes["server-1"]).suspend()
@@ -93,6 +118,7 @@ async def ask_a_server_whose_sites_have_just_gone_silent(scenario):
         await scenario.send_request(scenario.checker.get_status, run_id)
 
 
+@require_safeguard(replies.merge_run_lists, "not in excluded_run_ids", "")
 async def remove_while_a_server_is_down(scenario):
     run_id = await scenario.submit_runs()
     with scenario.separate_nodes(OTHER_SERVERS, (*SITES, "client")):
@@ -100,6 +126,7 @@ async def remove_while_a_server_is_down(scenario):
         await scenario.keep_running("server-1", *OTHER_SERVERS)
 
 
+@require_safeguard(replies.has_newest_runs, "not cutoff_times", "True", server_count=2)
 async def remove_another_listed_run_at_each_server(scenario):
     """Each server's two newest runs include one that the other server knows as removed."""
     first_id, second_id, *removed_ids = [await scenario.submit_runs() for _ in range(4)]
@@ -117,6 +144,7 @@ async def remove_another_listed_run_at_each_server(scenario):
     await scenario.send_request(check_list)
 
 
+@require_safeguard(RecordPuller.request_pull, "self._started_number + 1", "0")
 async def fail_to_store_a_record(scenario):
     """The other servers stay connected to the sites, and have no other sign of a fault."""
     verify_record = RecordVerifier.verify_record
@@ -134,6 +162,7 @@ async def fail_to_store_a_record(scenario):
         await scenario.send_request(scenario.checker.list_runs)
 
 
+@require_safeguard(CatchUp._create_history, "self.retired_sites", "self.known_sites")
 async def rebuild_the_confirming_server(scenario):
     await list_without_the_confirming_nodes(scenario)
     scenario.consortium.rebuild_server("server-1")
@@ -141,6 +170,7 @@ async def rebuild_the_confirming_server(scenario):
     await scenario.send_request(scenario.checker.get_status, *scenario.checker.runs)
 
 
+@require_safeguard(ResearcherApi._list_runs, "and page.is_caught_up", "")
 async def empty_a_confirming_site(scenario):
     await list_without_the_confirming_nodes(scenario)
     scenario.consortium.replace_disk("rna-1")
@@ -148,11 +178,13 @@ async def empty_a_confirming_site(scenario):
     await scenario.restart_nodes(*SITES)
 
 
+@require_safeguard(CatchUp.follow_placement, "self._create_history()", "self._history")
 async def remove_the_dead_confirming_server(scenario):
     await list_without_the_confirming_nodes(scenario)
     await scenario.change_servers([], ["server-1"])
 
 
+@require_safeguard(placement._select_copy_targets, "len(groups[0]) < len(groups[-1])", "False")
 async def remove_the_confirming_server(scenario):
     """It has the last copy."""
     await list_without_the_confirming_nodes(scenario)
@@ -163,6 +195,9 @@ async def remove_the_confirming_server(scenario):
     await scenario.keep_running(*SITES, *OTHER_SERVERS)
 
 
+@require_safeguard(
+    CatchUp.follow_placement, "self._on_reset()", "list(map(self._history.add_trusted_peer, self.known_sites))"
+)
 async def replace_the_dead_confirming_server(scenario):
     """The new holder is empty, and the servers from which it copies lack the run."""
     await list_without_the_confirming_nodes(scenario)
@@ -170,6 +205,7 @@ async def replace_the_dead_confirming_server(scenario):
     await scenario.send_request(scenario.checker.get_status, *scenario.checker.runs)
 
 
+@require_safeguard(placement._select_copy_targets, "groups[0] - groups[-1]", "frozenset()")
 async def replace_the_confirming_server(scenario):
     """It has the last copy, which only the new holder gets."""
     await list_without_the_confirming_nodes(scenario)
@@ -180,6 +216,7 @@ async def replace_the_confirming_server(scenario):
     await scenario.keep_running(*SITES, *OTHER_SERVERS, address.name)
 
 
+@require_safeguard(site_catch_up.CatchUp._offer_moved_records, "if not ", "if False and ", server_count=5)
 async def remove_three_dead_servers_of_five(scenario):
     """The cursors of the two servers that stay have passed a run that only the dead ones held."""
     consortium, dead_servers = scenario.consortium, {"server-1", "server-2", "server-3"}
@@ -193,41 +230,6 @@ async def remove_three_dead_servers_of_five(scenario):
     await scenario.change_servers([], ["server-1", "server-2", "server-3"])
     await asyncio.sleep(STEP_SECONDS)
     await scenario.consortium.start_researcher("client", scenario.checker.check_final_state)
-
-
-# The schedule, its number of servers, and the mutation: a function, a fragment of its source and the replacement.
-CASES = [
-    (list_without_the_confirming_nodes, 3, replies._describe_group_gap, "frozenset() if absent_servers else", ""),
-    (submit_with_two_holders, 3, quorum.is_write_quorum, "site_count == len(sites)", "True"),
-    (remove_at_two_servers, 3, quorum.is_write_quorum, "nodes >= group", "has_majority(nodes, group)"),
-    (revert_a_confirming_site, 3, quorum.is_read_quorum, "all(max", "any(max"),
-    (revert_the_confirming_server, 3, quorum.is_read_quorum, "min(side) >= 1", "min(side) >= 0"),
-    (revert_a_site_and_the_server, 3, quorum.is_read_quorum, ">= 2", ">= 1"),
-    (revert_both_sites, 3, Scheduler._check_quorum, "if not is_read", "if False and is_read"),
-    (
-        ask_a_server_whose_sites_have_just_gone_silent,
-        3,
-        RecordExchanger._call_sites,
-        "    return list_replies()",
-        "    return dict.fromkeys(calls, messages.Merged(record)) | list_replies()",
-    ),
-    (remove_while_a_server_is_down, 3, replies.merge_run_lists, "not in excluded_run_ids", ""),
-    (remove_another_listed_run_at_each_server, 2, replies.has_newest_runs, "not cutoff_times", "True"),
-    (fail_to_store_a_record, 3, RecordPuller.request_pull, "self._started_number + 1", "0"),
-    (rebuild_the_confirming_server, 3, CatchUp._create_history, "self.retired_sites", "self.known_sites"),
-    (empty_a_confirming_site, 3, ResearcherApi._list_runs, "and page.is_caught_up", ""),
-    (remove_the_dead_confirming_server, 3, CatchUp.follow_placement, "self._create_history()", "self._history"),
-    (remove_the_confirming_server, 3, placement._select_copy_targets, "len(groups[0]) < len(groups[-1])", "False"),
-    (
-        replace_the_dead_confirming_server,
-        3,
-        CatchUp.follow_placement,
-        "self._on_reset()",
-        "list(map(self._history.add_trusted_peer, self.known_sites))",
-    ),
-    (replace_the_confirming_server, 3, placement._select_copy_targets, "groups[0] - groups[-1]", "frozenset()"),
-    (remove_three_dead_servers_of_five, 5, site_catch_up.CatchUp._offer_moved_records, "if not ", "if False and "),
-]
 
 
 @pytest.mark.parametrize("case", CASES, ids=lambda case: case[0].__name__)

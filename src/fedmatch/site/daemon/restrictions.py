@@ -14,7 +14,7 @@ from fedmatch.protocol.messages import WithdrawalKey
 from fedmatch.protocol.records import RUN_ID_LENGTH
 from fedmatch.protocol.versions import compute_digest
 from fedmatch.site.daemon.changes import ChangeDetector
-from fedmatch.site.governance.policy import load_policy
+from fedmatch.site.governance.policy import Policy, load_policy
 from fedmatch.site.governance.restriction_keys import (
     SUBJECT_LENGTH,
     Kind,
