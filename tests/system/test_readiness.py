@@ -21,7 +21,7 @@ def test_site_that_is_catching_up_is_not_ready(tmp_path, monkeypatch):
     with RecordedCluster(tmp_path, ["protein"], 1, 1, launcher="gate") as cluster:
         cluster.prepare_site("protein", "protein", tmp_path / "data" / "protein.h5ad", donor_column="donor")
 
-        with cluster.nodes["server-1"].hold_messages("request", "Withdrawals"), monkeypatch.context() as patch:
+        with cluster.nodes["server-1"].hold_messages("request", "Pull"), monkeypatch.context() as patch:
             for node in cluster.nodes.values():
                 node.start_process()
             wait_until(lambda: are_all_nodes_connected(cluster.client))
