@@ -25,6 +25,7 @@ from fedmatch.site.governance.restriction_keys import (
 )
 from fedmatch.site.storage.catalog import list_all_registrations, list_registrations
 from fedmatch.site.storage.layout import SiteLayout
+from fedmatch.site.storage.supersessions import mark_superseded
 from fedmatch.site.storage.tombstones import DatasetRemoval, RegistrationKey, write_run_tombstone, write_tombstone
 from fedmatch.storage.files import write_file
 
@@ -114,6 +115,8 @@ class RestrictionTracker:
             self._repeat_removals()
             current = (item.key for item in list_registrations(self._layout))
             superseded = self._select_datasets(Kind.SUPERSESSION, current)
+            for key in superseded:
+                mark_superseded(self._layout, key)
             self.superseded_datasets = frozenset((key.name, key.digest) for key in superseded)
             self._dataset_restrictions = read_dataset_restrictions(self._layout)
             self.has_unapplied_keys = False
