@@ -98,7 +98,7 @@ def test_stored_means_give_no_second_value(prepare_case, name):
         assert stored is None or np.array_equal(stored[0], case.means[index])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="preparation counts shifted zeros as contributors")
-def test_corrected_gene_of_one_donor_is_linked_like_an_absent_gene(prepare_case):
-    dataset = prepare_case("corrected").dataset
+@pytest.mark.parametrize("name", [*SHIFTS, "corrected and clipped"])
+def test_corrected_gene_of_one_donor_is_linked_like_an_absent_gene(prepare_case, name):
+    dataset = prepare_case(name).dataset
     assert np.ptp(dataset.linkable_values[ONE_DONOR, : dataset.shared_metacell_count]) == 0

@@ -53,6 +53,7 @@ class Description(msgspec.Struct, frozen=True, omit_defaults=True):
     donor_names: tuple[str, ...] = ()
     noise_secret: bytes = b""
     lineages: DatasetLineages | None = None
+    has_strict_floors: bool = False
 
     def compute_digest(self, secret: bytes, format_version: int = FORMAT_VERSION) -> str:
         return hmac.new(secret, msgspec.json.encode([format_version, self], order="sorted"), "sha256").hexdigest()
@@ -106,6 +107,8 @@ class PreparedDataset:
     """None before format version 3, as are `metacell_lineages` and `metacell_lineage_masks`."""
     noise_secret: bytes
     """Keys the noise of the means; empty without a donor floor and before format version 3."""
+    has_strict_floors: bool
+    """False without a donor floor, and if a release up to 0.3.0 prepared it. Releases must repeat the links' pools."""
     linkable_values: Array
     metacell_components: Array
     neighbors: Array

@@ -45,7 +45,6 @@ def test_floor_predicate(counts, expected):
 
 @pytest.mark.parametrize("owner_count", [1, 2])
 def test_population_of_too_few_donors_stays_local_and_unmixed(tmp_path, owner_count):
-    """In a few draws, a third donor's cell completes a meta-cell of two owners, within the floors."""
     local_shares = []
     for seed in range(10):
         counts, labels = generate_counts(3000, seed=seed)
@@ -58,17 +57,7 @@ def test_population_of_too_few_donors_stays_local_and_unmixed(tmp_path, owner_co
         assert compute_purity(dataset, labels) > 0.97
         assert dataset.shared_cell_count == np.count_nonzero(~is_local)
         assert dataset.min_metacell_donors >= 3
-    assert np.mean(local_shares) > 0.99
-    assert min(local_shares) > (0.99 if owner_count == 1 else 0.95)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a third donor's cell of another type meets the floors")
-@pytest.mark.parametrize("seed", [0, 7])
-def test_population_of_two_donors_stays_local_in_every_draw(tmp_path, seed):
-    counts, labels = generate_counts(3000, seed=seed)
-    donors = np.random.default_rng(7 + seed).integers(6, size=3000)
-    donors[labels == 0] %= 2
-    assert find_local_rows(prepare_cohort(tmp_path, counts, donors))[labels == 0].mean() > 0.99
+    assert min(local_shares) > 0.99, local_shares
 
 
 def test_shared_metacell_count_does_not_reveal_the_local_cells(tmp_path):

@@ -114,8 +114,11 @@ def _measure_distances(points: Array, rows: Array, centroids: Array, indices: Ar
     return distances
 
 
-def remove_strays(points: Array, metacells: Metacells, donors: Array, floors: Floors) -> Partition:
-    """Return the shared meta-cells without strays of local populations, dropping those that then miss `floors`."""
+def remove_strays(points: Array, metacells: Metacells, donors: Array, floors: Floors, is_strict: bool) -> Partition:
+    """Return the shared meta-cells without strays of local populations, dropping those that then miss `floors`.
+
+    With `is_strict`, also drop those that have enough donors only with distant cells, which are of another population.
+    """
     partition, _, shared_count = metacells
     owners, centroids = (
         partition.get_metacells(len(points)),
@@ -135,4 +138,11 @@ def remove_strays(points: Array, metacells: Metacells, donors: Array, floors: Fl
     for metacell in np.unique(owners[strays]):
         members = order[offsets[metacell] : offsets[metacell + 1]]
         is_selected[metacell] = meets_floors(donors[members], floors.min_cell_count, floors.min_donor_count)
+    is_near = np.ones(len(points), bool)
+    is_near[rows] = False
+    for metacell in np.unique(owners[rows]) if is_strict else ():
+        members = order[offsets[metacell] : offsets[metacell + 1]]
+        near_donors = donors[members[is_near[members]]]
+        if 2 * len(near_donors) > len(members):  # Otherwise its population is merely diffuse.
+            is_selected[metacell] &= len(np.unique(near_donors)) >= floors.min_donor_count
     return _select_metacells(Partition(order, offsets), is_selected)

@@ -41,6 +41,7 @@ _MIN_GROUP_COUNT = 8
 _MAX_SIGNAL_RATIO = 2
 """One donor's signal is at most this multiple of the other contributors' together."""
 _MAX_TOTALS_BYTES = 2**30
+_GROUP_MASK = 2**24 - 1
 _SIGNAL_MASK = 0x7FFF0000
 """Keeps 8 significant bits of a float32, so that sums of signals are exact, whatever the order of the rows."""
 
@@ -58,6 +59,8 @@ class Membership(NamedTuple):
     noise: DonorNoise | None
     is_capped: bool = True
     """False before format version 3: subtracting a capped mean from an earlier release would isolate two cells."""
+    has_strict_floors: bool = False
+    """As in `PreparedDataset`. Pools are then also validated after their cap."""
 
 
 class FeatureMeans(NamedTuple):
@@ -75,7 +78,10 @@ class _Totals(NamedTuple):
     sums: Array
     """With a last index for the values, their squares and, if there are limits, the clipped values."""
     largest: Array
-    """With a last index for the `MIN_CONTRIBUTOR_COUNT` largest nonzero values, descending and padded with -inf."""
+    """With a last index for the `MIN_CONTRIBUTOR_COUNT` largest nonzero values, descending and padded with -inf.
+
+    Each is a float32 that is widened to float64, and has its cell's group in the bits of `_GROUP_MASK`.
+    """
     contributor_counts: Array
     signals: Array
     """With a last index for the group."""
@@ -108,6 +114,12 @@ def _insert_value(largest: Array, row: int, column: int, value: float) -> None:
         largest[row, column, rank], value = max(previous, value), min(previous, value)
 
 
+@compile_inlined
+def _compute_signal(value: float, background: float) -> float:
+    signal = np.float32(max(np.float32(value) - np.float32(background), np.float32(0)))
+    return float(np.int32(signal.view(np.int32) & _SIGNAL_MASK).view(np.float32))
+
+
 @compile_kernel
 def _add_block(
     block: Block, metacells: Array, groups: Array, backgrounds: Array, limits: Array, totals: _Totals
@@ -122,23 +134,57 @@ def _add_block(
             totals.sums[metacell, feature, 1] += np.float64(value) * value
             if len(limits):
                 totals.sums[metacell, feature, 2] += min(max(value, limits[feature, 0]), limits[feature, 1])
-            _insert_value(totals.largest, metacell, feature, value)
-            signal = np.float32(max(value - backgrounds[feature], np.float32(0)))
-            totals.contributor_counts[metacell, feature] += signal > 0
-            totals.signals[metacell, feature, group] += np.int32(signal.view(np.int32) & _SIGNAL_MASK).view(np.float32)
+            key = np.int64(np.float64(value).view(np.int64) | group).view(np.float64)
+            _insert_value(totals.largest, metacell, feature, key)
+            totals.contributor_counts[metacell, feature] += value > backgrounds[feature]
+            totals.signals[metacell, feature, group] += np.float32(_compute_signal(value, backgrounds[feature]))
+
+
+class _Contributors(NamedTuple):
+    """The fields of `_Totals` for one feature, indexed by pool."""
+
+    largest: Array
+    """float64[pool, 1, rank], with a further last row as scratch space."""
+    counts: Array
+    signals: Array
+    background: float
+    min_group_count: int
+    validates_caps: bool
+
+
+@compile_inlined
+def _merge_largest(largest: Array, source: int, target: int) -> None:
+    for rank in range(MIN_CONTRIBUTOR_COUNT):
+        _insert_value(largest, target, 0, largest[source, 0, rank])
 
 
 @compile_kernel
-def _is_valid_union(counts: Array, signals: Array, first: int, second: int, min_group_count: int) -> bool:
+def _is_valid_union(contributors: _Contributors, first: int, second: int) -> bool:
     """Return whether the pools `first` and `second`, which may be the same, together meet the contributor floor."""
+    largest, counts, signals, background, min_group_count, validates_caps = contributors
     if counts[first] + (counts[second] if second != first else 0) < MIN_CONTRIBUTOR_COUNT:
         return False
-    group_count, total, largest = 0, 0.0, 0.0
+    group_count, total, maximum = 0, 0.0, 0.0
     for group in range(signals.shape[1]):
         signal = signals[first, group] + signals[second, group]
-        group_count, total, largest = group_count + (signal > 0), total + signal, max(largest, signal)
+        group_count, total, maximum = group_count + (signal > 0), total + signal, max(maximum, signal)
     ratio = _MAX_SIGNAL_RATIO * (2 if min_group_count == 2 else 1)
-    return group_count >= min_group_count and largest <= ratio * (total - largest)
+    is_valid = group_count >= min_group_count and maximum <= ratio * (total - maximum)
+    if not (is_valid and validates_caps):
+        return is_valid
+    union, total, maximum = len(counts), 0.0, 0.0
+    for rank in range(MIN_CONTRIBUTOR_COUNT):
+        largest[union, 0, rank] = largest[first, 0, rank]
+    if second != first:
+        _merge_largest(largest, second, union)
+    cap = _compute_signal(largest[union, 0, -1], background)
+    for group in range(signals.shape[1]):
+        capped = np.float64(signals[first, group]) + signals[second, group] * (second != first)
+        for rank in range(MIN_CONTRIBUTOR_COUNT - 1):
+            if np.float64(largest[union, 0, rank]).view(np.int64) & _GROUP_MASK == group:
+                capped -= np.float64(_compute_signal(largest[union, 0, rank], background)) - cap
+        total, maximum = total + capped, max(maximum, capped)
+    return maximum <= ratio * (total - maximum)
 
 
 @compile_kernel
@@ -150,17 +196,18 @@ def _find_root(parents: Array, metacell: int) -> int:
 
 
 @compile_kernel
-def _build_pools(neighbors: Array, counts: Array, signals: Array, min_group_count: int) -> Array:
-    """Return each meta-cell's pool, or -1 if it is suppressed. `counts` and `signals` are overwritten.
+def _build_pools(neighbors: Array, contributors: _Contributors) -> Array:
+    """Return each meta-cell's pool, or -1 if it is suppressed. The arrays of `contributors` are overwritten.
 
     The first pass joins pools that both miss the floor, which keeps pools small. It treats meta-cells without a
     contributor like any other, because otherwise a pool would show where its contributors are. The second pass joins
     the rest to valid pools, unless they have so few contributors that the background describes them better.
     """
+    counts, signals = contributors.counts, contributors.signals
     parents, sizes = np.arange(len(neighbors)), np.ones(len(neighbors), np.int64)
     is_valid = np.empty(len(neighbors), np.bool_)
     for metacell in range(len(neighbors)):
-        is_valid[metacell] = _is_valid_union(counts, signals, metacell, metacell, min_group_count)
+        is_valid[metacell] = _is_valid_union(contributors, metacell, metacell)
     pending = np.flatnonzero(~is_valid)
     for step in range(2 * neighbors.shape[1]):
         is_second_pass, pending_count = step >= neighbors.shape[1], 0
@@ -174,11 +221,12 @@ def _build_pools(neighbors: Array, counts: Array, signals: Array, min_group_coun
             other = _find_root(parents, neighbors[metacell, step % neighbors.shape[1]])
             if other == root or is_valid[other] != is_second_pass:
                 continue
-            is_union_valid = _is_valid_union(counts, signals, root, other, min_group_count)
+            is_union_valid = _is_valid_union(contributors, root, other)
             if is_union_valid or not is_second_pass:
                 parents[root], is_valid[other] = other, is_union_valid
                 counts[other] += counts[root]
                 sizes[other] += sizes[root]
+                _merge_largest(contributors.largest, root, other)
                 for group in range(signals.shape[1]):
                     signals[other, group] += signals[root, group]
         pending = pending[:pending_count]
@@ -233,7 +281,7 @@ def average_features(
 
     `backgrounds` and `limits`, which holds the lower and upper bound of clipping, have a row for each source feature.
     """
-    metacells, groups, min_group_count, neighbors, noise, is_capped = membership
+    metacells, groups, min_group_count, neighbors, noise, is_capped, has_strict_floors = membership
     sizes, group_count = np.bincount(metacells[metacells >= 0]), int(groups.max()) + 1
     feature_count, shared_count, sum_count = len(feature_indices), len(neighbors), 2 if limits is None else 3
     backgrounds, bounds = backgrounds[feature_indices], np.zeros((0, 2)) if limits is None else limits[feature_indices]
@@ -245,7 +293,7 @@ def average_features(
         shape = len(sizes), batch.stop - batch.start
         totals = _Totals(
             np.zeros((*shape, sum_count)),
-            np.full((*shape, MIN_CONTRIBUTOR_COUNT), -np.inf, np.float32),
+            np.full((*shape, MIN_CONTRIBUTOR_COUNT), -np.inf),
             np.zeros(shape, np.int32),
             np.zeros((*shape, group_count), np.float32),
         )
@@ -256,8 +304,10 @@ def average_features(
     def average_feature(totals: _Totals, first_index: int, index: int) -> None:
         column, background = index - first_index, float(backgrounds[index])
         sums = totals.sums[:, column].T.copy()
-        largest, counts, signals = (array[:shared_count, column].copy() for array in totals[1:])
-        pools[index] = _build_pools(neighbors, counts, signals, min_group_count)
+        keys, counts, signals = (array[:shared_count, column].copy() for array in totals[1:])
+        largest, keys = keys.astype(np.float32), np.vstack([keys, keys[:1]]).reshape(shared_count + 1, 1, -1)
+        contributors = _Contributors(keys, counts, signals, background, min_group_count, has_strict_floors)
+        pools[index] = _build_pools(neighbors, contributors)
         clipped_means = sums[-1] / sizes
         if is_capped:
             caps[:, index] = _cap_pools(pools[index], largest, bounds[index : index + 1].ravel(), sums)
@@ -268,7 +318,7 @@ def average_features(
         if limits is not None:
             shifts[index] = _average_pools(pools[index], sums[2], sizes, background) - clipped_means
 
-    batch_size = max(1, _MAX_TOTALS_BYTES // (len(sizes) * (16 + 8 * sum_count + 4 * group_count)))
+    batch_size = max(1, _MAX_TOTALS_BYTES // (len(sizes) * (28 + 8 * sum_count + 4 * group_count)))
     for batch in split_range(feature_count, batch_size):
         workers.run_items(partial(average_feature, sum_batch(batch), batch.start), range(feature_count)[batch])
     if noise is not None:
@@ -339,7 +389,7 @@ def pool_features(
         dataset.floors.min_donor_count,
         dataset.neighbors[: dataset.shared_metacell_count],
         noise,
-    )._replace(is_capped=dataset.format_version >= 3)
+    )._replace(is_capped=dataset.format_version >= 3, has_strict_floors=dataset.has_strict_floors)
     normalization = get_normalization(dataset)
     backgrounds = np.zeros(len(dataset.feature_factors), np.float32)
     if dataset.feature_backgrounds is not None:
@@ -350,9 +400,9 @@ def pool_features(
         # `get_stored_means` can answer for the other features, and a feature must have only one set of means.
         is_candidate = (backgrounds != 0) & (backgrounds < MAX_SHIFTED_BACKGROUND)
         is_candidate |= ~np.isin(source.feature_names, dataset.linkable_features)
+        is_candidate |= dataset.has_strict_floors and dataset.side == "rna"  # Its links lack the offsets too.
         candidates = feature_indices[is_candidate[feature_indices]]
-        shared_donors = np.where(membership.metacells >= 0, donors, -1)
-        read_blocks, shifted_indices = remove_zero_levels(read_blocks, candidates, shared_donors)
+        read_blocks, shifted_indices = remove_zero_levels(read_blocks, candidates, donors, membership.metacells >= 0)
         backgrounds[shifted_indices] = 0
         is_centered |= np.isin(feature_indices, shifted_indices)
     values = average_features(read_blocks, feature_indices, backgrounds, membership, workers).values

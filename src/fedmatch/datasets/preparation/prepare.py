@@ -5,6 +5,7 @@ import hmac
 import shutil
 import tempfile
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -43,6 +44,7 @@ from fedmatch.datasets.preparation.pooling import (
 )
 from fedmatch.datasets.preparation.scan import SourceScan, encode_cell_names, scan_source
 from fedmatch.datasets.preparation.workers import Workers
+from fedmatch.datasets.preparation.zero_levels import remove_zero_levels
 from fedmatch.datasets.prepared import Description, PreparedDataset, load_dataset, write_array, write_manifest
 from fedmatch.datasets.sources.base import CellSource, Interpretation, ValueScale
 from fedmatch.datasets.sources.formats import open_source
@@ -77,7 +79,7 @@ def prepare_dataset(
     `linkable_features` replaces the lookup in the installed link table, and `interpretation` the readers' rules, to
     reproduce an earlier dataset.
     `site_secret` keys the noise under a donor floor. None derives the key from the cells, so the noise of overlapping
-    datasets could be averaged out. If the dataset lacks `expected_digest`, it gets the lineage calls of release 0.3.0.
+    datasets could be averaged out. If the dataset lacks `expected_digest`, it gets the rules of release 0.3.0.
     """
     options.check_limits()
     if output_directory.exists():
@@ -88,9 +90,10 @@ def prepare_dataset(
         try:
             linkable_indices = _get_linkable_indices(source, options, linkable_features)
             workers = Workers(thread_count, report_progress)
-            description, secret = _write_arrays(
-                source, directory, options, linkable_indices, site_secret, expected_digest, workers
+            write_arrays = partial(
+                _write_arrays, source, directory, options, linkable_indices, site_secret, expected_digest, workers
             )
+            description, secret = _select_floor_rules(write_arrays, options, expected_digest)
             interpretation = interpretation or source.get_interpretation()
             write_manifest(directory, description, secret, source_path, options, interpretation)
             directory.rename(output_directory)
@@ -98,6 +101,20 @@ def prepare_dataset(
             shutil.rmtree(directory, ignore_errors=True)
     sync_path(output_directory.parent)
     return load_dataset(output_directory)
+
+
+def _select_floor_rules(
+    write_arrays: Callable[[bool], tuple[Description, bytes]], options: PrepareOptions, expected_digest: str | None
+) -> tuple[Description, bytes]:
+    """Call `write_arrays` with the value of `has_strict_floors` that gives `expected_digest`."""
+    has_donor_floor = options.min_metacell_donors > 1
+    if expected_digest is None or not has_donor_floor:
+        return write_arrays(has_donor_floor)
+    with suppress(InputError):  # The strict floors can leave too few shared meta-cells.
+        description, secret = write_arrays(True)
+        if description.compute_digest(secret) == expected_digest:
+            return description, secret
+    return write_arrays(False)
 
 
 def verify_source(
@@ -177,6 +194,19 @@ def _average_features(
     return linkable_means, multiply_matrices(shifts, loadings / standardization.deviations[:, None])
 
 
+def _average_shifted_genes(
+    source: CellSource, model: _Model, indices: Array, donors: Array, membership: Membership, workers: Workers
+) -> tuple[Array, FeatureMeans]:
+    """Return which of the genes `indices` have the offsets of a batch correction, and their means without those."""
+    is_shared = (membership.metacells >= 0) & (membership.metacells < len(membership.neighbors))
+    read_blocks, shifted = remove_zero_levels(
+        partial(read_normalized_blocks, source, model.normalization, workers=workers), indices, donors, is_shared
+    )
+    membership = membership if len(shifted) else membership._replace(noise=None)
+    backgrounds = np.zeros_like(model.backgrounds)
+    return np.isin(indices, shifted), average_features(read_blocks, shifted, backgrounds, membership, workers)
+
+
 class _Cells(NamedTuple):
     """The result of the first pass. Arrays have an element for each distinct cell, unless they are named after rows."""
 
@@ -248,6 +278,7 @@ def _write_arrays(
     site_secret: bytes | None,
     expected_digest: str | None,
     workers: Workers,
+    has_strict_floors: bool,
 ) -> tuple[Description, bytes]:
     """Write every array of the dataset to `directory`; return its description and its secret."""
     checksums = {}
@@ -277,7 +308,7 @@ def _write_arrays(
     grouping = build_metacells(points, donors, options.metacell_count, floors, workers)
     if grouping.partition.offsets[grouping.shared_count] < len(rows):
         # The scales, the axes and the grouping show in the shared values, so a local population must not shape them.
-        shared = remove_strays(points, grouping, donors, floors)
+        shared = remove_strays(points, grouping, donors, floors, has_strict_floors)
         model, components, shared_points = embed_cells(np.sort(shared.order))
         grouping = regroup_metacells(shared, shared_points, points, donors, options.metacell_count, floors, workers)
         del shared_points
@@ -303,13 +334,19 @@ def _write_arrays(
     metacells = Partition(rows[partition.order], partition.offsets).get_metacells(source.cell_count)
     membership = create_membership(
         metacells, cell_order, cells.row_donors, floors.min_donor_count, neighbors[:shared_count], noise
-    )
+    )._replace(has_strict_floors=has_strict_floors)
     features = np.union1d(linkable_indices, find_lineage_features(source.feature_names, options.side))
     means, shifts = _average_features(source, model, features, membership, workers)
     is_linkable = np.isin(features, linkable_indices)
+    values, deviations = means.values[is_linkable], means.deviations[is_linkable]
+    if has_strict_floors and options.side == "rna" and model.normalization.is_identity:
+        is_shifted, unshifted = _average_shifted_genes(
+            source, model, linkable_indices, cells.row_donors, membership, workers
+        )
+        values[is_shifted], deviations[is_shifted] = unshifted.values, unshifted.deviations
     store_arrays(
-        linkable_values=means.values[is_linkable],
-        linkable_deviations=means.deviations[is_linkable],
+        linkable_values=values,
+        linkable_deviations=deviations,
         metacell_components=(centroids + shifts).astype(np.float32),
     )
     counts = {"shared_metacell_count": shared_count, "empty_cell_count": cells.distinct.empty_count}
@@ -334,6 +371,7 @@ def _write_arrays(
         donor_names=cells.donor_names,
         lineages=lineages,
         noise_secret=noise.secret if noise else b"",
+        has_strict_floors=has_strict_floors,
     )
     if expected_digest not in (None, description.compute_digest(secret)):
         lineage_input = lineage_input._replace(uses_first_rules=True)

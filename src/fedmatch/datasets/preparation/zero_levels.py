@@ -26,12 +26,15 @@ def _update_minima(values: Array, donors: Array, minima: Array, tie_counts: Arra
             tie_counts[donor, feature] += values[row, feature] == minima[donor, feature]
 
 
-def _find_zero_levels(blocks: Iterator[tuple[slice, Block]], feature_count: int, donors: Array) -> Array:
+def _find_zero_levels(
+    blocks: Iterator[tuple[slice, Block]], feature_count: int, donors: Array, is_shared: Array
+) -> Array:
     """Return float32[donor, feature]: the value of a zero count, or 0 for a feature in which the donors agree on it.
 
     A zero count shows as a minimum that several cells of a donor share.
     """
-    cell_counts = np.bincount(donors[donors >= 0])[:, None]
+    cell_counts = np.bincount(donors[is_shared], minlength=donors.max() + 1)[:, None]
+    donors = np.where(is_shared, donors, -1)
     minima = np.full((len(cell_counts), feature_count), np.inf, np.float32)
     tie_counts, maxima = np.zeros(minima.shape, np.int64), np.full(feature_count, -np.inf, np.float32)
     for rows, block in blocks:
@@ -45,14 +48,16 @@ def _find_zero_levels(blocks: Iterator[tuple[slice, Block]], feature_count: int,
     return np.where(is_shifted, np.minimum(minima, highest), np.float32(0))
 
 
-def remove_zero_levels(read_blocks: BlockReader, feature_indices: Array, donors: Array) -> tuple[BlockReader, Array]:
+def remove_zero_levels(
+    read_blocks: BlockReader, feature_indices: Array, donors: Array, is_shared: Array
+) -> tuple[BlockReader, Array]:
     """Return a reader that subtracts each donor's zero level, and those of `feature_indices` that it changes.
 
-    `donors` has the donor of each input row, or -1 for a row that enters no mean.
+    `donors` has the donor of each input row, and `is_shared` whether it enters a shared mean.
     """
     if not len(feature_indices):
         return read_blocks, feature_indices
-    levels = _find_zero_levels(read_blocks(feature_indices), len(feature_indices), donors)
+    levels = _find_zero_levels(read_blocks(feature_indices), len(feature_indices), donors, is_shared)
     is_shifted = levels.any(axis=0)
 
     def read_unshifted_blocks(indices: Array, **options: str) -> Iterator[tuple[slice, Block]]:

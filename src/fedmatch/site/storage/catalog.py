@@ -260,6 +260,15 @@ def _corrects_lineages(layout: SiteLayout, current: Registration, new: Registrat
     return False
 
 
+def _has_stricter_floors(layout: SiteLayout, current: Registration, dataset: PreparedDataset) -> bool:
+    """Return whether `dataset` repeats a preparation of release 0.3.0, whose donor floor had weaker rules."""
+    with suppress(DamagedDatasetError):
+        stored = open_dataset(layout, current.info.digest)
+        is_equal = (stored.source_hash, stored.floors) == (dataset.source_hash, dataset.floors)
+        return is_equal and dataset.has_strict_floors and not stored.has_strict_floors
+    return False
+
+
 def _update_predecessors(layout: SiteLayout, registration: Registration, source_hash: bytes) -> Registration:
     """Let the predecessors with the content `source_hash` follow a moved source or a corrected sample sheet."""
 
@@ -326,7 +335,7 @@ def _link_registration(layout: SiteLayout, new: Registration, dataset: PreparedD
     if searches := list_undecided_searches(layout, current.info.digest):
         raise InputError(searches[0].describe_remedy())
     is_replaceable = _is_outdated(layout, current, new.options) or _corrects_lineages(layout, current, new, dataset)
-    if current.info.side == new.info.side and is_replaceable:
+    if current.info.side == new.info.side and (is_replaceable or _has_stricter_floors(layout, current, dataset)):
         predecessors = (item for item in current.list_versions() if item.info.digest != new.info.digest)
         return replace(new, predecessors=tuple(predecessors))
     raise _create_name_error(new.info.name)
