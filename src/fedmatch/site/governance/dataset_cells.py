@@ -81,6 +81,10 @@ class DatasetCells:
         """Return a withdrawal's name outside the site. Only the holder of the dataset can tell whom it concerns."""
         return hmac.new(self.dataset.secret, b"withdrawal\0" + donor.encode(), "sha256").hexdigest()
 
+    def compute_indirect_token(self, token: str) -> str:
+        """Return what replaces a donor's `token` if the withdrawal has named the person in another dataset."""
+        return self.compute_token("\1" + token)
+
     @cached_property
     def files(self) -> set[Path]:
         return {
@@ -200,6 +204,7 @@ class DatasetCells:
         spellings = {other for donor in ids for other in select_spellings([donor], known_ids) if donor not in known_ids}
         tokens = set(map(self.compute_token, spellings.union(ids)))
         is_selected = np.append([token in tokens for token in self.donors.tokens], False)[self.donors.indices] > 0
+        tokens |= set(map(self.compute_indirect_token, tokens))
         for item in self.withdrawals:
             is_selected[item.rows] |= not tokens.isdisjoint([item.token, *map(self.compute_token, item.dataset_ids)])
         return is_selected

@@ -21,7 +21,7 @@ from fedmatch.site.storage.catalog import Registration, list_all_registrations
 from fedmatch.site.storage.datasets import lock_withdrawals
 from fedmatch.site.storage.deferred_searches import list_due_searches, list_request_paths
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.site.storage.tombstones import DeferredSearch, list_withdrawals
+from fedmatch.site.storage.tombstones import DeferredSearch, list_withdrawals, write_tombstone
 from fedmatch.storage.files import create_directory, delete_path, write_file
 
 _LOGGER = logging.getLogger(__name__)
@@ -118,13 +118,23 @@ def resume_withdrawals(layout: SiteLayout) -> None:
 def repeat_withdrawal(layout: SiteLayout, digest: str, token: str) -> None:
     """Write the tombstones of the withdrawal `token` from the dataset `digest` again, after they were lost."""
     from fedmatch.site.governance.dataset_cells import DatasetCells
+    from fedmatch.site.governance.withdrawal_search import WithdrawalSearch
 
     registrations = [item for item in list_all_registrations(layout) if item.info.digest == digest]
     if not registrations or any(withdrawal.token == token for withdrawal in list_withdrawals(layout, digest)):
         return
-    with ExitStack() as resources:
-        donors = DatasetCells(layout, digest, registrations, "", resources).donors
-    if not (donor := dict(zip(donors.tokens, donors.ids, strict=True)).get(token)):
+    with lock_withdrawals(layout), ExitStack() as resources:
+        cells = DatasetCells(layout, digest, registrations, "", resources)
+        for item in cells.withdrawals:  # The repetition of another token may have erased the id already.
+            if item.token == cells.compute_indirect_token(token) or token == cells.compute_indirect_token(item.token):
+                write_tombstone(layout, msgspec.structs.replace(item, token=token))
+                return
+        ids = dict(zip(cells.donors.tokens, cells.donors.ids, strict=True))
+        if donor := {cells.compute_indirect_token(key): value for key, value in ids.items()}.get(token):
+            request = WithdrawalRequest(cells.name, donor, cells.donor_column, digest)
+            WithdrawalSearch(layout, request, resources).write_indirect_tombstone(cells, token)
+            return
+    if not (donor := ids.get(token)):
         raise InputError(
             f"a donor was withdrawn from dataset {registrations[0].info.name} after the backup that this site was "
             "restored from; repeat `fedmatch site withdraw`"

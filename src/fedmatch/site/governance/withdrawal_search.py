@@ -1,11 +1,12 @@
 """Searches a site's datasets for one donor, and writes the tombstones for what `coverage.py` finds."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
 from contextlib import ExitStack
 
 import numpy as np
 from msgspec.structs import replace
 
+from fedmatch.arrays import Array
 from fedmatch.datasets.donor_cells import get_exclusive_hashes
 from fedmatch.datasets.source_cells import list_sample_names
 from fedmatch.errors import FedmatchError, InputError, NotFoundError
@@ -105,31 +106,26 @@ class WithdrawalSearch:
         search.spread_suspicion()
         return search
 
-    def _create_withdrawal(self, coverage: Coverage) -> Withdrawal | None:
-        """Return None if all the donor's cells in the dataset have a tombstone already."""
+    def _create_withdrawal(self, coverage: Coverage, is_selected: Array, donor: str, token: str) -> Withdrawal:
+        """`donor` is the id of the selected cells in this dataset, or empty if it is unknown or other cells have it."""
         cells, request = coverage.cells, self._request
-        dataset, donors, is_new = cells.dataset, cells.donors, coverage.is_withdrawn & ~cells.is_erased
-        if not len(rows := np.flatnonzero(is_new)):
-            return None
-        indices = [index for index in np.setdiff1d(donors.indices[is_new], donors.indices[~is_new]) if index >= 0]
-        requested_token = cells.compute_token(request.donor)
-        ids = (request.donor if donors.tokens[index] == requested_token else donors.ids[index] for index in indices)
-        # A restored site resolves a token to a donor, and the tokens name the directory of the redacted dataset.
-        tokens = {donors.tokens[index] for index in indices} - {item.token for item in cells.withdrawals}
-        token = min(tokens, default=cells.compute_token("\0" + compute_digest(rows.tobytes())))
+        dataset, donors, rows = cells.dataset, cells.donors, np.flatnonzero(is_selected)
+        if token in ("", *(item.token for item in cells.withdrawals)):  # The tokens name the redacted directory.
+            token = cells.compute_token("\0" + compute_digest(rows.tobytes()))
         stores_donors = dataset.cell_donors is None and cells.has_all_donors
+        hashes = get_exclusive_hashes(cells.stored_hashes, coverage.is_undisputed & ~cells.is_erased)
         arrays = Withdrawal.compress_arrays(
             rows,
-            get_exclusive_hashes(cells.stored_hashes, is_new & coverage.is_undisputed),
+            np.intersect1d(hashes, cells.stored_hashes[rows]),
             donors.indices if stores_donors else rows[:0],
             dataset.feature_names,
         )
         samples, names = dataset.options.source.samples, cells.read_names()
-        remaining_names = list_sample_names(samples, names.filter(~is_new & ~cells.is_erased))
-        sample_names = sorted(list_sample_names(samples, names.filter(is_new)) - remaining_names)
+        remaining_names = list_sample_names(samples, names.filter(~coverage.is_withdrawn & ~cells.is_erased))
+        sample_names = sorted(list_sample_names(samples, names.filter(is_selected)) - remaining_names)
         return Withdrawal(
             request.donor,
-            tuple(filter(None, ids)),
+            (donor,) if donor else (),
             cells.donor_column,
             cells.name,
             cells.digest,
@@ -139,6 +135,27 @@ class WithdrawalSearch:
             request.dataset_name,
             tuple(sample_names),
         )
+
+    def _create_withdrawals(self, coverage: Coverage) -> Iterator[Withdrawal]:
+        """Yield the missing tombstones: one for each whole id, because a restored site resolves a token to one id."""
+        cells, request = coverage.cells, self._request
+        donors, is_new = cells.donors, coverage.is_withdrawn & ~cells.is_erased
+        indices = [index for index in np.setdiff1d(donors.indices[is_new], donors.indices[~is_new]) if index >= 0]
+        for index in indices:
+            is_selected, donor, token = donors.indices == index, donors.ids[index], donors.tokens[index]
+            if token == cells.compute_token(request.donor):
+                donor = request.donor
+            if cells.digest not in self._version_digests or not cells.select_donors([request.donor])[is_selected].any():
+                token = cells.compute_indirect_token(token)
+            yield self._create_withdrawal(coverage, is_selected, donor, token)
+        if (is_selected := is_new & ~np.isin(donors.indices, indices)).any():
+            yield self._create_withdrawal(coverage, is_selected, "", "")
+
+    def write_indirect_tombstone(self, cells: DatasetCells, token: str) -> None:
+        """Withdraw the requested id from `cells` alone. In other datasets it may also name other people."""
+        is_selected = cells.select_donors([self._request.donor]) & ~cells.is_erased
+        coverage = Coverage(cells, is_selected, is_selected, np.zeros_like(is_selected))
+        write_tombstone(self._layout, self._create_withdrawal(coverage, is_selected, self._request.donor, token))
 
     def _store_doubt(self, coverage: Coverage, absent_names: Collection[str]) -> None:
         """Stop the use of a dataset that may hold further cells of the donor, or record the decision about it."""
@@ -184,11 +201,11 @@ class WithdrawalSearch:
             raise NotFoundError(
                 f"dataset {request.dataset_name} has no cell whose column {request.donor_column!r} is {request.donor!r}"
             )
-        withdrawals = [self._create_withdrawal(search.coverages[digest]) for digest in search.found_digests]
+        withdrawals = [item for key in search.found_digests for item in self._create_withdrawals(search.coverages[key])]
         for coverage in search.coverages.values():
             self._store_doubt(coverage, absent_names)
         # A tombstone lets its dataset be redacted. After a kill, the search needs those that led to the others.
-        for tombstone in (*self._new_deferred_searches, *filter(None, withdrawals[::-1]), *self._decisions):
+        for tombstone in (*self._new_deferred_searches, *withdrawals[::-1], *self._decisions):
             write_tombstone(layout, tombstone)
         for tombstone_id, deferred_search in self._deferred_searches.items():
             if deferred_search.digest in search.coverages:
