@@ -32,6 +32,13 @@ def print_refusals(dataset, labels):
         print(
             f"  {column}: {is_refused(dataset, types)}; one type against the rest: {sum(refusals)} of {len(refusals)}"
         )
+    for subtype_count, error_rate in ((3, 0), (5, 0), (3, 0.1)):
+        refusals = []
+        for code in np.argsort(-np.bincount(types))[1:4]:
+            subtypes = (generator.permutation(donors.max() + 1) % subtype_count)[donors]
+            subtypes = (subtypes + (generator.random(len(donors)) < error_rate)) % subtype_count
+            refusals.append(is_refused(dataset, np.where(types == code, -1 - subtypes, types)))
+        print(f"  {subtype_count} subtypes of a minority type, {error_rate:.0%} wrong: {sum(refusals)} of 3")
     for error_rate in (0.1, 0.2, 0.3, 0.4, 0.45):
         counts = np.zeros(2, int)
         for _ in range(DRAW_COUNT):

@@ -3,15 +3,21 @@
 import numpy as np
 import pytest
 
+from fedmatch.releases.attributes import count_cells, describes_donors
 from tests.releases.test_columns import DONORS, TRUE_TYPES, assert_refused
 
-MINORITY_ATTRIBUTE = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="the guard needs two complementary values, or most of the cells"
-)
 
-
-@pytest.mark.parametrize("subtype_count", [2, pytest.param(3, marks=MINORITY_ATTRIBUTE)])
-def test_diagnosis_in_the_label_of_one_type_is_refused(subtype_count):
+@pytest.mark.parametrize(("subtype_count", "error_rate"), [(2, 0), (3, 0), (3, 0.05)])
+def test_diagnosis_in_the_label_of_one_type_is_refused(subtype_count, error_rate):
     donors = 2 * DONORS + np.arange(len(DONORS), dtype=np.int32) % 2
-    diagnoses = np.array(["tumour ER+", "tumour HER2+", "tumour TNBC"], object)[donors % subtype_count]
+    is_wrong = np.random.default_rng(0).random(len(donors)) < error_rate
+    diagnoses = np.array(["tumour ER+", "tumour HER2+", "tumour TNBC"], object)[(donors + is_wrong) % subtype_count]
     assert_refused(np.where(TRUE_TYPES == "B", diagnoses, TRUE_TYPES), donors=donors)
+
+
+@pytest.mark.parametrize(("donor_count", "expected"), [(20, True), (12, False)])
+def test_subtypes_that_partition_the_donors_describe_them_whatever_their_metacells(donor_count, expected):
+    """A quarter of the cells of the first `donor_count` of 20 donors have one of four subtypes."""
+    donors = np.arange(4000) % 20
+    codes = np.where((np.arange(4000) < 1000) & (donors < donor_count), 1 + donors % 4, 0)
+    assert describes_donors(count_cells(codes, donors), np.ones(5, bool)) == expected

@@ -11,6 +11,7 @@ from fedmatch.numerics.kernels import compile_kernel
 
 _MAX_TAU = 0.5
 _MIN_DONOR_COVERAGE = 0.9
+_MAX_DISJOINT_VALUE_COUNT = 8
 _MIN_COLUMN_TAU, _MIN_PAIR_TAU = 0.03, 0.1
 """A balanced binary attribute has a tau of 0.04 with 40% wrong values, and 0.16 with 30%."""
 _MIN_PAIR_TAU_RATIO = 1.5
@@ -45,15 +46,19 @@ def _compute_tau(values: Array, donors: Array, cell_counts: Array) -> float:
 
 @compile_kernel
 def _has_complementary_rows(has_donor: Array, min_donor_count: float) -> bool:
-    """Return whether two rows of bool[value, donor] are disjoint and together have `min_donor_count` donors."""
+    """Return whether a few rows of bool[value, donor] are disjoint and together have `min_donor_count` donors.
+
+    Each row is completed greedily, with the largest rows first.
+    """
     donor_counts = has_donor.sum(axis=1)
-    for first in np.flatnonzero(2 * donor_counts >= min_donor_count):
-        for second in np.flatnonzero(donor_counts[first] + donor_counts >= min_donor_count):
-            for donor in range(has_donor.shape[1]):
-                if has_donor[first, donor] and has_donor[second, donor]:
-                    break
-            else:
-                return True
+    order = np.argsort(-donor_counts, kind="mergesort")
+    for first in np.flatnonzero(_MAX_DISJOINT_VALUE_COUNT * donor_counts >= min_donor_count):
+        is_covered, row_count = has_donor[first].copy(), 1
+        for row in order:
+            if row_count < _MAX_DISJOINT_VALUE_COUNT and not (is_covered & has_donor[row]).any():
+                is_covered, row_count = is_covered | has_donor[row], row_count + 1
+        if row_count > 1 and is_covered.sum() >= min_donor_count:
+            return True
     return False
 
 
@@ -94,7 +99,8 @@ def is_predicted_by_donors(codes: Array, donors: Array, metacells: Array) -> boo
     """Return whether a cell's donor predicts its value better than its meta-cell does.
 
     Wrong values weaken both predictions alike. An attribute that is joined to a cell type shows only within pairs of
-    values, so the result is also true if such pairs have most of the cells. Each array has an element for each cell.
+    values, so the result is also true if such pairs have most of the cells, or if the donor largely determines one
+    of them. Each array has an element for each cell.
     """
     donor_table, metacell_table = count_cells(codes, donors), count_cells(codes, metacells)
     tau, margin = _estimate_tau(donor_table)
@@ -106,5 +112,8 @@ def is_predicted_by_donors(codes: Array, donors: Array, metacells: Array) -> boo
         tau, margin = _estimate_tau(_select_values(donor_table, pair))
         if tau > max(_MIN_PAIR_TAU, margin):
             metacell_tau, _ = _estimate_tau(_select_values(metacell_table, pair))
-            is_predicted[list(pair)] |= tau > _MIN_PAIR_TAU_RATIO * metacell_tau
+            if tau > _MIN_PAIR_TAU_RATIO * metacell_tau:
+                if tau > _MAX_TAU + margin:
+                    return True
+                is_predicted[list(pair)] = True
     return bool(2 * sizes[is_predicted].sum() > len(codes))
