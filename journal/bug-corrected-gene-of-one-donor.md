@@ -11,16 +11,14 @@ lay above it and counted as a contributor.
 **Fix.** Under a donor floor, a release of transformed values first finds each donor's zero level: a minimum that at least three of
 its cells share. If the donors' minima differ, and most cells of a donor are at a nonzero level, each level is subtracted before
 pooling. That restores the uncorrected gene, so the floors also hold for a gene that is shared in one type and private in another.
-Stored datasets are unchanged.
+Preparation applies the same step to the linkable genes. Datasets of 0.3.0 keep their links until they are prepared again.
 
 **Test.** The `corrected` cases of `tests/privacy/test_transformed_genes.py`.
 
 **Cost.** One more pass over a source of logarithms or z-scores. Sparse genes are released without the source's offsets; the noise
 step removes the donors' deviations anyway.
 
-**Still open,** each with an expected failure in the same file:
-
-- Links read the stored means, which must stay reproducible for existing datasets. A linkable gene of one donor can therefore show
-  in a link. Applying the same reader in preparation needs a new dataset format.
-- A correction with several batches for a donor, or an offset for each cell, leaves no single zero level. Treating every frequent
-  value as one would erase the counts of 1 in logarithms without a size factor.
+**Still open,** with an expected failure in the same file: a correction with several batches for a donor, or an offset for each
+cell, leaves no single zero level. Treating every frequent value as one would erase the counts of 1 in logarithms without a size
+factor. With an offset for each cell, the corrected gene is also a possible uncorrected gene that all donors express weakly and one
+strongly, so no rule that reads the source can suppress the first and release the second.

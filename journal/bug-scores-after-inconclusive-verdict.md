@@ -1,19 +1,17 @@
-# Latent scores leave after an inconclusive round 0
+# Latent scores left after an inconclusive round 0
 
-**Found by** an independent test that recorded what a server receives. It remains open.
+**Found by** an independent test that recorded what a server receives.
 
-**Symptom.** With shuffled links and `--accept-inconclusive`, 10 of a site's 12 messages held latent scores. The privacy page said
-without a condition that none leaves before round 0 has passed.
+**Symptom.** With shuffled links and `--accept-inconclusive`, 10 of a site's 12 messages held latent scores, against the privacy
+page.
 
-**Cause.** The option exists to finish such a run, and a matching needs the scores. The site's policy does not read it.
+**Cause.** The lead shard alone applied the verdict and the researcher's option. A first attempt only stated the exception in the
+documents.
 
-| Option | Why it was not built |
-|---|---|
-| A policy key that forbids the option by default | The documented option would fail at every existing site, also in runs that pass, and unfinished runs would pause at the upgrade |
-| A key that allows it by default | The default would be unchanged |
+**Fix.** The report of round 0 says if only the option let it pass. A site then ends the run before its first scores, unless its
+policy has `accept_inconclusive = true`. Refusing the option itself would also have stopped the runs that pass.
 
-Neither protects much: the same researcher gets the scores of the same meta-cells from any run that passes. The privacy page now
-states the exception.
+**Test.** `test_no_latent_score_leaves_after_an_inconclusive_round_0` in `tests/privacy/test_disclosure.py`.
 
-**Test.** `test_no_latent_score_leaves_after_an_inconclusive_round_0` in `tests/privacy/test_disclosure.py` passes without the option,
-and is an expected failure with it.
+**Cost.** Existing sites have to add the key to allow such runs. `fedmatch match` and new local clusters, which have one
+custodian, set it. A site relies on the shard's report, as it does for a failed verdict.

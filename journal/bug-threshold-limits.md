@@ -49,10 +49,3 @@ copies of a row have, so noise that prevents one prevents the other. Not built.
 
 The wildcard of a version 1 policy still covers built-in links. In that version it allowed every gene, and without these genes its
 runs would have no links.
-
-## A donor's share after the cap
-
-A pool is validated before its two largest values are capped, so two bright cells can hide that another donor has over two thirds of
-the capped signal. The independent test found that in 0.2% of the pools. A fix has to track the donors of the largest values while
-pools are joined. It was not built: it changes the stored means, so it needs a new dataset format, and other pools in releases alone
-could be subtracted from the links.

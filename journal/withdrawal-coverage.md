@@ -23,9 +23,17 @@ dataset, at most about sqrt(rs) of them match by chance. A donor's matches count
 deviations, or if most cells with equal names also have equal values. With 3 to 300 counts a cell over 30 features, a copy
 was covered and an unrelated cohort with the same types was unchanged. With 2 counts, the copy was undecided.
 
-**Ids.** Matches extend to an id if all its shared cells are the donor's, and neither a covered dataset's donor column in its
-source nor a third dataset divides it. Cells that remain unexplained block. Half of all its cells as the rule missed supersets;
-that and nine tenths of the shared cells both erased whole pools.
+**Ids.** Only the named dataset defines the person, because any other donor column may name pools or specimens. Treating all
+covered datasets alike caused most errors of the first fix. A cell that the named dataset, or its column in another source, gives
+to somebody else is never erased.
+
+Matches extend to an id if all its shared cells are the donor's, it is equal or shares a fifth of the possible cells, and neither
+another covered dataset's column nor a third dataset divides it. Cells that remain unexplained block their dataset and its copies.
+Half of all its cells as the rule missed supersets; that and nine tenths of the shared cells both erased whole pools.
+
+**A pool that nothing divides** is still erased as one person (`test_pool_member_that_nothing_tells_apart_is_kept`, an expected
+failure). Its files equal those of a site whose second dataset has more cells of the donor under a pseudonym, where they must be
+erased, and its steward has declared the column to name donors. Blocking both would make every such superset undecided.
 
 **Noise.** The statistic is the correlation between the two datasets' cosine similarities of each cell's deviation from its
 meta-cell. On simulated sites of 6,000 cells, with 20 to 300 pairs, with and without a donor floor:

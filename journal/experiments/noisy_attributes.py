@@ -24,6 +24,15 @@ def is_refused(dataset, values):
     return False
 
 
+def hides_negative_values(dataset, values):
+    codes, names = pd.factorize(values)
+    try:
+        column = label_metacells(dataset, "column", names, codes, dataset.cell_donors)
+    except ReleaseError:
+        return True
+    return not any(name.startswith("-") and code in column.metacell_codes for code, name in enumerate(column.values))
+
+
 def print_refusals(dataset, labels):
     generator, donors = np.random.default_rng(0), dataset.cell_donors
     for column in ("source_label", "label"):
@@ -37,8 +46,8 @@ def print_refusals(dataset, labels):
         for code in np.argsort(-np.bincount(types))[1:4]:
             subtypes = (generator.permutation(donors.max() + 1) % subtype_count)[donors]
             subtypes = (subtypes + (generator.random(len(donors)) < error_rate)) % subtype_count
-            refusals.append(is_refused(dataset, np.where(types == code, -1 - subtypes, types)))
-        print(f"  {subtype_count} subtypes of a minority type, {error_rate:.0%} wrong: {sum(refusals)} of 3")
+            refusals.append(hides_negative_values(dataset, np.where(types == code, -1 - subtypes, types)))
+        print(f"  {subtype_count} subtypes of a minority type, {error_rate:.0%} wrong: {sum(refusals)} of 3 hidden")
     for error_rate in (0.1, 0.2, 0.3, 0.4, 0.45):
         counts = np.zeros(2, int)
         for _ in range(DRAW_COUNT):

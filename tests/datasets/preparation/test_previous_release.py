@@ -24,6 +24,11 @@ from fedmatch.datasets.preparation.prepare import prepare_dataset
             PrepareOptions("rna", lineages=("T", "B", "myeloid", "progenitor")),
             "40d5659fd3e8ee3371be03d537dda1aec60053bdc7398410a8721f15df931ed2",
         ),
+        (
+            "mibi_breast",
+            PrepareOptions("protein", min_metacell_donors=3, donor_column="donor"),
+            "0507b6effac21d90e0d1c0d2735928651faaa89b084020cfa5cbd09bbb73afc1",
+        ),
     ],
 )
 def test_the_expected_digest_selects_the_earlier_lineage_calls(shared_data, tmp_path, name, options, digest):

@@ -8,6 +8,8 @@ import pytest
 from fedmatch.datasets.sources.base import Exclusion, Sample, SourceOptions
 from fedmatch.errors import InputError
 from fedmatch.site.governance.removal import remove_dataset
+from fedmatch.site.storage.datasets import open_dataset
+from fedmatch.site.storage.tombstones import Withdrawal, write_tombstone
 from tests.site.governance.cohorts import (
     BARCODES,
     CELL_COUNT,
@@ -196,6 +198,58 @@ def test_dataset_is_kept_until_its_withdrawal_is_decided(site, cohort):
     site.withdraw_donor("pilot", "P1", absent_names=["blood"])
     remove_dataset(site.layout, "pilot")
     assert site.is_usable("blood")
+
+
+def test_id_of_another_column_than_the_donor_column_is_refused(site, cohort):
+    cohort.obs["patient"] = rename_donors(cohort, ["P1", "P0", "P2", "P3", "P4", "P5"]).obs["donor"]
+    site.prepare_cells("study", cohort)
+    with pytest.raises(InputError, match="prepared with the donor column 'donor'"):
+        site.withdraw_donor("study", "P1", donor_column="patient")
+    assert site.count_cells("study", 0) == [200] * 6 and site.is_usable("study")
+
+
+def normalize_cells(cells):
+    cells = rename_donors(cells)
+    cells.X = np.log1p(cells.X)
+    return cells
+
+
+def test_dataset_stays_undecided_until_every_suspected_id_is_withdrawn(site, cohort):
+    site.prepare_cells("raw", cohort)
+    cohort.obs["specimen"] = cohort.obs["donor"] + np.where(np.arange(CELL_COUNT) < 1150, "-a", "-b")
+    site.prepare_cells("normalized", normalize_cells(cohort), donor_column="specimen", value_scale="log")
+    with pytest.raises(InputError, match="dataset normalized is not used"):
+        site.withdraw_donor("raw", "P1")
+    site.withdraw_donor("normalized", "P1-a")
+    assert not site.is_usable("normalized")
+    site.withdraw_donor("normalized", "P1-b")
+    assert site.is_usable("normalized")
+
+
+def test_normalized_copy_is_recognized_after_deleted_rows_have_renumbered_the_source(site, cohort):
+    cohort = rename_cells(cohort[np.argsort(get_persons(cohort), kind="stable")])
+    site.prepare_cells("raw", cohort)
+    site.prepare_cells("normalized", normalize_cells(cohort), value_scale="log")
+    for person in range(3):
+        with pytest.raises(InputError, match="dataset normalized is not used"):
+            site.withdraw_donor("raw", f"P{person}")
+        site.withdraw_donor("normalized", f"S{person}")
+        site.write_source("raw", rename_cells(cohort[get_persons(cohort) > person]))
+    assert site.is_usable("normalized")
+
+
+def test_repeated_withdrawal_of_release_0_3_0_names_a_dataset_that_it_cannot_compare(site, cohort):
+    cohort.X[:, 0] += 1
+    digest, rows = site.prepare_cells("study", cohort).info.digest, np.flatnonzero(get_persons(cohort) == 1)
+    site.prepare_cells("panel", rename_donors(cohort[:, 1:]))
+    dataset = open_dataset(site.layout, digest)
+    arrays = Withdrawal.compress_arrays(rows, dataset.restore_input_order(dataset.cell_hashes)[rows], rows[:0], ())
+    write_tombstone(site.layout, Withdrawal("P1", (), "donor", "study", digest, "0" * 64, arrays))
+    site.write_source("study", cohort[get_persons(cohort) != 1])
+    with pytest.raises(InputError, match="dataset panel is not used"):
+        site.withdraw_donor("study", "P1")
+    site.withdraw_donor("panel", "S1")
+    assert site.is_usable("panel")
 
 
 @pytest.mark.xfail(

@@ -13,6 +13,7 @@ from fedmatch.site.governance.egress import Egress
 from fedmatch.site.governance.restriction_keys import Kind, Restriction, create_dataset_restriction
 from fedmatch.site.storage.catalog import list_removed_keys
 from fedmatch.site.storage.layout import SiteLayout
+from fedmatch.site.storage.restores import is_restored
 from fedmatch.site.storage.tombstones import list_withdrawals
 from fedmatch.transport.servers import ServerPool
 
@@ -28,6 +29,11 @@ def publish_withdrawals(layout: SiteLayout) -> bool:
 
 def publish_removals(layout: SiteLayout, run_ids: Iterable[str] = ()) -> None:
     """Store the removals of `run_ids` and of all datasets at a write quorum, or raise `UnavailableError`."""
+    if layout.config.servers and is_restored(layout):  # A copy of a serving site must not remove that site's data.
+        raise UnavailableError(
+            "the removal is in effect in this directory, but is not stored at the servers, because the directory was "
+            "restored or copied and has not caught up; if it is to be the site, run `fedmatch site serve`, then repeat"
+        )
     removals = [create_dataset_restriction(Kind.DATASET_REMOVAL, key) for key in list_removed_keys(layout)]
     removals += [Restriction(Kind.RUN_REMOVAL, run_id) for run_id in run_ids]
     message = messages.Withdrawals(frozenset(), restrictions=frozenset(removal.encode_key() for removal in removals))
@@ -42,10 +48,7 @@ def _publish_keys(layout: SiteLayout, keys: messages.Withdrawals) -> bool:
     site, servers = read_identity(layout.directory).name, ServerPool(layout.directory)
     egress = Egress(layout.directory, site, DatasetRegistry(layout, site, 1), AuditLog(layout))
     message = egress.authorize_message(keys, "servers")
-    while True:
-        placement = servers.members.placement
-        replies, _ = servers.broadcast_request(
-            placement.get_holders(get_site_key(site)), message, messages.Withdrawals, messages.WITHDRAWALS_PATH
-        )
-        if servers.members.placement is placement:
-            return all(has_majority(replies.keys(), group) for group in placement.get_groups(get_site_key(site)))
+    replies = servers.broadcast_to_holders(get_site_key(site), message, messages.Withdrawals, messages.WITHDRAWALS_PATH)
+    # A server of release 0.3.0 answers without storing the restrictions.
+    holders = {name for name, reply in replies.items() if reply.restrictions >= keys.restrictions}
+    return all(has_majority(holders, group) for group in servers.members.placement.get_groups(get_site_key(site)))

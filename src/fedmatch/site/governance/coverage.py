@@ -40,6 +40,8 @@ class Coverage:
     is_undisputed: Array
     """Withdrawn, and not merely for its id while another dataset has it as a cell of somebody else."""
     is_suspected: Array
+    is_other_person: Array
+    """The first covered dataset, whose ids define the person, gives the cell to somebody else."""
     lost_source: str = ""
     """Why the values could not be compared with those of the donor's cells."""
     is_unknown: bool = False
@@ -187,6 +189,16 @@ class _Comparison:
                     self._correlate_pairs(known_rows, is_selected) >= _MIN_CERTAIN_CORRELATION
                 )
 
+    def _list_positional_pairings(self) -> Iterator[Array]:
+        """Yield the known row of each cell, if both datasets have equally many cells, or equally many remaining."""
+        is_known_remaining, is_remaining = ~self._known.is_erased, ~self._other.is_erased
+        if len(is_known_remaining) == len(is_remaining):
+            yield np.arange(len(is_remaining))
+        elif is_known_remaining.sum() == is_remaining.sum():
+            known_rows = np.full(len(is_remaining), -1)
+            known_rows[is_remaining] = np.flatnonzero(is_known_remaining)
+            yield known_rows
+
     def has_reliable_names(self) -> bool:
         """Return whether a donor's cell in both datasets would have one name.
 
@@ -217,8 +229,8 @@ class _Comparison:
             self._is_own &= is_equal | ~is_disputed
         if self._has_common_names:
             self._compare_components(self._name_rows)
-        elif len(self._is_withdrawn) == len(self._is_own):
-            self._compare_components(np.arange(len(self._is_own)))
+        for known_rows in self._list_positional_pairings():
+            self._compare_components(known_rows)
         # The datasets overlap, but the sources lack some cells, and the names do not tell which those are.
         if not self.is_complete and self._has_renamed_cells and self._is_own.sum() < self._is_withdrawn.sum():
             self._is_suspected |= (self._other.donors.indices < 0) | ~self._is_own.any()
@@ -229,13 +241,11 @@ class CoverageSearch:
     def __init__(self, datasets: Sequence[DatasetCells], current_digests: set[str]) -> None:
         """`current_digests` are the datasets that new runs can use."""
         self._current_digests = current_digests
-        self.coverages = {item.digest: Coverage(item, *np.zeros((3, len(item.is_erased)), bool)) for item in datasets}
+        self.coverages = {item.digest: Coverage(item, *np.zeros((4, len(item.is_erased)), bool)) for item in datasets}
         self._is_foreign = {item.digest: np.zeros(len(item.is_erased), bool) for item in datasets}
         self.found_digests: list[str] = []
         """The datasets with cells of the donor, in the order of their discovery."""
         self._searched_keys: set[object] = set()
-        self._is_other_person = {item.digest: np.zeros(len(item.is_erased), bool) for item in datasets}
-        """The cells that the first covered dataset, whose ids define the person, gives to somebody else."""
 
     def add_id(self, digest: str, donor: str) -> None:
         """Withdraw `donor` from a version of the named dataset, unless shared cells show that it is somebody else."""
@@ -243,7 +253,7 @@ class CoverageSearch:
         is_selected = coverage.cells.select_donors([donor])
         if 2 * np.count_nonzero(is_selected & self._is_foreign[digest]) < np.count_nonzero(is_selected):
             if not self.found_digests:
-                self._is_other_person[digest] = ~is_selected & (coverage.cells.donors.indices >= 0)
+                coverage.is_other_person = ~is_selected & (coverage.cells.donors.indices >= 0)
             self.add_cells(digest, is_selected)
 
     def add_cells(self, digest: str, is_selected: Array) -> None:
@@ -259,7 +269,8 @@ class CoverageSearch:
         """Return False if a dataset with the same source and cells of the donor, such as a successor, came first."""
         cells, hashes = known.cells, np.sort(known.cells.stored_hashes[known.is_undisputed])
         content = hashes.tobytes() if hashes.any() else (cells.digest, len(hashes))
-        key = content, cells.dataset.feature_names, frozenset(cells.files), cells.donor_column
+        last_name = cells.read_names().filter(known.is_undisputed)[-1].as_py()  # Deleting rows can renumber the others.
+        key = content, last_name, cells.dataset.feature_names, frozenset(cells.files), cells.donor_column
         is_new = key not in self._searched_keys
         self._searched_keys.add(key)
         return is_new
@@ -319,14 +330,18 @@ class CoverageSearch:
         return extended
 
     def _search(self, known: Coverage, digest: str) -> bool:
-        coverage, is_other_person = self.coverages[digest], self._is_other_person[digest]
+        coverage, is_other_person = self.coverages[digest], self.coverages[digest].is_other_person
         comparison = _Comparison(known.cells, known.is_undisputed, coverage.cells)
         is_own, is_foreign, is_suspected = comparison.match_cells(self._is_foreign[digest])
         match = Match(is_own & ~is_other_person, is_foreign | is_other_person, is_suspected & ~is_other_person)
         match = self._extend_match(known, coverage, match)
-        if known.cells.digest == self.found_digests[0] and self._is_other_person[known.cells.digest].any():
+        if known.cells.digest == self.found_digests[0] and known.is_other_person.any():
             is_other_person |= match.is_foreign
-        if not (comparison.is_complete or known.cells.is_erased[known.is_undisputed].all()):
+        # Release 0.3.0, which stored no requested dataset, erased the cells without this comparison.
+        is_first_search = any(
+            known.is_undisputed[item.rows].any() for item in known.cells.withdrawals if not item.requested_dataset
+        )
+        if not comparison.is_complete and (is_first_search or not known.cells.is_erased[known.is_undisputed].all()):
             if not comparison.is_compared:
                 lost = coverage.cells if known.cells.source else known.cells
                 coverage.lost_source = f"the source of dataset {lost.name} cannot be used: {lost.source_error}"
@@ -335,15 +350,15 @@ class CoverageSearch:
                     f"cells have been deleted from its source or from that of dataset {known.cells.name}"
                 )
             if (comparison.has_lost_cells or not comparison.is_compared) and not comparison.has_reliable_names():
-                has_open_cells = (~match.is_foreign & ~coverage.cells.is_erased).any()
-                coverage.is_unknown |= bool(has_open_cells) and self._current_digests >= {known.cells.digest, digest}
+                is_current = is_first_search or known.cells.digest in self._current_digests
+                coverage.is_unknown |= is_current and digest in self._current_digests
         return self._store_match(digest, match)
 
     def spread_suspicion(self) -> None:
         """Suspect the copies of suspected cells, in the datasets that have no id for the donor."""
         suspects = [(item.cells, item.is_suspected & ~item.is_withdrawn) for item in self.coverages.values()]
         for cells, is_suspected in suspects:
-            for digest, other in self.coverages.items() if (is_suspected & ~cells.is_erased).any() else ():
+            for other in self.coverages.values() if (is_suspected & ~cells.is_erased).any() else ():
                 if other.cells is not cells and not (other.cells.donors.indices[other.is_withdrawn] >= 0).any():
                     is_copy = _Comparison(cells, is_suspected & ~cells.is_erased, other.cells).find_copies()
-                    other.is_suspected |= is_copy & ~self._is_other_person[digest]
+                    other.is_suspected |= is_copy & ~other.is_other_person

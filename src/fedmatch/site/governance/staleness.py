@@ -41,19 +41,21 @@ def _ask_holders(
         servers, key = ServerPool(layout.directory), key or get_site_key(read_identity(layout.directory).name)
     except InputError:  # Results stay readable without servers or credentials.
         return []
-    holders = servers.members.placement.get_holders(key)
-    return list(servers.broadcast_request(holders, request, reply_type, path, _TIMEOUT_SECONDS)[0].values())
+    return list(servers.broadcast_to_holders(key, request, reply_type, path, _TIMEOUT_SECONDS).values())
 
 
-def _check_keys(layout: SiteLayout, run_id: str | None) -> None:
-    request = messages.Withdrawals(frozenset())
-    replies = _ask_holders(layout, None, request, messages.Withdrawals, messages.WITHDRAWALS_PATH)
-    keys = {key for reply in replies for key in reply.keys}
+def _check_withdrawals(layout: SiteLayout, keys: set[messages.WithdrawalKey]) -> None:
     if keys := keys - {messages.WithdrawalKey(item.digest, item.token) for item in list_withdrawals(layout)}:
         with closing(Ledger(layout.data_directory, is_owner=False)) as ledger:
             keys -= ledger.read_setting("accepted_withdrawals", frozenset[messages.WithdrawalKey]) or frozenset()
         if keys and not has_valid_stamp(layout.directory):  # That stamp is the steward's confirmation.
             raise _create_error(f"it lacks {len(keys)} withdrawal(s)")
+
+
+def _check_keys(layout: SiteLayout, run_id: str | None) -> None:
+    request = messages.Withdrawals(frozenset())
+    replies = _ask_holders(layout, None, request, messages.Withdrawals, messages.WITHDRAWALS_PATH)
+    _check_withdrawals(layout, {key for reply in replies for key in reply.keys})
     if run_id and any(Restriction(Kind.RUN_REMOVAL, run_id).encode_key() in reply.restrictions for reply in replies):
         raise InputError(f"run {run_id} has been removed")
 
@@ -63,7 +65,12 @@ def _check_record(layout: SiteLayout, run_id: str) -> None:
     # The site stores a delivery before a server can, so its own record is read last.
     if not copies or (record := read_site_record(layout, run_id)) is None:
         return
-    side = record.request.get_side(read_identity(layout.directory).name)
+    side = record.request.get_side(site := read_identity(layout.directory).name)
+    notices = [notice for copy in copies for notice in copy.notices if notice.site == site]
+    if any(notice.kind == "removed" for notice in notices):
+        raise InputError(f"run {run_id} has been removed")
+    digest = record.request.spec.get_dataset(side)
+    _check_withdrawals(layout, {messages.WithdrawalKey(digest, n.token) for n in notices if n.kind == "withdrawn"})
     times = {item.digest: item.received_at for item in sorted(record.deliveries)}
     for copy in copies:
         if copy.tombstone is not None and not RecordVerifier(layout.directory).has_revoked_tombstone(copy):

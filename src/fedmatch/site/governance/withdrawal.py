@@ -63,6 +63,11 @@ def withdraw_donor(
     `absent_names` are undecided datasets that, by the steward's decision, have no cell of the donor left.
     """
     name = registration.info.name
+    if donor_column and registration.options.donor_column not in (None, donor_column):
+        raise InputError(
+            f"dataset {name} was prepared with the donor column {registration.options.donor_column!r}, not "
+            f"{donor_column!r}; withdraw each of the person's ids in that column, without --donor-column"
+        )
     if (donor_column := registration.options.donor_column or donor_column) is None:
         raise InputError(f"dataset {name} was prepared without donors; name the source's column with --donor-column")
     request = WithdrawalRequest(name, donor, donor_column, registration.info.digest)

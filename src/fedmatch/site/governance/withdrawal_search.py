@@ -154,7 +154,7 @@ class WithdrawalSearch:
     def write_indirect_tombstone(self, cells: DatasetCells, token: str) -> None:
         """Withdraw the requested id from `cells` alone. In other datasets it may also name other people."""
         is_selected = cells.select_donors([self._request.donor]) & ~cells.is_erased
-        coverage = Coverage(cells, is_selected, is_selected, np.zeros_like(is_selected))
+        coverage = Coverage(cells, is_selected, is_selected, *np.zeros((2, len(is_selected)), bool))
         write_tombstone(self._layout, self._create_withdrawal(coverage, is_selected, self._request.donor, token))
 
     def _store_doubt(self, coverage: Coverage, absent_names: Collection[str]) -> None:
@@ -162,7 +162,7 @@ class WithdrawalSearch:
         cells, request = coverage.cells, self._request
         is_remaining = ~coverage.is_withdrawn & ~cells.is_erased
         is_unknown = coverage.is_unknown and not coverage.is_withdrawn.any()
-        rows = np.flatnonzero(is_remaining & (coverage.is_suspected | is_unknown))
+        rows = np.flatnonzero(is_remaining & ~coverage.is_other_person & (coverage.is_suspected | is_unknown))
         searches = read_tombstones(self._layout, UndecidedSearch).values()
         earlier_searches = [item for item in searches if item.digest == cells.digest and self._is_requested(item)]
         is_absent = any(
@@ -171,7 +171,9 @@ class WithdrawalSearch:
         is_decided = is_absent or (not len(rows) and (coverage.is_withdrawn & ~cells.is_erased).any())
         if len(rows) and not earlier_searches:
             reason = coverage.lost_source or "some of its cells resemble the donor's"
-            sample = tuple(rows[:: -(-len(rows) // _MAX_SUSPECTED_ROW_COUNT)].tolist()) * (not is_absent)
+            first_rows = rows[np.unique(cells.donors.indices[rows], return_index=True)[1]]  # One for each id.
+            sampled_rows = np.union1d(rows[:: -(-len(rows) // _MAX_SUSPECTED_ROW_COUNT)], first_rows)
+            sample = () if is_absent else tuple(sampled_rows.tolist())
             fields = request.donor, request.dataset_name, cells.name, cells.digest, reason, sample
             write_tombstone(self._layout, UndecidedSearch(*fields))
         elif is_decided and len(earlier_searches) == 1 and earlier_searches[0].suspected_rows:

@@ -10,8 +10,6 @@ from fedmatch.site.storage.mirror import HEX_NAME_PATTERN
 from fedmatch.site.storage.tombstones import DeferredSearch, UndecidedSearch, read_tombstones
 from fedmatch.storage.files import create_directory, write_file
 
-_MIN_WITHDRAWN_FRACTION = 0.9
-
 
 def list_request_paths(layout: SiteLayout) -> list[Path]:
     """Return the requests of the withdrawals that are searching the datasets, or were killed while they did."""
@@ -47,7 +45,7 @@ def list_undecided_searches(layout: SiteLayout, digest: str | None = None) -> li
         for search in searches
         if search.key not in decided_keys
         and search.digest in list_stored_directories(layout)
-        and np.isin(search.suspected_rows, read_withdrawn_rows(layout, search.digest)).mean() < _MIN_WITHDRAWN_FRACTION
+        and not np.isin(search.suspected_rows, read_withdrawn_rows(layout, search.digest)).all()
     ]
 
 

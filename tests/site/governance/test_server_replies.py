@@ -1,0 +1,77 @@
+"""What the steward's commands conclude from the servers' replies."""
+
+from types import SimpleNamespace
+
+import msgspec
+import pytest
+
+from fedmatch.errors import InputError, UnavailableError
+from fedmatch.pki.signatures import sign_message
+from fedmatch.protocol.messages import WithdrawalKey, Withdrawals
+from fedmatch.protocol.placement import Placement
+from fedmatch.protocol.records import Signed, SiteNotice
+from fedmatch.site.governance.confirmation import publish_removals
+from fedmatch.site.governance.staleness import check_site_is_current
+from fedmatch.site.storage.layout import load_layout
+from fedmatch.site.storage.records import read_site_record
+from fedmatch.storage.continuity import invalidate_stamp
+from fedmatch.transport.servers import ServerPool
+from tests.archives.archive import extract_archive
+
+
+@pytest.fixture
+def cluster(tmp_path, monkeypatch):
+    """A site whose only server answers with `cluster.create_reply(pool, request)`, or not at all if that is None."""
+    archive = extract_archive(tmp_path, "0.3.0")
+    cluster = SimpleNamespace(
+        layout=load_layout(archive.get_node_directory("rna")), run_id=archive.run_ids["succeeded"]
+    )
+
+    def broadcast_request(pool, servers, request, *_):
+        reply = cluster.create_reply(pool, request)
+        return {} if reply is None else dict.fromkeys(servers, reply), {}
+
+    def initialize_pool(pool, _):
+        pool.members = SimpleNamespace(placement=Placement(["server-1"]))
+
+    monkeypatch.setattr(ServerPool, "__init__", initialize_pool)
+    monkeypatch.setattr(ServerPool, "broadcast_request", broadcast_request)
+    return cluster
+
+
+def test_snapshot_asks_again_after_it_has_learned_of_other_servers(cluster):
+    placement = Placement(["server-2"])
+
+    def create_reply(pool, _):
+        is_current, pool.members.placement = pool.members.placement is placement, placement
+        return Withdrawals(frozenset([WithdrawalKey("a" * 64, "b" * 64)])) if is_current else None
+
+    cluster.create_reply = create_reply
+    with pytest.raises(UnavailableError, match="lacks 1 withdrawal"):
+        check_site_is_current(cluster.layout)
+
+
+@pytest.mark.parametrize(("kind", "error_type"), [("removed", InputError), ("withdrawn", UnavailableError)])
+def test_snapshot_obeys_its_own_notice_in_the_servers_record(cluster, kind, error_type):
+    record = read_site_record(cluster.layout, cluster.run_id)
+    cluster.create_reply = lambda _, request: request if isinstance(request, Withdrawals) else record
+    check_site_is_current(cluster.layout, cluster.run_id)
+    body = msgspec.msgpack.encode(SiteNotice(cluster.run_id, "rna", kind, "b" * 64))
+    record = record.add_notice(Signed(body, *sign_message(cluster.layout.directory, body)))
+    with pytest.raises(error_type, match=r"has been removed|lacks 1 withdrawal"):
+        check_site_is_current(cluster.layout, cluster.run_id)
+
+
+def test_server_that_ignores_a_removal_does_not_confirm_it(cluster):
+    cluster.create_reply = lambda _, request: request
+    publish_removals(cluster.layout, [cluster.run_id])
+    cluster.create_reply = lambda _, request: Withdrawals(request.keys)
+    with pytest.raises(UnavailableError, match="too few servers"):
+        publish_removals(cluster.layout, [cluster.run_id])
+
+
+def test_restored_copy_sends_no_removal(cluster):
+    invalidate_stamp(cluster.layout.directory)
+    cluster.create_reply = lambda *_: pytest.fail("the removal was sent")
+    with pytest.raises(UnavailableError, match="restored or copied"):
+        publish_removals(cluster.layout, [cluster.run_id])
