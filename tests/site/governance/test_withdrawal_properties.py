@@ -22,7 +22,7 @@ WITHDRAWAL_COUNT = 3
 ID_FORMATS = ("P{}".format, "p{:03}".format, "S{}".format, int, float)
 
 
-def prepare_variant(site, name, cohort, generator, reuses_paths):
+def prepare_variant(site, name, cohort, generator, reuses_paths, side):
     """Prepare a random variant of `cohort`. Return each person's id, or None if the dataset has no donors."""
     rows = np.flatnonzero(generator.random(CELL_COUNT) < generator.choice([0.4, 0.7, 1]))
     features = np.flatnonzero(generator.random(cohort.n_vars) < generator.choice([0.85, 1]))
@@ -36,8 +36,12 @@ def prepare_variant(site, name, cohort, generator, reuses_paths):
     if not has_donors and len(rows) < CELL_COUNT / 2:
         del cells.obs["donor"]
     path = site.write_source("export" if reuses_paths and generator.random() < 0.5 else name, cells)
-    site.prepare_source(name, path, donor_column="donor" if has_donors else None)
+    site.prepare_source(name, path, side, donor_column="donor" if has_donors else None)
     return list(map(str, ids)) if has_donors else None
+
+
+def change_spelling(donor):
+    return f"0{donor}" if donor.isdecimal() else donor.swapcase().removesuffix(".0")
 
 
 def withdraw_person(site, name, donor):
@@ -67,18 +71,19 @@ def test_each_withdrawn_person_is_erased_or_blocks_the_dataset_and_nobody_else_l
     tmp_path, seed, reuses_paths
 ):
     site, generator = Site(tmp_path), np.random.default_rng([seed, reuses_paths])
-    cohort_indices, ids = {}, {}
+    cohort_indices, ids, side = {}, {}, ("protein", "rna")[seed % 2]
     for index in range(2):  # Every cell of a dataset without donors has an id in some other dataset.
-        site.prepare_cells(name := f"cohort-{index}", create_cohort(index))
+        site.prepare_cells(name := f"cohort-{index}", create_cohort(index), side=side)
         cohort_indices[name], ids[name] = index, [f"P{person}" for person in range(PERSON_COUNT)]
     for name in map("dataset-{}".format, range(DATASET_COUNT)):
         cohort_indices[name] = int(generator.integers(2))
-        ids[name] = prepare_variant(site, name, create_cohort(cohort_indices[name]), generator, reuses_paths)
+        ids[name] = prepare_variant(site, name, create_cohort(cohort_indices[name]), generator, reuses_paths, side)
     expected_cells, errors = {name: site.read_cells(name) for name in ids}, ""
     for _ in range(WITHDRAWAL_COUNT):
         requested_name = str(generator.choice([name for name in ids if ids[name]]))
         person = generator.integers(PERSON_COUNT)
-        errors += withdraw_person(site, requested_name, ids[requested_name][person])
+        donor = ids[requested_name][person]
+        errors += withdraw_person(site, requested_name, str(generator.choice([donor, change_spelling(donor)])))
         assert reuses_paths or not errors
         check_remaining_cells(site, expected_cells, cohort_indices[requested_name], person, errors)
 
