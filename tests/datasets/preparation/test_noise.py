@@ -1,10 +1,16 @@
+from dataclasses import replace
+
 import numpy as np
 import pandas as pd
 import pytest
 
 from fedmatch.datasets.options import PrepareOptions
 from fedmatch.datasets.preparation.noise import DonorNoise
+from fedmatch.datasets.preparation.pooling import pool_features
 from fedmatch.datasets.preparation.prepare import prepare_dataset
+from fedmatch.datasets.sources.formats import open_source
+from fedmatch.synthetic.sites import describe_pair
+from fedmatch.synthetic.writer import write_site
 from tests.datasets.preparation.fixtures import cap_values, generate_counts, get_feature_names, write_matrix
 from tests.datasets.preparation.test_pooling import DONORS, generate_values, prepare_values
 
@@ -49,6 +55,22 @@ def test_pool_means_follow_the_documented_formula(tmp_path, monkeypatch, value_s
             expected[pool] = max((capped + additions)[pool].mean(), min(capped[pool].mean(), background))
         np.testing.assert_allclose(dataset.linkable_values[feature, metacells], expected, rtol=1e-5, atol=1e-7)
     assert np.mean(dataset.linkable_values != plain.linkable_values) > 0.8
+
+
+def test_the_noise_keeps_the_scale_of_a_marker_gene_in_300_cells(tmp_path):
+    write_site(describe_pair(300, 1, "balanced")[1], path := tmp_path / "rna.h5ad", thread_count=1)
+    options = PrepareOptions("rna", donor_column="donor", min_metacell_donors=3)
+    dataset = prepare_dataset(path, tmp_path / "dataset", options, thread_count=1)
+    datasets = [replace(dataset, metacell_clusters=None)]
+    datasets += [replace(dataset, noise_secret=bytes([index])) for index in range(100)]
+    with open_source(path, "rna") as source:
+        genes = np.array([source.feature_names.index("CD14")])
+        means = np.vstack([pool_features(variant, source, genes) for variant in datasets])
+    is_monocyte = means[0] > means[0].max() / 2
+    contrasts = means[:, is_monocyte].mean(axis=1) - means[:, ~is_monocyte].mean(axis=1)
+    ratios = contrasts[1:] / contrasts[0]
+    assert 0.5 < ratios.min() < 0.9
+    assert 1.1 < ratios.max() < 1.5
 
 
 def test_draws_are_standard_normal_and_depend_only_on_the_secret_and_the_names():

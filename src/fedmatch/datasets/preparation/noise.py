@@ -7,6 +7,7 @@ journal/prepare-noise.md.
 """
 
 import hmac
+import math
 from collections.abc import Iterator
 from typing import NamedTuple
 
@@ -16,13 +17,17 @@ import numpy as np
 from fedmatch.arrays import Array
 from fedmatch.datasets.preparation.blocks import Block, compute_offsets
 from fedmatch.numerics.kernels import compile_kernel
+from fedmatch.numerics.vectors import compute_mean
 
 CLUSTER_COUNT = 16
+MAX_RESCALED_CELL_COUNT = 1000
+"""Larger datasets do not need `restore_scale`, whose steps would only make successive datasets less alike."""
 _NOISE_MULTIPLE = 2.0
 _SAMPLING_ERROR_MULTIPLE = 0.75
 """Two datasets cap different cells, which hides sampling errors too. With 0.5, their recovery exceeds r = 0.6."""
 _SAMPLING_VARIANCE_FACTOR = 9.0
 """Half of a residual of three standard errors counts as sampling error."""
+_SCALE_STEP, _MAX_SCALE_STEP_COUNT = 1.5, 5
 
 
 class DonorNoise(NamedTuple):
@@ -151,3 +156,20 @@ def compute_noise(strata: Strata, sums: Array, pools: Array, background: float, 
         for entry in range(row_offsets[metacell], row_offsets[metacell + 1]):
             additions[metacell] += sizes[entry] * terms[np.uint32(indices[entry])]
     return additions
+
+
+def restore_scale(noisy_means: Array, means: Array, background: float) -> Array:
+    """Multiply the signals of `noisy_means` by the power of `_SCALE_STEP` that brings them nearest to those of `means`.
+
+    In a few hundred cells, the noise can halve or double a feature. The factor is one coarse number, so it leaves
+    every donor's term as noisy as it was. See journal/bug-small-dataset-genes.md.
+    """
+    signals, noisy_signals = np.maximum(means - background, 0), np.maximum(noisy_means - background, 0)
+    weights = np.square(signals / max(signals.max(), np.float32(1e-9)))
+    expected, actual, factor = compute_mean(weights * signals), compute_mean(weights * noisy_signals), 1.0
+    for _ in range(_MAX_SCALE_STEP_COUNT):
+        if factor * actual * math.sqrt(_SCALE_STEP) < expected:
+            factor *= _SCALE_STEP
+        elif factor * actual > math.sqrt(_SCALE_STEP) * expected:
+            factor /= _SCALE_STEP
+    return noisy_means + (factor - 1) * noisy_signals

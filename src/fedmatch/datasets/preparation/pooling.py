@@ -22,7 +22,14 @@ from fedmatch.datasets.preparation.blocks import (
     expand_block,
     split_range,
 )
-from fedmatch.datasets.preparation.noise import DonorNoise, compute_noise, create_strata, sum_strata
+from fedmatch.datasets.preparation.noise import (
+    MAX_RESCALED_CELL_COUNT,
+    DonorNoise,
+    compute_noise,
+    create_strata,
+    restore_scale,
+    sum_strata,
+)
 from fedmatch.datasets.preparation.normalization import (
     Normalization,
     get_normalization,
@@ -325,13 +332,15 @@ def average_features(
         # A donor's capped values are known only once the pools are, so this takes another pass over the source.
         strata = create_strata(noise, metacells)
         stratum_sums = sum_strata(strata, read_blocks(feature_indices, stage="Adding noise"), caps)
+        is_rescaled = has_strict_floors and sizes[:shared_count].sum() <= MAX_RESCALED_CELL_COUNT
 
         def add_noise(index: int) -> None:
             background, normals = float(backgrounds[index]), noise.draw_normals(feature_indices[index])
             additions = compute_noise(strata, stratum_sums[index], pools[index], background, normals)
             means = values[index, :shared_count]
             noisy_means = means + _average_pools(pools[index], additions, sizes[:shared_count], 0.0)
-            means[:] = np.maximum(noisy_means, np.minimum(means, background))
+            noisy_means = np.maximum(noisy_means, np.minimum(means, background))
+            means[:] = restore_scale(noisy_means, means, background) if is_rescaled else noisy_means
 
         workers.run_items(add_noise, range(feature_count))
     return FeatureMeans(values, shifts, deviations)

@@ -375,6 +375,8 @@ def _write_arrays(
     )
     if expected_digest not in (None, description.compute_digest(secret)):
         lineage_input = lineage_input._replace(uses_first_rules=True)
+        if checksums.pop("cell_lineage_masks", None):
+            (directory / "cell_lineage_masks.npy").unlink()
         lineages, lineage_arrays = call_lineages(source, options, model.normalization, lineage_input, workers)
         store_arrays(**lineage_arrays)
         description = msgspec.structs.replace(description, lineages=lineages, checksums=checksums)
