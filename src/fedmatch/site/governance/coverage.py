@@ -59,8 +59,8 @@ def _list_feature_orders(known: DatasetCells, other: DatasetCells) -> Iterator[t
         yield names, len(names) == len(common_names)
 
 
-def _find_lost_cells(cells: DatasetCells, hashes: Array) -> Array:
-    return (hashes == 0) & (cells.stored_hashes != 0) & ~cells.is_erased
+def _find_lost_cells(cells: DatasetCells, hashes: Array, is_needed: Array) -> Array:
+    return (hashes == 0) & (cells.stored_hashes != 0) & is_needed
 
 
 def _is_sample_column(cells: DatasetCells, column: str) -> bool:
@@ -122,7 +122,10 @@ class _Comparison:
             if known_hashes is not None and (hashes := other.compute_hashes(names)) is not None:
                 self._compare_hashes(known_hashes, hashes)
                 self.is_compared |= is_common
-                lost_cells = _find_lost_cells(known, known_hashes) & self._is_withdrawn, _find_lost_cells(other, hashes)
+                lost_cells = (
+                    _find_lost_cells(known, known_hashes, self._is_withdrawn & ~known.is_searched),
+                    _find_lost_cells(other, hashes, ~other.is_erased),
+                )
                 if is_common and not any(map(np.any, lost_cells)):
                     self.is_complete, self.has_lost_cells = True, False
                     return
@@ -337,11 +340,7 @@ class CoverageSearch:
         match = self._extend_match(known, coverage, match)
         if known.cells.digest == self.found_digests[0] and known.is_other_person.any():
             is_other_person |= match.is_foreign
-        # Release 0.3.0, which stored no requested dataset, erased the cells without this comparison.
-        is_first_search = any(
-            known.is_undisputed[item.rows].any() for item in known.cells.withdrawals if not item.requested_dataset
-        )
-        if not comparison.is_complete and (is_first_search or not known.cells.is_erased[known.is_undisputed].all()):
+        if not (comparison.is_complete or known.cells.is_searched[known.is_undisputed].all()):
             if not comparison.is_compared:
                 lost = coverage.cells if known.cells.source else known.cells
                 coverage.lost_source = f"the source of dataset {lost.name} cannot be used: {lost.source_error}"
@@ -350,8 +349,11 @@ class CoverageSearch:
                     f"cells have been deleted from its source or from that of dataset {known.cells.name}"
                 )
             if (comparison.has_lost_cells or not comparison.is_compared) and not comparison.has_reliable_names():
-                is_current = is_first_search or known.cells.digest in self._current_digests
-                coverage.is_unknown |= is_current and digest in self._current_digests
+                # A superseded dataset matters only if it is the last that had the cells.
+                is_last = (
+                    known.cells.digest in self._current_digests or known.cells.is_erased[known.is_undisputed].all()
+                )
+                coverage.is_unknown |= bool(is_last) and digest in self._current_digests
         return self._store_match(digest, match)
 
     def spread_suspicion(self) -> None:

@@ -65,11 +65,14 @@ class DatasetCells:
         self._source_states: list[tuple[Registration, object]] = []
         self._hashes: dict[tuple[str, ...], Array] = {}
         self.is_erased = np.zeros(len(self.read_names()), bool)
+        self.is_searched = np.zeros_like(self.is_erased)
+        """Erased after a comparison with all datasets. Release 0.3.0, which stored no requested dataset, made none."""
         self.stored_hashes = np.zeros(len(self.is_erased), np.uint64)
         if self.dataset.cell_hashes is not None:
             self.stored_hashes = self.dataset.restore_input_order(self.dataset.cell_hashes)
         for withdrawal in self.withdrawals:  # It has the hashes of its rows as a set.
             self.is_erased[withdrawal.rows] = True
+            self.is_searched[withdrawal.rows] = bool(withdrawal.requested_dataset)
             self.stored_hashes[withdrawal.rows[: len(withdrawal.cell_hashes)]] = withdrawal.cell_hashes
         self.donors = self._read_donors()
 
