@@ -11,7 +11,7 @@ lay above it and counted as a contributor.
 **Fix.** Under a donor floor, a release of transformed values first finds each donor's zero level: a minimum that at least three of
 its cells share. If the donors' minima differ, and most cells of a donor are at a nonzero level, each level is subtracted before
 pooling. That restores the uncorrected gene, so the floors also hold for a gene that is shared in one type and private in another.
-Preparation applies the same step to the linkable genes. Datasets of 0.3.0 keep their links until they are prepared again.
+Preparation applies the same step to the linkable genes. Datasets of 0.3.0 keep their links.
 
 **Test.** The `corrected` cases of `tests/privacy/test_transformed_genes.py`.
 

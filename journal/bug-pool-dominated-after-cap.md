@@ -12,5 +12,5 @@ valid.
 **Test.** `test_no_donor_dominates_a_pool_after_the_cap` in `tests/privacy/test_threshold_limits.py`.
 
 **Cost.** A dataset with a donor floor gets another digest than in 0.3.0; `has_strict_floors` in its manifest tells them apart.
-Existing datasets keep their pools, because a release with other pools could be subtracted from their links. `site prepare`
-supersedes them under their name.
+Existing datasets keep their pools, because a release with other pools could be subtracted from their links. Repeating `site prepare`
+under their name keeps them too, unless it changes their lineage calls.

@@ -14,6 +14,7 @@ from fedmatch.site.governance.inventory import list_required_actions
 from fedmatch.site.storage.catalog import find_registration
 from fedmatch.site.storage.datasets import open_dataset
 from fedmatch.site.storage.sources import read_source_columns
+from tests.site.earlier_rules import use_earlier_rules
 
 FILTER = CellFilter("label", ("B naive",))
 
@@ -26,7 +27,8 @@ def revised(sites, tmp_path):
     cells.obs["label"] = cells.obs["label"].astype(str).replace({"B naive": "private", "CD4 naive": "B naive"})
     cells.write_h5ad(tmp_path / "revised.h5ad")
     sites.rna.edit_policy(datasets=("cells", "revised"))
-    registration = sites.rna.prepare_dataset("revised", tmp_path / "revised.h5ad")
+    with use_earlier_rules():  # "cells" is a dataset of release 0.3.0.
+        registration = sites.rna.prepare_dataset("revised", tmp_path / "revised.h5ad")
     assert registration.info.digest == original.info.digest
     return registration
 

@@ -260,13 +260,14 @@ def _corrects_lineages(layout: SiteLayout, current: Registration, new: Registrat
     return False
 
 
-def _has_stricter_floors(layout: SiteLayout, current: Registration, dataset: PreparedDataset) -> bool:
-    """Return whether `dataset` repeats a preparation of release 0.3.0, whose donor floor had weaker rules."""
+def _find_earlier_digest(layout: SiteLayout, dataset: PreparedDataset, name: str) -> str | None:
+    """Return the digest that has `name`, if it may be that of `dataset` under the floor rules of release 0.3.0."""
+    digest = find_registration(layout, name).info.digest
     with suppress(DamagedDatasetError):
-        stored = open_dataset(layout, current.info.digest)
-        is_equal = (stored.source_hash, stored.floors) == (dataset.source_hash, dataset.floors)
-        return is_equal and dataset.has_strict_floors and not stored.has_strict_floors
-    return False
+        stored = open_dataset(layout, digest)
+        if stored.has_strict_floors or stored.source_hash != dataset.source_hash:
+            return None
+    return digest if dataset.has_strict_floors else None
 
 
 def _update_predecessors(layout: SiteLayout, registration: Registration, source_hash: bytes) -> Registration:
@@ -335,7 +336,7 @@ def _link_registration(layout: SiteLayout, new: Registration, dataset: PreparedD
     if searches := list_undecided_searches(layout, current.info.digest):
         raise InputError(searches[0].describe_remedy())
     is_replaceable = _is_outdated(layout, current, new.options) or _corrects_lineages(layout, current, new, dataset)
-    if current.info.side == new.info.side and (is_replaceable or _has_stricter_floors(layout, current, dataset)):
+    if current.info.side == new.info.side and is_replaceable:
         predecessors = (item for item in current.list_versions() if item.info.digest != new.info.digest)
         return replace(new, predecessors=tuple(predecessors))
     raise _create_name_error(new.info.name)
@@ -367,7 +368,7 @@ def register_dataset(
 
     validate_name(name)
     options.check_limits()
-    source_state = read_source_state(source, options.source)
+    source_state, expected_digest = read_source_state(source, options.source), None
     while True:
         with create_scratch_directory(layout) as scratch_directory:
             path, withdrawals = materialize_source(source, scratch_directory, thread_count), list_withdrawals(layout)
@@ -382,6 +383,7 @@ def register_dataset(
                 thread_count=thread_count,
                 report_progress=report_progress,
                 site_secret=_select_secret(layout, source, options),
+                expected_digest=expected_digest,
             )
             if predecessor_digest:
                 check_successor(layout, dataset, predecessor_digest)
@@ -398,7 +400,12 @@ def register_dataset(
                     find_registration(layout, name)  # The steward may have removed it meanwhile.
                 registration = Registration(info, source, dataset.options, dataset.value_scale, time.time())
                 registration = replace(registration, interpretation=dataset.interpretation)
-                registration = _link_registration(layout, registration, dataset)
+                try:
+                    registration = _link_registration(layout, registration, dataset)
+                except InputError:
+                    if expected_digest or not (expected_digest := _find_earlier_digest(layout, dataset, name)):
+                        raise
+                    continue  # Repeating a preparation keeps its dataset.
                 registration = _update_predecessors(layout, registration, dataset.source_hash)
                 install_copies(info.digest)
                 write_registration(layout, registration)
