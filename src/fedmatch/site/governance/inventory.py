@@ -25,6 +25,7 @@ from fedmatch.site.storage.datasets import (
 from fedmatch.site.storage.deferred_searches import describe_incomplete_search
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.migration import have_conflicting_manifests
+from fedmatch.site.storage.supersessions import is_marked_superseded
 from fedmatch.site.storage.tombstones import list_withdrawals
 
 _State = Literal["published", "private", "withdrawn", "superseded", "unregistered"]
@@ -59,6 +60,8 @@ def _find_obstacle(layout: SiteLayout, registration: Registration, policy: Polic
         return reason
     if list_withdrawals(layout, info.digest):
         return f"a donor has been withdrawn and it has no successor yet; repeat `fedmatch site withdraw`, or {command}"
+    if is_marked_superseded(layout, registration.key):
+        return f"it was superseded after the site's backup; repeat the last `fedmatch site prepare`, or {command}"
     dataset = open_dataset(layout, info.digest)
     if registration.format_version < FORMAT_VERSION:
         return f"it has format version {registration.format_version}, which serves only its finished runs; {command}"
