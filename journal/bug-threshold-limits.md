@@ -1,7 +1,8 @@
 # Disclosures that the floors do not prevent
 
-**Found by** reviews of release 0.3.0 and independent tests of access rules and of outgoing arrays. All remain open.
-`experiments/threshold_limits.py` has the prototypes, on cohorts of 8 donors and about 3,000 cells. Each bug has an expected failure
+**Found by** reviews of release 0.3.0 and independent tests of access rules and of outgoing arrays. They remain open.
+`experiments/threshold_limits.py` and `threshold_variants.py` have the prototypes,
+on cohorts of 8 donors and about 3,000 cells. Each bug has an expected failure
 in `tests/privacy/test_threshold_limits.py` or `test_disclosure.py`.
 
 ## A withdrawn donor's composition
@@ -21,11 +22,33 @@ These donors have only 5% of the cells, and the withheld share has to grow with 
 cancels in the difference, and independent draws average out. [Withholding](prepare-differencing.md) was removed in 0.3.0 because
 it left 30% of the cells after five withdrawals. Not built.
 
+A second prototype rounds each type's rows down to a power of a fixed step, which cannot be averaged out:
+
+| Step | 1.1 | 1.25 | 2 |
+|---|---|---|---|
+| Rows withheld | 4% | 10% | 33% |
+| Of 6 withdrawals, those that change a count | 6 | 4 | 0 |
+| Highest r | 0.95 | 0.81 | 0 |
+
+A step of 2 hides these donors only because no type lies near a power. No rule hides every donor: withdrawals lead one at a time
+from a dataset that shares a type to one that lacks it, so some of them remove that type's rows. The rounded count in the catalog
+does not change this.
+
 ## Noise averaged over renamed donors
 
 Over 24 ids for one donor, its profile is recovered at r = 0.71. The prototype keys the noise by the smallest hash of the donor's
 cells. All 8 keys survive a renaming, but only 5 survive dropping half of the cells, and none survives dropping one gene. Those edits
 are more common than a renaming, so the id stays the key. Two sites would also have to share their secret.
+
+With 1, 2, 3, 6 and 12 ids, r is 0.42, 0.53, 0.57, 0.62 and 0.65, and the floors permit 0.6. A second design looks a donor's cells up
+in the site's earlier datasets, and keys the noise by the id that it has there. Their hashes recognize all renamed cells, but none
+once the first gene is dropped. To repeat its noise, the new dataset would also have to store the earlier ids beside its own. That
+table would undo the pseudonyms, also after the earlier dataset's removal. Not built.
+
+## Noise estimated from the components
+
+With up to 256 features, the components have the pool means without noise. Regressing the noisy means on them explained 7.5% of the
+variance of the clusters' noise, in one cohort with 138 genes. That lead is not counted as a bug.
 
 ## Bright cells
 

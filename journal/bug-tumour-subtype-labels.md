@@ -1,12 +1,18 @@
-# A diagnosis with three values passes in the label of one cell type
+# A diagnosis with three values passed in the label of one cell type
 
-**Found by** an independent test on real tissue. The tumour cells of `mibi_dcis`, reduced to 40% of the cells, were labelled with
-one of three subtypes by donor. The column was transferred and accepted in a filter. With two subtypes it is refused.
+**Found by** an independent test on real tissue.
 
-**Cause.** In `releases/attributes.py`, the test of pairs of values needs them to hold most of the cells. The test of disjoint values
-needs two of them to cover 90% of the donors.
+**Symptom.** The tumour cells of `mibi_dcis`, reduced to 40% of the cells, were labelled with one of three subtypes by donor. The
+column was transferred and accepted in a filter.
 
-**Not fixed.** The floors still apply to each label, but the partner receives an attribute of groups of donors. How many donors'
-values it can recover was not measured. A site must keep such a column out of `released_labels`.
+**Cause.** The test of pairs of values needed them to hold most of the cells. The test of disjoint values needed two of them to
+cover 90% of the donors.
 
-**Test.** `tests/releases/test_attributes.py`, an expected failure.
+**Fix.** One pair suffices if the donor explains over half of it, and 1.5 times as much as the meta-cell. Up to eight disjoint
+values can cover the donors.
+
+**Test.** `tests/releases/test_attributes.py`.
+
+In `experiments/noisy_attributes.py`, with a donor floor of 3, no subtype leaves in any of 18 exact cases, or in 8 of 9 with 10%
+wrong values. The 6 real columns and all 93 of one type against the rest pass, and so did the 20 columns of subsets with 4 to 30
+donors.

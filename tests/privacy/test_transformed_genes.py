@@ -102,3 +102,14 @@ def test_stored_means_give_no_second_value(prepare_case, name):
 def test_corrected_gene_of_one_donor_is_linked_like_an_absent_gene(prepare_case, name):
     dataset = prepare_case(name).dataset
     assert np.ptp(dataset.linkable_values[ONE_DONOR, : dataset.shared_metacell_count]) == 0
+
+
+def test_background_of_a_ubiquitous_gene_is_not_the_value_of_a_cell(tmp_path):
+    """A meta-cell without a valid pool is released with the background."""
+    values = np.log1p(COUNTS).astype(np.float32)
+    values[:, :10] = np.random.default_rng(0).uniform(2, 6, (CELL_COUNT, 10))
+    path = write_matrix(tmp_path, values, donor=DONORS.astype(str))
+    dataset = prepare_file(path, "rna", donor_column="donor", min_metacell_donors=3, value_scale="log")
+    backgrounds = dataset.feature_backgrounds[:10]
+    np.testing.assert_allclose(backgrounds, 2.2, atol=0.1)
+    assert not (values[:, :10] == backgrounds).any()

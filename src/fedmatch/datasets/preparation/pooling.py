@@ -44,6 +44,7 @@ from fedmatch.numerics.kernels import compile_inlined, compile_kernel
 from fedmatch.numerics.linear_algebra import sum_rows
 
 _BACKGROUND_CELL_COUNT = 1000
+_AVERAGED_RANK_OFFSETS = np.arange(-5, 6)
 _MIN_GROUP_COUNT = 8
 _MAX_SIGNAL_RATIO = 2
 """One donor's signal is at most this multiple of the other contributors' together."""
@@ -425,10 +426,11 @@ def pool_features(
     return values
 
 
-def fit_backgrounds(sample: list[Block], normalization: Normalization) -> Array:
+def fit_backgrounds(sample: list[Block], normalization: Normalization, *, is_averaged: bool = False) -> Array:
     """Return the float32 normalised value that each feature has where it is absent: its 5th percentile in `sample`.
 
     That is 0 for counts and their logarithms, and the value of a zero count in scaled or centred data.
+    With `is_averaged`, a percentile that only one cell has is replaced by the mean of the adjacent ranks.
     """
     feature_count = len(normalization.feature_factors)
     row_ends = np.cumsum([block.row_count for block in sample])
@@ -441,6 +443,12 @@ def fit_backgrounds(sample: list[Block], normalization: Normalization) -> Array:
     zero_counts = block.row_count - np.diff(offsets)
     is_negative, is_positive = rank < negative_counts, rank >= negative_counts + zero_counts
     backgrounds = np.zeros(feature_count, np.float32)
-    backgrounds[is_negative] = values[offsets[:-1][is_negative] + rank]
-    backgrounds[is_positive] = values[(offsets[:-1] + rank - zero_counts)[is_positive]]
+    features = np.flatnonzero(is_negative | is_positive)
+    indices = (offsets[:-1] + rank - zero_counts * is_positive)[features]
+    backgrounds[features] = values[indices]
+    if is_averaged and len(features):
+        bounds = offsets[features, None], offsets[features + 1, None] - 1
+        adjacent = values[np.clip(indices[:, None] + _AVERAGED_RANK_OFFSETS, *bounds)].astype(np.float64)
+        is_rare = np.count_nonzero(adjacent == values[indices, None], axis=1) < MIN_CONTRIBUTOR_COUNT
+        backgrounds[features[is_rare]] = sum_rows(adjacent)[is_rare] / adjacent.shape[1]
     return backgrounds

@@ -170,11 +170,18 @@ class _Model(NamedTuple):
 
 
 def _fit_model(
-    sample: list[Block], donors: Array, feature_count: int, side: Side, value_scale: ValueScale, workers: Workers
+    sample: list[Block],
+    donors: Array,
+    feature_count: int,
+    side: Side,
+    value_scale: ValueScale,
+    workers: Workers,
+    has_strict_floors: bool,
 ) -> _Model:
     normalization = fit_normalization(sample, feature_count, side, value_scale)
     projection = fit_projection(sample, donors, normalization, value_scale == "scaled", workers)
-    return _Model(normalization, fit_backgrounds(sample, normalization), projection)
+    is_released_raw = has_strict_floors and side == "rna" and normalization.is_identity
+    return _Model(normalization, fit_backgrounds(sample, normalization, is_averaged=is_released_raw), projection)
 
 
 def _average_features(
@@ -296,7 +303,9 @@ def _write_arrays(
         sample = scan.select_sample(hashes[fitted_cells])
         sampled_cells = fitted_cells[: sum(block.row_count for block in sample)]  # They have the smallest hashes.
         sampled_donors = donors[sampled_cells] * (floors.min_donor_count > 1)
-        model = _fit_model(sample, sampled_donors, len(source.feature_names), options.side, value_scale, workers)
+        model = _fit_model(
+            sample, sampled_donors, len(source.feature_names), options.side, value_scale, workers, has_strict_floors
+        )
         del sample
         components = project_cells(source, cells.row_indices, model.normalization, model.projection, workers)
         if options.removes_donor_offsets:
