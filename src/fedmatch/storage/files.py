@@ -121,4 +121,6 @@ def lock_directory(directory: Path) -> None:
             os.close(descriptor)
             raise InputError(f"another process is already serving {directory}")
         time.sleep(0.05)
-    os.pwrite(descriptor, f"{os.getpid():<10}\n".encode(), 0)  # A fixed width needs no new block on a full disk.
+    with suppress(OSError):  # The lock does not depend on the process id, and a node must start on a full disk.
+        os.pwrite(descriptor, f"{os.getpid():<10}\n".encode(), 0)  # With a fixed width, later starts need no new block.
+        os.fsync(descriptor)
