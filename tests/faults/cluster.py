@@ -18,7 +18,7 @@ from msgspec.structs import replace
 from fedmatch.client import Client
 from fedmatch.datasets.options import PrepareOptions
 from fedmatch.deploy.consortium import describe_sites, prepare_sites
-from fedmatch.deploy.local import LOG_NAME, LocalCluster, _find_free_ports
+from fedmatch.deploy.local import LOG_NAME, LocalCluster
 from fedmatch.deploy.nodes import get_start_arguments
 from fedmatch.deploy.warm_up import warm_up_kernels
 from fedmatch.site.governance.policy import load_policy
@@ -155,7 +155,8 @@ class RecordedCluster:
 
     def insert_shard_relays(self):
         shards = self.list_nodes("shard")
-        for shard, port in zip(shards, _find_free_ports(len(shards)), strict=True):
+        for shard in shards:
+            port = self.local._reservations.reserve_port()
             write_node_config(shard.directory, replace(load_node_config(shard.directory), listen_port=port))
             for peer in (peer for peer in shards if peer is not shard):
                 self._add_relay(peer.name, peer.directory, ServerAddress(shard.name, f"https://127.0.0.1:{port}"))

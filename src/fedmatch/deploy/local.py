@@ -54,11 +54,6 @@ class _Manifest(msgspec.Struct):
     format_version: Literal[1] = 1
 
 
-def _find_free_ports(count: int) -> list[int]:
-    reservations = PortReservations()
-    return [reservations.reserve_port() for _ in range(count)]
-
-
 def _create_process(directory: Path, name: str, role: ProcessRole) -> Process:
     node_directory = get_node_directory(directory, name)
     data_directory = node_directory / load_node_config(node_directory).data_directory
