@@ -13,7 +13,7 @@ requiring the same for the mean of all enriched ones brought that back to 2%.
 The half and a quadrant of the spleen now match all T, B and myeloid cells of the partner, instead of 79% and 81%. A region with 90% of
 the protein B cells and 30% of the others matches 86% of the partner's T and myeloid cells over ten pairs of datasets, instead of 17%.
 
-That rule took filters on several types for regions. [Its replacement](bug-type-filters.md) gives up the quadrants.
+That rule took filters on several types for regions. [Its replacement](bug-type-filters.md) needs [the cells](bug-quadrant-filter.md) for quadrants.
 
 Two related faults showed on the way:
 
@@ -25,5 +25,7 @@ Two related faults showed on the way:
 **Test.** `tests/method/test_filters.py`.
 
 **Left.** A meta-cell is selected only by its most frequent value, and only selected ones are paired. A region with a tenth of a
-lineage has almost none, so that lineage stays unmatched; the status shows the partner's share, and the export warns. Pairing
-unselected meta-cells would release labels that the filter does not list. An expected failure in the same file shows it.
+lineage has almost none, so that lineage stays unmatched; the status shows the partner's share, and the export warns. I tried
+selecting every meta-cell with a selected cell. That matches 99% of such a region correctly, instead of 67%. But it shows single cells'
+values, matches 79% of the partner with meta-cells whose label is not listed, and gives 8% of the cells of a T filter on `mibi_breast`
+a wrong lineage instead of none. An expected failure in the same file shows it.

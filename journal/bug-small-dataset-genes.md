@@ -7,8 +7,19 @@ had the same fault.
 
 **Fix.** It averages only mutual neighbours, among at most one for every 40 meta-cells.
 
-**Test.** `test_a_type_of_few_metacells_keeps_its_gene` in `tests/releases/test_genes.py`.
+The donor noise had the same effect: in so few cells, it is mostly a random gain with a standard deviation of 0.27. `restore_scale` multiplies
+a feature by one coarse factor. Of 3,000 site secrets, these leave under half of the contrast of CD14 in the pool means:
 
-**Cost.** The mean correlation of imputed genes rises from 0.284 to 0.286 on `teaseq`, and falls from 0.259 to 0.256 on `teaseq_shifted`. The
-donor noise is large in so few cells: over 300 site secrets, the monocytes get a median of 1.1, but under 0.6 for a twentieth
-of them and over 1.7 for another. That noise protects the donors, so it stays.
+| Factor | None | A power of 2 | A power of 1.5 | The same, fitted with squared weights (chosen) |
+|---|---|---|---|---|
+| Secrets | 193 | 18 | 12 | 7 |
+
+In the worst of them, the noise has pushed means to the background. Clipping or reflecting the offsets would prevent that, but a partner who
+also has the dataset from 0.3.0 could then solve for the means without noise. The factor applies only up to 1,000 cells. In larger datasets its
+steps lowered the privacy tests' correlations without adding protection, because an observer can undo them.
+
+**Test.** `test_a_type_of_few_metacells_keeps_its_gene` in `tests/releases/test_genes.py`, and the test on 300 cells in
+`tests/datasets/preparation/test_noise.py`.
+
+**Cost.** The mean correlation of imputed genes rises from 0.284 to 0.286 on `teaseq`, and falls from 0.259 to 0.256 on `teaseq_shifted`. A
+small dataset shows the level of each feature to within about 22%.

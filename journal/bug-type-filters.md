@@ -29,11 +29,9 @@ those. None of 960 filters on eight other pairings and preparations of these dat
 A comparison of 462 whole runs with release 0.3.0 showed a second cause. With T and myeloid cells against B and myeloid cells, the
 [test for spillover](bug-filter-names.md) accepted a population of T cells, and 17% of the selected cells got a wrong lineage instead of 8%.
 A population now needs a score of half of its selected share. That lowers the matched share of protein T cells under two T filters from 96% to
-93% on average, and to 73% at worst. Three of the 462 runs remain over 3 points worse than with 0.3.0. The worst is a filter on the myeloid cells of
-the spleen, of which 9% get a wrong lineage instead of 0.3%; I have not traced it.
+93% on average, and to 73% at worst. The worst of the three runs that remained over 3 points worse had
+[another cause](bug-spleen-unknown-cells.md).
 
 **Test.** The tests on several types, on rare types and on a type with its own population in `tests/method/test_filters.py`.
 
-**Cost.** The meta-cells of a quadrant are about as biased as those of three types, so quadrants are nearly back at 0.3.0: 7% to 100% of
-the partner is matched. A limit of 30% instead of 33% keeps more of them, but let one of the 960 filters through, and a wrong
-match is worse than an unmatched cell. An expected failure in the same file shows it.
+The meta-cells of a quadrant are about as biased as those of three types, so quadrants need [other evidence](bug-quadrant-filter.md).

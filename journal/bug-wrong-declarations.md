@@ -23,5 +23,4 @@ if it misses an expected digest (`tests/datasets/preparation/test_previous_relea
 
 **Test.** The tests on doublets and on an omitted lineage in `tests/method/test_lineage_checks.py`.
 
-**Left.** An omitted lineage under a quarter of the dataset is not noticed. Without declarations, a lineage that is 20 times rarer at
-the partner can give a third of the cells a wrong one; an expected failure in the same file shows it.
+[Small omitted lineages](bug-small-omitted-lineage.md) and [undeclared runs](bug-undeclared-lineages.md) have their own fixes.

@@ -5,7 +5,7 @@ import pytest
 
 from fedmatch.protocol.unmatched import read_unmatched_shares
 from tests.method.harness import compute_result
-from tests.method.tissues import BLOOD, TUMOUR, match_tissues
+from tests.method.tissues import BLOOD, TUMOUR, compute_partner_shares, match_tissues
 
 SPLEEN = "codex_spleen_stvea"
 
@@ -21,6 +21,11 @@ def carcinoma(tissues):
 
 
 @pytest.fixture(scope="module")
+def breast(tissues):
+    return [tissues.prepare_tissue("mibi_breast", side, TUMOUR) for side in ("protein", "rna")]
+
+
+@pytest.fixture(scope="module")
 def spleen(tissues):
     return [tissues.prepare_tissue(SPLEEN, side, (*BLOOD, "erythroid")) for side in ("protein", "rna")]
 
@@ -31,6 +36,11 @@ def find_cells(tissue, *prefixes):
 
 def get_matched_share(run, side, cells):
     return (compute_result(run, side)["pair"][cells] >= 0).mean()
+
+
+def find_quadrant(tissue, is_below_median):
+    positions = tissue.dataset.read_coordinates()[tissue.dataset.cell_order]
+    return ((positions < np.median(positions, axis=0)) == is_below_median).all(axis=1)
 
 
 def draw_region(tissue, other_share):
@@ -56,8 +66,8 @@ def test_a_selected_subtype_stays_unmatched_if_the_partner_excludes_it(blood):
     assert get_matched_share(run, "rna", find_cells(rna, "T.CD8")) < 0.3
 
 
-def test_two_names_for_one_type_match_the_cells_that_carry_their_neighbors_markers(tissues):
-    protein, rna = (tissues.prepare_tissue("mibi_breast", side, TUMOUR) for side in ("protein", "rna"))
+def test_two_names_for_one_type_match_the_cells_that_carry_their_neighbors_markers(breast):
+    protein, rna = breast
     run = match_tissues(protein, rna, protein=protein.labels == "T/NK", rna=rna.labels == "T/NK")
     assert get_matched_share(run, "protein", protein.labels == "T/NK") > 0.85
 
@@ -121,10 +131,36 @@ def test_a_region_with_a_tenth_of_a_lineage_matches_those_cells(blood):
     assert get_matched_share(run, "protein", region & ~find_cells(protein, "B")) > 0.9
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a small region's meta-cells are as biased as a type's")
 def test_a_quadrant_of_a_section_leaves_the_partner_matched(tissues, spleen):
     protein, rna = spleen
-    positions = protein.dataset.read_coordinates()[protein.dataset.cell_order]
-    region = ((positions < np.median(positions, axis=0)) == [False, True]).all(axis=1)
+    region = find_quadrant(protein, [False, True])
     run = match_tissues(protein, rna, tissues.read_links(SPLEEN), protein=region)
     assert get_matched_share(run, "rna", rna.labels == "B") > 0.9
+
+
+def test_a_quadrant_without_its_t_cells_leaves_those_of_the_partner_unmatched(tissues, breast):
+    protein, rna = breast
+    region = find_quadrant(protein, [False, False]) & (protein.labels != "T/NK")
+    run = match_tissues(protein, rna, tissues.read_links("mibi_breast"), protein=region)
+    assert get_matched_share(run, "rna", rna.labels == "T/NK") < 0.1
+    assert get_matched_share(run, "rna", rna.labels == "Tumour") > 0.9
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="most cells of the T populations are still selected")
+def test_a_region_without_a_minority_type_leaves_that_type_of_the_partner_unmatched(tissues, spleen):
+    protein, rna = spleen
+    region = find_quadrant(protein, [False, False]) & (protein.labels != "T")
+    run = match_tissues(protein, rna, tissues.read_links(SPLEEN), protein=region)
+    assert get_matched_share(run, "rna", rna.labels == "T") < 0.25
+
+
+def test_a_filter_on_myeloid_cells_finds_the_unknown_ones_of_the_partner(tissues, spleen):
+    protein, rna = spleen
+    is_myeloid = [find_cells(tissue, "Mono", "Mph", "Neutro", "DC", "pDC") for tissue in spleen]
+    run = match_tissues(protein, rna, tissues.read_links(SPLEEN), protein=is_myeloid[0])
+    assert compute_partner_shares(run, "protein", rna, is_myeloid[1])[is_myeloid[0]].mean() > 0.85
+
+
+def test_a_missing_erythroid_lineage_leaves_the_unknown_dendritic_cells_matched(tissues, spleen):
+    run = match_tissues(*spleen, tissues.read_links(SPLEEN))
+    assert get_matched_share(run, "rna", spleen[1].labels == "pDC") > 0.8

@@ -6,13 +6,17 @@ import pytest
 from fedmatch.lineages.overlap import read_overlap
 from tests.method.conftest import prepare_case
 from tests.method.harness import compute_result
-from tests.method.tissues import BLOOD, STROMA, TUMOUR, Tissue, match_tissues
+from tests.method.tissues import BLOOD, STROMA, TUMOUR, Tissue, compute_partner_shares, match_tissues
 
 EPITHELIAL_LABELS = ["Epithelial", "Myoepithelial", "Tumour"]
 
 
 def remove_epithelium(cells):
     return cells[~cells.obs["label"].isin([*EPITHELIAL_LABELS, "unlabelled"])]
+
+
+def reduce_tumour(cells):
+    return cells[(cells.obs["label"] != "Tumour") | (np.random.default_rng(0).random(len(cells)) < 0.05)]
 
 
 def remove_keratins(cells):
@@ -55,11 +59,25 @@ def test_a_large_lineage_that_the_declaration_omits_makes_the_run_inconclusive(t
     assert "seem to be epithelial, which that dataset does not declare" in report.failure
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the check counts lineages, however few cells they have")
-def test_an_undeclared_run_gives_no_wrong_lineage_if_the_partner_has_few_cells_of_the_largest(tissues):
-    def reduce_tumour(cells):
-        return cells[(cells.obs["label"] != "Tumour") | (np.random.default_rng(0).random(len(cells)) < 0.05)]
+def test_a_small_lineage_that_the_declaration_omits_makes_the_run_inconclusive(tissues):
+    lineages = ("T", "B", "myeloid", "endothelial")
+    protein = tissues.prepare_tissue("mibi_dcis", "protein", lineages, remove_epithelium)
+    (report,) = match_tissues(protein, tissues.prepare_tissue("mibi_dcis", "rna", TUMOUR)).reports
+    assert "seem to be stromal, which that dataset does not declare" in report.failure
 
+
+def test_an_undeclared_image_with_a_small_tumour_gives_few_cells_a_wrong_lineage(tissues):
+    protein = tissues.prepare_tissue("mibi_breast", "protein", None, reduce_tumour)
+    rna = tissues.prepare_tissue("mibi_breast", "rna")
+    run = match_tissues(protein, rna, tissues.read_links("mibi_breast"))
+    errors = [
+        compute_partner_shares(run, "protein", rna, rna.labels != label)[protein.labels == label]
+        for label in ("T/NK", "B", "Myeloid", "Tumour")
+    ]
+    assert np.concatenate(errors).mean() < 0.25
+
+
+def test_an_undeclared_run_gives_no_wrong_lineage_if_the_partner_has_few_cells_of_the_largest(tissues):
     protein = tissues.prepare_tissue("mibi_breast", "protein")
     rna = tissues.prepare_tissue("mibi_breast", "rna", None, reduce_tumour)
     run = match_tissues(protein, rna, tissues.read_links("mibi_breast"))
@@ -69,7 +87,18 @@ def test_an_undeclared_run_gives_no_wrong_lineage_if_the_partner_has_few_cells_o
         assert ((pairs >= 0) & ~has_tumour[partners[pairs]])[protein.labels == "Tumour"].mean() < 0.25
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any unknown meta-cell may be of the missing lineage")
+@pytest.mark.parametrize("is_dropped", [False, True])
+def test_a_lineage_whose_pan_marker_is_absent_or_has_failed_is_not_covered(tissues, is_dropped):
+    def remove_cd3(cells):
+        cells, is_cd3 = cells[::6].copy(), cells.var_names == "CD3"
+        cells.X = cells.to_df().to_numpy() * ~is_cd3
+        return cells[:, ~(is_cd3 & is_dropped)]
+
+    lineages = tissues.prepare_tissue("mibi_dcis", "protein", TUMOUR, remove_cd3).dataset.lineages
+    assert "T" in lineages.shared
+    assert {"T", "epithelial", "stromal"}.intersection(lineages.covered) == {"epithelial"}
+
+
 def test_a_rare_missing_lineage_leaves_the_stroma_matched(tissues):
     protein = tissues.prepare_tissue("mibi_dcis", "protein", TUMOUR, lambda cells: cells[::3])
     lineages = tuple(name for name in TUMOUR if name != "B")
@@ -80,16 +109,7 @@ def test_a_rare_missing_lineage_leaves_the_stroma_matched(tissues):
     assert (pairs[protein.labels == "Mesenchymal"] >= 0).mean() > 0.8
 
 
-@pytest.mark.parametrize(
-    "donor",
-    [
-        "6",
-        pytest.param(
-            "14",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="T is dim against a bright tumour"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("donor", ["6", "14"])
 def test_a_correctly_declared_image_of_one_donor_passes_the_lineage_check(tissues, donor):
     lineages = ("T", "myeloid", "epithelial", *STROMA)
     protein = tissues.prepare_tissue(
@@ -97,6 +117,16 @@ def test_a_correctly_declared_image_of_one_donor_passes_the_lineage_check(tissue
     )
     rna = tissues.prepare_tissue("mibi_breast", "rna", (*lineages, "B"))
     assert match_tissues(protein, rna).reports[-1].failure is None
+
+
+def test_the_few_shared_metacells_of_a_mostly_local_tumour_confirm_its_lineage(tissues):
+    def normalize_genes(cells):
+        counts = cells.to_df()
+        cells.X = np.log1p(counts.div(counts.sum(axis=1), axis=0) * 1e4).to_numpy(np.float32)
+        return cells
+
+    lineages = tissues.prepare_tissue("mibi_dcis", "rna", TUMOUR, normalize_genes, bytes([5]) * 32).dataset.lineages
+    assert "epithelial" in set(lineages.shared) - set(lineages.unconfirmed)
 
 
 def test_scaled_genes_are_checked_like_counts(tissues):

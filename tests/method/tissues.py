@@ -5,6 +5,7 @@ from typing import NamedTuple
 import anndata
 import numpy as np
 import pandas as pd
+from msgspec.structs import replace
 
 from fedmatch.datasets.options import PrepareOptions
 from fedmatch.datasets.preparation.prepare import prepare_dataset
@@ -15,7 +16,7 @@ from fedmatch.method.site.model import SiteModel
 from fedmatch.protocol.spec import SIDES, CellFilter, Parameters, Spec
 from fedmatch.releases.columns import label_metacells
 from fedmatch.releases.filters import select_cells
-from tests.method.harness import InProcessRun
+from tests.method.harness import InProcessRun, compute_result
 
 BLOOD = ("T", "NK", "B", "myeloid")
 STROMA = ("endothelial", "stromal")
@@ -35,14 +36,17 @@ class Tissues:
     def read_links(self, name):
         return read_links(self._data_directory / name / "links.csv")
 
-    def prepare_tissue(self, name, side, lineages=None, edit_cells=lambda cells: cells):
+    def prepare_tissue(self, name, side, lineages=None, edit_cells=lambda cells: cells, site_secret=None):
+        """With a `site_secret`, the dataset has a floor of 3 donors."""
         directory, output_directory = self._data_directory / name, self._tmp_path_factory.mktemp(name)
         cells = anndata.read_h5ad(directory / f"{side}.h5ad")
         cells.obs["label"] = pd.read_csv(directory / f"{side}_labels.csv", dtype=str).set_index("cell")["label"]
         cells = edit_cells(cells).copy()
         cells.write_h5ad(path := output_directory / "source.h5ad")
         options = PrepareOptions(side, lineages=lineages, extra_genes=tuple(gene for _, gene in self.read_links(name)))
-        dataset = prepare_dataset(path, output_directory / "dataset", options, thread_count=1)
+        if site_secret:
+            options = replace(options, donor_column="donor", min_metacell_donors=3)
+        dataset = prepare_dataset(path, output_directory / "dataset", options, thread_count=1, site_secret=site_secret)
         path.unlink()
         return Tissue(dataset, cells.obs["label"].to_numpy(str)[dataset.cell_order])
 
@@ -61,3 +65,11 @@ def match_tissues(protein, rna, /, links=None, values=(("a",), ("b",)), **masks)
     selections = {side: _select_cells(datasets[side], mask) for side, mask in masks.items()}
     models = {side: SiteModel(datasets[side], side, spec, selection=selections.get(side)) for side in SIDES}
     return InProcessRun(models, *run_rounds(models, spec.parameters), {}, 0)
+
+
+def compute_partner_shares(run, side, partner, is_counted):
+    """Return, for each cell of `side`, the share of `is_counted` cells in its meta-cell of `partner`, or 0."""
+    offsets = partner.dataset.metacell_offsets
+    shares = np.add.reduceat(is_counted.astype(float), offsets[:-1]) / np.diff(offsets)
+    metacells = compute_result(run, partner.dataset.side)["pair_metacells"]
+    return np.append(shares[metacells], 0)[compute_result(run, side)["pair"]]

@@ -19,8 +19,14 @@ _CONFIRMING_FACTOR, _RARE_CONFIRMING_FACTOR, _RARE_SHARE = 0.55, 0.75, 0.05
 """Of the dataset's best ratio, which one population of a lineage must reach. Doublets can imitate a rare lineage."""
 _MAX_OMITTED_SHARE = 0.25
 """Of the meta-cells that contradict a declaration. Spillover makes up to a fifth contradict a right one."""
-_CONFIRMING_RATIO = 4.0
-"""It suffices for a detected lineage, however bright the others are."""
+_MAX_CONFIRMED_OMITTED_SHARE = 0.1
+"""The same for those of confirmed lineages."""
+_CONFIRMING_RATIOS: dict[Side, float] = {"protein": 4.0, "rna": 3.0}
+"""It suffices for a detected lineage, however bright the others are. The ratio of genes cannot exceed 5.25."""
+_BRIGHT_CONFIRMING_RATIO = 3.0
+"""It suffices for a population with two bright markers, unless the lineage is rare."""
+_MAX_COVERED_UNKNOWN_SHARE = 0.25
+"""Above it, the unknown meta-cells may be of any lineage, such as a tumour that has lost its keratins."""
 _MAX_UNKNOWN_SHARES: dict[Side, float] = {"protein": 0.9, "rna": 0.3}
 """Above it, the tables do not describe the dataset. Spillover leaves most of some images unknown."""
 
@@ -30,17 +36,24 @@ class PopulationCalls(NamedTuple):
     indices: Array
     """uint8[population]: an index into `CALL_NAMES`."""
     masks: LineageMasks
+    is_confirmed: Array
+    """bool[lineage]"""
 
 
 def _get_names(flags: Array) -> tuple[str, ...]:
     return decode_lineages(int(pack_masks(flags)))
 
 
-def _find_confirmed_lineages(ratios: Array, is_called: Array, is_detected: Array, sizes: Array) -> Array:
+def _find_confirmed_lineages(ratios: Array, is_called: Array, evidence: Evidence, side: Side, sizes: Array) -> Array:
     is_rare = (sizes[:, None] * is_called).sum(axis=0) < _RARE_SHARE * sizes.sum()
     factors = np.where(is_rare, _RARE_CONFIRMING_FACTOR, _CONFIRMING_FACTOR)
     best = (ratios * is_called).max(axis=0)
-    return (best >= factors * ratios.max()) | (is_detected & (best >= _CONFIRMING_RATIO))
+    is_bright = is_called & evidence.has_bright_markers[: len(sizes)] & (ratios >= _BRIGHT_CONFIRMING_RATIO)
+    return (
+        (best >= factors * ratios.max())
+        | (evidence.is_detected & (best >= _CONFIRMING_RATIOS[side]))
+        | (is_bright.any(axis=0) & ~is_rare)
+    )
 
 
 def call_populations(evidence: Evidence, side: Side, declared: tuple[str, ...], shared_sizes: Array) -> PopulationCalls:
@@ -59,12 +72,13 @@ def call_populations(evidence: Evidence, side: Side, declared: tuple[str, ...], 
 
     unknown_share = shared_sizes[is_unknown[shared, 0]].sum() / shared_sizes.sum()
     is_callable = bool(unknown_share <= _MAX_UNKNOWN_SHARES[side])
-    is_unconfirmed = np.zeros_like(is_present)
+    is_called = (is_likely & ~is_unknown)[shared]
+    is_confirmed = _find_confirmed_lineages(ratios[shared], is_called, evidence, side, shared_sizes)
+    is_unconfirmed, is_covered = np.zeros((2, len(LINEAGES)), bool)
     if declared and is_callable:
-        is_called = (is_likely & ~is_unknown)[shared]
-        is_unconfirmed = is_present & ~_find_confirmed_lineages(
-            ratios[shared], is_called, evidence.is_detected, shared_sizes
-        )
+        is_unconfirmed = is_present & ~is_confirmed
+        is_covered = evidence.is_covered & (unknown_share <= _MAX_COVERED_UNKNOWN_SHARE)
+        is_covered &= ratios[shared].max(axis=0) >= EVIDENT_RATIO
         is_present = is_present & (is_called.any(axis=0) | ~evidence.is_testable)
         is_unconfirmed &= is_present | (unknown_share >= _HIDING_UNKNOWN_SHARE)
     may_hide_lineages = not declared and unknown_share >= _HIDING_UNKNOWN_SHARE
@@ -76,11 +90,13 @@ def call_populations(evidence: Evidence, side: Side, declared: tuple[str, ...], 
         detected=_get_names(evidence.is_detected_anywhere),
         testable=_get_names(evidence.is_testable),
         unconfirmed=_get_names(is_unconfirmed),
+        covered=_get_names(is_covered),
     )
     return PopulationCalls(
         dataset,
         np.where(is_unknown[:, 0], UNKNOWN_INDEX, ratios.argmax(axis=1)).astype(np.uint8),
         LineageMasks(*map(pack_masks, (is_likely | is_unknown, ratios >= EVIDENT_RATIO, is_permitted | is_unknown))),
+        is_confirmed,
     )
 
 
@@ -88,6 +104,8 @@ def find_omitted_lineages(calls: PopulationCalls, declared: tuple[str, ...], sha
     """Return the lineages of the shared populations that rule out all `declared` ones in the undeclared `calls`."""
     rows = np.flatnonzero(calls.masks.permitted[: len(shared_sizes)] & encode_lineages(declared) == 0)
     if shared_sizes[rows].sum() < _MAX_OMITTED_SHARE * shared_sizes.sum():
+        rows = rows[calls.is_confirmed[calls.indices[rows]]]
+    if shared_sizes[rows].sum() < _MAX_CONFIRMED_OMITTED_SHARE * shared_sizes.sum():
         return ()
     return tuple(LINEAGES[index] for index in np.unique(calls.indices[rows]))
 

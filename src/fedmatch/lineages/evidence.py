@@ -8,7 +8,7 @@ import numpy as np
 
 from fedmatch.arrays import Array
 from fedmatch.lineages.names import LINEAGES, encode_lineages, unpack_masks
-from fedmatch.lineages.tables import DEFINING_MARKERS, GENE_PROGRAMS, TOLERATED_MARKERS, find_markers
+from fedmatch.lineages.tables import DEFINING_MARKERS, GENE_PROGRAMS, PAN_MARKERS, TOLERATED_MARKERS, find_markers
 from fedmatch.numerics.elementary import compute_exponential, compute_logarithm, compute_power
 from fedmatch.numerics.vectors import average_columns, divide_safely, transform_rows
 
@@ -26,6 +26,8 @@ _MIN_DISTINCT_SHARE = 0.02
 _UNIFORM_FACTOR = 0.25
 """A marker is uniform if every population has at least this fraction of its highest level."""
 _MIN_CONTRADICTING_SHARE = 0.1
+_BRIGHT_LEVEL = 0.5
+"""Of a marker's divisor."""
 _PROGRAM_GENE_COUNT = 3
 _CYTOTOXIC_SHARE = 0.5
 """Of the T program's level, which is subtracted from the NK program's: cytotoxic T cells express both."""
@@ -43,6 +45,10 @@ class Evidence(NamedTuple):
     is_detected: Array
     """Among the shared populations."""
     is_detected_anywhere: Array
+    is_covered: Array
+    """Whether the dataset has features for nearly every cell of the lineage."""
+    has_bright_markers: Array
+    """bool[population, lineage]: whether at least two defining markers reach `_BRIGHT_LEVEL`."""
 
 
 def _divide_levels(own: Array, foreign: Array) -> Array:
@@ -71,9 +77,9 @@ def compute_gene_evidence(program_means: Sequence[Array], shared_count: int) -> 
     nk_levels[:] = np.maximum(nk_levels - _CYTOTOXIC_SHARE * levels[LINEAGES.index("T")], 0)
     second, first = np.sort(levels, axis=0)[-2:]
     ratios = _divide_levels(levels, np.maximum(np.where(levels == first, second, first), _MIN_FOREIGN_GENE_LEVEL)).T
-    return Evidence(
-        ratios, is_testable, ratios[:shared_count].max(axis=0) >= EVIDENT_RATIO, ratios.max(axis=0) >= EVIDENT_RATIO
-    )
+    shared, anywhere = (ratios[:count].max(axis=0) >= EVIDENT_RATIO for count in (shared_count, None))
+    is_covered = is_testable & (np.array(LINEAGES) != "myeloid")  # The programs miss some pDCs and granulocytes.
+    return Evidence(ratios, is_testable, shared, anywhere, is_covered, np.zeros(ratios.shape, bool))
 
 
 def _subtract_backgrounds(levels: Array, shared_count: int) -> Array:
@@ -99,11 +105,11 @@ class MarkerPanel:
     """
 
     def __init__(self, channel_names: Sequence[str], levels: Array, sizes: Array, shared_count: int) -> None:
-        is_defining, is_tolerated = np.zeros((2, len(LINEAGES), len(channel_names)), bool)
-        for flags, table in ((is_defining, DEFINING_MARKERS), (is_tolerated, TOLERATED_MARKERS)):
+        is_defining, is_tolerated, is_pan = np.zeros((3, len(LINEAGES), len(channel_names)), bool)
+        for flags, table in ((is_defining, DEFINING_MARKERS), (is_tolerated, TOLERATED_MARKERS), (is_pan, PAN_MARKERS)):
             for lineage, channels in find_markers(channel_names, table).items():
                 flags[LINEAGES.index(lineage), channels] = True
-        self._is_defining, self._is_expressed = is_defining, is_defining | is_tolerated
+        self._is_defining, self._is_expressed, self._is_pan = is_defining, is_defining | is_tolerated, is_pan
         self._names, self._levels, self._sizes, self._shared_count = channel_names, levels, sizes, shared_count
         maxima = levels[:shared_count].max(axis=0)
         self._divisors = maxima + _PANEL_WEIGHT * np.sort(maxima)[None, round(0.75 * (len(maxima) - 1))]
@@ -146,7 +152,15 @@ class MarkerPanel:
             detect_lineages(ratios[:count], self._sizes[:count]) for count in (self._shared_count, None)
         )
         ratios = self.compute_ratios(self._levels, declared)
-        return Evidence(ratios, self._is_defining.max(axis=1), shared, shared | anywhere)
+        is_bright = divide_safely(self._levels, self._divisors)[:, None] >= _BRIGHT_LEVEL
+        has_bright_markers = (is_bright & self._is_defining).sum(axis=2) >= 2
+        is_testable, is_covered = self._is_defining.max(axis=1), self._find_covered_lineages()
+        return Evidence(ratios, is_testable, shared, shared | anywhere, is_covered, has_bright_markers)
+
+    def _find_covered_lineages(self) -> Array:
+        """Unlike a failed stain, a pan marker must reach twice its first decile over the populations."""
+        levels = np.sort(self._levels[: self._shared_count], axis=0)
+        return (self._is_pan & self._is_defining & (levels[-1] > 2 * levels[len(levels) // 10])).any(axis=1)
 
     def correct_for_background(self, evidence: Evidence) -> Evidence:
         """Repeat the `evidence` of an undeclared dataset without the background that all markers have.

@@ -23,6 +23,8 @@ class DatasetLineages(msgspec.Struct, frozen=True, omit_defaults=True):
     """The declared lineages that the shared meta-cells may hold, but that have no distinct population among them."""
     omitted: tuple[str, ...] = ()
     """Detected lineages that the declaration lacks, if they make up much of the shared meta-cells."""
+    covered: tuple[str, ...] = ()
+    """The declared lineages whose cells the tables recognise so completely that no unknown meta-cell is of them."""
 
 
 class LineageMasks(NamedTuple):

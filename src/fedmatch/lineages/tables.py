@@ -77,6 +77,16 @@ TOLERATED_MARKERS = {
     "stromal": ("CD34", "CD90"),
 }
 """Markers that a lineage can express, but that are no evidence for it. Any other listed marker is evidence against."""
+PAN_MARKERS = {
+    "T": ("CD3", "CD3d", "CD3e", "CD3g", "TCRab", "TCRb"),
+    "NK": ("CD56", "NK1.1", "NKp46"),
+    "B": ("B220", "CD19", "CD20", "CD22", "CD79", "CD79a", "CD79b", "PAX5"),
+    "erythroid": DEFINING_MARKERS["erythroid"],
+    "progenitor": DEFINING_MARKERS["progenitor"],
+    "epithelial": ("E-cadherin", "EpCAM", "Pan-cytokeratin"),
+    "endothelial": ("CD31", "CD144"),
+}
+"""The defining markers that nearly every cell of a lineage has. Myeloid and stromal cells have none."""
 _ISOFORM_MARKERS = ("B220",)
 """Their genes do not identify them."""
 

@@ -169,11 +169,11 @@ def _measure_subtype_deficit(own: Populations, partner: Populations, agreement: 
     return -log_ratios / math.sqrt(typical * typical + error * error)
 
 
-def estimate_support(own: Populations, partner: Populations, agreement: Array, uses_lineages: bool) -> Array:
-    """Return the support of each own population, from 0 to 1. With `uses_lineages`, rarity is no sign of absence."""
+def estimate_support(own: Populations, partner: Populations, agreement: Array, is_declared: bool) -> Array:
+    """Return the support of each own population, from 0 to 1. If `is_declared`, rarity is no sign of absence."""
     excess = np.maximum(_measure_subtype_deficit(own, partner, agreement) - METHOD.max_subtype_deficit, 0)
     support = measure_similarity(own, partner, agreement)
-    if not uses_lineages:
+    if not is_declared:
         support -= METHOD.abundance_weight * _measure_lineage_deficit(own, partner, agreement)
     return np.clip(support - METHOD.subtype_deficit_weight * excess, 0, 1)
 

@@ -1,6 +1,7 @@
 """The lineage calls of a dataset. Those of meta-cells read only means that meet the floors, by population."""
 
 from collections.abc import Sequence
+from itertools import compress
 from typing import NamedTuple
 
 import numpy as np
@@ -14,13 +15,16 @@ from fedmatch.datasets.preparation.workers import Workers
 from fedmatch.datasets.sources.base import CellSource, ValueScale
 from fedmatch.lineages.calls import call_cells, call_populations, find_omitted_lineages
 from fedmatch.lineages.evidence import MarkerPanel, compute_gene_evidence, estimate_unscaled_means
-from fedmatch.lineages.names import normalize_lineages
+from fedmatch.lineages.names import LINEAGES, normalize_lineages
 from fedmatch.lineages.stored import DatasetLineages
 from fedmatch.lineages.tables import find_program_genes, resolve_marker_names
 from fedmatch.numerics.elementary import compute_exponential
 from fedmatch.numerics.structure import Structure
 from fedmatch.numerics.vectors import divide_safely
 from fedmatch.protocol.spec import Side
+
+_SOLID_TISSUE_LINEAGES = frozenset({"epithelial", "stromal"})
+"""They indicate an image, whose meta-cells mix lineages. In a suspension, cell-level calls mostly lose rare types."""
 
 
 class LineageInput(NamedTuple):
@@ -82,13 +86,14 @@ def call_lineages(
         evidence, undeclared_evidence = panel.compute_evidence(declared), panel.compute_evidence(())
         if not declared and not inputs.uses_first_rules:  # In a choice among declared lineages, this amplifies noise.
             evidence = panel.correct_for_background(evidence)
-        if declared:
-            masks = _call_source_rows(source, normalization, panel, declared, workers)
+        detected = tuple(compress(LINEAGES, evidence.is_detected_anywhere))
+        if declared or (_SOLID_TISSUE_LINEAGES.intersection(detected) and not inputs.uses_first_rules):
+            masks = _call_source_rows(source, normalization, panel, declared or detected, workers)
             arrays["cell_lineage_masks"] = masks[inputs.cell_order]
     calls = call_populations(evidence, options.side, declared, sizes[:shared_count])
     lineages = calls.dataset
     if inputs.uses_first_rules:
-        lineages = replace(lineages, unconfirmed=())
+        lineages = replace(lineages, unconfirmed=(), covered=())
     elif declared:
         undeclared_calls = call_populations(undeclared_evidence, options.side, (), sizes[:shared_count])
         lineages = replace(lineages, omitted=find_omitted_lineages(undeclared_calls, declared, sizes[:shared_count]))

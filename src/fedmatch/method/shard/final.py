@@ -56,7 +56,8 @@ def _decode_summary(summary: Arrays, link_count: int) -> tuple[Populations, Arra
     if not 0 <= indices.min() <= indices.max() < len(populations.shares):
         raise InputError(f"the received array 'populations' has a value outside range({len(populations.shares)})")
     vectors = decode_directions(summary)
-    return populations._replace(selection=measure_offers(populations, vectors, indices)), vectors
+    offers = measure_offers(populations, vectors, indices, summary["region_evidence"])
+    return populations._replace(selection=offers), vectors
 
 
 def _describe_populations(own: Populations, partner: Populations, agreement: Array) -> Metrics:
@@ -68,7 +69,7 @@ def _describe_populations(own: Populations, partner: Populations, agreement: Arr
     }
 
 
-def match_all_metacells(summaries: list[Arrays], pool: ScanPool | None) -> Matching:
+def match_all_metacells(summaries: list[Arrays], is_declared: bool, pool: ScanPool | None) -> Matching:
     agreement = decode_values(summaries[0]["link_agreement"], FRACTION_SCALE)
     populations, directions = zip(*(_decode_summary(summary, len(agreement)) for summary in summaries), strict=True)
     metrics: Metrics = {
@@ -79,7 +80,7 @@ def match_all_metacells(summaries: list[Arrays], pool: ScanPool | None) -> Match
     supports, is_matched, vectors, doubts = [], [], [], []
     for index, side in enumerate(SIDES):
         summary, own, partner = summaries[index], populations[index], populations[1 - index]
-        supports.append(estimate_support(own, partner, agreement, bool(summary["lineages"].any())))
+        supports.append(estimate_support(own, partner, agreement, is_declared and bool(summary["lineages"].any())))
         is_matched.append((supports[-1] >= METHOD.min_support) & find_selected_partners(own, partner, agreement))
         vectors.append(directions[index][:, :_DIMENSION] * is_matched[-1][summary["populations"], None])
         selected = summary["populations"][summary["direction_peaks"] > 0]

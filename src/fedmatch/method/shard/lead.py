@@ -53,9 +53,10 @@ def solve_round(
     else:
         link_test = LinkTest(*(value for name in _LINK_TEST_METRICS for value in first_metrics[name]))
     is_last = round_index == FINAL_ROUND_INDEX
-    matching = (
-        match_all_metacells(summaries, pool) if is_last else match_samples(summaries, parameters, round_index, pool)
-    )
+    if is_last:
+        matching = match_all_metacells(summaries, overlap.is_declared, pool)
+    else:
+        matching = match_samples(summaries, parameters, round_index, pool)
     evidence = overlap, link_test, matching.pair_count, matching.doubtful_shares
     verdict = decide_verdict(*evidence, parameters.accept_inconclusive)
 

@@ -4,6 +4,7 @@ import numpy as np
 
 from fedmatch.arrays import Array
 from fedmatch.method.populations import Populations, compute_lineage_kernel
+from fedmatch.method.regions import EVIDENT_REGION, POSSIBLE_REGION
 from fedmatch.numerics.linear_algebra import compute_whitening
 from fedmatch.numerics.vectors import (
     average_columns,
@@ -42,19 +43,20 @@ def _find_unbiased_populations(populations: Populations, offers: Array, vectors:
     return (dataset_share >= _MIN_DATASET_FAR_SHARE) & (far_shares >= _MIN_LINEAGE_FAR_SHARE) & (selected_counts > 0.5)
 
 
-def measure_offers(populations: Populations, vectors: Array, indices: Array) -> Array:
+def measure_offers(populations: Populations, vectors: Array, indices: Array, region_evidence: Array) -> Array:
     """Return, from 0 to 1, whether the selected meta-cells represent each population.
 
     Each meta-cell has one of the population `indices`, and a row of `vectors` that is zero unless it is selected.
     A filter on cell types also selects a few meta-cells of other populations, but only on their side that faces
-    those types. A filter on a region selects them on both sides, so those represent their lineage.
+    those types. A filter on a region selects them on both sides, so those represent their lineage. This test
+    decides where the site's `region_evidence` does not.
     """
     is_selected, count = vectors.any(axis=1), len(populations.shares)
     rates = divide_safely(*(np.bincount(rows, minlength=count) for rows in (indices[is_selected], indices)))
     offers = np.minimum(rates / max(compute_mean(rates[indices[is_selected]]), 1e-9), 1).astype(np.float32)
-    is_depleted = offers[indices] <= 0.5
+    is_depleted, is_region = offers[indices] <= 0.5, region_evidence == EVIDENT_REGION
     rows = np.flatnonzero(is_selected & is_depleted)
-    if len(rows) == 0 or compute_mean(offers[indices[is_depleted]]) < _MIN_MEAN_OFFER:
-        return offers
-    is_unbiased = _find_unbiased_populations(populations, offers, vectors[rows], indices[rows])
-    return np.where(is_unbiased, np.float32(1), offers)
+    if len(rows) and compute_mean(offers[indices[is_depleted]]) >= _MIN_MEAN_OFFER:
+        is_unbiased = _find_unbiased_populations(populations, offers, vectors[rows], indices[rows])
+        is_region |= is_unbiased & (region_evidence == POSSIBLE_REGION)
+    return np.where(is_region, np.float32(1), offers)

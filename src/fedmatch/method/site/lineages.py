@@ -4,7 +4,7 @@ import numpy as np
 
 from fedmatch.arrays import Array, Arrays
 from fedmatch.errors import InputError
-from fedmatch.lineages.names import CALL_NAMES
+from fedmatch.lineages.names import CALL_NAMES, FULL_MASK, UNKNOWN_INDEX, encode_lineages
 from fedmatch.lineages.reasons import MATCHED, MISSING_LINEAGE, UNCLEAR_LINEAGE
 from fedmatch.lineages.stored import LineageMasks
 from fedmatch.method.lineages import LineageHeader, create_header, encode_header
@@ -20,12 +20,14 @@ class LineageCalls:
             )
         self.header, self.masks = create_header(dataset.lineages), LineageMasks(*dataset.metacell_lineage_masks)
         self.indices, self._shared_count = dataset.metacell_lineages, dataset.shared_metacell_count
+        self._covered = encode_lineages(dataset.lineages.covered)
 
     def find_unshared_metacells(self, partner: LineageHeader) -> Array:
         """Return the uint8 reason why each meta-cell has no lineage at the `partner`, or `MATCHED` if it has one.
 
-        It has none if a declared lineage that the partner lacks fits it as well as any other, as for every unknown
-        meta-cell. If much of a dataset has none, its unclear meta-cells probably have none either.
+        It has none if a declared lineage that the partner lacks fits it as well as any other. Every lineage that is
+        not covered fits an unknown meta-cell. If much of a dataset has none, its unclear meta-cells probably have none
+        either.
         """
         reasons = np.full(len(self.indices), MATCHED, np.uint8)
         if not self.header.is_callable or not (partner.is_declared or partner.is_callable):
@@ -33,7 +35,7 @@ class LineageCalls:
         common = self.header.possible & partner.possible  # The partner leaves out a lineage that is only local here.
         is_missing, is_unclear = self.masks.likely & common == 0, self.masks.evident & common == 0
         absent = (self.header.shared | self.header.unconfirmed) & ~partner.possible if self.header.is_declared else 0
-        is_ambiguous = self.masks.likely & absent != 0
+        is_ambiguous = np.where(self.indices == UNKNOWN_INDEX, absent & ~self._covered, self.masks.likely & absent) != 0
         reasons[is_ambiguous] = UNCLEAR_LINEAGE
         # Local meta-cells must not affect the decision on shared ones.
         for counted, decided in (
@@ -53,6 +55,14 @@ class LineageCalls:
         if not (self.header.is_declared and partner.is_declared):
             reasons[: self._shared_count] = MATCHED
         return reasons
+
+    def compute_permitted_masks(self, partner: LineageHeader) -> Array:
+        """Return the lineages that each meta-cell's partner may have, or zeros if a dataset has no usable calls.
+
+        An undeclared run keeps the unshared meta-cells, because the `partner` may hold their lineage undetected.
+        """
+        masks = np.where(self.find_unshared_metacells(partner) == MATCHED, self.masks.permitted, np.uint16(FULL_MASK))
+        return masks * bool(self.header.is_callable and partner.is_callable)
 
     def summarize_overlap(self, partner: LineageHeader) -> Arrays:
         """Return the lineage arrays of the first summary."""

@@ -21,6 +21,7 @@ from fedmatch.method.populations import (
     find_selected_partners,
     measure_similarity,
 )
+from fedmatch.method.regions import measure_region_evidence
 from fedmatch.method.schema import EXCHANGE_ROUND_INDICES, FINAL_ROUND_INDEX
 from fedmatch.method.site.compactness import estimate_compactness
 from fedmatch.method.site.dataset import CalledDataset
@@ -69,17 +70,24 @@ class RoundModel:
     """`masks` and `is_selected` have an element for each meta-cell of `restriction`.
 
     The masks are their permitted lineages, or zeros to ignore those. The partner's cells can be matched only to
-    selected meta-cells.
+    selected meta-cells. `cell_counts` is the argument of `measure_region_evidence`.
     """
 
     def __init__(
-        self, dataset: CalledDataset, restriction: Restriction, side: Side, spec: Spec, masks: Array, is_selected: Array
+        self,
+        dataset: CalledDataset,
+        restriction: Restriction,
+        side: Side,
+        spec: Spec,
+        masks: Array,
+        is_selected: Array,
+        cell_counts: Array,
     ) -> None:
         self._dataset, self.restriction, self._structure = dataset, restriction, restriction.structure
         self._side = side
         self._spec = spec
         self._slot_order = compute_slot_order(dataset, spec, len(self._structure.masses))
-        self.masks, self._is_selected = masks, is_selected
+        self.masks, self._is_selected, self._cell_counts = masks, is_selected, cell_counts
         self._frame: Frame | None = None
 
     def run_round(self, round_index: int, state: Arrays) -> Steps:
@@ -187,7 +195,9 @@ class RoundModel:
             vectors=normalize_rows(sums.astype(np.float32)),
             selection=structure.average_populations(self._is_selected[:, None])[:, 0],
         )
-        summary = encode_populations(populations.select_rows(slice(structure.shared_population_count))) | {
+        shared_populations = populations.select_rows(slice(structure.shared_population_count))
+        summary = encode_populations(shared_populations) | {
+            "region_evidence": measure_region_evidence(shared_populations, self._cell_counts),
             "compactness": encode_values(compactness, UNIT_SCALE, np.int8)[order],
             "lineages": self.masks[order],
             "populations": structure.populations[order].astype(np.int8),
