@@ -189,7 +189,8 @@ def _list_targets(archive: zipfile.ZipFile, manifest: Manifest, layout: SiteLayo
 
 
 def _is_empty(directory: Path) -> bool:
-    return not directory.exists() or all(path.name == "lost+found" for path in directory.iterdir())
+    paths = directory.iterdir() if directory.exists() else ()
+    return all(path.name == "lost+found" or path.match(f".{_MARKER_NAME}.*.tmp") for path in paths)
 
 
 def _select_directory(directory: Path, configured: str, requested: Path | None, option: str) -> str:
