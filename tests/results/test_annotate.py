@@ -6,6 +6,7 @@ import pytest
 import fedmatch
 from fedmatch.errors import InputError
 from fedmatch.releases.imputation import impute_genes
+from fedmatch.results.annotate import copy_fields
 
 
 def create_result(cell_names):
@@ -20,6 +21,13 @@ def create_result(cell_names):
 def result_path(tmp_path):
     create_result(["a", "b", "c"]).write_h5ad(tmp_path / "result.h5ad")
     return tmp_path / "result.h5ad"
+
+
+def test_embedding_of_the_same_cells_is_not_copied():
+    result, data = create_result(["a", "b", "c"]), anndata.AnnData(obs=pd.DataFrame(index=["a", "b", "c"]))
+    copy_fields(result, data)
+    assert data.obsm["X_match"].tolist() == [[0, 1], [2, 3], [4, 5]]
+    assert np.shares_memory(data.obsm["X_match"], result.obsm["X_match"])
 
 
 def test_view_is_annotated_and_its_parent_is_not(result_path):

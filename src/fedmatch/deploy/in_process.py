@@ -37,7 +37,7 @@ from fedmatch.site.storage.datasets import open_dataset
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.releases import read_releases, write_release
 from fedmatch.site.storage.sender import DatasetSender
-from fedmatch.system import count_cores
+from fedmatch.system import count_cores, release_free_memory
 from fedmatch.transport.config import NodeConfig
 
 
@@ -153,6 +153,8 @@ def match_in_process(
     with ThreadPoolExecutor(count_cores()) as executor:
         models = {side: SiteModel(datasets[side], side, spec, executor, selections[side]) for side in SIDES}
         record, arrays = _compute_run(spec, models)
+    del models
+    release_free_memory()
     releases: list[tuple[Side, ReleaseKind, tuple[str, ...]]]
     releases = [(side, "labels", (column,)) for side, column in label_senders]
     if imputed_genes:

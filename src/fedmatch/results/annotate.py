@@ -5,6 +5,7 @@ from pathlib import Path
 import anndata
 import pandas as pd
 
+from fedmatch.arrays import Array
 from fedmatch.errors import InputError, convert_read_error
 
 _OPTIONAL_COLUMNS = (
@@ -48,18 +49,27 @@ def _list_result_columns(data: anndata.AnnData) -> list[str]:
     return columns
 
 
+def _find_rows(result_names: pd.Index, cell_names: pd.Index) -> Array | slice:
+    """Return the rows of `cell_names` in `result_names`: a slice if they are equal, so that indexing copies nothing."""
+    if cell_names.equals(result_names):
+        return slice(None)
+    indices: Array = result_names.get_indexer(cell_names)
+    if len(unknown_names := cell_names[indices < 0]):
+        raise InputError(
+            f"{len(unknown_names)} of the {len(cell_names)} cells are not in the result, such as {unknown_names[0]!r}; "
+            f"the result's names are like {result_names[0]!r}"
+        )
+    return indices
+
+
 def copy_fields(result: anndata.AnnData, data: anndata.AnnData, missing_label: str | None = None) -> None:
     """Replace the fields of any earlier result in `data` by those of `result`, by cell name.
 
+    `data` can share memory with `result` afterwards.
     With `missing_label`, the label columns have that value instead of NaN, and no category without a cell.
     """
     check_target(data)
-    indices = result.obs_names.get_indexer(data.obs_names.astype(str))
-    if len(unknown_names := data.obs_names[indices < 0]):
-        raise InputError(
-            f"{len(unknown_names)} of the {data.n_obs} cells are not in the result, such as {unknown_names[0]!r}; "
-            f"the result's names are like {result.obs_names[0]!r}"
-        )
+    indices = _find_rows(result.obs_names, data.obs_names.astype(str))
     columns = {name: result.obs[name].array[indices] for name in result.obs if name.startswith("match_")}
     for name, values in columns.items():
         if missing_label is not None and name.startswith("match_label") and isinstance(values, pd.Categorical):
