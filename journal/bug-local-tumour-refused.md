@@ -6,7 +6,8 @@ floor, the RNA of `mibi_dcis` had "no distinct population" of epithelial cells f
 **Cause.** Only 8 of its 262 shared meta-cells are epithelial. The donor noise moves their ratio between 3.6 and 5.0, and a rare lineage
 needed about 3.9.
 
-**Fix.** A ratio of 3 confirms a lineage in RNA. The doublets that the check must refuse have 2.1. The local populations would confirm it
+**Fix.** A ratio of 3.5 confirms a lineage in RNA, which all of 40 secrets reach. My first limit of 3 let a wrong declaration pass:
+over ten samples, the doublets that the check must refuse have 1.4 to 3.15. The local populations would confirm it
 too, but nothing that leaves the site may depend on them.
 
 **Test.** `test_the_few_shared_metacells_of_a_mostly_local_tumour_confirm_its_lineage` in `tests/method/test_lineage_checks.py`.

@@ -45,9 +45,10 @@ def test_a_missing_lineage_whose_marker_is_dim_stays_unmatched(tissues):
     assert "epithelial" in str(read_overlap(run.reports[0].metrics).describe_exclusions())
 
 
-def test_a_declared_lineage_that_only_doublets_show_makes_the_run_inconclusive(tissues):
+@pytest.mark.parametrize("stride", [1, 2])
+def test_a_declared_lineage_that_only_doublets_show_makes_the_run_inconclusive(tissues, stride):
     protein = tissues.prepare_tissue("mibi_dcis", "protein", TUMOUR, lambda cells: cells[::3])
-    rna = tissues.prepare_tissue("mibi_dcis", "rna", TUMOUR, remove_epithelium)
+    rna = tissues.prepare_tissue("mibi_dcis", "rna", TUMOUR, lambda cells: remove_epithelium(cells[::stride]))
     (report,) = match_tissues(protein, rna).reports
     assert "the rna dataset declares epithelial but has no distinct population" in report.failure
 
@@ -119,13 +120,18 @@ def test_a_correctly_declared_image_of_one_donor_passes_the_lineage_check(tissue
     assert match_tissues(protein, rna).reports[-1].failure is None
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="spillover gives the same ratio without these cells")
+def test_the_rare_endothelium_of_an_image_is_confirmed(tissues):
+    assert "endothelial" not in tissues.prepare_tissue("mibi_breast", "protein", TUMOUR).dataset.lineages.unconfirmed
+
+
 def test_the_few_shared_metacells_of_a_mostly_local_tumour_confirm_its_lineage(tissues):
     def normalize_genes(cells):
         counts = cells.to_df()
         cells.X = np.log1p(counts.div(counts.sum(axis=1), axis=0) * 1e4).to_numpy(np.float32)
         return cells
 
-    lineages = tissues.prepare_tissue("mibi_dcis", "rna", TUMOUR, normalize_genes, bytes([5]) * 32).dataset.lineages
+    lineages = tissues.prepare_tissue("mibi_dcis", "rna", TUMOUR, normalize_genes, bytes([28]) * 32).dataset.lineages
     assert "epithelial" in set(lineages.shared) - set(lineages.unconfirmed)
 
 

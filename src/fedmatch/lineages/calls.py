@@ -21,7 +21,7 @@ _MAX_OMITTED_SHARE = 0.25
 """Of the meta-cells that contradict a declaration. Spillover makes up to a fifth contradict a right one."""
 _MAX_CONFIRMED_OMITTED_SHARE = 0.1
 """The same for those of confirmed lineages."""
-_CONFIRMING_RATIOS: dict[Side, float] = {"protein": 4.0, "rna": 3.0}
+_CONFIRMING_RATIOS: dict[Side, float] = {"protein": 4.0, "rna": 3.5}
 """It suffices for a detected lineage, however bright the others are. The ratio of genes cannot exceed 5.25."""
 _BRIGHT_CONFIRMING_RATIO = 3.0
 """It suffices for a population with two bright markers, unless the lineage is rare."""
