@@ -20,3 +20,6 @@ cores, under 144 clients. In each trial, 3 servers and 8 shards failed at once f
 All 4,823 runs succeeded, and the 20 slowest of each trial gave equal versions when repeated. The median was 16 to 20 s.
 There was no trial without a failure, so the slowest runs do not separate the outage from queueing. This has a third of the
 processes and a thirtieth of the rate of the original, so it does not prove that the stall is gone on 500 machines.
+
+Two more trials at f436335, with the new admission, also ended all their runs: 828 after a kill, and 800 after a silent
+failure. Their slowest took 119 and 94 s.
