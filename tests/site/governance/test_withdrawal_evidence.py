@@ -131,8 +131,8 @@ def test_pool_of_which_a_dataset_keeps_one_member_does_not_erase_the_other(site,
         del cohort.obs["donor"]
         path = site.write_source("pools", cohort)
     options = SourceOptions(exclusions=(Exclusion("group", ("healthy",)),))
-    site.prepare_source("cases", path, donor_column="pool", source=options)
     site.prepare_source("pools", path, donor_column="pool")
+    site.prepare_source("cases", path, donor_column="pool", source=options)
     site.withdraw_donor("study", "P1")
     assert site.count_cells("study", 0) == site.count_cells("pools", 0) == REMAINING_COUNTS
 
