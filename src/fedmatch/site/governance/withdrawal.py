@@ -39,12 +39,17 @@ def _search_datasets(
 
 
 def _execute_request(
-    layout: SiteLayout, path: Path, request: WithdrawalRequest, absent_names: Collection[str] = ()
+    layout: SiteLayout,
+    path: Path,
+    request: WithdrawalRequest,
+    absent_names: Collection[str] = (),
+    *,
+    was_searched: bool = False,
 ) -> WithdrawalScope:
     try:
         scope = _search_datasets(layout, request, absent_names)
     except (InputError, NotFoundError) as error:
-        if not isinstance(error.__cause__, DamagedDatasetError):  # A backup may restore the dataset.
+        if was_searched or not isinstance(error.__cause__, DamagedDatasetError):  # A backup may restore the dataset.
             delete_path(path)
         raise
     delete_path(path)
@@ -72,10 +77,13 @@ def withdraw_donor(
         raise InputError(f"dataset {name} was prepared without donors; name the source's column with --donor-column")
     request = WithdrawalRequest(name, donor, donor_column, registration.info.digest)
     path = layout.pending_withdrawal_directory / compute_digest(content := msgspec.json.encode(request))
+    was_searched = not list_request_paths(layout) and any(
+        (item.requested_dataset, item.donor) == (name, donor) for item in list_withdrawals(layout, request.digest)
+    )
     create_directory(path.parent)
     write_file(path, content)
     with lock_withdrawals(layout):
-        return _execute_request(layout, path, request, absent_names)
+        return _execute_request(layout, path, request, absent_names, was_searched=was_searched)
 
 
 def _log_scope(scope: WithdrawalScope) -> None:

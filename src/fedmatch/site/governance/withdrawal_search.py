@@ -199,7 +199,8 @@ class WithdrawalSearch:
         requested = search.coverages[request.digest]
         if not is_deferred and not requested.cells.has_all_donors:
             raise InputError(f"dataset {request.dataset_name} stores no donors, and {requested.lost_source}")
-        if not is_deferred and self._version_digests.isdisjoint(search.found_digests):
+        withdrawn_digests = {item.digest for item in list_withdrawals(layout) if self._is_requested(item)}
+        if not is_deferred and self._version_digests.isdisjoint(withdrawn_digests.union(search.found_digests)):
             raise NotFoundError(
                 f"dataset {request.dataset_name} has no cell whose column {request.donor_column!r} is {request.donor!r}"
             )
