@@ -10,6 +10,7 @@ another member of a pool.
 
 **Fix.** Each id has its own tombstone and token. A token also tells the site whether the steward named that id, and only then
 starts a search.
+The removal of a dataset is repeated only after its withdrawals, whose tokens need it.
 
 **Test.** `tests/site/governance/test_repeated_withdrawals.py`.
 

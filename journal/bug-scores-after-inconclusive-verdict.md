@@ -12,6 +12,7 @@ documents.
 policy has `accept_inconclusive = true`. Refusing the option itself would also have stopped the runs that pass.
 
 **Test.** `test_no_latent_score_leaves_after_an_inconclusive_round_0` in `tests/privacy/test_disclosure.py`.
+Three scripts of withdrawals, whose set-up needs an inconclusive run, were ported by adding the key to their policies.
 
 **Cost.** Existing sites have to add the key to allow such runs. `fedmatch match` and new local clusters, which have one
 custodian, set it. A site relies on the shard's report, as it does for a failed verdict.

@@ -78,6 +78,11 @@ class CatchUp:
         """Those with a tombstone; None until the tombstones have been read."""
         self.reported_withdrawals: set[WithdrawalKey] = set()
         """Those that a server or a run record has named."""
+        self.attempted_withdrawals: set[WithdrawalKey] = set()
+        """Those that the erasure thread has tried to repeat."""
+        restrictions.list_needed_digests = lambda: {
+            key.dataset_digest for key in self._list_missing_withdrawals() - self.attempted_withdrawals
+        }
 
     @property
     def _pulls(self) -> _Pulls:

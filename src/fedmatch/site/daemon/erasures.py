@@ -191,5 +191,8 @@ class ErasureWorker:
         self._host.registry.suspended_digests.add(key.dataset_digest)
         if time.monotonic() >= self._retry_times.get(key, 0.0):
             self._retry_times[key] = time.monotonic() + _RETRY_SECONDS
-            repeat_withdrawal(self._layout, key.dataset_digest, key.token)
+            try:
+                repeat_withdrawal(self._layout, key.dataset_digest, key.token)
+            finally:
+                self._catch_up.attempted_withdrawals.add(key)
             complete_erasures(self._layout)

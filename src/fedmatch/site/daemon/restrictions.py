@@ -95,6 +95,8 @@ class RestrictionTracker:
         """The name and the digest of each current dataset whose successor the site has lost."""
         self.is_policy_outdated = False
         self.has_unapplied_keys = False
+        self.list_needed_digests: Callable[[], set[str]] = set
+        """The datasets whose removal has to wait, because only they can resolve the token of a withdrawal."""
 
     def add_reported_keys(self, keys: Iterable[WithdrawalKey]) -> None:
         with self._lock:
@@ -112,14 +114,14 @@ class RestrictionTracker:
         with suppress(PolicyError):  # The next pass reads it again.
             self._compare_policy(is_caught_up, is_confirmed)
         if self._changes.poll_paths() or self.has_unapplied_keys:
-            self._repeat_removals()
+            is_complete = self._repeat_removals()
             current = (item.key for item in list_registrations(self._layout))
             superseded = self._select_datasets(Kind.SUPERSESSION, current)
             for key in superseded:
                 mark_superseded(self._layout, key)
             self.superseded_datasets = frozenset((key.name, key.digest) for key in superseded)
             self._dataset_restrictions = read_dataset_restrictions(self._layout)
-            self.has_unapplied_keys = False
+            self.has_unapplied_keys = not is_complete
         restrictions = self._dataset_restrictions.union([self._policy] if self._policy.number else [])
         self.local_keys = frozenset(restriction.encode_key() for restriction in restrictions)
 
@@ -129,14 +131,18 @@ class RestrictionTracker:
     def _select_datasets(self, kind: Kind, datasets: Iterable[RegistrationKey]) -> tuple[RegistrationKey, ...]:
         return tuple(dataset for dataset in datasets if create_dataset_restriction(kind, dataset) in self._reported)
 
-    def _repeat_removals(self) -> None:
+    def _repeat_removals(self) -> bool:
+        """Return False if a removal has to wait."""
         for removal in self._list_reported(Kind.RUN_REMOVAL):
             write_run_tombstone(self._layout, removal.subject[:RUN_ID_LENGTH])
         datasets = (item.key for item in list_all_registrations(self._layout))
-        if removed := self._select_datasets(Kind.DATASET_REMOVAL, datasets):
+        reported, needed_digests = self._select_datasets(Kind.DATASET_REMOVAL, datasets), self.list_needed_digests()
+        needed_names = {key.name for key in reported if key.digest in needed_digests}
+        if removed := tuple(key for key in reported if key.name not in needed_names):
             write_tombstone(self._layout, DatasetRemoval(removed))
             with suppress(PolicyError):
                 self._on_dataset_removal()
+        return not needed_names
 
     def _compare_policy(self, is_caught_up: bool, is_confirmed: bool) -> None:
         subject, own = compute_policy_subject(self._layout), self._policy
