@@ -35,6 +35,10 @@ Half of all its cells as the rule missed supersets; that and nine tenths of the 
 failure). Its files equal those of a site whose second dataset has more cells of the donor under a pseudonym, where they must be
 erased, and its steward has declared the column to name donors. Blocking both would make every such superset undecided.
 
+**An unrelated cohort with row numbers as names** and other features is undecided once a source is gone
+(`test_other_cohort_with_row_numbers_stays_usable`, an expected failure). Neither the stored hashes nor the names tell it from a
+sorted copy, which must not be used.
+
 **Noise.** The statistic is the correlation between the two datasets' cosine similarities of each cell's deviation from its
 meta-cell. On simulated sites of 6,000 cells, with 20 to 300 pairs, with and without a donor floor:
 

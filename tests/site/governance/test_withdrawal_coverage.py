@@ -1,6 +1,7 @@
 """Which datasets and cells a withdrawal covers."""
 
 import shutil
+from contextlib import suppress
 
 import numpy as np
 import pandas as pd
@@ -93,6 +94,27 @@ def test_other_cohort_at_the_same_path_is_listed_and_unchanged(site, cohort, fea
     site.withdraw_donor("pilot", "P1")
     assert "Dataset blood has other cells under the same id" in capsys.readouterr().out
     assert site.count_cells("blood", 0) == ALL_COUNTS
+    assert site.is_usable("blood")
+
+
+@pytest.fixture
+def numbered_cohorts(site, cohort):
+    """The second cohort has overwritten the source of the first, and has its row numbers as names."""
+    site.prepare_source("pilot", site.write_source("export", cohort))
+    site.prepare_source("blood", site.write_source("export", create_cohort(1)[:, 1:]))
+
+
+def test_other_cohort_with_row_numbers_is_listed_and_unchanged(site, numbered_cohorts, capsys):
+    with pytest.raises(InputError, match="dataset blood is not used"):
+        site.withdraw_donor("pilot", "P1")
+    assert "Dataset blood has other cells under the same id" in capsys.readouterr().out
+    assert site.count_cells("blood", 0) == ALL_COUNTS
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="without the first source, it could be a sorted copy")
+def test_other_cohort_with_row_numbers_stays_usable(site, numbered_cohorts):
+    with suppress(InputError):
+        site.withdraw_donor("pilot", "P1")
     assert site.is_usable("blood")
 
 

@@ -4,6 +4,7 @@ import anndata
 import numpy as np
 import pytest
 
+from fedmatch.datasets.preparation import prepare
 from fedmatch.errors import InputError
 from fedmatch.site.daemon.registry import DatasetRegistry
 from fedmatch.site.storage.catalog import find_registration, restore_dataset
@@ -102,6 +103,19 @@ def test_dataset_without_a_successor_is_erased_and_no_longer_published(site):
     assert site.count_cells("blood") == REMAINING_COUNTS
     assert not registry.get_catalog().datasets
     assert registry.get_catalog().list_names(digest) == ["blood"]
+
+
+def test_overtaken_withdrawal_does_not_report_an_unpublished_dataset(site, cohort, monkeypatch, capsys):
+    def prepare_after_another_withdrawal(*arguments, **options):
+        monkeypatch.undo()
+        site.withdraw_donor("blood", "P2")
+        return prepare.prepare_dataset(*arguments, **options)
+
+    site.prepare_cells("blood", cohort)
+    monkeypatch.setattr(prepare, "prepare_dataset", prepare_after_another_withdrawal)
+    site.withdraw_donor("blood", "P1")
+    assert "no longer published" not in capsys.readouterr().out
+    assert site.count_cells("blood") == [200, 0, 0, 200, 200, 200] and site.is_usable("blood")
 
 
 DELETED_VALUES = pytest.mark.xfail(

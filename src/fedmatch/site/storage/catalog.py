@@ -20,7 +20,7 @@ from fedmatch.datasets.options import PrepareOptions
 from fedmatch.datasets.prepared import FORMAT_VERSION, PreparedDataset
 from fedmatch.datasets.sources.base import Interpretation
 from fedmatch.datasets.verified import DamagedDatasetError
-from fedmatch.errors import InputError, NotFoundError, convert_read_error
+from fedmatch.errors import FedmatchError, InputError, NotFoundError, convert_read_error
 from fedmatch.pki.identity import validate_name
 from fedmatch.protocol.messages import DatasetInfo
 from fedmatch.protocol.records import RunRequest
@@ -386,7 +386,12 @@ def register_dataset(
                 expected_digest=expected_digest,
             )
             if predecessor_digest:
-                check_successor(layout, dataset, predecessor_digest)
+                try:
+                    check_successor(layout, dataset, predecessor_digest)
+                except FedmatchError:
+                    if list_withdrawals(layout) == withdrawals:
+                        raise
+                    continue  # The predecessor may have lost further cells.
             check_no_withdrawn_cells(layout, dataset, withdrawals)
             info = describe_dataset(name, dataset)
             with (
