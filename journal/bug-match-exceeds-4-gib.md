@@ -8,5 +8,7 @@
   The command writes its outputs in parts, one after the other, and `fedmatch.match` hands its arrays to the user's
   objects without a copy.
 - **Test.** `tests/datasets/sources/test_anndata_objects.py` and `tests/results/test_annotate.py`.
-  The full size was measured by hand.
+  The full size completes on one core under `prlimit --data` at 4 GiB.
+  On two or four cores, `fedmatch.match` exceeds that limit, which also counts an arena of 1 GiB
+  that Arrow reserves but hardly uses. Returning freed memory between the stages did not suffice on four cores.
 - **Cost.** The two preparations no longer overlap.
