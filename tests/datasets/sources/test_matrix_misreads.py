@@ -240,3 +240,43 @@ def test_consecutive_numbers_may_be_cell_ids(tmp_path, cells):
     lists = {"genes.csv": "gene\nCD3E\nCD4\n", "cells.csv": cells}
     contents = read_contents(write_matrix_market(tmp_path, SMALL_COUNTS, lists), "rna")
     assert (contents["names"], contents["features"], contents["values"]) == (list("012"), ["CD3E", "CD4"], SMALL_COUNTS)
+
+
+@pytest.mark.parametrize("index_label", [None, "Unnamed: 0"])
+@pytest.mark.parametrize("headers", [("gene_id", "barcode"), (0, 0), ("x", "x"), ("ensembl", "CB")])
+def test_row_numbers_of_filtered_lists_are_no_names(tmp_path, headers, index_label):
+    genes, cells = ["ENSG00000198851", "ENSG00000010610"], [f"AAACCTGAG{base}-1" for base in "ACG"]
+    lists = {
+        "genes.csv": pd.DataFrame({headers[0]: genes}, [7, 2]).to_csv(index_label=index_label),
+        "cells.csv": pd.DataFrame({headers[1]: cells}, [0, 4, 9]).to_csv(index_label=index_label),
+    }
+    contents = read_contents(write_matrix_market(tmp_path, SMALL_COUNTS, lists), "rna")
+    assert (contents["features"], contents["names"]) == (genes, cells)
+
+
+def test_ensembl_ids_are_preferred_to_numbers_and_biotypes(tmp_path):
+    genes = [f"ENSG{index:011}" for index in range(20)]
+    variables = pd.DataFrame({"biotype": ["lncRNA", "TEC"] * 10, "accession": genes}, list(map(str, range(0, 40, 2))))
+    data = anndata.AnnData(COUNTS.to_numpy()[:3, :20], var=variables)
+    lists = {"genes.csv": variables.to_csv(), "barcodes.tsv": "a\nb\nc\n"}
+    for path in (write_h5ad(tmp_path, data), write_matrix_market(tmp_path, data.X, lists)):
+        assert read_contents(path, "rna")["features"] == genes
+
+
+@pytest.mark.parametrize("name", ["CD80", "Lefty"])
+@pytest.mark.parametrize("is_frame", [False, True])
+def test_dropped_zarr_feature_needs_no_chunk(tmp_path, is_frame, name):
+    markers, path = draw_intensities(MARKERS).assign(**{name: 0.0}), tmp_path / "cells.zarr"
+    data = create_anndata(COUNTS if is_frame else markers)
+    data.obsm = {"protein": markers.set_axis(data.obs_names)} if is_frame else {}
+    data.write_zarr(path)
+    if not is_frame:
+        sharding = {"shards": (400, 1)} if (path / "zarr.json").exists() else {}
+        settings = {} if zarr.__version__.startswith("2.") else {"use_consolidated": False}
+        group = zarr.open_group(path, mode="r+", **settings)
+        write_elem(group, "X", data.X, dataset_kwargs={"chunks": (400, 1), **sharding})
+    for file in (path / f"obsm/protein/{name}").rglob("0") if is_frame else (path / "X").rglob("*6"):
+        file.unlink()  # Version 2 of the library writes chunks of zeros.
+    with pytest.raises(InputError, match=r"lacks the chunk .* --drop-feature"):
+        read_contents(path, "protein")
+    assert read_contents(path, "protein", drop_features=(name,))["features"] == MARKERS

@@ -21,13 +21,18 @@ from fedmatch.datasets.sources.cell_file import Column, MatrixFile, ReadContext,
 from fedmatch.datasets.sources.columns import (
     MAX_USUAL_PANEL_SIZE,
     are_markers,
-    count_feature_names,
     get_feature_side,
     may_be_genes,
+    rank_name_column,
 )
 from fedmatch.datasets.sources.matrices import CsrMatrix, DenseMatrix, Matrix, densify, transpose_matrix
 from fedmatch.datasets.sources.vocabulary import find_coordinate_columns
-from fedmatch.datasets.sources.zarr_chunks import check_chunks, check_column_chunks, check_coordinate_chunks
+from fedmatch.datasets.sources.zarr_chunks import (
+    MissingChunkError,
+    check_chunks,
+    check_column_chunks,
+    check_coordinate_chunks,
+)
 from fedmatch.errors import InputError
 from fedmatch.links.channels import find_marker
 from fedmatch.links.table import is_ensembl_id
@@ -36,7 +41,6 @@ _SYMBOL_COLUMNS = (
     *("gene_symbols", "gene_symbol", "feature_name", "gene_names", "gene_name", "hgnc_symbol", "symbol"),
     *("external_gene_name", "gene_short_name", "gene", "marker", "target", "name"),
 )
-_MIN_SYMBOL_COUNT = 10
 _MARKER_COLUMN = re.compile(
     r"(markers?|target|antigen|antibody|protein|stain|channel|clean_target)(_?name)?|\$?pns|desc|name"
 )
@@ -194,11 +198,7 @@ class AnnDataFile(MatrixFile):
 
     def _check_chunks(self) -> None:
         element = self._group[self._matrix_key]
-        arrays = (
-            [element[name] for name in ("data", "indices", "indptr") if name in element]
-            if _is_group(element)
-            else [element]
-        )
+        arrays = [element[name] for name in ("data", "indices", "indptr") if _is_group(element) and name in element]
         for array in (*arrays, self._obs.open_index(), *(frame.open_index() for frame in self._variables.values())):
             check_chunks(self.path, array)
 
@@ -340,9 +340,9 @@ class AnnDataFile(MatrixFile):
         if sum(name.isdigit() or is_ensembl_id(name) for name in index) >= 0.9 * len(index):
             if symbol_column:
                 return symbol_column
-            counts = {name: count_feature_names(_read_strings(variables, name)) for name in variables.names}
-            if max(counts.values(), default=0) >= min(_MIN_SYMBOL_COUNT, max(1, len(index) / 2)):
-                return max(counts, key=counts.__getitem__)
+            ranks = {name: rank_name_column(_read_strings(variables, name or None)) for name in ("", *variables.names)}
+            if best_column := max(ranks, key=ranks.__getitem__):
+                return best_column
         if not is_panel:
             return ""
         return max(
@@ -367,7 +367,7 @@ class AnnDataFile(MatrixFile):
     def _open_matrix(self, dtype: type[np.floating]) -> Matrix:
         element = self._group[self._matrix_key]
         if self._matrix_key.startswith("obsm/") and (frame := self._get_obsm_frame(self._matrix_key)):
-            values = np.stack([np.asarray(self._read_checked_column(frame, name), dtype) for name in frame.names], 1)
+            values = np.stack([np.asarray(frame.read_column(name), dtype) for name in frame.names], 1)
             return DenseMatrix(lambda: values, dtype)
         shape, expected_shape = _get_shape(element), (self._obs.count_rows(), len(self.columns))
         if shape != expected_shape:
@@ -383,6 +383,27 @@ class AnnDataFile(MatrixFile):
         if "csc" in str(element.attrs.get("encoding-type", element.attrs.get("h5sparse_format"))):
             return transpose_matrix(CsrMatrix(open_dataset, shape[0], dtype), self.context.temporary_arrays)
         return CsrMatrix(open_dataset, shape[1], dtype)
+
+    def _check_matrix_columns(self, indices: list[int]) -> None:
+        """Check the chunks of a dense matrix or a data frame. A column that is not read may well be all zero."""
+        if not self._checks_chunks:
+            return
+        if not _is_group(element := self._group[self._matrix_key]):
+            check_chunks(self.path, element, indices)
+        elif self._matrix_key.startswith("obsm/") and (frame := self._get_obsm_frame(self._matrix_key)):
+            for index in indices:
+                frame.check_chunks(self.path, frame.names[index])
+
+    def load_matrix(self, feature_indices: list[int], id_index: int | None, coordinate_indices: list[int]) -> Matrix:
+        try:
+            self._check_matrix_columns(feature_indices)
+        except MissingChunkError as error:
+            raise MissingChunkError(f"{error}. Pass --drop-feature for a feature that is all zero") from error
+        return super().load_matrix(feature_indices, id_index, coordinate_indices)
+
+    def read_numbers(self, index: int) -> Array:
+        self._check_matrix_columns([index])
+        return super().read_numbers(index)
 
     def read_cell_names(self) -> pa.Array:
         return self.read_row_labels(None)

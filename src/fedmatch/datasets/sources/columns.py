@@ -21,7 +21,14 @@ from fedmatch.datasets.sources.vocabulary import (
 from fedmatch.errors import InputError
 from fedmatch.links.channels import identify_channels
 from fedmatch.links.measurements import parse_header
-from fedmatch.links.table import get_marker, index_genes, is_gene_symbol, normalize_gene_name, normalize_marker_name
+from fedmatch.links.table import (
+    get_marker,
+    index_genes,
+    is_ensembl_id,
+    is_gene_symbol,
+    normalize_gene_name,
+    normalize_marker_name,
+)
 from fedmatch.protocol.spec import Side
 
 AXES: tuple[Role, Role] = ("x", "y")
@@ -32,6 +39,7 @@ _MAX_CODE_COUNT = 20
 """The number of distinct numbers that a text column may have without being a measurement with placeholders."""
 MAX_USUAL_PANEL_SIZE = 400
 _MIN_GENE_PANEL_SIZE = 50
+_MIN_SYMBOL_COUNT = 10
 _MAX_PANEL_SIZE = 1000
 """More markers than any antibody panel has."""
 _FEATURE_TYPES: dict[Side, tuple[str, ...]] = {
@@ -85,6 +93,13 @@ def are_markers(names: Sequence[str]) -> bool:
 def count_feature_names(names: Iterable[str]) -> int:
     """Return the number of distinct `names` that are gene symbols or known markers."""
     return sum(is_gene_symbol(name) or get_marker(name) is not None for name in set(names))
+
+
+def rank_name_column(names: Sequence[str]) -> tuple[int, int]:
+    """Return the numbers of symbols and of Ensembl ids in `names`, or 0 for so few as chance gives (biotype TEC)."""
+    min_count = min(_MIN_SYMBOL_COUNT, len(names) / 2)
+    symbol_count, id_count = count_feature_names(names), sum(map(is_ensembl_id, set(names)))
+    return symbol_count if symbol_count >= min_count else 0, id_count if id_count >= min_count else 0
 
 
 def may_be_genes(names: Sequence[str]) -> bool:

@@ -20,6 +20,9 @@ from fedmatch.links.table import get_marker, is_gene_symbol
 SPELLING_REASON = "not spelled like the genes"
 _MAX_SCORE_COUNT = 64
 """The number of columns at each end of a gene table whose values are checked."""
+_MIN_FRACTION_SHARE = 0.8
+"""Rounding to one decimal leaves 0.9 of the nonzero values fractional."""
+_MIN_INTEGER_COUNT = 10
 _MIN_AFFIX_SHARE = 0.1
 _APPENDED_WORD = re.compile(r"[._]([A-Za-z]{5,})(?![A-Za-z\d])")
 _ENSEMBL_ID = re.compile(r"[\W_]*ENS[A-Z]*G\d{11}(\.\d+)?[\W_]*")
@@ -45,6 +48,38 @@ def extract_symbols(names: Sequence[str]) -> list[str]:
             for match, symbol in zip(matches, symbols, strict=True)
         ]
     return symbols
+
+
+def find_unknown_genes(names: Sequence[str]) -> list[int]:
+    """Return the indices of the `names` that have no Ensembl id, protein-coding symbol or marker's name."""
+    return [
+        index
+        for index, (name, symbol) in enumerate(zip(names, extract_symbols(names), strict=True))
+        if not (_ENSEMBL_ID.search(name) or is_gene_symbol(symbol) or get_marker(symbol))
+    ]
+
+
+def _find_integer_columns(
+    indices: list[int], names: Sequence[str], sample_columns: Callable[[list[int]], Array]
+) -> list[int]:
+    """Return the columns at both ends of the normalised genes `indices` that have unknown `names` and only integers."""
+    outer = [
+        indices[position]
+        for position in find_unknown_genes(names)
+        if not _MAX_SCORE_COUNT <= position < len(indices) - _MAX_SCORE_COUNT
+    ]
+    if not outer:
+        return []
+    reference = indices[:: 1 + len(indices) // _MAX_SCORE_COUNT]
+    sampled = list(dict.fromkeys(outer + reference))
+    values = np.nan_to_num(sample_columns(sampled))
+    nonzero_counts, fraction_counts = np.count_nonzero(values, axis=0), np.count_nonzero(values % 1, axis=0)
+    is_reference = np.isin(sampled, reference) & (nonzero_counts > 0)
+    is_normalized = fraction_counts > _MIN_FRACTION_SHARE * nonzero_counts
+    if np.count_nonzero(is_reference & is_normalized) <= np.count_nonzero(is_reference) / 2:
+        return []
+    is_integer = (fraction_counts == 0) & (nonzero_counts >= _MIN_INTEGER_COUNT)
+    return [outer[position] for position in np.flatnonzero(is_integer[: len(outer)])]
 
 
 def _find_score_columns(indices: list[int], sample_columns: Callable[[list[int]], Array]) -> list[int]:
@@ -116,4 +151,6 @@ def classify_genes(
     gene_indices = [index for index, item in enumerate(assignments) if is_table and item.role == "feature"]
     for index in _find_score_columns(gene_indices, sample_columns):
         assignments[index] = Assignment("annotation", columns[index].name, "negative or fractional, unlike the genes")
+    for index in _find_integer_columns(gene_indices, [columns[index].name for index in gene_indices], sample_columns):
+        assignments[index] = Assignment("annotation", columns[index].name, "integers, unlike the genes")
     return assignments

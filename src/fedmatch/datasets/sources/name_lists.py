@@ -5,14 +5,15 @@ from pathlib import Path
 from typing import NamedTuple
 
 from fedmatch.datasets.sources.cell_file import Column
-from fedmatch.datasets.sources.columns import count_feature_names, get_feature_side
+from fedmatch.datasets.sources.columns import count_feature_names, get_feature_side, rank_name_column
 from fedmatch.datasets.sources.vocabulary import find_id_columns
 from fedmatch.delimited import MISSING_VALUES, read_rows
 from fedmatch.errors import InputError
 from fedmatch.links.table import is_ensembl_id
 
 _HEADER_NAME = re.compile(r"^x$|^(cell|barcode|bc_|gene|feature|symbol|name|id)[a-z_]*$", re.IGNORECASE)
-_ROW_NUMBER_HEADER = re.compile(r"|x|v1|index|row([\W_]?(names?|number))?", re.IGNORECASE)
+_ROW_NUMBER_HEADER = re.compile(r"|x|v1|unnamed: 0|index|row([\W_]?(names?|number))?", re.IGNORECASE)
+_IDENTIFIER = re.compile(r"[ACGT]{8}|ENS[A-Z]*G\d{11}")
 _FEATURE_HEADERS = ("gene_name", "gene_names", "gene_symbol", "gene_symbols", "symbol", "feature_name", "gene")
 _TYPE_HEADER = re.compile(r"(feature[\W_]?)?types?|modality|assay")
 
@@ -42,17 +43,24 @@ def list_header_counts(rows: list[list[str]]) -> tuple[int, ...]:
         return (0,)
     if (first := rows[0][0]) == "0":
         return (0, 1) if rows[1:] and rows[1][0] == "1" else (1, 0)
-    return (int(first in ("", "V1") or (not re.search(r"\d", first) and any(map(_HEADER_NAME.search, rows[0])))),)
+    is_named = not re.search(r"\d", first) and any(map(_HEADER_NAME.search, rows[0]))
+    return (int(is_named or first in ("", "V1", "Unnamed: 0")),)
 
 
 def _has_names_after_numbers(names: NameList) -> bool:
-    """Whether the consecutive numbers in the first column are row numbers rather than ids."""
+    """Whether the integers in the first column are row numbers rather than ids.
+
+    A filtered or sorted data frame keeps its row numbers. Those resemble ids, so the names must then be recognisable.
+    """
     header, rows = names
     second = names.get_column(1)
     if len(set(second)) <= len(rows) / 2 or not any(re.search("[A-DF-Za-df-z]", name) for name in second):
         return False
+    is_named = any(_HEADER_NAME.search(name) or find_id_columns([name]) for name in (header or [])[1:2])
+    is_consecutive = any(names.get_column(0) == list(map(str, range(start, start + len(rows)))) for start in (0, 1))
+    if not (is_consecutive or is_named or count_feature_names(second) or any(map(_IDENTIFIER.search, second))):
+        return False
     if header is not None:
-        is_named = any(_HEADER_NAME.search(name) or find_id_columns([name]) for name in header[1:2])
         return bool(_ROW_NUMBER_HEADER.fullmatch(header[0])) and (is_named or len(set(second)) == len(rows))
     if len(rows[0]) == 2:
         return True
@@ -67,8 +75,7 @@ def remove_row_numbers(names: NameList) -> NameList:
         return names
     if header is not None and len(header) == width - 1:  # R's write.table gives the row names no header.
         header = ["", *header]
-    is_numbered = any(names.get_column(0) == list(map(str, range(start, start + len(rows)))) for start in (0, 1))
-    if is_numbered and _has_names_after_numbers(NameList(header, rows)):
+    if all(map(str.isdigit, names.get_column(0))) and _has_names_after_numbers(NameList(header, rows)):
         return NameList(header and header[1:], [fields[1:] for fields in rows])
     return NameList(header, rows)
 
@@ -76,7 +83,7 @@ def remove_row_numbers(names: NameList) -> NameList:
 def _select_name_column(features: NameList, headers: list[str]) -> int:
     if listed := [headers.index(name) for name in _FEATURE_HEADERS if name in headers]:
         return listed[0]
-    return max(range(len(headers)), key=lambda index: count_feature_names(features.get_column(index)))
+    return max(range(len(headers)), key=lambda index: rank_name_column(features.get_column(index)))
 
 
 def describe_features(features: NameList, choices: dict[str, str], is_legacy: bool) -> list[Column]:

@@ -9,6 +9,8 @@ import numpy as np
 
 from fedmatch.arrays import Array
 from fedmatch.datasets.sources.base import CellSource, ValueScale
+from fedmatch.datasets.sources.cell_file import list_names
+from fedmatch.datasets.sources.genes import find_unknown_genes
 from fedmatch.datasets.sources.matrices import densify
 from fedmatch.errors import InputError
 from fedmatch.protocol.spec import Side
@@ -180,6 +182,25 @@ def _check_file_scales(source: CellSource, files: Mapping[str, range]) -> None:
             )
 
 
+def _check_unknown_genes(source: CellSource, blocks: list[Any], scale: ValueScale) -> None:
+    """Raise AmbiguousScaleError if columns that may be annotations decide whether the genes are log-transformed."""
+    unknown = find_unknown_genes(source.feature_names)
+    known = np.setdiff1d(np.arange(len(source.feature_names)), unknown)
+    known_blocks = [block[:, known] for block in blocks]
+    if len(values := _get_nonzero_values(known_blocks)) <= len(_get_nonzero_values(blocks)) / 2:
+        return
+    known_scale = _estimate_scale(known_blocks, "rna", source.declared_scale).scale
+    if (known_scale in ("log", "scaled")) == (scale in ("log", "scaled")):
+        return
+    others = np.nan_to_num(np.vstack([densify(block[:, unknown]) for block in blocks]))
+    is_outlier = (others < 0) | (others % 1 != 0) if known_scale == "counts" else others > values.max()
+    if names := [source.feature_names[unknown[index]] for index in np.flatnonzero(is_outlier.any(axis=0))]:
+        raise AmbiguousScaleError(
+            f"the known genes have the scale {known_scale}, but these columns do not: {list_names(names)}. Pass "
+            f"--drop-feature for those that are no genes, or {_ADVICE.format(side='rna')}"
+        )
+
+
 def infer_value_scale(source: CellSource) -> ValueScale:
     """Return "counts" or "intensities" for linear values, and "log" or "scaled" for logarithms."""
     files = {path: rows for path, rows in source.get_file_rows().items() if rows}
@@ -192,4 +213,6 @@ def infer_value_scale(source: CellSource) -> ValueScale:
             "the values do not show whether they are linear (intensities) or logarithms (log, scaled); "
             + _ADVICE.format(side=source.side)
         )
+    if source.side == "rna":
+        _check_unknown_genes(source, blocks, scale)
     return scale

@@ -1,7 +1,7 @@
 """Detects an incomplete copy of a Zarr store. Zarr reads a missing chunk as zeros, and writes no chunk of zeros."""
 
 import math
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from itertools import product
 from pathlib import Path
 from typing import Any
@@ -45,13 +45,15 @@ def _create_error(path: Path, ranges: list[range]) -> MissingChunkError:
     )
 
 
-def check_chunks(store_path: Path, array: Any) -> None:
+def check_chunks(store_path: Path, array: Any, column_indices: Sequence[int] | None = None) -> None:
     """Raise InputError if `array` lacks a chunk that cannot plausibly consist of zeros.
 
-    It is a dense matrix, a vector of a sparse one, or an index.
+    It is a vector of a sparse matrix, an index, or a dense matrix of which `column_indices` are read.
     """
     has_genes = array.ndim == 2 and array.shape[1] > MAX_USUAL_PANEL_SIZE
     for path, ranges in _find_missing_chunks(store_path, array):
+        if column_indices is not None and not any(index in ranges[-1] for index in column_indices):
+            continue
         size = math.prod(map(len, ranges))
         if size > 1 and not (has_genes and (len(ranges[1]) <= _MAX_ZERO_GENE_COUNT or size <= _MAX_ZERO_ENTRY_COUNT)):
             raise _create_error(path, ranges)

@@ -1,0 +1,46 @@
+"""A numeric annotation of unknown name must not decide the scale of the genes."""
+
+import numpy as np
+import pandas as pd
+import pytest
+from scipy.sparse import csr_matrix
+
+from fedmatch.datasets.sources.scale import AmbiguousScaleError, infer_value_scale
+from fedmatch.links.table import get_linkable_genes
+from tests.datasets.sources.reading import open_files
+from tests.datasets.sources.test_scale import COUNTS, NORMALIZED
+from tests.datasets.sources.writing import create_anndata, draw_columns, write_h5ad, write_table
+
+GENES = [*sorted(get_linkable_genes())[:198], "LINC00115", "AL627309.1"]
+LOGARITHMS = pd.DataFrame(np.log1p(NORMALIZED), columns=GENES)
+
+
+@pytest.mark.parametrize("gene_count", [30, 200])
+@pytest.mark.parametrize("name", ["TCR_clonotype", "HbA1c"])
+def test_integers_among_normalized_genes_are_an_annotation(tmp_path, name, gene_count):
+    table = LOGARITHMS.iloc[:, -gene_count:].round(2).assign(**{name: np.arange(400) * 7 % 300})
+    with open_files([write_table(tmp_path, table)], "rna") as source:
+        assert (list(source.feature_names), infer_value_scale(source)) == (GENES[-gene_count:], "log")
+
+
+@pytest.mark.parametrize("is_table", [False, True])
+@pytest.mark.parametrize(
+    ("genes", "maximum", "scale"),
+    [(LOGARITHMS, 60, "log"), (pd.DataFrame(COUNTS.clip(0, 15), None, GENES), 9, "counts")],
+)
+def test_unknown_column_does_not_decide_the_scale(tmp_path, genes, maximum, scale, is_table):
+    table = genes.join(draw_columns(["HbA1c"], maximum) * (np.arange(400) % 3 == 0)[:, None])
+    data = create_anndata(table)
+    data.X = csr_matrix(data.X)
+    paths = [write_table(tmp_path, table) if is_table else write_h5ad(tmp_path, data)]
+    with open_files(paths, "rna") as source, pytest.raises(AmbiguousScaleError, match=r"do not: 'HbA1c'\. Pass --drop"):
+        infer_value_scale(source)
+    with open_files(paths, "rna", drop_features=("HbA1c",)) as source:
+        assert infer_value_scale(source) == scale
+
+
+@pytest.mark.parametrize("values", [COUNTS, np.log2(COUNTS + 1), NORMALIZED.round(1), LOGARITHMS.round(1)])
+def test_genes_of_unknown_name_are_kept(tmp_path, values):
+    table = pd.DataFrame(np.asarray(values)).add_prefix("LINC0")
+    with open_files([write_table(tmp_path, table)], "rna") as source:
+        assert list(source.feature_names) == list(table)
