@@ -36,8 +36,7 @@ disks, and allows no delay for a confirmed request or an outcome. It found no vi
 one in 40, so the fixed schedules of `test_safeguards.py`, each of which fails under one mutation, are the stronger check.
 
 Three reduced runs of the fault check, with 4 to 6 sites, had no violation in 237 faults and 666 runs. They preceded the change
-that lets sites keep their levels. The protocol simulator has its own server without the rule, so it still allows a second outcome
-after both sites have lost the first.
+that lets sites keep their levels.
 
 ## Cost
 
@@ -62,3 +61,6 @@ A submit that a server and both sites confirm is unknown if all three lose their
 the state of a history without that submit, so no rule can answer differently in the two. A site already announces a new
 run to every connected server before it replies. Only a confirmation by all five holders would add copies; it would refuse
 every submit while one node is down, and the loss of five disks would remain.
+
+The same holds for a policy edit at a stopped site that then reverts, and for a withdrawal after snapshots of the site and all
+its servers. `tests/simulator/cluster/test_restrictions.py` has each as an `xfail`, beside a passing case with one more copy.

@@ -15,6 +15,7 @@ from fedmatch.protocol.spec import SIDES
 from fedmatch.site.export import load_result
 from fedmatch.site.governance.audit import read_audit_entries
 from fedmatch.site.governance.policy import load_policy, write_policy
+from fedmatch.site.governance.staleness import check_site_is_current
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.storage.continuity import write_stamp
 from fedmatch.synthetic.writer import simulate_pair
@@ -249,9 +250,14 @@ def test_restored_site_stays_restored_until_it_has_pulled_every_server(cluster, 
     start_nodes(cluster, "protein")
     wait_for_sites(cluster, SERVERS[1:], SIDES)
     assert complete_run(cluster).state == "succeeded"
+    assert load_result(layout.directory, run_id).n_obs
+    with pytest.raises(UnavailableError, match="restored"):
+        check_site_is_current(layout)
+    kill_nodes(cluster, "rna")
     with pytest.raises(UnavailableError, match="restored"):
         load_result(layout.directory, run_id)
     cluster.start_processes()
+    check_site_is_current(layout)
     assert load_result(layout.directory, run_id).n_obs
 
 

@@ -2,19 +2,23 @@
 
 import asyncio
 import errno
+from contextlib import nullcontext
 from unittest.mock import patch
 
 import pytest
 
 from fedmatch.deploy import diagnosis
 from fedmatch.deploy.nodes import get_node_directory
+from fedmatch.errors import UnavailableError
 from fedmatch.protocol.instructions import RejectionError
 from fedmatch.protocol.messages import Catalog, WithdrawalKey
 from fedmatch.site.daemon import restrictions
 from fedmatch.site.daemon.host import SiteHost
 from fedmatch.site.governance import confirmation
 from fedmatch.site.governance.policy import Policy, write_policy
+from fedmatch.site.governance.staleness import check_site_is_current
 from fedmatch.site.storage.layout import load_layout
+from fedmatch.site.storage.restores import is_restored
 from fedmatch.storage.continuity import invalidate_stamp
 from tests.simulator.cluster.scenario import STEP_SECONDS, simulate_scenario
 from tests.simulator.cluster.test_catch_up import SERVERS, assert_runs_succeed
@@ -28,9 +32,20 @@ def get_layout(scenario):
     return load_layout(get_node_directory(scenario.consortium.directory, SITE))
 
 
+def mark_as_restored(scenario):
+    directory = get_layout(scenario).directory
+    for path in (directory, *(stamp.parent for stamp in directory.rglob(".caught-up"))):
+        invalidate_stamp(path)  # As `fedmatch restore` leaves it.
+
+
 async def edit_policy(scenario, *researchers):
     write_policy(get_layout(scenario).policy_path, Policy(researchers=researchers))
     await asyncio.sleep(STEP_SECONDS)
+
+
+async def confirm_withdrawal(scenario):
+    with patch.object(confirmation, "read_withdrawal_keys", lambda _: frozenset({WithdrawalKey("a" * 64, "b" * 64)})):
+        assert await scenario.consortium.start_steward(SITE, confirmation.publish_withdrawals, get_layout(scenario))
 
 
 async def check_policy_edit(scenario):
@@ -85,10 +100,7 @@ def test_site_notices_the_loss_of_a_policy_edit(is_stopped):
 def test_withdrawal_survives_snapshots_of_the_site_and_its_servers(reverted_count):
     async def execute_schedule(scenario):
         snapshots = await scenario.take_snapshots(SITE, *SERVERS[:reverted_count])
-        with patch.object(
-            confirmation, "read_withdrawal_keys", lambda _: frozenset({WithdrawalKey("a" * 64, "b" * 64)})
-        ):
-            assert await scenario.consortium.start_steward(SITE, confirmation.publish_withdrawals, get_layout(scenario))
+        await confirm_withdrawal(scenario)
         await scenario.restart_nodes(*snapshots, snapshots=snapshots)
         await require_waiting_site(scenario)
 
@@ -156,11 +168,28 @@ def test_failed_write_of_the_policy_key_does_not_block_a_later_edit():
 def test_remaining_servers_vouch_for_a_site_that_was_absent_during_a_removal(server_count, is_server_lost):
     async def execute_schedule(scenario):
         scenario.kill_nodes(SITE, *["server-1"] * is_server_lost)
-        directory = get_layout(scenario).directory
-        for path in (directory, *(stamp.parent for stamp in directory.rglob(".caught-up"))):
-            invalidate_stamp(path)  # As `fedmatch restore` leaves it.
+        mark_as_restored(scenario)
         await scenario.change_servers([], ["server-1"])
         await scenario.restart_nodes(SITE)
         await assert_runs_succeed(scenario, 1)
 
     simulate_scenario(execute_schedule, server_count)
+
+
+@pytest.mark.parametrize("obstacle", [None, "lost withdrawal", "restarted server", "restarted partner", "stopped site"])
+def test_restored_site_exports_with_a_server_down_only_if_quorums_confirm_the_run(obstacle):
+    async def execute_schedule(scenario):
+        run_id, layout = await scenario.submit_runs(), get_layout(scenario)
+        scenario.kill_nodes(SITE, "server-3")
+        if obstacle == "lost withdrawal":
+            await confirm_withdrawal(scenario)
+        mark_as_restored(scenario)
+        restarted_nodes = {"restarted server": ["server-2"], "restarted partner": ["protein-1"]}.get(obstacle, [])
+        await scenario.restart_nodes(SITE, *restarted_nodes)
+        if obstacle == "stopped site":
+            scenario.kill_nodes(SITE)
+        assert is_restored(layout)
+        with pytest.raises(UnavailableError, match="was restored") if obstacle else nullcontext():
+            await scenario.consortium.start_steward(SITE, check_site_is_current, layout, run_id)
+
+    simulate_scenario(execute_schedule)

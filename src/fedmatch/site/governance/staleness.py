@@ -11,6 +11,7 @@ from fedmatch.errors import InputError, UnavailableError
 from fedmatch.pki.signatures import read_identity
 from fedmatch.protocol import api, messages
 from fedmatch.protocol.placement import get_site_key
+from fedmatch.protocol.quorum import intersects_majorities
 from fedmatch.protocol.records import RunRecord
 from fedmatch.site.governance.restriction_keys import Kind, Restriction
 from fedmatch.site.storage.layout import SiteLayout
@@ -23,6 +24,7 @@ from fedmatch.storage.replication import RecordVerifier
 from fedmatch.transport.servers import ServerPool
 
 _TIMEOUT_SECONDS = 2.0
+_KEY_REQUEST = messages.Withdrawals(frozenset())
 _Reply = TypeVar("_Reply")
 
 
@@ -52,16 +54,13 @@ def _check_withdrawals(layout: SiteLayout, keys: set[messages.WithdrawalKey]) ->
             raise _create_error(f"it lacks {len(keys)} withdrawal(s)")
 
 
-def _check_keys(layout: SiteLayout, run_id: str | None) -> None:
-    request = messages.Withdrawals(frozenset())
-    replies = _ask_holders(layout, None, request, messages.Withdrawals, messages.WITHDRAWALS_PATH)
+def _check_keys(layout: SiteLayout, run_id: str | None, replies: list[messages.Withdrawals]) -> None:
     _check_withdrawals(layout, {key for reply in replies for key in reply.keys})
     if run_id and any(Restriction(Kind.RUN_REMOVAL, run_id).encode_key() in reply.restrictions for reply in replies):
         raise InputError(f"run {run_id} has been removed")
 
 
-def _check_record(layout: SiteLayout, run_id: str) -> None:
-    copies = _ask_holders(layout, run_id, api.GetRecord(run_id), RunRecord, messages.RECORD_PATH)
+def _check_record(layout: SiteLayout, run_id: str, copies: list[RunRecord]) -> None:
     # The site stores a delivery before a server can, so its own record is read last.
     if not copies or (record := read_site_record(layout, run_id)) is None:
         return
@@ -79,10 +78,33 @@ def _check_record(layout: SiteLayout, run_id: str) -> None:
             raise _create_error(f"it lacks a release that run {run_id} has delivered")
 
 
+def _is_run_confirmed(layout: SiteLayout, run_id: str) -> bool:
+    """Return whether quorums answer for the run and the site's withdrawals. Raise an error for what the site lacks."""
+    try:
+        servers, key = ServerPool(layout.directory), get_site_key(read_identity(layout.directory).name)
+    except InputError:
+        return False
+    request = api.GetRecord(run_id, needs_quorum=True)
+    if not (copies := servers.broadcast_to_holders(run_id, request, RunRecord, messages.RECORD_PATH)):
+        return False
+    replies = servers.broadcast_to_holders(key, _KEY_REQUEST, messages.Withdrawals, messages.WITHDRAWALS_PATH)
+    _check_keys(layout, run_id, list(replies.values()))
+    _check_record(layout, run_id, list(copies.values()))
+    vouching = {server for server, reply in replies.items() if reply.is_complete}
+    has_quorum = all(intersects_majorities(vouching, group) for group in servers.members.placement.get_groups(key))
+    return has_quorum and not any(layout.pending_withdrawal_directory.glob("[0-9a-f]*"))
+
+
 def check_site_is_current(layout: SiteLayout, run_id: str | None = None) -> None:
     """Raise an error if the site is known to lack a withdrawal, or a removal or a release of `run_id`."""
     if is_restored(layout):
+        if run_id is not None and _is_run_confirmed(layout, run_id):  # The restored state ends only with all servers.
+            return
         raise _create_error("it may hold a withdrawn donor's cells, removed runs or outdated labels")
-    _check_keys(layout, run_id)
+    _check_keys(
+        layout, run_id, _ask_holders(layout, None, _KEY_REQUEST, messages.Withdrawals, messages.WITHDRAWALS_PATH)
+    )
     if run_id is not None:
-        _check_record(layout, run_id)
+        _check_record(
+            layout, run_id, _ask_holders(layout, run_id, api.GetRecord(run_id), RunRecord, messages.RECORD_PATH)
+        )
