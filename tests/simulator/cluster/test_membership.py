@@ -219,3 +219,21 @@ def test_server_that_has_not_sent_its_status_gets_no_run_of_other_servers():
         assert {scenario.consortium.read_record("server-4", run_id) is None for run_id in run_ids} == {True}
 
     simulate_scenario(execute_schedule, 4)
+
+
+def test_server_that_has_missed_a_membership_gets_it_from_a_site():
+    send_membership = servers._send_membership
+
+    async def execute_schedule(scenario):
+        def cut_link_and_send(pool, membership, change):
+            scenario.consortium.block_routes([("operator", "server-3")] if membership.version else [])
+            return send_membership(pool, membership, change)
+
+        with patch.object(servers, "_send_membership", cut_link_and_send), pytest.raises(UnavailableError):
+            await scenario.change_servers([], ["server-4"])
+        await asyncio.sleep(STEP_SECONDS)
+        assert scenario.consortium.get_data_directory("server-3").with_name("servers.toml").exists()
+        scenario.kill_nodes("server-4")
+        await assert_runs_succeed(scenario, 12)
+
+    simulate_scenario(execute_schedule, 4)

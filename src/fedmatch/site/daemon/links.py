@@ -120,7 +120,15 @@ class ServerLinks:
                         )
                     )
                 await self._is_membership_changed.wait()
+                self._offer_membership()
                 self._on_change()
+
+    def _offer_membership(self) -> None:
+        """A server that has missed the change sends no new status, which would start an exchange."""
+        membership = self._members.membership
+        for link in self.links.values():
+            if link.server_status.membership_version not in (None, membership.version):
+                self._notify_server(link, membership)
 
     async def _follow_runs(self) -> None:
         while True:
