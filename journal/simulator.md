@@ -131,3 +131,21 @@ once. Runs outside the fault model must now also end with one record everywhere.
   advances an outcome. A mutation of the stages' order replaces it.
 - The mutation of the site's parent-version check is detected by 13 of 10,000 seeds (16 before), but first by seed 2058, so
   the mutation tests search the suite's 5,000 seeds instead of 2,000.
+
+## The catch-up rule in both simulators
+
+The protocol simulator's server now uses the production `PullHistory` and `is_read_quorum`, and a cancellation needs a site.
+A second outcome is a violation unless every ledger had lost the first at one time; that happens in 3 of the 5,000 seeds.
+Those seeds do not detect the removal of the rule, so a fixed scenario tests it. The three mutations that survived above each
+fail a fixed schedule in `test_message_checks.py`.
+
+The cluster simulator's random faults rarely hit the few nodes that hold a new write. Its `--directed` schedules let a
+smallest write quorum confirm requests, revert or rebuild up to two of its nodes, disconnect the others, and then read.
+
+| Schedules | Release 0.3.0 | Now |
+|---|---|---|
+| Random | A violation in 1 of 40 seeds | None in seeds 0 to 129 |
+| Directed | A violation in 16 of 20; 2 more fail in the change of servers | None in seeds 0 to 99 |
+
+The suite runs eight directed seeds, which detect four mutations of the quorums. It also counts a burst's messages with 3
+shards again, beside 24, under the same limit.
