@@ -41,3 +41,18 @@ so every seed keeps its workload in the others.
 
 A preloaded library or a wrapper of `fsync` would only model a power loss. A loop device needs root, but also covers SQLite,
 the workers and the steward's commands.
+
+## Results without a planted defect
+
+On a busy shared machine. `burst` had 6 or 8 sites and 12 or 14 runs in flight, except with seed 23.
+
+| Clusters | Seeds | Faults | Runs | Finding |
+|---|---|---|---|---|
+| `burst` | 23 | 75 | 780 | [All five copies lost](bug-all-five-copies-lost.md); [lost commits](bug-commits-lost-with-all-ledgers.md) |
+| `volumes` | 3 | 32 | 258 | [An exit on a full disk](bug-start-on-full-disk-after-power-loss.md) |
+| All six | 102 | 229 | 649 | [Repeated withdrawals](bug-repeated-withdrawal-after-loss.md). The blocked site's request file was deleted so that the run could end |
+| `burst`, after those fixes | 103, 105 | 205 | 689 | None |
+| `membership` | 104 | 70 | 157 | None |
+| `catch-up` | 1, 5 | 21 | 422 | None |
+| `volumes` | 1, and after the fix 3 and 106 | 79 | 471 | None |
+| `shard-links` | 1, 4 | 35 | 47 | None |
