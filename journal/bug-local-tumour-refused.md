@@ -11,3 +11,5 @@ over ten samples, the doublets that the check must refuse have 1.4 to 3.15. The 
 too, but nothing that leaves the site may depend on them.
 
 **Test.** `test_the_few_shared_metacells_of_a_mostly_local_tumour_confirm_its_lineage` in `tests/method/test_lineage_checks.py`.
+
+**Left.** Half of that file shares only mixed epithelial meta-cells, with the ratios of those doublets. Such runs are still inconclusive.

@@ -30,7 +30,9 @@ A comparison of 462 whole runs with release 0.3.0 showed a second cause. With T 
 [test for spillover](bug-filter-names.md) accepted a population of T cells, and 17% of the selected cells got a wrong lineage instead of 8%.
 A population now needs a score of half of its selected share. That lowers the matched share of protein T cells under two T filters from 96% to
 93% on average, and to 73% at worst. The worst of the three runs that remained over 3 points worse had
-[another cause](bug-spleen-unknown-cells.md).
+[another cause](bug-spleen-unknown-cells.md). After its fix, one of 192 runs is 3 points worse than with 0.3.0, and seven are
+over 3 points better. That one has T and myeloid cells of `mibi_breast` against B and myeloid cells; 11% are wrong instead of 8%, and 31%
+right instead of 25%.
 
 **Test.** The tests on several types, on rare types and on a type with its own population in `tests/method/test_filters.py`.
 

@@ -25,6 +25,8 @@ _CONFIRMING_RATIOS: dict[Side, float] = {"protein": 4.0, "rna": 3.5}
 """It suffices for a detected lineage, however bright the others are. The ratio of genes cannot exceed 5.25."""
 _BRIGHT_CONFIRMING_RATIO = 3.0
 """It suffices for a population with two bright markers, unless the lineage is rare."""
+_MIN_EPITHELIAL_FACTOR = 0.4
+"""Of the best ratio in RNA. Ambient transcripts of a tumour give less to cells of other lineages."""
 _MAX_COVERED_UNKNOWN_SHARE = 0.25
 """Above it, the unknown meta-cells may be of any lineage, such as a tumour that has lost its keratins."""
 _MAX_UNKNOWN_SHARES: dict[Side, float] = {"protein": 0.9, "rna": 0.3}
@@ -79,6 +81,9 @@ def call_populations(evidence: Evidence, side: Side, declared: tuple[str, ...], 
         is_unconfirmed = is_present & ~is_confirmed
         is_covered = evidence.is_covered & (unknown_share <= _MAX_COVERED_UNKNOWN_SHARE)
         is_covered &= ratios[shared].max(axis=0) >= EVIDENT_RATIO
+        if side == "rna":
+            index = LINEAGES.index("epithelial")
+            is_called[:, index] &= ratios[shared, index] >= _MIN_EPITHELIAL_FACTOR * ratios[shared].max()
         is_present = is_present & (is_called.any(axis=0) | ~evidence.is_testable)
         is_unconfirmed &= is_present | (unknown_share >= _HIDING_UNKNOWN_SHARE)
     may_hide_lineages = not declared and unknown_share >= _HIDING_UNKNOWN_SHARE
