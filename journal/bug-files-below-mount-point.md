@@ -11,4 +11,4 @@
 - **Test.** `tests/site/storage/test_volumes.py`.
 - **Cost.** A site whose volume cannot be mounted stays down until its steward mounts another or deletes the record.
 - **Not detectable.** A volume that the site has never seen mounted, or a bind mount within one file system. A serving
-  site checks only at its start.
+  site checks only at its start; its [lock](bug-shared-data-directory.md) then prevents all but a lazy unmount.

@@ -1,5 +1,6 @@
 """No command acts on the directories or processes of a node that it was not given."""
 
+import re
 import shutil
 import socket
 from pathlib import Path
@@ -8,9 +9,12 @@ import pytest
 from msgspec.structs import replace
 
 from fedmatch.cli.node import create_node
+from fedmatch.cli.serve import _run_node
 from fedmatch.deploy.consortium import start_cluster
 from fedmatch.deploy.local import LocalCluster
 from fedmatch.errors import InputError, UnavailableError
+from fedmatch.site.storage.layout import SiteLayout, load_layout
+from fedmatch.site.storage.ownership import claim_mirror
 from fedmatch.transport.config import NodeConfig, load_node_config, write_node_config
 from tests.site.sites import create_site
 from tests.system.commands import run_command
@@ -64,3 +68,28 @@ def test_backup_adds_no_secret_to_the_directory_that_is_copied_to_a_site(tmp_pat
     run_command("cluster", "deploy", "--inventory", tmp_path / "inventory.toml", "--directory", tmp_path / "output")
     run_command("backup", "--directory", tmp_path / "output/nodes/north", "--output", tmp_path / "north.zip")
     assert not list(tmp_path.rglob("secret*"))
+
+
+@pytest.mark.parametrize("name", ["data", "mirror"])
+def test_site_cannot_use_a_directory_of_another_site_for_its_data(archive, name):
+    protein, rna = (load_layout(archive.get_node_directory(site)) for site in ("protein", "rna"))
+    claim_mirror(protein, "protein")
+    layout = SiteLayout(rna.directory, replace(rna.config, data_directory=str(protein.directory / name)))
+    with pytest.raises(InputError, match="of site protein"):
+        claim_mirror(layout, "rna")
+
+
+@pytest.mark.parametrize(
+    ("name", "role", "setting"),
+    [("server-1", "server", "data_directory"), ("rna", "site", "data_directory"), ("rna", "site", "mirror_directory")],
+)
+def test_copy_of_a_serving_node_cannot_use_its_directories(archive, tmp_path, monkeypatch, name, role, setting):
+    monkeypatch.setattr("fedmatch.transport.service.run_service", lambda *_: None)
+    monkeypatch.setattr("fedmatch.system.configure_allocator", lambda: None)
+    monkeypatch.setattr("fedmatch.storage.files._LOCK_TIMEOUT_SECONDS", 0)
+    config = load_node_config(original := archive.get_node_directory(name))
+    shared_directory, copy = original / getattr(config, setting), shutil.copytree(original, tmp_path / "copy")
+    write_node_config(copy, replace(config, **{setting: str(shared_directory)}))
+    _run_node(original, role, lambda _: None)
+    with pytest.raises(InputError, match=re.escape(f"already serving {shared_directory}")):
+        _run_node(copy, role, lambda _: None)

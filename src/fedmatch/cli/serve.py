@@ -6,22 +6,27 @@ from typing import Any
 
 from fedmatch.cli.options import NodeDirectory
 from fedmatch.errors import InputError
-from fedmatch.storage.files import lock_directory
+from fedmatch.storage.files import lock_directory, lock_storage_directory
 
 
 def _run_node(directory: Path, role: str, serve: Callable[[Path], Coroutine[Any, Any, None]]) -> None:
     from fedmatch.pki.signatures import read_identity
     from fedmatch.system import configure_allocator
+    from fedmatch.transport.config import load_node_config
     from fedmatch.transport.service import run_service
 
     if (identity := read_identity(directory)).role != role:
         raise InputError(f"the certificate in {directory} is that of {identity}, expected a {role}")
+    storage_directories = [directory / load_node_config(directory).data_directory] if role == "server" else []
     if role == "site":
         from fedmatch.site.storage.layout import load_layout
         from fedmatch.site.storage.ownership import claim_mirror
 
-        claim_mirror(load_layout(directory), identity.name)
+        claim_mirror(layout := load_layout(directory), identity.name)
+        storage_directories = [layout.data_directory, layout.mirror_directory]
     lock_directory(directory)
+    for storage_directory in storage_directories:
+        lock_storage_directory(storage_directory)
     configure_allocator()
     run_service(directory, serve(directory))
 

@@ -109,18 +109,27 @@ def lock_file(path: Path, *, is_blocking: bool = True, is_shared: bool = False) 
         yield
 
 
-def lock_directory(directory: Path) -> None:
-    """Hold the node's lock file until this process exits, and write the process id into it."""
-    descriptor = os.open(directory / LOCK_FILE_NAME, os.O_WRONLY | os.O_CREAT, 0o600)
+def _lock_until_exit(descriptor: int, directory: Path) -> None:
     deadline = time.monotonic() + _LOCK_TIMEOUT_SECONDS
     while True:
         with suppress(BlockingIOError):
             fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            break
+            return
         if time.monotonic() > deadline:
             os.close(descriptor)
             raise InputError(f"another process is already serving {directory}")
         time.sleep(0.05)
-    with suppress(OSError):  # The lock does not depend on the process id, and a node must start on a full disk.
-        os.pwrite(descriptor, f"{os.getpid():<10}\n".encode(), 0)  # With a fixed width, later starts need no new block.
-        os.fsync(descriptor)
+
+
+def lock_directory(directory: Path) -> None:
+    """Hold the node's lock file until this process exits, and write the process id into it."""
+    descriptor = os.open(directory / LOCK_FILE_NAME, os.O_WRONLY | os.O_CREAT, 0o600)
+    _lock_until_exit(descriptor, directory)
+    os.pwrite(descriptor, f"{os.getpid():<10}\n".encode(), 0)  # A fixed width needs no new block on a full disk.
+
+
+def lock_storage_directory(directory: Path) -> None:
+    """Lock a data or mirror directory itself until this process exits, which also keeps its volume mounted."""
+    with suppress(OSError):  # The disk is full or failing, or its file system cannot lock a directory.
+        create_directory(directory)
+        _lock_until_exit(os.open(directory, os.O_RDONLY | os.O_DIRECTORY), directory)
