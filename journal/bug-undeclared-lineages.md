@@ -20,5 +20,6 @@ if it has epithelial or stromal cells.
 
 **Test.** The two tests on an undeclared small tumour in `tests/method/test_lineage_checks.py`.
 
-**Cost.** Undeclared runs now also share the losses of declared ones: macro recall on `teaseq` falls by about 0.04. About a tenth of an image's
+**Cost.** Undeclared runs now also share the losses of declared ones: accuracy falls by 0.025 on `mimitou_shifted` and on simulated images,
+while the mean of the real datasets rises by 0.018. About a tenth of an image's
 cells stay unmatched. Without a declaration, much of a lineage that is 20 times rarer at the partner still stays unmatched.
