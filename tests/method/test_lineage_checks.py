@@ -3,7 +3,11 @@
 import numpy as np
 import pytest
 
+from fedmatch.datasets.options import PrepareOptions
+from fedmatch.datasets.preparation.prepare import prepare_dataset
 from fedmatch.lineages.overlap import read_overlap
+from fedmatch.synthetic.sites import describe_pair
+from fedmatch.synthetic.writer import write_site
 from tests.method.conftest import prepare_case
 from tests.method.harness import compute_result
 from tests.method.tissues import BLOOD, STROMA, TUMOUR, Tissue, compute_partner_shares, match_tissues
@@ -152,6 +156,13 @@ def test_ambient_transcripts_do_not_stand_for_a_local_tumour(tissues):
         match_tissues(protein, rna), "protein", rna, ~np.isin(rna.labels, EPITHELIAL_LABELS)
     )
     assert errors[protein.labels == "Tumour"].mean() < 0.1
+
+
+def test_the_few_b_cells_of_a_simulated_tumour_are_confirmed(tmp_path):
+    write_site(describe_pair(20_000, 3, "tumour")[0], path := tmp_path / "protein.h5ad", thread_count=1)
+    options = PrepareOptions("protein", donor_column="donor", min_metacell_donors=3, lineages=TUMOUR)
+    lineages = prepare_dataset(path, tmp_path / "dataset", options, thread_count=1).lineages
+    assert "B" in set(lineages.shared) - set(lineages.unconfirmed)
 
 
 def test_scaled_genes_are_checked_like_counts(tissues):

@@ -15,7 +15,8 @@ _PERMITTED_FACTOR = 0.5
 """Of the best ratio."""
 _HIDING_UNKNOWN_SHARE = 0.05
 """From this share on, the unknown meta-cells may hold a lineage that the dataset declares or cannot test."""
-_CONFIRMING_FACTOR, _RARE_CONFIRMING_FACTOR, _RARE_SHARE = 0.55, 0.75, 0.05
+_CONFIRMING_FACTOR, _RARE_SHARE = 0.55, 0.05
+_RARE_CONFIRMING_FACTORS: dict[Side, float] = {"protein": 0.7, "rna": 0.75}
 """Of the dataset's best ratio, which one population of a lineage must reach. Doublets can imitate a rare lineage."""
 _MAX_OMITTED_SHARE = 0.25
 """Of the meta-cells that contradict a declaration. Spillover makes up to a fifth contradict a right one."""
@@ -48,7 +49,7 @@ def _get_names(flags: Array) -> tuple[str, ...]:
 
 def _find_confirmed_lineages(ratios: Array, is_called: Array, evidence: Evidence, side: Side, sizes: Array) -> Array:
     is_rare = (sizes[:, None] * is_called).sum(axis=0) < _RARE_SHARE * sizes.sum()
-    factors = np.where(is_rare, _RARE_CONFIRMING_FACTOR, _CONFIRMING_FACTOR)
+    factors = np.where(is_rare, _RARE_CONFIRMING_FACTORS[side], _CONFIRMING_FACTOR)
     best = (ratios * is_called).max(axis=0)
     is_bright = is_called & evidence.has_bright_markers[: len(sizes)] & (ratios >= _BRIGHT_CONFIRMING_RATIO)
     return (
