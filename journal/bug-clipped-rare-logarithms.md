@@ -6,8 +6,8 @@ Found by an independent test of the readers' fixes, with arcsinh values clipped 
 
 **Fix.** A long clipped tail decides only if it thins out towards the limit, or spans 90% of the range. Otherwise the scale
 must be stated: linear values with a narrow positive population have the same shape. No result changes for eight public
-panels at three limits. The density alone, without the spans of the deciles, also stopped linear values clipped at 95%. Still open: the
-logarithms of a panel of rare markers are read as linear if they are unclipped, or if their positive cells are too spread out
+panels at three limits. The density alone, without the spans of the deciles, also stopped linear values clipped at 95%. Still open: the clipped
+logarithms of a panel of rare markers are read as linear if their positive cells are too spread out
 or too few to form a peak below the limit.
 
 **Test.** `tests/datasets/sources/test_weak_evidence.py::test_clipped_logarithms_of_rare_markers_are_ambiguous`

@@ -9,6 +9,6 @@ accuracy of 0.81 instead of 0.89.
 `--value-scale`. The median as the reference separated worse than the 90th percentile. Most clipped logarithms, and
 linear values clipped at 95% or less, now need the option. So do binned logarithms from zero, by the medians of their nonzero values.
 Stopping at all short-tailed integers up to 4,096 also stopped true counts in 23 tests of the preparation, so it was
-undone. The logarithms of one public panel of four markers have a long tail and are read as intensities.
+undone.
 
 **Test.** `tests/datasets/sources/test_weak_evidence.py::test_clipped_linear_values_are_not_exponentiated`

@@ -1,10 +1,9 @@
-# A wrong `$TOT` or a stray delimiter lost events and keywords
+# A wrong `$TOT` lost events
 
-Found by an independent test of the readers. Events beyond `$TOT` were dropped. The stain `CD16/CD56` became `CD16` and
-hid the spillover matrix.
+Found by an independent test of the readers. Events beyond `$TOT` were dropped, and a file without it was refused.
 
 **Cause.** The TEXT segment was trusted.
 
-**Fix.** Both are refused. Padding is accepted, and without `$TOT` the DATA segment gives the count.
+**Fix.** Undeclared events are refused. Padding is accepted, and without `$TOT` the DATA segment gives the count.
 
 **Test.** `tests/datasets/sources/test_fcs_misreads.py::test_undeclared_events_are_refused`

@@ -4,6 +4,6 @@ Found by an independent test of the readers. A panel file that R had saved linke
 
 **Cause.** Only cell tables knew the spellings of a missing value.
 
-**Fix.** Panels, links files and sample sheets use the same list. The text `nan` in an AnnData label is missing too.
+**Fix.** Panels, links files and sample sheets use the same list.
 
 **Test.** `tests/datasets/sources/test_table_misreads.py::test_missing_values_in_panels_links_and_sample_sheets`

@@ -201,4 +201,5 @@ def test_filtered_run_without_a_recorded_selection_claims_no_match(open_report):
     record = create_record("succeeded", reports, protein_where=CellFilter("type", ("B",)), algorithm_version=3)
     support = open_report(render_report(summarize_run(record))).locator("#support")
     assert "at least 1 of 2 populations unmatched" in support.inner_text()
+    assert "cover only the meta-cells that a site shares" in support.inner_text()
     assert [row[4] for row in read_rows(support)] == ["unmatched", "matched if selected"]

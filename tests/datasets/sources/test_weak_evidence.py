@@ -9,8 +9,8 @@ from fedmatch.datasets.sources.base import SourceOptions
 from fedmatch.datasets.sources.scale import infer_value_scale
 from fedmatch.errors import InputError
 from tests.datasets.sources.reading import open_files
-from tests.datasets.sources.test_scale import COUNTS, INTENSITIES, ION_COUNTS, NORMALIZED
-from tests.datasets.sources.writing import create_anndata, write_h5ad
+from tests.datasets.sources.test_scale import COUNTS, INTENSITIES, ION_COUNTS, NORMALIZED, standardize_columns
+from tests.datasets.sources.writing import create_anndata, write_h5ad, write_table
 
 
 def write_matrices(directory, *matrices):
@@ -18,7 +18,7 @@ def write_matrices(directory, *matrices):
     return [write_h5ad(directory, create_anndata(frame), f"{index}.h5ad") for index, frame in enumerate(frames)]
 
 
-@pytest.mark.parametrize("quantile", [0.95, 0.98, 0.99])
+@pytest.mark.parametrize("quantile", [0.95, 0.98, 0.99, 0.995, 0.999])
 def test_clipped_linear_values_are_not_exponentiated(tmp_path, quantile):
     values = np.minimum(INTENSITIES / np.quantile(INTENSITIES, quantile, axis=0), 1)
     with open_files(write_matrices(tmp_path, values)) as source:
@@ -72,47 +72,85 @@ def test_single_marker_that_a_file_lacks_is_reported(tmp_path):
         assert "zero throughout some files: 'Marker3'" in source.warnings[0]
 
 
-def test_zero_filled_markers_in_shuffled_sparse_cells(tmp_path):
-    generator = np.random.default_rng(0)
-    values = generator.lognormal(3, 1, (3000, 24)) * (generator.random((3000, 24)) >= 0.6)
+def draw_sparse_markers(generator, zero_share):
+    return generator.lognormal(3, 1, (3000, 24)) * (generator.random((3000, 24)) >= zero_share)
+
+
+def draw_rare_markers(positive_share):
+    generator, shape = np.random.default_rng(0), (5000, 9)
+    is_positive = generator.random(shape) < positive_share
+    return np.where(is_positive, generator.lognormal(4, 0.7, shape), generator.exponential(1.5, shape)) / 5
+
+
+def infer_scale(directory, values):
+    return inspect_source(*write_matrices(directory, values), "protein", SourceOptions())[0].value_scale
+
+
+JOINT_ZEROS = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="sparse data has many joint zeros")
+OUTER_GAP = pytest.mark.xfail(strict=True, raises=AssertionError, reason="so few positive cells resemble a long tail")
+
+
+@pytest.mark.parametrize("zero_share", [0.6, pytest.param(0.8, marks=JOINT_ZEROS)])
+def test_zero_filled_markers_in_shuffled_sparse_cells(tmp_path, zero_share):
+    values = draw_sparse_markers(np.random.default_rng(0), zero_share)
     values[::3, 1::4] = 0
     with pytest.raises(InputError, match="not measured there"), open_files(write_matrices(tmp_path, values)):
         pass
+
+
+@pytest.mark.parametrize("is_table", [False, True])
+@pytest.mark.parametrize(("column", "category_count"), [("panel", 3), ("staining_batch", 6), ("PatientID", 60)])
+def test_annotation_reveals_zero_filled_markers(tmp_path, column, category_count, is_table):
+    def open_cells():
+        frame, batches = pd.DataFrame(values).add_prefix("CD1"), [f"P{row % category_count}" for row in range(3000)]
+        if is_table:
+            return open_files([write_table(tmp_path, frame.assign(**{column: batches}))])
+        return open_files([write_h5ad(tmp_path, create_anndata(frame, **{column: batches}))])
+
+    values = draw_sparse_markers(np.random.default_rng(0), 0.85)[:, :20]
+    with open_cells() as source:
+        assert len(source.feature_names) == 20
+    values[::3, 1::4] = 0
+    with pytest.raises(InputError, match=r"not measured there: 'CD11', 'CD15', 'CD19', 'CD113', 'CD117'\."):
+        open_cells()
+
+
+def test_cell_types_with_exclusive_sparse_markers_are_no_batches(tmp_path):
+    generator = np.random.default_rng(0)
+    values = draw_sparse_markers(generator, 0.6)
+    cell_types = generator.integers(0, 3, (3000, 1))
+    values[:, :12] *= np.arange(12) % 3 == cell_types
+    data = create_anndata(pd.DataFrame(values).add_prefix("Marker"), cell_type=cell_types.ravel())
+    with open_files([write_h5ad(tmp_path, data)]) as source:
+        assert len(source.feature_names) == 24
 
 
 @pytest.mark.parametrize("is_rescaled", [False, True])
 @pytest.mark.parametrize("positive_share", [0.03, 0.06, 0.1])
 def test_clipped_logarithms_of_rare_markers_are_ambiguous(tmp_path, positive_share, is_rescaled):
-    generator, shape = np.random.default_rng(0), (5000, 9)
-    is_positive = generator.random(shape) < positive_share
-    linear = np.where(is_positive, generator.lognormal(4, 0.7, shape), generator.exponential(1.5, shape)) / 5
+    linear = draw_rare_markers(positive_share)
     for values, expected_scale in ((np.arcsinh(linear), "ambiguous"), (linear, "intensities")):
         limits = np.quantile(values, 0.99, axis=0)
-        (path,) = write_matrices(tmp_path, np.minimum(values, limits) / (limits if is_rescaled else 1))
-        assert inspect_source(path, "protein", SourceOptions())[0].value_scale == expected_scale
+        assert infer_scale(tmp_path, np.minimum(values, limits) / (limits if is_rescaled else 1)) == expected_scale
 
 
-def test_cell_types_with_exclusive_sparse_markers_are_no_batches(tmp_path):
-    generator = np.random.default_rng(0)
-    values = generator.lognormal(3, 1, (3000, 24)) * (generator.random((3000, 24)) >= 0.6)
-    values[:, :12] *= np.arange(12) % 3 == generator.integers(0, 3, (3000, 1))
-    with open_files(write_matrices(tmp_path, values)) as source:
-        assert len(source.feature_names) == 24
+@pytest.mark.parametrize("positive_share", [pytest.param(0.005, marks=OUTER_GAP), 0.01, 0.02, 0.03])
+def test_logarithms_of_only_rare_markers_are_no_intensities(tmp_path, positive_share):
+    linear = draw_rare_markers(positive_share)
+    assert infer_scale(tmp_path, linear) == "intensities"
+    assert infer_scale(tmp_path, np.arcsinh(linear)) in ("log", "ambiguous")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="Joint zeros are common in very sparse data.")
-def test_zero_filled_markers_in_shuffled_very_sparse_cells(tmp_path):
-    generator = np.random.default_rng(0)
-    values = generator.lognormal(3, 1, (3000, 24)) * (generator.random((3000, 24)) >= 0.8)
-    values[::3, 1::4] = 0
-    with pytest.raises(InputError, match="not measured there"), open_files(write_matrices(tmp_path, values)):
-        pass
+def test_standardized_logarithms_of_rare_markers_are_no_intensities(tmp_path):
+    assert infer_scale(tmp_path, standardize_columns(np.arcsinh(draw_rare_markers(0.02)))) in ("scaled", "ambiguous")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Rare markers have a long tail on any scale.")
-def test_logarithms_of_only_rare_markers_are_no_intensities(tmp_path):
-    generator, shape = np.random.default_rng(0), (5000, 9)
-    is_positive = generator.random(shape) < 0.02
-    linear = np.where(is_positive, generator.lognormal(4, 0.7, shape), generator.exponential(1.5, shape))
-    (path,) = write_matrices(tmp_path, np.arcsinh(linear / 5))
-    assert inspect_source(path, "protein", SourceOptions())[0].value_scale in ("log", "ambiguous")
+@pytest.mark.parametrize("background", [50, 200, 5000])
+def test_logarithms_over_a_high_background_are_no_intensities(tmp_path, background):
+    assert infer_scale(tmp_path, background + INTENSITIES) == "intensities"
+    assert infer_scale(tmp_path, np.log1p(background + INTENSITIES)) in ("log", "ambiguous")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="standardisation removes the background")
+def test_standardized_logarithms_over_a_high_background_are_no_intensities(tmp_path):
+    assert infer_scale(tmp_path, standardize_columns(np.log1p(500 + INTENSITIES))) in ("scaled", "ambiguous")

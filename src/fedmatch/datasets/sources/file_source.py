@@ -66,7 +66,7 @@ from fedmatch.datasets.sources.markers import Assignment
 from fedmatch.datasets.sources.matrices import Matrix, RowSubset, StackedMatrix, TemporaryArrays, read_blocks
 from fedmatch.datasets.sources.panel import ColumnReport, PanelRequiredError
 from fedmatch.datasets.sources.samples import SAMPLE_COLUMN
-from fedmatch.datasets.sources.unmeasured import find_unmeasured_markers, measure_detection
+from fedmatch.datasets.sources.unmeasured import find_unmeasured_markers, is_batch_name, measure_detection
 from fedmatch.datasets.sources.version_1 import classify_stored_columns
 from fedmatch.datasets.sources.vocabulary import is_field_name
 from fedmatch.datasets.sources.zarr_chunks import MissingChunkError
@@ -377,6 +377,11 @@ class FileSource(CellSource):
             for name in column_names:
                 check_object_types(name, self.read_column(name).remove_unused_categories().categories)
 
+    def _read_batch_codes(self) -> Iterator[Array]:
+        for name in filter(is_batch_name, self.column_names):
+            with suppress(InputError):  # An unreadable column is refused only where it is used.
+                yield self.read_column(name).codes
+
     def _check_unmeasured_markers(self) -> None:
         kept_names = {
             item.name for header in self._headers for item in header.assignments if item.reason == KEPT_REASON
@@ -393,7 +398,7 @@ class FileSource(CellSource):
                     f"these markers are zero throughout some files: {list_names(names)}; pass --drop-feature if they "
                     "were not measured there"
                 )
-            if names := get_names(find_unmeasured_markers(self._matrix, detection)):
+            if names := get_names(find_unmeasured_markers(self._matrix, detection, self._read_batch_codes())):
                 raise InputError(
                     "these markers are zero throughout a batch of cells, so they seem not measured there: "
                     f"{', '.join(map(repr, names))}. Pass --drop-feature for each, --exclude for the batch, or "

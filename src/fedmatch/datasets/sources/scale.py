@@ -33,6 +33,11 @@ _MAX_EXCESS_DENSITY = 0.53
 """Public linear panels with a long clipped tail measured up to 0.45."""
 _MAX_LOG_GAP = 0.9
 """With 2% to 10% of positive cells, simulated logarithms measured up to 0.81, and most linear values over 0.9."""
+_MIN_RELATIVE_BACKGROUND = 0.25
+_MIN_TAIL_GROWTH = 1.25
+"""Seven of eight public linear panels measured more, and logarithms with a long tail and no offset up to 1.09."""
+_MIN_PROCESSED_TAIL_GROWTH = 0.8
+"""For centred or clipped values, which are small on any scale. Linear z-scores measured at least 0.87."""
 _MIN_CLIPPED_LEVEL_COUNT = 10
 _MAX_FILE_SAMPLE_ENTRIES = 2**19
 _MIN_SCALE_RATIO = 3
@@ -57,6 +62,12 @@ def _sample_blocks(source: CellSource, rows: range, entry_count: int) -> list[An
 def _get_nonzero_values(blocks: list[Any]) -> Array:
     values = np.concatenate([block.ravel() if isinstance(block, np.ndarray) else block.data for block in blocks])
     return values[np.isfinite(values) & (values != 0)]
+
+
+def _is_centered(values: Array) -> bool:
+    # Randomised cytometry zeros lie between -1 and 0, before and after arcsinh.
+    is_shifted = values.min() < -1 or abs(values.mean(dtype=np.float64)) < 0.05 * values.std(dtype=np.float64)
+    return bool(is_shifted and np.mean(values < 0) > _MIN_SCALED_NEGATIVE_SHARE)
 
 
 def _measure_tail(matrix: Array) -> float | None:
@@ -91,6 +102,36 @@ def _measure_clipped_tail(matrix: Array) -> tuple[float, float] | None:
     return float(np.median(shares)), float(last_counts.sum() / max(middle_counts.sum(), 1) - np.median(span_ratios))
 
 
+def _has_growing_tail(matrix: Array) -> bool:
+    """Whether the tail is heavier in the top 0.5% of the cells than in the next 2.5%, as linear values have it.
+
+    The spacings of the largest values, multiplied by their ranks, have a constant mean in an exponential tail.
+    """
+    tie_count = int(np.median(np.count_nonzero(matrix == matrix.max(axis=0), axis=0)))
+    clipped_count = tie_count if tie_count > 1 else 0
+    top_count = max(3, round(len(matrix) * (1 - _TAIL_QUANTILES[-1])))
+    spacings = np.diff(np.sort(-matrix, axis=0), axis=0) * np.arange(1, len(matrix))[:, None]
+    spacings = spacings[clipped_count : clipped_count + 6 * top_count]
+    if not spacings[top_count:].any():
+        return False
+    spacings = spacings[:, spacings.any(axis=0)]
+    outer, inner = (np.median(part.mean(axis=0)) for part in np.split(spacings / spacings.sum(axis=0), [top_count]))
+    is_processed = clipped_count > 0 or _is_centered(matrix)
+    return bool(outer > (_MIN_PROCESSED_TAIL_GROWTH if is_processed else _MIN_TAIL_GROWTH) * inner)
+
+
+def _confirm_long_tail(matrix: Array, is_clipped: bool) -> bool:
+    """Whether a long tail shows that `matrix` is linear.
+
+    Logarithms have one too over a high background, and in rare markers, where it is the gap below the positive cells.
+    """
+    if matrix.max() > _MAX_LOG_VALUE:
+        return True
+    matrix = matrix[:, np.ptp(matrix, axis=0) > 0]
+    low, _, top = np.quantile(matrix, _TAIL_QUANTILES, axis=0)
+    return bool(np.mean(low > _MIN_RELATIVE_BACKGROUND * top) <= 0.5) and (is_clipped or _has_growing_tail(matrix))
+
+
 class _Tail(NamedTuple):
     is_long: bool
     is_decisive: bool
@@ -108,7 +149,8 @@ def _classify_tail(matrix: Array) -> _Tail | None:
             return _Tail(is_long=True, is_decisive=False)
         if tail < upper:
             tail, (lower, upper) = share, _AMBIGUOUS_CLIPPED_TAILS
-    return _Tail(tail > (lower + upper) / 2, not lower < tail < upper)
+    is_decisive = tail <= lower or (tail >= upper and _confirm_long_tail(matrix, clipped_tail is not None))
+    return _Tail(tail > (lower + upper) / 2, is_decisive)
 
 
 def _are_channel_values(markers: Iterable[Array]) -> bool:
@@ -141,9 +183,7 @@ def _estimate_scale(blocks: list[Any], side: Side, declared_scale: ValueScale | 
         return _Estimate("intensities")
     if tail and tail.is_long:
         return _Estimate("intensities", tail.is_decisive)
-    # Randomised cytometry zeros lie between -1 and 0, before and after arcsinh.
-    is_centered = minimum < -1 or abs(values.mean(dtype=np.float64)) < 0.05 * values.std(dtype=np.float64)
-    if (is_centered and np.mean(values < 0) > _MIN_SCALED_NEGATIVE_SHARE) or (minimum > 0 and maximum == 1):
+    if _is_centered(values) or (minimum > 0 and maximum == 1):
         return _Estimate("scaled", not tail or tail.is_decisive)
     if tail:
         return _Estimate("log", tail.is_decisive)

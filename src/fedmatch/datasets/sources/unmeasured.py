@@ -1,13 +1,21 @@
 """Finds markers that were not measured in some cells and were filled with zeros, as an outer join of panels does."""
 
+import re
 from collections.abc import Iterable, Sequence
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
+import pandas as pd
 
 from fedmatch.arrays import Array
-from fedmatch.datasets.sources.matrices import Matrix, RowSubset, densify, sample_blocks
+from fedmatch.datasets.sources.matrices import DenseMatrix, Matrix, RowSubset, densify, sample_blocks
+from fedmatch.datasets.sources.vocabulary import is_acquisition_name, split_words
 
+_BATCH_NAME = re.compile(
+    r"(\w+ )?(batch|panel|data ?set|study|cohort|experiment|run|plate|site|source|donor|patient|subject|sample)"
+    r"( ?(id|name|number|key))?"
+)
 _SAMPLE_BLOCK_SIZE = 512
 _FILE_BLOCK_SIZE = 64
 _MIN_CELL_COUNT = 100
@@ -36,6 +44,7 @@ class _Evidence(NamedTuple):
 
 
 _RUN_EVIDENCE = (_Evidence(2, 0.95), _Evidence(3, 0.7), _Evidence(4, 0.2, 0.6, 0.85))
+_ANNOTATION_EVIDENCE = (*_RUN_EVIDENCE, _Evidence(4, _MIN_REPORTED_DETECTION_RATE, 0.6, 0.85))
 _JOINT_EVIDENCE = (_Evidence(3, 0.95),)
 _SPARSE_JOINT_EVIDENCE = (_Evidence(4, 0.2, 0.8, 0.9),)
 
@@ -67,8 +76,12 @@ def _count_detections(batches: Iterable[Array]) -> Detection:
     return Detection(*map(np.array, zip(*counts, strict=True)))
 
 
+def _sample_rows(matrix: Matrix, block_size: int) -> Array:
+    return np.concatenate(list(map(densify, sample_blocks(matrix, block_size))))
+
+
 def _sample_zeros(matrix: Matrix, block_size: int) -> Array:
-    is_zero = np.concatenate([densify(block) == 0 for block in sample_blocks(matrix, block_size)])
+    is_zero: Array = _sample_rows(matrix, block_size) == 0
     return is_zero[~is_zero.all(axis=1)]
 
 
@@ -154,11 +167,40 @@ def _find_absent_markers(detection: Detection, min_cell_count: int, evidence: Se
     return markers
 
 
-def find_unmeasured_markers(matrix: Matrix, files: Detection) -> list[int]:
-    """Return the columns that are zero throughout a file, consecutive rows, or rows that lack the same markers."""
+def is_batch_name(name: str) -> bool:
+    """Whether the annotation `name` may tell which cells were stained together."""
+    return is_acquisition_name(name) or _BATCH_NAME.fullmatch(" ".join(split_words(name))) is not None
+
+
+def _compare_annotated_batches(matrix: Matrix, annotations: Iterable[Array]) -> set[int]:
+    """Return the markers that some categories of `annotations` lack. Those are not read if no batch can lack any."""
+    is_zero = _sample_rows(matrix, _SAMPLE_BLOCK_SIZE) == 0
+    is_cell = ~is_zero.all(axis=1)
+    is_zero = is_zero[is_cell]
+    markers: set[int] = set()
+    for codes in annotations if np.count_nonzero(is_zero.sum(axis=1) > 1) >= _MIN_CELL_COUNT else ():
+        batches = _sample_rows(DenseMatrix(partial(np.reshape, codes, (-1, 1)), np.float64), _SAMPLE_BLOCK_SIZE)[
+            is_cell, 0
+        ]
+        groups = pd.DataFrame(is_zero).groupby(batches)
+        is_absent = groups.all()[groups.size() >= _MIN_SMALL_BATCH_SIZE]
+        # A panel usually covers several batches, such as donors, which are compared as one.
+        for absent_batches in {tuple(is_absent.index[column]) for column in is_absent.to_numpy().T}:
+            is_member = np.isin(batches, absent_batches)
+            detection = _count_detections([is_zero[is_member], is_zero[~is_member]])
+            markers |= _find_absent_markers(detection, _MIN_CELL_COUNT, _ANNOTATION_EVIDENCE)
+    return markers
+
+
+def find_unmeasured_markers(matrix: Matrix, files: Detection, annotations: Iterable[Array]) -> list[int]:
+    """Return the columns that are zero throughout a file, a batch, consecutive rows, or rows with the same zeros.
+
+    Each of `annotations` has the code of each row's batch.
+    """
     is_zero = _sample_zeros(matrix, _SAMPLE_BLOCK_SIZE)
     min_count = min(_MIN_CELL_COUNT, max(_MIN_SMALL_BATCH_SIZE, len(is_zero) // 10))
     markers = _find_absent_markers(files, _MIN_SMALL_BATCH_SIZE, _RUN_EVIDENCE)
+    markers |= _compare_annotated_batches(matrix, annotations)
     for column in is_zero.T:
         for is_member, evidence in (
             (_trim_run(is_zero, _find_zero_runs(column, min_count)), _RUN_EVIDENCE),
