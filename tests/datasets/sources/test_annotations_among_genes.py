@@ -44,3 +44,9 @@ def test_genes_of_unknown_name_are_kept(tmp_path, values):
     table = pd.DataFrame(np.asarray(values)).add_prefix("LINC0")
     with open_files([write_table(tmp_path, table)], "rna") as source:
         assert list(source.feature_names) == list(table)
+
+
+def test_integers_named_like_a_gene_do_not_decide_the_scale(tmp_path):
+    path = write_table(tmp_path, LOGARITHMS, draw_columns(["CRP", "Ki67"], 90, int))
+    with open_files([path], "rna") as source, pytest.raises(AmbiguousScaleError, match="do not: 'CRP', 'Ki67'"):
+        infer_value_scale(source)

@@ -225,15 +225,16 @@ def _check_file_scales(source: CellSource, files: Mapping[str, range]) -> None:
 def _check_unknown_genes(source: CellSource, blocks: list[Any], scale: ValueScale) -> None:
     """Raise AmbiguousScaleError if columns that may be annotations decide whether the genes are log-transformed."""
     unknown = find_unknown_genes(source.feature_names)
-    known = np.setdiff1d(np.arange(len(source.feature_names)), unknown)
-    known_blocks = [block[:, known] for block in blocks]
-    if len(values := _get_nonzero_values(known_blocks)) <= len(_get_nonzero_values(blocks)) / 2:
+    matrix = np.nan_to_num(np.vstack(list(map(densify, blocks))))
+    if np.count_nonzero(fractions := matrix % 1) > np.count_nonzero(matrix) / 2:  # A serum level may be named CRP.
+        unknown = sorted({*unknown, *np.flatnonzero(~fractions.any(axis=0)).tolist()})
+    genes, others = np.delete(matrix, unknown, axis=1), matrix[:, unknown]
+    if np.count_nonzero(genes) <= np.count_nonzero(others):
         return
-    known_scale = _estimate_scale(known_blocks, "rna", source.declared_scale).scale
+    known_scale = _estimate_scale([genes], "rna", source.declared_scale).scale
     if (known_scale in ("log", "scaled")) == (scale in ("log", "scaled")):
         return
-    others = np.nan_to_num(np.vstack([densify(block[:, unknown]) for block in blocks]))
-    is_outlier = (others < 0) | (others % 1 != 0) if known_scale == "counts" else others > values.max()
+    is_outlier = (others < 0) | (others % 1 != 0) if known_scale == "counts" else others > genes.max()
     if names := [source.feature_names[unknown[index]] for index in np.flatnonzero(is_outlier.any(axis=0))]:
         raise AmbiguousScaleError(
             f"the known genes have the scale {known_scale}, but these columns do not: {list_names(names)}. Pass "
