@@ -85,21 +85,19 @@ def prepare_datasets(archive):
 
 def test_datasets_prepared_again_serve_new_runs_and_leave_the_old_results(archive, client):
     outdated_plan = client.plan_run(*SIDES)
-    is_outdated = archive.release in ("0.1.0", "0.2.0")
+    # A dataset of 0.3.0 is superseded only if its lineage calls change. The RNA dataset has too few genes for calls.
+    superseded_sides = ("protein",) if archive.release == "0.3.0" else SIDES
     prepare_datasets(archive)
 
     def is_published(side):
         specs = (decode_spec(plan) for plan in (outdated_plan, client.plan_run(*SIDES)))
-        return len({spec.get_dataset(side) for spec in specs}) == 1 + is_outdated
+        return len({spec.get_dataset(side) for spec in specs}) == 1 + (side in superseded_sides)
 
     wait_until(lambda: all(map(is_published, SIDES)))
     status = client.wait_for_run(client.submit_run(*SIDES).run_id, timeout_seconds=TIMEOUT_SECONDS)
     assert status.state == "succeeded", status.reason
     status = client.wait_for_run(client.submit_plan(outdated_plan).run_id, timeout_seconds=TIMEOUT_SECONDS)
-    if is_outdated:
-        assert (status.state, "submit the run again" in status.reason) == ("refused", True)
-    else:
-        assert status.state == "succeeded", status.reason
+    assert (status.state, "submit the run again" in status.reason) == ("refused", True)
     for run_name, site in archive.list_results():
         actual = load_result(archive.get_node_directory(site), archive.run_ids[run_name])
         assert_same_export(actual, archive.read_export(run_name, site))
