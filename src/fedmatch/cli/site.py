@@ -67,7 +67,9 @@ def prepare_file(
     links_path: Annotated[
         Path | None, typer.Option("--links", help="CSV whose genes stay linkable, besides those of the built-in table.")
     ] = None,
-    thread_count: Annotated[int | None, typer.Option("--threads", min=1, help="Default: all cores.")] = None,
+    thread_count: Annotated[
+        int | None, typer.Option("--threads", min=1, help="At most 8 are used. Default: one per core.")
+    ] = None,
 ) -> None:
     """Reduce files to meta-cells that meet the policy's floors. The policy decides whether they are published.
 
