@@ -17,3 +17,6 @@
   at level 2 would close that. But no node can tell a reverted disk from a restart, so with one server down, two ordinary
   restarts would leave runs that compute and cannot be read. Requiring a write quorum would refuse the status of every
   paused run while one server is down.
+- **Also open.** A steward's removal or withdrawal gets its notice only from the serving site, so a stopped site delays it
+  (`test_status_shows_the_confirmed_removal_of_a_stopped_site`). Deriving it from the servers' keys has not been tried; with
+  more than three servers, those are not on the run's servers.

@@ -10,7 +10,7 @@
   client names the digest of its revocations in each request, and gets the lists instead of a reply if the server's differs.
 - **Rejected.** A field in the pages of a pull would miss the shards, and follow a connection's first messages. Keeping only
   the newest list would lose revocations after a restore of the CA.
-- **Tests.** The last four in `tests/transport/test_revocations.py`, `tests/simulator/cluster/test_revoked_removal.py` and
+- **Tests.** `tests/transport/test_revocations.py`, `tests/simulator/cluster/test_revoked_removal.py` and
   `tests/system/test_revocation.py`.
 - **Cost.** A new kind of frame, which only a peer that announces it in the handshake is sent.
 - **Limit.** A node that reaches only the revoked peer cannot learn of the revocation. A restored server that no site or

@@ -195,3 +195,13 @@ async def test_malformed_or_foreign_list_of_a_peer_is_not_adopted(consortium, tm
             await consortium.assert_serving()
     assert "revocation list" in consortium.connections[0].close_reason
     assert not (load_credentials(consortium.server).revocation_lists or list(consortium.server.glob("crl-*")))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no peer with the list has connected")
+@run_async
+async def test_restored_server_refuses_a_revoked_site_that_connects_first(consortium):
+    restored = copy_directory(consortium.server)
+    install_revocation(consortium, "site-1", consortium.server)
+    async with consortium.listen(directory=restored):
+        with pytest.raises(UnavailableError):
+            await consortium.assert_serving()

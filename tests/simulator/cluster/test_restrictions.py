@@ -193,3 +193,15 @@ def test_restored_site_exports_with_a_server_down_only_if_quorums_confirm_the_ru
             await scenario.consortium.start_steward(SITE, check_site_is_current, layout, run_id)
 
     simulate_scenario(execute_schedule)
+
+
+@pytest.mark.xfail(strict=True, raises=ViolationError, reason="only the serving site signs a notice")
+def test_status_shows_the_confirmed_removal_of_a_stopped_site():
+    async def execute_schedule(scenario):
+        consortium, run_id = scenario.consortium, await scenario.submit_runs()
+        scenario.kill_nodes(SITE)
+        consortium.remove_run_at_site(SITE, run_id)
+        await consortium.start_steward(SITE, confirmation.publish_removals, get_layout(scenario), [run_id])
+        require((await scenario.call_client("get_status", run_id)).notice, "the status lacks the removal")
+
+    simulate_scenario(execute_schedule)
