@@ -2,8 +2,7 @@
 
 import msgspec
 
-from fedmatch.datasets.sources.base import SourceOptions
-from fedmatch.datasets.sources.scale import ValueScale
+from fedmatch.datasets.sources.base import SourceOptions, ValueScale
 from fedmatch.errors import InputError
 from fedmatch.lineages.names import normalize_lineages
 from fedmatch.protocol.spec import Side

@@ -14,8 +14,7 @@ from fedmatch.arrays import Array
 from fedmatch.checksums import append_checksum, has_invalid_checksum
 from fedmatch.datasets.floors import Floors
 from fedmatch.datasets.options import PrepareOptions
-from fedmatch.datasets.sources.base import Interpretation
-from fedmatch.datasets.sources.scale import ValueScale
+from fedmatch.datasets.sources.base import Interpretation, ValueScale
 from fedmatch.errors import InputError
 from fedmatch.lineages.stored import DatasetLineages
 from fedmatch.protocol.spec import Side

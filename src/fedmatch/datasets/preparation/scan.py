@@ -20,8 +20,7 @@ from fedmatch.datasets.preparation.blocks import (
     read_block,
 )
 from fedmatch.datasets.preparation.workers import Workers
-from fedmatch.datasets.sources.base import CellSource
-from fedmatch.datasets.sources.scale import ValueScale
+from fedmatch.datasets.sources.base import CellSource, ValueScale
 from fedmatch.errors import InputError
 from fedmatch.numerics.kernels import compile_kernel
 

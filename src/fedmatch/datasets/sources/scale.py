@@ -15,7 +15,7 @@ from fedmatch.datasets.sources.matrices import densify
 from fedmatch.errors import InputError
 from fedmatch.protocol.spec import Side
 
-__all__ = ["AmbiguousScaleError", "ValueScale", "are_logarithms", "infer_value_scale"]
+__all__ = ["AmbiguousScaleError", "are_logarithms", "infer_value_scale"]
 
 _SAMPLE_BLOCK_COUNT = 16
 _MAX_SAMPLE_ENTRIES = 2**22
