@@ -77,8 +77,7 @@ def create_experiments(options):
 
     counts = Counter({name: options.faults // divisor for name, divisor in _FAULT_DIVISORS.items()})
     counts["burst"] = options.faults - counts["scans"]
-    if not options.only and not can_mount_volumes():
-        print("warning: the cluster `volumes` is left out, because no loop device can be mounted", file=sys.stderr)
+    if options.skip_volumes:
         del counts["volumes"]
     counts = Counter({options.only: options.faults}) if options.only else counts
     burst_fault_count = counts["burst"]
@@ -141,6 +140,7 @@ def main():
     parser.add_argument("--faults", type=int, default=300)
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--only", choices=("burst", *_FAULT_DIVISORS), help="give all faults to one cluster")
+    parser.add_argument("--skip-volumes", action="store_true", help="omit the cluster `volumes`, which needs root")
     kinds = sorted(dict(ALL_FAULTS + MEMBERSHIP_CHANGES + CATCH_UP_KINDS + VOLUME_KINDS + SHARD_LINK_KINDS))
     parser.add_argument("--kind", choices=kinds, action="append", help="inject only these kinds")
     parser.add_argument("--defect", choices=DEFECTS, action="append", default=[], help="plant it in the nodes")
@@ -158,6 +158,8 @@ def main():
     logging.disable(logging.WARNING)  # The injector reads the files that it has corrupted.
     signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))
     experiments = create_experiments(options)
+    if "volumes" in experiments and not can_mount_volumes():
+        parser.error("the cluster `volumes` cannot mount a loop device; run as root, or pass --skip-volumes")
     with tempfile.TemporaryDirectory(prefix="fedmatch-faults-") as temporary_directory:
         directory = (options.directory or Path(temporary_directory)).absolute()
         records = run_experiments(experiments, directory)

@@ -15,6 +15,8 @@ RECOVERY_SECONDS = 10.0
 LOSS_WINDOW_SECONDS = 30.0
 """Disk losses that are further apart leave time to copy a record, because nodes pull at this interval."""
 LEDGER_LOSS = re.compile("^(old-disk|restored-disk|empty-disk|corrupt-files$|truncated-files)")
+_LOSS_OF_BOTH_COPIES = re.compile("disk-and-mirror|corrupt-files|corrupt-dataset|truncated-files")
+"""The faults that can destroy both copies of a site's file."""
 _STEWARD_KIND = re.compile("removal|export|^withdrawal")
 
 
@@ -180,8 +182,12 @@ class History:
         return any(found and found["start_time"] < time for found in events)
 
     def list_lost_names(self, site, time=math.inf):
-        """Return the results, releases and datasets of `site` whose two copies a fault had destroyed by `time`."""
+        """Return the results, releases and datasets of `site` whose two copies a fault had destroyed by `time`.
+
+        A loss before any fault that can destroy both copies is the product's own, and is omitted.
+        """
         losses = (e for e in self.list_events("injector", "loss") if e["site"] == site and e["start_time"] < time)
+        losses = (e for e in losses if self.list_faults(site, -math.inf, e["time"], _LOSS_OF_BOTH_COPIES))
         return {name for event in losses for name in event["names"]}
 
     def was_lost_with_all_copies(self, run_id):

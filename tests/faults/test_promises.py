@@ -289,6 +289,7 @@ def edit_filter_before_run(editor):
 def report_loss_of_other_result(editor):
     """A fault's damage excuses only the files that it has destroyed."""
     fields = {"site": "shard-1", "start_time": 0, "names": ["1" * 24]}
+    editor.append_event(editor.history.faults[0], kind="corrupt-files", target="shard-1", start_time=0)
     editor.append_event(editor.history.faults[0], event="loss", **fields)
     text = f"the backup has no intact copy of results/{'1' * 24}, results/{'2' * 24}; keep the earlier backups"
     editor.append_event(editor.history.faults[0], event="command", name="backup", code=2, text=text, **fields)
@@ -525,6 +526,24 @@ def test_only_an_unconfirmed_withdrawal_exits_with_3(record, code, error, violat
     fields = {"code": code, "text": f"error: {error.format(_UNCONFIRMED_MESSAGE)}\n", "is_complete": True}
     editor.append_event(editor.history.faults[0], event="withdrawal", site=editor.site, **fields)
     assert len(list(withdrawals.check_withdrawals_succeed(History(editor.processes)))) == violation_count
+
+
+@pytest.mark.parametrize(
+    ("kind", "command", "violation_count"),
+    [
+        ("corrupt-files", "backup", 0),
+        ("corrupt-files", "restore", 1),
+        *((kind, "backup", 1) for kind in ("kill", "power-loss", "empty-disk", "empty-mirror", "restored-disk")),
+    ],
+)
+def test_only_a_fault_of_both_copies_excuses_a_failed_backup(record, kind, command, violation_count):
+    editor, name = RecordEditor(record), "1" * 24
+    template = editor.history.faults[0]
+    editor.append_event(template, kind=kind, target="shard-1", start_time=0)
+    editor.append_event(template, event="loss", site="shard-1", start_time=0, names=[name])
+    text = f"the backup has no intact copy of results/{name}; keep the earlier backups"
+    editor.append_event(template, event="command", site="shard-1", name=command, code=2, text=text)
+    assert len(list(storage.check_backups_are_written_and_restored(History(editor.processes)))) == violation_count
 
 
 def test_every_check_has_a_doctored_record():

@@ -19,7 +19,7 @@ def check_damage_is_reported(history):
 
 
 def _names_only_destroyed_files(history, command):
-    if not (match := _BACKUP_LOSSES.search(command["text"])):
+    if command["name"] != "backup" or not (match := _BACKUP_LOSSES.search(command["text"])):
         return False
     lost_names = {name.partition("/")[0] for name in history.list_lost_names(command["site"], command["time"])}
     return all(lost_names.intersection(_RUN_ID_OR_DIGEST.findall(loss)) for loss in match[1].split(", "))
