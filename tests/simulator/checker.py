@@ -193,7 +193,8 @@ class RunChecker:
             # Until it is settled, and so reported, an outcome without a result may give way to a cancellation.
             is_replaceable = "cancelled" in states and "succeeded" not in states and not (is_settled and was_settled)
             if earlier != outcome and not (is_replaceable and may_be_copied_again):
-                require(self._lost_outcomes & {earlier, outcome}, "the outcome changed from %s", earlier)
+                is_beyond_model = self._lost_outcomes & {earlier, outcome} and len(self._sites_with_lost_outcome) == 2
+                require(is_beyond_model, "the outcome changed from %s", earlier)
                 self.has_second_outcome = True
         self._copied_outcomes.add((outcome, is_settled))
         self.outcome = self.outcome or outcome

@@ -306,8 +306,34 @@ def test_reported_progress_shows_on_the_other_side_of_a_partition(unreachable_co
                 await read_run(scenario, run_id, is_listed)
             await scenario.keep_running(*SITES[1:], *other_servers)
             error_count = scenario.checker.totals["errors"]
+            assert error_count == int(has_notice or unreachable_count == 2)
             await read_run(scenario, run_id, is_listed)
             assert scenario.checker.totals["errors"] == error_count
+
+    simulate_scenario(execute_schedule)
+
+
+@pytest.mark.parametrize("is_listed", [False, True])
+@pytest.mark.parametrize("has_notice", [False, True])
+def test_progress_that_two_servers_reported_shows_without_the_first_of_them(has_notice, is_listed):
+    async def execute_schedule(scenario):
+        run_id, server = (
+            (await scenario.submit_runs(), "server-1") if has_notice else await stop_after_first_commit(scenario)
+        )
+        second, third = sorted({*SERVERS} - {server})
+        with scenario.separate_nodes((server, second, "protein-1"), ("rna-1", third)):
+            if has_notice:
+                scenario.consortium.remove_run_at_site("protein-1", run_id)
+            await asyncio.sleep(STEP_SECONDS)
+            await read_run(scenario, run_id, is_listed=False)
+            run = scenario.checker.runs[run_id]
+            assert run.notice_times if has_notice else 1 in run.round_times
+            await scenario.keep_running(*SITES[1:], second, third)
+            await read_run(scenario, run_id, is_listed)
+        await asyncio.sleep(STEP_SECONDS)
+        error_count = scenario.checker.totals["errors"]
+        await read_run(scenario, run_id, is_listed)
+        assert scenario.checker.totals["errors"] == error_count
 
     simulate_scenario(execute_schedule)
 

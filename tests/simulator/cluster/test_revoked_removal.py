@@ -26,7 +26,7 @@ def test_removal_that_both_sites_refuse_is_not_shown_as_done(monkeypatch, is_ser
         consortium.revoke_node("researcher", SITES)
         if is_server_starting:
             scenario.kill_nodes("server-1")
-        await asyncio.sleep(5 * STEP_SECONDS)  # A simulated link has no heartbeats, so the list waits for a pull.
+        await asyncio.sleep(STEP_SECONDS)
         consortium.start_node("server-1")
         with suppress(FedmatchError):
             await scenario.call_client("remove_run", run_id)
@@ -62,5 +62,6 @@ def test_site_sends_nothing_to_a_revoked_partner_before_the_server_has_the_list(
         scenario.consortium.revoke_node("protein-1", ["rna-1"])
         status = await scenario.call_client("get_status", await scenario.submit_runs())
         assert (status.rounds, status.reason) == (0, "site rna-1: the certificate of its partner is revoked")
+        assert not status.is_terminal
 
     simulate_scenario(execute_schedule, 1)

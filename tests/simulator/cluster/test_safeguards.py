@@ -64,6 +64,7 @@ async def remove_at_two_servers(scenario):
         await asyncio.sleep(STEP_SECONDS)
         await scenario.send_request(scenario.checker.remove_run, run_id)
         await scenario.keep_running(*SITES[1:], "server-3")
+    await scenario.send_request(scenario.checker.list_runs)
     await scenario.restart_nodes("server-1", snapshots=snapshots)
 
 
