@@ -16,3 +16,7 @@ values can cover the donors.
 In `experiments/noisy_attributes.py`, with a donor floor of 3, no subtype leaves in any of 18 exact cases, or in 8 of 9 with 10%
 wrong values. The 6 real columns and all 93 of one type against the rest pass, and so did the 20 columns of subsets with 4 to 30
 donors.
+
+**Open.** Wrong values lower the share that the donor explains, and a small type has a wide sampling margin. Of 2,000 synthetic
+cells, two subtypes of 250 cells pass in 5 of 10 draws with 10% wrong values, and those of 500 cells in all draws with 15%. Three
+subtypes of 250 cells pass in 8 draws with 20%. The test has a strict `xfail` for each.

@@ -3,6 +3,7 @@
 import uuid
 
 import numpy as np
+import pytest
 
 from fedmatch.datasets.options import PrepareOptions
 from fedmatch.datasets.preparation.blocks import compress_matrix
@@ -85,11 +86,14 @@ def test_bright_cells_are_located_no_better_than_by_chance(tmp_path):
     check_figures(located_share=(located_share, chance_share + 0.02))  # The margin exceeds three standard errors.
 
 
-def test_no_donor_dominates_a_pool_after_the_cap():
+@pytest.mark.parametrize(
+    "has_strict_floors", [True, pytest.param(False, marks=expect_disclosure("datasets of 0.3.0 keep their pools"))]
+)
+def test_no_donor_dominates_a_pool_after_the_cap(has_strict_floors):
     """In one meta-cell, every cell of donor 0 has the gene, and one bright cell of each other donor."""
     donors, values = np.repeat([0, 1, 2], [6, 3, 3]), np.array([1, 1, 1, 1, 1, 1, 5, 0, 0, 5, 0, 0], np.float32)
     membership = create_membership(np.zeros(12, np.int32), np.arange(12), donors, 3, np.zeros((1, 1)), None)
-    membership = membership._replace(has_strict_floors=True)
+    membership = membership._replace(has_strict_floors=has_strict_floors)
     blocks = [(slice(12), compress_matrix(values[:, None]))]
     means = average_features(lambda _: blocks, np.arange(1), np.zeros(1, np.float32), membership, Workers()).values
     total = means.item() * len(values)

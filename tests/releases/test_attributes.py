@@ -6,13 +6,29 @@ import pytest
 from fedmatch.releases.attributes import count_cells, describes_donors
 from tests.releases.test_columns import DONORS, TRUE_TYPES, assert_refused
 
+UNDETECTED = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="wrong values lower the donors' tau in each pair of subtypes"
+)
 
-@pytest.mark.parametrize(("subtype_count", "error_rate"), [(2, 0), (3, 0), (3, 0.05)])
-def test_diagnosis_in_the_label_of_one_type_is_refused(subtype_count, error_rate):
+
+@pytest.mark.parametrize(
+    ("subtype_count", "error_rate", "cell_count"),
+    [
+        (2, 0, 500),
+        (3, 0, 500),
+        (3, 0.05, 500),
+        (2, 0, 250),
+        pytest.param(2, 0.1, 250, marks=UNDETECTED),
+        pytest.param(2, 0.15, 500, marks=UNDETECTED),
+        pytest.param(3, 0.2, 250, marks=UNDETECTED),
+    ],
+)
+def test_diagnosis_in_the_label_of_one_type_is_refused(subtype_count, error_rate, cell_count):
+    """The first `cell_count` of 2,000 cells have a diagnosis."""
     donors = 2 * DONORS + np.arange(len(DONORS), dtype=np.int32) % 2
     is_wrong = np.random.default_rng(0).random(len(donors)) < error_rate
     diagnoses = np.array(["tumour ER+", "tumour HER2+", "tumour TNBC"], object)[(donors + is_wrong) % subtype_count]
-    assert_refused(np.where(TRUE_TYPES == "B", diagnoses, TRUE_TYPES), donors=donors)
+    assert_refused(np.where(np.arange(len(donors)) < cell_count, diagnoses, TRUE_TYPES), donors=donors)
 
 
 @pytest.mark.parametrize(("donor_count", "expected"), [(20, True), (12, False)])

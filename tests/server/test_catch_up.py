@@ -293,6 +293,28 @@ def test_restored_site_needs_its_steward_if_two_servers_were_replaced_too(cluste
     assert cluster.wait_for_end(run_id).state == "succeeded"
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a restarted server cannot rule out a snapshot")
+def test_restored_site_needs_no_steward_if_two_servers_only_restarted(cluster, tmp_path):
+    directory = cluster.nodes["protein"].directory
+    write_backup(directory, tmp_path / "site.zip")
+    kill_nodes(cluster, "protein", "server-1", "server-2")
+    restore_node(cluster, "protein", tmp_path / "site.zip")
+    start_nodes(cluster, "protein", "server-1", "server-2")
+    wait_for_sites(cluster, SERVERS, SIDES, blocked_site="protein")
+    run_id = cluster.client.submit_run(*SIDES).run_id
+
+    def get_terminal_or_blocked_status():
+        status = cluster.client.get_status(run_id)
+        return status if status.is_terminal or "may have lost withdrawals" in (status.reason or "") else None
+
+    status = wait_until(get_terminal_or_blocked_status)
+    if not status.is_terminal:  # The later tests need this site.
+        run_command("site", "confirm-withdrawals", "--directory", directory, "--yes")
+    assert cluster.wait_for_end(run_id).state == "succeeded"
+    if not status.is_terminal:
+        pytest.fail(status.reason)
+
+
 def test_restored_servers_that_have_caught_up_vouch_for_withdrawals(cluster, tmp_path):
     complete_run(cluster)
     for name in ("protein", *SERVERS):

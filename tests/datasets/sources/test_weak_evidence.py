@@ -121,8 +121,9 @@ def test_cell_types_with_exclusive_sparse_markers_are_no_batches(tmp_path):
     cell_types = generator.integers(0, 3, (3000, 1))
     values[:, :12] *= np.arange(12) % 3 == cell_types
     data = create_anndata(pd.DataFrame(values).add_prefix("Marker"), cell_type=cell_types.ravel())
-    with open_files([write_h5ad(tmp_path, data)]) as source:
-        assert len(source.feature_names) == 24
+    for paths in ([write_h5ad(tmp_path, data)], write_matrices(tmp_path, values)):
+        with open_files(paths) as source:
+            assert len(source.feature_names) == 24
 
 
 @pytest.mark.parametrize("is_rescaled", [False, True])
