@@ -123,6 +123,8 @@ class RestrictionTracker:
             self._dataset_restrictions = read_dataset_restrictions(self._layout)
             self.has_unapplied_keys = not is_complete
         restrictions = self._dataset_restrictions.union([self._policy] if self._policy.number else [])
+        # A rebuilt server vouches with what it gets from this site, so that includes the keys that the site has lost.
+        restrictions.update(item for item in self._reported if item.kind != Kind.RUN_REMOVAL)
         self.local_keys = frozenset(restriction.encode_key() for restriction in restrictions)
 
     def _list_reported(self, kind: Kind) -> list[Restriction]:
