@@ -9,7 +9,7 @@ from fedmatch.protocol.placement import Placement, get_site_key
 from fedmatch.protocol.quorum import PullHistory, intersects_majorities
 from fedmatch.site.daemon.restrictions import RestrictionTracker
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.site.storage.restores import end_restored_state, may_lack_tombstones
+from fedmatch.site.storage.restores import end_restored_state, is_restored, may_lack_tombstones
 from fedmatch.storage.continuity import delete_anchor, has_valid_stamp, is_copy, read_anchor_inode
 from fedmatch.storage.ledger import Ledger
 from fedmatch.transport.membership import MembershipStore
@@ -68,6 +68,7 @@ class CatchUp:
         self._anchor_inode = read_anchor_inode(layout.data_directory) if self._was_intact else None
         """Tells a `chmod -R` of the serving site, which also invalidates its stamps, from a replaced directory."""
         self._may_lack_tombstones = may_lack_tombstones(layout)
+        self._was_restored = is_restored(layout)
         self._last_pulls = _Pulls(members.placement)
         self._had_pulled_all_servers = False
         self._connected_servers: set[str] = set()
@@ -165,6 +166,12 @@ class CatchUp:
         if placement.get_holders(key) <= pulls.history.peers and not self._may_lack_tombstones:
             return True
         return all(intersects_majorities(pulls.withdrawal_servers, group) for group in placement.get_groups(key))
+
+    def may_publish_catalog(self) -> bool:
+        """A restored site first hears from enough servers to include one that has stored its last policy edit."""
+        groups = self._get_withdrawal_placement().get_groups(get_site_key(self._site))
+        is_informed = all(intersects_majorities(self._pulls.history.peers, group) for group in groups)
+        return not self._was_restored or self.has_withdrawals or is_informed
 
     def find_rejection(self) -> Rejected | None:
         """Return why the site cannot send data yet, or None. A run's driver checks the quorum of the run's record."""

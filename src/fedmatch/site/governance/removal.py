@@ -51,10 +51,10 @@ def _select_keys(layout: SiteLayout, name: str) -> list[RegistrationKey]:
     """Return the registrations that `name` stands for: a dataset with its predecessors, or one digest."""
     registrations = list_registrations(layout)
     if any(registration.info.name == name for registration in registrations):
-        return [version.key for version in find_registration(layout, name).list_versions()]
+        return [key for version in find_registration(layout, name).list_versions() for key in version.list_keys()]
     if names := [registration.info.name for registration in registrations if registration.info.digest == name]:
         raise InputError(f"{name} is the digest of the current dataset {names[0]}; remove it by its name")
-    if keys := [version.key for version in list_all_registrations(layout) if version.info.digest == name]:
+    if keys := [key for version in list_all_registrations(layout) for key in version.list_keys() if key.digest == name]:
         return keys
     if name in list_stored_directories(layout):
         return [RegistrationKey(name, name, 0.0)]

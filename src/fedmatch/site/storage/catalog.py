@@ -59,6 +59,8 @@ class Registration(msgspec.Struct, frozen=True):
     """The datasets that an upgrade, a withdrawal, a raised floor or a new declaration superseded, oldest first."""
     interpretation: Interpretation | None = None
     """How `source` was read. None in a predecessor with a withdrawal, and if a release up to 0.3.0 wrote the file."""
+    earlier_times: tuple[float, ...] = ()
+    """The `registered_at` of the earlier registrations of this name and digest, which a backup may hold."""
 
     @property
     def key(self) -> RegistrationKey:
@@ -68,6 +70,9 @@ class Registration(msgspec.Struct, frozen=True):
     def is_reproducible(self) -> bool:
         """Whether this release can prepare the same dataset from the source."""
         return self.format_version == FORMAT_VERSION
+
+    def list_keys(self) -> list[RegistrationKey]:
+        return [replace(self.key, registered_at=time) for time in (*self.earlier_times, self.registered_at)]
 
     def drop_deleted_samples(self) -> "Registration":
         """Return it without the missing files, if they may be those of withdrawn donors. The source's hash decides."""
@@ -330,9 +335,12 @@ def _link_registration(layout: SiteLayout, new: Registration, dataset: PreparedD
     current = next((item for item in list_registrations(layout) if item.info.name == new.info.name), None)
     if current is None:
         return new
+    keys = [key for item in current.list_versions() if item.info.digest == new.info.digest for key in item.list_keys()]
+    new = replace(new, earlier_times=tuple(key.registered_at for key in keys))
     if current.info.digest == new.info.digest:
-        registered_at = (new if is_marked_superseded(layout, current.key) else current).registered_at
-        return replace(new, registered_at=registered_at, predecessors=current.predecessors)
+        if not is_marked_superseded(layout, current.key):
+            new = replace(new, registered_at=current.registered_at, earlier_times=current.earlier_times)
+        return replace(new, predecessors=current.predecessors)
     if searches := list_undecided_searches(layout, current.info.digest):
         raise InputError(searches[0].describe_remedy())
     is_replaceable = _is_outdated(layout, current, new.options) or _corrects_lineages(layout, current, new, dataset)
