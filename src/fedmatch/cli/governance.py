@@ -173,7 +173,7 @@ def list_datasets(directory: NodeDirectory, as_json: JsonFlag = False) -> None:
 def list_site_runs(directory: NodeDirectory, as_json: JsonFlag = False) -> None:
     """List the runs that this site holds, newest first."""
     from fedmatch.site.governance.removal import list_runs
-    from fedmatch.site.storage.layout import load_layout
+    from fedmatch.site.storage.layout import load_readable_layout
 
     rows = [
         {
@@ -186,7 +186,7 @@ def list_site_runs(directory: NodeDirectory, as_json: JsonFlag = False) -> None:
             "seed": record.request.spec.parameters.seed,
             "warning": record.warning,
         }
-        for record in list_runs(load_layout(directory))
+        for record in list_runs(load_readable_layout(directory))
     ]
     if as_json:
         print_json(rows)

@@ -29,13 +29,15 @@ from fedmatch.deploy.backup_format import (
 )
 from fedmatch.deploy.backup_losses import list_new_losses, repair_node
 from fedmatch.deploy.lost_results import list_incomplete_runs, list_unregistered_digests
-from fedmatch.errors import InputError, UnavailableError
+from fedmatch.errors import InputError, UnavailableError, is_transient_error
 from fedmatch.pki.identity import Identity, Role
 from fedmatch.pki.signatures import read_identity
 from fedmatch.protocol.versions import compute_digest
 from fedmatch.site.governance.erasure import complete_erasures, count_pending_erasures
 from fedmatch.site.storage.datasets import lock_datasets
 from fedmatch.site.storage.layout import SiteLayout, load_readable_layout
+from fedmatch.site.storage.records import list_site_records, list_site_run_ids
+from fedmatch.site.storage.runs import RunStorage
 from fedmatch.site.storage.scratch import SCRATCH_PREFIX, replace_output_file
 from fedmatch.site.storage.secret import create_secret_store
 from fedmatch.site.storage.tombstones import DIRECTORY_NAMES
@@ -49,6 +51,7 @@ from fedmatch.transport.config import CONFIG_FILE, load_node_config, write_node_
 _MARKER_NAME = "restore.incomplete"
 _COMPLETION_NAME = "restore.complete"
 _FINGERPRINT_MEMBER = "node/catalog/secret.sha256"
+_RUN_FILE_KINDS = "results", "releases", "checkpoints", "selections"
 _BUFFER_BYTES = 1 << 20
 
 
@@ -97,16 +100,45 @@ def _add_ledger(archive: zipfile.ZipFile, path: Path, scratch_directory: Path) -
         raise UnavailableError(f"cannot read the ledger {path}: {error}; start the node, which rebuilds it") from error
 
 
-def _add_site_files(archive: zipfile.ZipFile, layout: SiteLayout) -> list[str]:
+def _is_readable(path: Path) -> bool:
+    try:
+        with path.open("rb") as file:
+            while file.read(_BUFFER_BYTES):
+                pass
+    except OSError as error:
+        return not is_transient_error(error)
+    return True
+
+
+def _list_removed_prefixes(layout: SiteLayout) -> tuple[str, ...]:
+    """With a failed disk, the site cannot delete the files of a run that its researcher has removed."""
+    run_ids = RunStorage(layout).list_run_ids().intersection(list_site_run_ids(layout))
+    run_ids -= {record.run_id for record in list_site_records(layout)}
+    return tuple(f"{kind}/{run_id}" for run_id in run_ids for kind in _RUN_FILE_KINDS)
+
+
+def _add_site_files(archive: zipfile.ZipFile, layout: SiteLayout, losses: list[str]) -> list[str]:
     """Return the `mirrored_paths`. The tombstones come last, so that they cover whatever was deleted meanwhile."""
     data, mirror, mirrored_paths = layout.data_directory, layout.mirror_directory, []
-    data_paths = {path for path in _list_files(data) if _add_file(archive, f"data/{path}", data / path)}
-    for path in _list_files(mirror):
+    removed_prefixes, readable_paths, unreadable_paths = _list_removed_prefixes(layout), set[str](), set[str]()
+
+    def iterate_paths(root: Path) -> Iterator[str]:
+        """It is lazy, so that the results are listed after the records that report them have been read."""
+        for path in (path for path in _list_files(root) if not path.startswith(removed_prefixes)):
+            if _is_readable(root / path):
+                readable_paths.add(path)
+                yield path
+            else:
+                unreadable_paths.add(path)
+
+    data_paths = {path for path in iterate_paths(data) if _add_file(archive, f"data/{path}", data / path)}
+    for path in iterate_paths(mirror):
         with suppress(FileNotFoundError):
             if path in data_paths and filecmp.cmp(data / path, mirror / path, shallow=False):
                 mirrored_paths.append(path)
                 continue
         _add_file(archive, f"mirror/{path}", mirror / path)
+    losses += sorted(unreadable_paths - readable_paths)
     names = (layout.catalog_directory.name, layout.pending_withdrawal_directory.name)
     for name in (*names, *DIRECTORY_NAMES):
         for path in _list_files(layout.directory / name):
@@ -158,7 +190,7 @@ def write_backup(directory: Path, output_path: Path) -> Manifest:
         # First, because a site writes a result before the record that reports it.
         ledger_path = layout.data_directory / LEDGER_FILE_NAME
         run_count = _add_ledger(archive, ledger_path, output_path.parent) if ledger_path.exists() else 0
-        mirrored_paths = _add_site_files(archive, layout) if is_site else []
+        mirrored_paths = _add_site_files(archive, layout, losses) if is_site else []
         manifest = Manifest(
             FORMAT_VERSION, *identity, time, config, mirrored_paths, get_checksums(archive), run_count, losses
         )

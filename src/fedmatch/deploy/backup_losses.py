@@ -24,6 +24,8 @@ from fedmatch.site.storage.tombstones import DatasetRemoval, list_withdrawals, r
 from fedmatch.storage.temporary import create_temporary_directory
 
 _SECRET_MEMBER = "data/secrets/site"
+_UNVERIFIED_LOSS = "some files, perhaps: their verification failed"
+"""It can stand for other files in every backup, so it always counts as a new loss."""
 _PERMANENT_PREFIXES = ("audit/", "records/", "secrets/", "tombstones/", "policy.toml")
 
 
@@ -32,7 +34,7 @@ def repair_node(layout: SiteLayout, role: Role) -> Iterator[str]:
     try:
         yield from _repair_files(layout, role)
     except (FedmatchError, OSError) as error:  # A node with a full or failing disk needs its backup most.
-        yield f"some files, perhaps: their verification failed ({error})"
+        yield f"{_UNVERIFIED_LOSS} ({error})"
 
 
 def _is_deployment_template(layout: SiteLayout) -> bool:
@@ -114,7 +116,9 @@ def _list_shortened_segments(layout: SiteLayout, previous_path: Path, current: M
 
 def list_new_losses(layout: SiteLayout, previous_path: Path, previous: Manifest, current: Manifest) -> list[str]:
     """Return what the node has lost between the backups `previous` and `current`."""
-    losses = sorted(set(current.losses) - set(previous.losses))
+    losses = sorted(
+        {loss for loss in current.losses if loss not in previous.losses or loss.startswith(_UNVERIFIED_LOSS)}
+    )
     if current.role == "site":
         losses += _list_deleted_files(layout, previous, current)
         if (

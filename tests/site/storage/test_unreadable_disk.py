@@ -3,7 +3,7 @@
 import errno
 import io
 import os
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from functools import partial
 from pathlib import Path
 
@@ -14,6 +14,7 @@ from fedmatch.errors import InputError, UnavailableError
 from fedmatch.site.export import load_result
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.restores import end_restored_state
+from fedmatch.site.storage.runs import RunStorage
 from fedmatch.site.storage.tombstones import write_run_tombstone
 from tests.archives.archive import extract_archive
 from tests.site.sites import remove_servers
@@ -90,3 +91,35 @@ def test_removed_run_is_neither_exported_nor_backed_up(archive, directory, disk,
             load_result(directory, run_id)
         with pytest.raises(UnavailableError, match="cannot be completed"):
             write_backup(directory, tmp_path / "backup.zip")
+
+
+def test_unverified_backup_replaces_no_other(directory, disk, tmp_path):
+    with inject_io_errors(directory / disk):
+        write_backup(directory, tmp_path / "backup.zip")
+        with pytest.raises(InputError, match="was not replaced"):
+            write_backup(directory, tmp_path / "backup.zip")
+
+
+def test_backup_omits_a_run_that_its_researcher_has_removed(archive, directory, disk, tmp_path):
+    run_id = archive.run_ids["removed"]
+    for path in list(directory.rglob(f"removed-runs/{run_id}")):  # Only the run's record has the removal.
+        path.unlink()
+    RunStorage(load_layout(directory)).write_result(run_id, "0" * 64, b"cells")
+    with inject_io_errors(directory / disk):
+        manifest = write_backup(directory, tmp_path / "backup.zip")
+    assert not any(member.endswith(f"/results/{run_id}") for member in manifest.checksums)
+
+
+def test_backup_has_the_readable_copy_of_a_file(archive, directory, disk, tmp_path):
+    name, other_disk = f"results/{archive.run_ids['released']}", ({"data", "mirror"} - {disk}).pop()
+    with inject_io_errors(directory / disk / name):
+        manifest = write_backup(directory, tmp_path / "backup.zip")
+    assert f"{other_disk}/{name}" in manifest.checksums
+
+
+def test_export_reads_the_intact_disk_if_the_listing_of_the_other_is_cached(archive, directory, disk):
+    expected = load_result(directory, archive.run_ids["released"])
+    with ExitStack() as stack:
+        for path in list((directory / disk).iterdir()):
+            stack.enter_context(inject_io_errors(path))
+        assert load_result(directory, archive.run_ids["released"]).obs.equals(expected.obs)

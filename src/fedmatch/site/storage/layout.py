@@ -5,6 +5,7 @@ the data directory can be recomputed, except for what is also written to the mir
 removals and withdrawals, are in all three, so that restoring an old backup of one or two of them undoes nothing.
 """
 
+import os
 import shutil
 import tempfile
 import weakref
@@ -16,6 +17,7 @@ from msgspec.structs import replace
 
 from fedmatch.errors import InputError, UnavailableError, is_transient_error
 from fedmatch.site.storage.volumes import check_volume_is_mounted
+from fedmatch.storage.files import open_descriptor
 from fedmatch.transport.config import CONFIG_FILE, NodeConfig, load_node_config
 
 REMOVED_RUNS = "removed-runs"
@@ -83,9 +85,22 @@ def load_layout(directory: Path) -> SiteLayout:
     return SiteLayout(directory, load_node_config(directory))
 
 
+def _open_any_entry(directory: Path) -> None:
+    """Raise `OSError` if no entry can be opened. The listing itself may come from the kernel's cache."""
+    errors = []
+    for path in directory.iterdir():
+        try:
+            with open_descriptor(path, os.O_RDONLY | os.O_NONBLOCK):
+                return
+        except OSError as error:
+            errors.append(error)
+    if errors:
+        raise errors[0]
+
+
 def _describe_disk_error(layout: SiteLayout, setting: str) -> str | None:
     try:
-        list(getattr(layout, setting).iterdir())
+        _open_any_entry(getattr(layout, setting))
     except (OSError, UnavailableError) as error:
         if isinstance(error, UnavailableError) or is_transient_error(error):
             return f"the site's {setting} is unreadable ({error})"
