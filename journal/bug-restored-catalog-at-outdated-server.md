@@ -3,8 +3,9 @@
 - **Found by** an independent test of the fixes of restores.
 - **Symptom.** A dataset that had been made private was listed while the site reached only that server.
 - **Cause.** One server's restrictions sufficed for a catalog.
-- **Fix.** A restored site publishes once the servers that it has pulled intersect every majority.
+- **Fix.** A restored site publishes once the servers that it has pulled intersect every majority. While a site catches
+  up, an overview shows the catalog with the highest version.
 - **Test.** `tests/simulator/cluster/test_restored_catalog.py`.
-  The finder's script now waits for the connection in the site's log instead of an overview.
-- **Cost.** Until then it counts as unreachable, because clients take a connected site's stored catalog for current.
-- **Limit.** A site cannot tell a volume snapshot from its own disk. It then lists the dataset, but sends none of its data.
+- **Failed attempt.** Reporting no status until then hid the reason for the wait, and the tests of restores hung.
+- **Limits.** That server still has its own old catalog, so a submit can be planned from it; the run gets no data.
+  A site cannot tell a volume snapshot from its own disk. It then lists the dataset, but sends none of its data.

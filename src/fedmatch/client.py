@@ -30,7 +30,7 @@ from fedmatch.protocol.spec import (
     Side,
     Spec,
 )
-from fedmatch.transport.quorum_client import IncompleteListError, QuorumClient, select_newest_site
+from fedmatch.transport.quorum_client import IncompleteListError, QuorumClient
 from fedmatch.transport.servers import encode_request
 
 if TYPE_CHECKING:
@@ -323,12 +323,12 @@ class Client:
             views[site.name].append(site)
 
         def update_site(site: api.SiteInfo) -> api.SiteInfo:
-            """A server that `site` does not reach may have an old catalog."""
-            if site.is_connected:
+            """A server that `site` does not reach, or has not caught up with, may have an old catalog."""
+            if site.is_connected and not site.catch_up_reason:
                 return site
-            return msgspec.structs.replace(
-                select_newest_site(views[site.name]), is_connected=False, catch_up_reason=None
-            )
+            reason = site.catch_up_reason if site.is_connected else None
+            newest = max(views[site.name], key=lambda v: (v.is_connected and not v.catch_up_reason, v.catalog_version))
+            return msgspec.structs.replace(newest, is_connected=site.is_connected, catch_up_reason=reason)
 
         return [
             msgspec.structs.replace(overview, sites=tuple(map(update_site, overview.sites)))

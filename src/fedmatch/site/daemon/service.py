@@ -144,14 +144,15 @@ class _Site:
             self._are_files_changed.clear()
             self._workers.start_workers()
             # Taken first: a server's restrictions may forbid what the site's own files still publish.
+            links = [link for link in self._links.values() if link.withdrawal_reply]
             may_publish = self._catch_up.may_publish_catalog()
-            links = [link for link in self._links.values() if link.withdrawal_reply and may_publish]
             current = self._restrict_catalog(await self._call_disk(self._host.registry.get_catalog))
             max_version = max(catalog.version, self._catch_up.max_catalog_version, 1)
             if replace(current, version=max_version) != catalog:
                 catalog = replace(current, version=max(max_version + 1, int(1000 * time.time())))
             for link in links:
-                await self._publish_catalog(link, catalog)
+                if may_publish:
+                    await self._publish_catalog(link, catalog)
                 link.is_catalog_pending = False
             self._is_changed.set()
             try:
