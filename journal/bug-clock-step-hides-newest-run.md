@@ -11,3 +11,5 @@
 - **Open.** Two runs are still ordered by the clocks if the second one's server does not hold the first, as with more than
   three servers. Such runs may share no node, so an exact order would need every server for each submit. The `xfail` is
   `test_newest_run_is_listed_first_if_other_servers_hold_the_run_before_the_step`.
+- **Undone for more than three servers.** An independent test showed that one step forward then misordered all later runs,
+  because each server counted on from the runs that it held. Those consortia use the clock alone (`test_clock_spike.py`).

@@ -7,4 +7,6 @@
   it, and enough servers vouch for the withdrawals, of which the site must lack none.
 - **Test.** `test_restored_site_exports_with_a_server_down_only_if_quorums_confirm_the_run` in
   `tests/simulator/cluster/test_restrictions.py`.
-- **Limit.** `site prepare` still waits for every server, or for the steward's confirmation.
+- **Follow-up.** A second test found that `site prepare` and removals still waited, and that a copy which had never served
+  exported while its original did. The serving site now stamps its own directory once it has applied the servers' keys, and all
+  three commands need that stamp (`test_restored_site_but_not_its_copy_accepts_commands_with_a_server_down`).

@@ -12,6 +12,7 @@ from msgspec.structs import asdict, replace
 
 from fedmatch.errors import FedmatchError, InputError, NotFoundError, PolicyError, UnavailableError
 from fedmatch.protocol import api, messages
+from fedmatch.protocol.placement import COPY_COUNT
 from fedmatch.protocol.quorum import describe_missing_pulls
 from fedmatch.protocol.records import OutcomeStage, RunCommand, RunRecord, Signed, settle_cancellation
 from fedmatch.protocol.releases import decode_release_request
@@ -83,7 +84,15 @@ class ResearcherApi:
         body = await request.read()
         async with self._request_starts:
             await asyncio.sleep(0)
-        response = await create_response(lambda: self._dispatch_request(researcher.name, _DECODER.decode(body)))
+
+        async def create_reply() -> api.Reply:
+            reply = await self._dispatch_request(researcher.name, message := _DECODER.decode(body))
+            is_write = isinstance(message, api.SubmitRun | api.CommandRun)
+            if is_write and isinstance(reply, api.StatusReply) and api.SERVERS_PARAMETER not in request.query:
+                return _omit_single_site(reply)
+            return reply
+
+        response = await create_response(create_reply)
         get_request_identity(request, "researcher")  # A site may have reported a revocation while the request waited.
         placement = self._members.placement
         has_other_servers = request.query.get(api.SERVERS_PARAMETER, placement.digest) != placement.digest
@@ -386,8 +395,10 @@ class ResearcherApi:
         if request.is_assigned or await self._runs.read_record(record.run_id):
             return self._get_confirmation(await self._store_durably(record, request.signed_request, deadline))
         self._check_capacity(researcher)
-        await self._wait_for_sites(record.request.sites)
-        record = replace(record, logical_time=self._runs.create_logical_time(record.submitted_at))
+        # A server that holds only some runs would go on misordering them after the correction of a clock.
+        if not self._members.placement.is_partitioned:
+            await self._wait_for_sites(record.request.sites)
+            record = replace(record, logical_time=self._runs.create_logical_time(record.submitted_at))
         with self._scheduler.balancer.assign_run(record, request.loads) as assigned:
             return self._get_confirmation(await self._store_durably(assigned, request.signed_request, deadline))
 
@@ -477,6 +488,14 @@ class ResearcherApi:
         if exchange.witnesses.isdisjoint(sites):
             raise UnavailableError("; ".join(map(exchange.describe_failure, sites)))
         return exchange
+
+
+def _omit_single_site(reply: api.StatusReply) -> api.StatusReply:
+    """A client of release 0.3.0 takes any three of five witnesses for a write quorum, also two servers and a site."""
+    sites, witnesses = {reply.protein_site, reply.rna_site}, reply.witnesses or frozenset()
+    return (
+        reply if witnesses >= sites or len(reply.holders) < COPY_COUNT else replace(reply, witnesses=witnesses - sites)
+    )
 
 
 async def _wait_until(condition: Callable[[], bool], timeout_seconds: float = _CATCH_UP_SECONDS) -> None:

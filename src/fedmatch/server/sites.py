@@ -218,6 +218,7 @@ class SiteRegistry:
         site = connection.peer.name
         if previous := self.links.get(site):
             previous.connection.close("replaced by a new connection")
+        self.catch_up.self_certified_sites.discard(site)
         store_records = partial(self._store_pulled_records, site)
         puller = RecordPuller(connection, site, self._runs.ledger, self._verifier, store_records)
         link = self.links[site] = SiteLink(connection, puller, time.monotonic())

@@ -205,3 +205,36 @@ def test_status_shows_the_confirmed_removal_of_a_stopped_site():
         require((await scenario.call_client("get_status", run_id)).notice, "the status lacks the removal")
 
     simulate_scenario(execute_schedule)
+
+
+def test_restored_site_but_not_its_copy_accepts_commands_with_a_server_down():
+    async def execute_schedule(scenario):
+        consortium, run_id, layout = scenario.consortium, await scenario.submit_runs(), get_layout(scenario)
+        scenario.kill_nodes(SITE, "server-3")
+        mark_as_restored(scenario)
+        copy = load_layout(consortium.take_snapshot(SITE))
+        await scenario.restart_nodes(SITE)
+        calls = (
+            (check_site_is_current, run_id),
+            (check_site_is_current, None),
+            (confirmation.publish_removals, [run_id]),
+        )
+        for function, argument in calls:
+            with pytest.raises(UnavailableError):
+                await consortium.start_steward(SITE, function, copy, argument)
+            await consortium.start_steward(SITE, function, layout, argument)
+
+    simulate_scenario(execute_schedule)
+
+
+def test_site_returns_the_key_of_its_lost_edit_to_a_rebuilt_server():
+    async def execute_schedule(scenario):
+        await lose_policy_edit(scenario)
+        for server in SERVERS:
+            scenario.kill_nodes(server)
+            scenario.consortium.rebuild_server(server)
+            await scenario.restart_nodes(server)
+        await scenario.restart_nodes(SITE)
+        await require_waiting_site(scenario)
+
+    simulate_scenario(execute_schedule)

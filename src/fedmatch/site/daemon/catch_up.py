@@ -9,7 +9,12 @@ from fedmatch.protocol.placement import Placement, get_site_key
 from fedmatch.protocol.quorum import PullHistory, intersects_majorities
 from fedmatch.site.daemon.restrictions import RestrictionTracker
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.site.storage.restores import end_restored_state, is_restored, may_lack_tombstones
+from fedmatch.site.storage.restores import (
+    end_restored_state,
+    is_restored,
+    mark_tombstones_regained,
+    may_lack_tombstones,
+)
 from fedmatch.storage.continuity import delete_anchor, has_valid_stamp, is_copy, read_anchor_inode
 from fedmatch.storage.ledger import Ledger
 from fedmatch.transport.membership import MembershipStore
@@ -231,6 +236,9 @@ class CatchUp:
         is_confirmed = self._adopt_confirmation()
         if not (self._list_missing_withdrawals() or self.restrictions.has_unapplied_keys):
             if has_applied_withdrawals:
+                if not self._had_pulled_all_servers:
+                    with suppress(OSError):  # The commands are refused until a later pass succeeds.
+                        mark_tombstones_regained(self._layout)
                 self.has_withdrawals = True
             if (
                 (has_applied_withdrawals or self._is_confirmed_by_steward)

@@ -13,7 +13,7 @@ from fedmatch.site.governance.egress import Egress
 from fedmatch.site.governance.restriction_keys import Kind, Restriction, create_dataset_restriction
 from fedmatch.site.storage.catalog import list_removed_keys
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.site.storage.restores import is_restored
+from fedmatch.site.storage.restores import has_regained_tombstones, is_restored
 from fedmatch.site.storage.tombstones import list_withdrawals
 from fedmatch.transport.servers import ServerPool
 
@@ -29,7 +29,8 @@ def publish_withdrawals(layout: SiteLayout) -> bool:
 
 def publish_removals(layout: SiteLayout, run_ids: Iterable[str] = ()) -> None:
     """Store the removals of `run_ids` and of all datasets at a write quorum, or raise `UnavailableError`."""
-    if layout.config.servers and is_restored(layout):  # A copy of a serving site must not remove that site's data.
+    # A copy of a serving site must not remove that site's data.
+    if layout.config.servers and is_restored(layout) and not has_regained_tombstones(layout):
         raise UnavailableError(
             "the removal is in effect in this directory, but is not stored at the servers, because the directory was "
             "restored or copied and has not caught up; if it is to be the site, run `fedmatch site serve`, then repeat"

@@ -16,7 +16,7 @@ from fedmatch.protocol.records import RunRecord
 from fedmatch.site.governance.restriction_keys import Kind, Restriction
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.records import read_site_record
-from fedmatch.site.storage.restores import is_restored
+from fedmatch.site.storage.restores import has_regained_tombstones, is_restored
 from fedmatch.site.storage.tombstones import list_withdrawals
 from fedmatch.storage.continuity import has_valid_stamp
 from fedmatch.storage.ledger import Ledger
@@ -97,9 +97,10 @@ def _is_run_confirmed(layout: SiteLayout, run_id: str) -> bool:
 
 def check_site_is_current(layout: SiteLayout, run_id: str | None = None) -> None:
     """Raise an error if the site is known to lack a withdrawal, or a removal or a release of `run_id`."""
-    if is_restored(layout):
-        if run_id is not None and _is_run_confirmed(layout, run_id):  # The restored state ends only with all servers.
-            return
+    # The restored state ends only with all servers.
+    if is_restored(layout) and not (
+        has_regained_tombstones(layout) and (run_id is None or _is_run_confirmed(layout, run_id))
+    ):
         raise _create_error("it may hold a withdrawn donor's cells, removed runs or outdated labels")
     _check_keys(
         layout, run_id, _ask_holders(layout, None, _KEY_REQUEST, messages.Withdrawals, messages.WITHDRAWALS_PATH)

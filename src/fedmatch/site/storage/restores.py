@@ -10,6 +10,7 @@ from fedmatch.storage.files import create_directory
 
 _NODE_STAMP_DIRECTORY = ".continuity"
 """It holds the stamp that stands for the node directory, whose own is the steward's confirmation."""
+_TOMBSTONE_STAMP_DIRECTORY = f"{_NODE_STAMP_DIRECTORY}/tombstones"
 
 
 def _holds_for_any(predicate: Callable[[Path], bool], *directories: Path) -> bool:
@@ -30,6 +31,17 @@ def is_restored(layout: SiteLayout) -> bool:
     return is_from_backup or is_copy(layout.data_directory)
 
 
+def has_regained_tombstones(layout: SiteLayout) -> bool:
+    """Return whether this restored directory, and not its original, has served and applied its servers' keys."""
+    return _holds_for_any(has_valid_stamp, layout.directory / _TOMBSTONE_STAMP_DIRECTORY)
+
+
+def mark_tombstones_regained(layout: SiteLayout) -> None:
+    if is_restored(layout) and not has_regained_tombstones(layout):
+        create_directory(directory := layout.directory / _TOMBSTONE_STAMP_DIRECTORY)
+        write_stamp(directory)
+
+
 def may_lack_tombstones(layout: SiteLayout) -> bool:
     """Return whether the site has a restored or copied directory, and none that it has used without interruption."""
     directories = layout.directory / _NODE_STAMP_DIRECTORY, layout.data_directory, layout.mirror_directory
@@ -46,5 +58,5 @@ def end_restored_state(layout: SiteLayout) -> None:
         for directory in (layout.directory / _NODE_STAMP_DIRECTORY, layout.mirror_directory):
             if not has_valid_stamp(directory):
                 write_stamp(directory)
-    if has_anchor(layout.directory):
-        delete_anchor(layout.directory)
+    for directory in filter(has_anchor, (layout.directory, layout.directory / _TOMBSTONE_STAMP_DIRECTORY)):
+        delete_anchor(directory)
