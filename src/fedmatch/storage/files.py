@@ -125,7 +125,9 @@ def lock_directory(directory: Path) -> None:
     """Hold the node's lock file until this process exits, and write the process id into it."""
     descriptor = os.open(directory / LOCK_FILE_NAME, os.O_WRONLY | os.O_CREAT, 0o600)
     _lock_until_exit(descriptor, directory)
-    os.pwrite(descriptor, f"{os.getpid():<10}\n".encode(), 0)  # A fixed width needs no new block on a full disk.
+    with suppress(OSError):  # The lock does not depend on the process id, and a node must start on a full disk.
+        os.pwrite(descriptor, f"{os.getpid():<10}\n".encode(), 0)  # With a fixed width, later starts need no new block.
+        os.fsync(descriptor)
 
 
 def lock_storage_directory(directory: Path) -> None:
