@@ -6,8 +6,8 @@
 
 **Cause.** Every covered dataset's donor column could prove that a cell is another person's.
 
-**Fix.** Only the named dataset's column proves that, and it also adds the donor's other specimens. Another column that divides an
-id makes its cells suspected, and so are their copies in further datasets.
+**Fix.** Only the named dataset's column proves that. In a dataset by specimen, the donor's other specimens are suspected, and so
+are their copies in further datasets.
 
 **Test.** `test_dataset_by_specimen_does_not_hide_the_donors_other_specimen` and the two tests after it in
 `tests/site/governance/test_withdrawal_evidence.py`.

@@ -12,7 +12,7 @@ The id selects cells only in versions of the named dataset. Cells carry the with
 |---|---|---|
 | Equal id, cell name or path | None alone | Unrelated cohorts share all three |
 | Equal values on the common features | Erases | The stored hashes suffice for equal feature lists. Otherwise the sources are hashed |
-| A file with the donor's cells holds cells of both | Erases | Shared cells alone would miss two tissues of one file, and both sides of a CITE-seq file |
+| A dataset or file with the donor's cells has more under the same id | Erases for the named id and donor column, and otherwise blocks | Shared cells alone would miss two tissues of one file, and both sides of a CITE-seq file |
 | Correlated noise of cells with equal names | Erases with a common path or other shared cells, and otherwise blocks | It needs no source, but is statistical |
 | No comparison is possible | Blocks | Only the steward can know |
 
@@ -27,13 +27,18 @@ was covered and an unrelated cohort with the same types was unchanged. With 2 co
 covered datasets alike caused most errors of the first fix. A cell that the named dataset, or its column in another source, gives
 to somebody else is never erased.
 
-Matches extend to an id if all its shared cells are the donor's, it is equal or shares a fifth of the possible cells, and neither
-another covered dataset's column nor a third dataset divides it. Cells that remain unexplained block their dataset and its copies.
-Half of all its cells as the rule missed supersets; that and nine tenths of the shared cells both erased whole pools.
+Matches extend to an id only if it is the named id, in a donor column of the same name, all its shared cells are the donor's, and
+no third dataset divides it. Under any other id, only cells with the donor's values are erased. The rest block their dataset and
+its copies, and cannot be prepared again, until the steward withdraws that id or states the donor's absence.
 
-**A pool that nothing divides** is still erased as one person (`test_pool_member_that_nothing_tells_apart_is_kept`, an expected
-failure). Its files equal those of a site whose second dataset has more cells of the donor under a pseudonym, where they must be
-erased, and its steward has declared the column to name donors. Blocking both would make every such superset undecided.
+| Weaker evidence that was tried | Whom it erased |
+|---|---|
+| Nine tenths of an id's shared cells, or a fifth of all | The other members of a pool. Its files can equal those of a superset under a pseudonym |
+| The named dataset's column in another source | The other P1 of an atlas of two cohorts |
+| That column together with the dataset's own id | The same, if the cohorts also number their pools alike |
+| A covered dataset's id in a common file | A pool's member in a third dataset |
+
+The cost is a second command for a superset under pseudonyms, or by specimen.
 
 **An unrelated cohort with row numbers as names** and other features is undecided once a source is gone
 (`test_other_cohort_with_row_numbers_stays_usable`, an expected failure). Neither the stored hashes nor the names tell it from a
@@ -61,5 +66,5 @@ The thresholds are 0.1 to block and 0.3 to erase.
 
 ## Test
 
-`tests/site/governance/test_withdrawal_properties.py` runs 16 random sites, half of them with pools, a shared control file,
-row numbers as names and rows deleted beforehand. 20 further sites of that half passed once.
+`tests/site/governance/test_withdrawal_properties.py` runs 24 random sites. Eight have pools, a shared control file, row numbers as
+names and rows deleted beforehand. Eight have parts of an atlas of two cohorts with equal ids, by person, pool and specimen.

@@ -4,7 +4,8 @@ import numpy as np
 import pytest
 
 from fedmatch.releases.attributes import count_cells, describes_donors
-from tests.releases.test_columns import DONORS, TRUE_TYPES, assert_refused
+from fedmatch.releases.interfaces import ReleaseError
+from tests.releases.test_columns import DONORS, TRUE_TYPES, assert_refused, label_column
 
 UNDETECTED = pytest.mark.xfail(
     strict=True, raises=pytest.fail.Exception, reason="wrong values lower the donors' tau in each pair of subtypes"
@@ -37,3 +38,10 @@ def test_subtypes_that_partition_the_donors_describe_them_whatever_their_metacel
     donors = np.arange(4000) % 20
     codes = np.where((np.arange(4000) < 1000) & (donors < donor_count), 1 + donors % 4, 0)
     assert describes_donors(count_cells(codes, donors), np.ones(5, bool)) == expected
+
+
+@pytest.mark.xfail(strict=True, raises=ReleaseError, reason="the donor tells the two clusters apart, like a diagnosis")
+def test_column_with_two_clusters_that_are_frequent_in_different_donors_is_accepted():
+    is_other_cluster = np.random.default_rng(0).random(len(DONORS)) < 0.03
+    clusters = np.array(["cluster 1", "cluster 2"], object)[(DONORS + is_other_cluster) % 2]
+    assert {"NK", "T", "monocyte"} <= set(label_column(np.where(TRUE_TYPES == "B", clusters, TRUE_TYPES)).values)

@@ -20,7 +20,6 @@ _MAX_PAIR_COUNT = 300
 _MIN_AGREEMENT = 0.9
 _MIN_FOUND_FRACTION = 0.1
 _MIN_Z_SCORE = 5
-_MIN_SHARED_FRACTION = 0.2
 
 
 class Match(NamedTuple):
@@ -34,7 +33,7 @@ class Match(NamedTuple):
     """The evidence that the cell is the donor's suffices neither to erase it nor to use it."""
 
 
-def _find_members(values: Array, members: Array) -> Array:
+def find_members(values: Array, members: Array) -> Array:
     """Like `np.isin`, which first deduplicates both arrays and takes seconds for millions of hashes.
 
     The hash 0, of an empty or unknown cell, is never a member.
@@ -48,13 +47,13 @@ def _find_members(values: Array, members: Array) -> Array:
 def find_repeated_hashes(hashes: Array) -> Array:
     """Return whether each of the nonzero `hashes` occurs more than once."""
     ordered = np.sort(hashes)
-    return _find_members(hashes, ordered[1:][ordered[1:] == ordered[:-1]])
+    return find_members(hashes, ordered[1:][ordered[1:] == ordered[:-1]])
 
 
 def get_exclusive_hashes(hashes: Array, is_selected: Array) -> Array:
     """Return the nonzero `hashes` that only the selected cells have."""
     own_hashes = np.unique(hashes[is_selected & (hashes != 0)])
-    return own_hashes[~_find_members(own_hashes, hashes[~is_selected])]
+    return own_hashes[~find_members(own_hashes, hashes[~is_selected])]
 
 
 def _exceeds_chance(match_count: Array, repeat_count: Array, other_repeat_count: Array) -> Array:
@@ -74,8 +73,8 @@ def match_hashes(known_hashes: Array, is_withdrawn: Array, hashes: Array, donors
     `donors` has each searched cell's donor index, and `name_rows` the known row with its name; -1 stands for none.
     """
     is_known_repeated, is_repeated = find_repeated_hashes(known_hashes), find_repeated_hashes(hashes)
-    is_found = _find_members(hashes, get_exclusive_hashes(known_hashes, is_withdrawn))
-    is_foreign = _find_members(hashes, known_hashes[~is_withdrawn & ~is_known_repeated]) & ~is_repeated
+    is_found = find_members(hashes, get_exclusive_hashes(known_hashes, is_withdrawn))
+    is_foreign = find_members(hashes, known_hashes[~is_withdrawn & ~is_known_repeated]) & ~is_repeated
     if not _exceeds_chance(is_foreign.sum(), is_known_repeated.sum(), is_repeated.sum()):
         is_foreign[:] = False
     is_distinct = np.zeros(len(hashes), bool)
@@ -95,25 +94,21 @@ def match_hashes(known_hashes: Array, is_withdrawn: Array, hashes: Array, donors
     return Match(is_own, is_foreign, is_found & ~is_own & (has_no_repeats or (is_frequent and not is_own.any())))
 
 
-def extend_to_donors(match: Match, donors: Array, known_count: int, has_known_id: Array) -> Match:
-    """Add the other cells of each donor of the searched dataset whose shared cells are all `match.is_own`.
+def extend_to_donors(match: Match, donors: Array, is_confirmed: Array) -> Match:
+    """Add the cells that `is_confirmed` marks, of each id whose shared cells are all `match.is_own`.
 
-    An id with cells of several people, such as a pool, keeps those of the others. Its unshared cells are suspected.
-    So are those of an id that shares only a small part of its cells and of the withdrawn donor's `known_count`, as
-    after a few cells were reassigned, unless it `has_known_id`.
+    Shared cells do not show that an id names one person, as it may be a pool. Its other cells are therefore suspected,
+    unless they are `match.is_foreign`.
     """
-    own_counts = _count_by_donor(donors, match.is_own)
-    has_own_id = (donors >= 0) & (own_counts > 0)
-    possible_counts = np.minimum(_count_by_donor(donors, donors >= 0), known_count)
-    is_identified = has_known_id | (own_counts >= _MIN_SHARED_FRACTION * possible_counts)
-    is_own = match.is_own | (has_own_id & is_identified & (_count_by_donor(donors, match.is_foreign) == 0))
+    has_own_id = (donors >= 0) & (_count_by_donor(donors, match.is_own) > 0)
+    is_own = match.is_own | (has_own_id & is_confirmed & (_count_by_donor(donors, match.is_foreign) == 0))
     is_suspected = match.is_suspected | (has_own_id & ~match.is_foreign)
     return Match(is_own, match.is_foreign, is_suspected & ~is_own)
 
 
 def find_rows_by_content(hashes: Array, donor_hashes: Array) -> Array:
     """Return the rows whose `hashes` are among the exclusive `donor_hashes`; none if chance explains them."""
-    rows = np.flatnonzero(_find_members(hashes, donor_hashes))
+    rows = np.flatnonzero(find_members(hashes, donor_hashes))
     count, repeat_count = np.asarray(len(np.unique(hashes[rows]))), find_repeated_hashes(hashes).sum()
     is_frequent = count >= _MIN_FOUND_FRACTION * len(donor_hashes)
     return rows if is_frequent or _exceeds_chance(count, repeat_count, repeat_count) else rows[:0]

@@ -151,11 +151,13 @@ def test_dataset_by_specimen_does_not_hide_the_donors_other_specimen(site, cohor
     assert site.count_cells("followup", 0) == [100, 0, 100, 100, 100, 100]
 
 
-def test_all_specimens_are_covered_if_their_source_has_the_donor_column(site, cohort):
+def test_other_specimens_are_undecided_if_their_source_has_the_donor_column(site, cohort):
     add_specimens(cohort)
     site.prepare_cells("baseline", cohort[:600])
     site.prepare_cells("specimens", cohort, donor_column="specimen")
-    site.withdraw_donor("baseline", "P1")
+    with pytest.raises(InputError, match="dataset specimens is not used"):
+        site.withdraw_donor("baseline", "P1")
+    site.withdraw_donor("specimens", "P1-b")
     assert site.count_cells("specimens", 0) == REMAINING_COUNTS
     assert site.is_usable("specimens")
 
@@ -252,11 +254,9 @@ def test_repeated_withdrawal_of_release_0_3_0_names_a_dataset_that_it_cannot_com
     assert site.is_usable("panel")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the site's data equals that of one person with more cells"
-)
 def test_pool_member_that_nothing_tells_apart_is_kept(site, cohort):
     site.prepare_cells("pools", rename_donors(cohort, POOL_IDS))
     site.prepare_cells("study", cohort[get_persons(cohort) != 2])
-    site.withdraw_donor("study", "P1")
+    with pytest.raises(InputError, match="dataset pools is not used"):
+        site.withdraw_donor("study", "P1")
     assert site.count_cells("pools", 0) == REMAINING_COUNTS

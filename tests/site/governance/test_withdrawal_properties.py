@@ -1,5 +1,6 @@
 """Random withdrawals at random sites with overlapping and unrelated datasets."""
 
+import anndata
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -84,7 +85,13 @@ def test_each_withdrawn_person_is_erased_or_blocks_the_dataset_and_nobody_else_l
         person = generator.integers(PERSON_COUNT)
         donor = ids[requested_name][person]
         errors += withdraw_person(site, requested_name, str(generator.choice([donor, change_spelling(donor)])))
-        assert reuses_paths or not errors
+        if not reuses_paths:  # Further cells under a pseudonym need the withdrawal of that id, and nothing else.
+            for name in filter(site.is_blocked, filter(ids.get, ids)):
+                assert f"dataset {name} is not used" in errors
+                assert cohort_indices[name] == cohort_indices[requested_name] and site.count_cells(name)[person]
+                errors += withdraw_person(site, name, ids[name][person])
+            assert not any(map(site.is_blocked, ids))
+            errors = ""
         check_remaining_cells(site, expected_cells, cohort_indices[requested_name], person, errors)
 
 
@@ -126,3 +133,53 @@ def test_pools_control_files_and_row_numbers_neither_hide_a_person_nor_erase_ano
         errors += withdraw_person(site, name, f"P{person}")
         check_remaining_cells(site, expected_cells, cohort_index, person, errors)
         assert deletes_rows or all(name.endswith("-pools") for name in filter(site.is_blocked, expected_cells))
+
+
+def create_atlas():
+    """Return two cohorts that number their donors and pools alike, with two visits of each person."""
+    cohorts = {name: rename_cells(create_cohort(index), name) for index, name in enumerate("AB")}
+    cells = anndata.concat(cohorts, label="cohort")
+    persons, table = get_persons(cells), cells.obs
+    table["person"] = table["cohort"].astype(str) + table["donor"]
+    table["pool"] = [f"P{person // 2}" for person in persons]
+    table["group"] = np.where(persons % 2, "case", "healthy")
+    table["visit"] = np.where(cells.obsm["spatial"][:, 1] < CELL_COUNT / 2, "first", "second")
+    table["specimen"] = table["person"] + table["visit"]
+    return cells
+
+
+def prepare_selection(site, name, atlas, generator, donor_column, excluded_values):
+    """Prepare a random part of `atlas`: from the atlas's own file, or from a copy with some of its columns."""
+    for column in ("group", "visit"):
+        if generator.random() < 0.4:
+            excluded_values[column] = str(generator.choice(atlas.obs[column]))
+    if generator.random() < 0.5:
+        options = SourceOptions(exclusions=tuple(Exclusion(key, (value,)) for key, value in excluded_values.items()))
+        site.prepare_source(name, site.directory / "atlas.h5ad", donor_column=donor_column, source=options)
+        return
+    cells = atlas[~atlas.obs.isin(excluded_values.values()).any(axis=1)].copy()
+    cells.obs = cells.obs[[column for column in cells.obs if column == donor_column or generator.random() < 0.5]]
+    site.prepare_cells(name, cells, donor_column=donor_column)
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_columns_of_pools_specimens_and_cohorts_neither_erase_another_person_nor_hide_a_copy(tmp_path, seed):
+    site, generator, atlas = Site(tmp_path), np.random.default_rng(seed), create_atlas()
+    site.write_source("atlas", atlas)
+    prepare_selection(site, "study", atlas, generator, "donor", {"cohort": "B"})
+    for index, column in enumerate(["person", "pool", "pool", "specimen", "person"]):
+        excluded_values = {"cohort": str(generator.choice(["A", "B"]))} if generator.random() < 0.5 else {}
+        prepare_selection(site, f"dataset-{index}", atlas, generator, column, excluded_values)
+    expected_cells = {item.info.name: site.read_cells(item.info.name) for item in list_registrations(site.layout)}
+    study_cells = set(expected_cells["study"])
+    for person in generator.permutation(sorted({row % PERSON_COUNT for _, row in study_cells}))[:2]:
+        errors = withdraw_person(site, "study", f"P{person}")
+        person_cells = {(0, row) for row in range(person, CELL_COUNT, PERSON_COUNT)}
+        for name, expected in expected_cells.items():
+            has_copy = bool(expected & person_cells & study_cells)
+            expected -= person_cells
+            for version in range(len(find_registration(site.layout, name).list_versions())):
+                cells = site.read_cells(name, version)
+                assert cells >= expected and not cells & person_cells & study_cells
+                if has_copy and cells & person_cells:
+                    assert site.is_blocked(name, version) and f"dataset {name} is not used" in errors

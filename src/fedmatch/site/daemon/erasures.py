@@ -3,7 +3,7 @@
 import logging
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 
 import msgspec
@@ -100,7 +100,7 @@ class ErasureWorker:
         missing_keys = self._catch_up.reported_withdrawals - (self._catch_up.local_withdrawals or frozenset())
         for key in sorted(missing_keys):
             with _log_errors():
-                self._repeat_withdrawal(key)
+                self._repeat_withdrawal(key, missing_keys)
         is_searching = any(self._layout.pending_withdrawal_directory.glob("[0-9a-f]*"))
         with _log_errors():
             if self._catch_up.store_progress(has_quorum and not is_searching):
@@ -187,12 +187,13 @@ class ErasureWorker:
             WithdrawalKey(digest, n.token) for n in notices if n.kind == "withdrawn"
         }
 
-    def _repeat_withdrawal(self, key: WithdrawalKey) -> None:
+    def _repeat_withdrawal(self, key: WithdrawalKey, missing_keys: Iterable[WithdrawalKey]) -> None:
         self._host.registry.suspended_digests.add(key.dataset_digest)
         if time.monotonic() >= self._retry_times.get(key, 0.0):
             self._retry_times[key] = time.monotonic() + _RETRY_SECONDS
             try:
-                repeat_withdrawal(self._layout, key.dataset_digest, key.token)
+                keys = [(item.dataset_digest, item.token) for item in missing_keys]
+                repeat_withdrawal(self._layout, key.dataset_digest, key.token, keys)
             finally:
                 self._catch_up.attempted_withdrawals.add(key)
             complete_erasures(self._layout)

@@ -1,8 +1,9 @@
 """Finds a withdrawn donor's cells in all datasets of a site.
 
 An id such as "P1" can name different people in unrelated datasets, and erasure is irreversible. The id therefore
-selects cells only in the versions of the named dataset. Any other dataset is covered if it shares a cell with a covered
-one, or a file with the donor's cells. See journal/withdrawal-coverage.md.
+selects cells only in the versions of the named dataset. Elsewhere, a cell is withdrawn if it is a copy of a withdrawn
+one, or if it shares a dataset or a file with one, and has the named id in a donor column of the same name.
+Any weaker evidence makes it suspected. See journal/withdrawal-coverage.md.
 """
 
 from collections import deque
@@ -17,6 +18,7 @@ from fedmatch.datasets.donor_cells import (
     Match,
     correlate_cells,
     extend_to_donors,
+    find_members,
     find_repeated_hashes,
     has_numbered_names,
     match_hashes,
@@ -89,6 +91,25 @@ def _select_values(indices: Array, values: Sequence[str], selected_values: set[s
     return np.array([*(value in selected_values for value in values), False])[indices]
 
 
+def _select_ids(cells: DatasetCells, column: str, ids: set[str]) -> Array:
+    """Return whether each cell has a spelling of one of `ids` in `column`."""
+    if column == cells.donor_column:
+        return cells.select_donors(ids)
+    indices, values = cells.read_column(column)
+    spellings = ids.union(select_spellings(ids.difference(values), values))
+    return _select_values(indices, values, spellings)
+
+
+def _select_other_persons(cells: DatasetCells, first: Coverage) -> Array:
+    """Return whether the source of `cells` gives each cell another id in the donor column of the dataset `first`."""
+    column = first.cells.donor_column
+    indices, values = cells.read_column(column)
+    has_id = indices >= 0
+    if column == SAMPLE_COLUMN and cells.source and _is_sample_column(cells, column):  # Any file name is a value.
+        has_id = _select_values(indices, values, set(first.cells.donors.ids))
+    return has_id & ~_select_ids(cells, column, _list_stored_ids(first.cells, first.is_undisputed))
+
+
 class _Comparison:
     """The evidence that cells of `other` are those that `is_withdrawn` marks in the dataset `known`."""
 
@@ -97,6 +118,8 @@ class _Comparison:
         self._name_rows = pair_names(other.read_names(), self._known.read_names())
         self._common_files = set(map(str, self._known.files & other.files))
         self._is_own, self._is_foreign, self._is_suspected = np.zeros((3, len(other.is_erased)), bool)
+        self.has_equal_values = np.zeros_like(self._is_own)
+        """Whether each cell has the values of a marked cell, perhaps by chance."""
         self.is_compared = self.is_complete = True
         self.has_lost_cells = self._has_renamed_cells = False
         self._has_common_names = np.count_nonzero(self._name_rows >= 0) >= MIN_PAIR_COUNT
@@ -106,6 +129,9 @@ class _Comparison:
         self._is_own |= match.is_own
         self._is_foreign |= match.is_foreign
         self._is_suspected |= match.is_suspected
+        self.has_equal_values |= find_members(hashes, known_hashes[self._is_withdrawn])
+        if hashes.any() and known_hashes.any() and not known_hashes[self._is_withdrawn].all():
+            self.has_equal_values |= (hashes == 0) & (self._other.stored_hashes == 0)  # Empty cells.
         is_renamed = (self._name_rows < 0) | (hashes != known_hashes[self._name_rows])
         self._has_renamed_cells |= bool(((match.is_own | match.is_foreign) & is_renamed & ~self._other.is_erased).any())
 
@@ -144,24 +170,41 @@ class _Comparison:
         """Return the donor indices that the other dataset gives to the cells with the marked cells' values."""
         return set(np.unique(self._other.donors.indices[self.find_copies()]).tolist()) - {-1}
 
-    def _compare_files(self) -> None:
-        """A file with the cells of both datasets gives an id one meaning in that file, also without a shared cell."""
+    def _select_file_cells(self, column: str) -> tuple[Array, Array]:
+        """Return whether each cell has the marked cells' id in `column`: in a file of those, and in any common file."""
+        known, other = self._known, self._other
+        assert known.source is not None
+        ids = _list_exclusive_values(*known.read_column(column), self._is_withdrawn)
+        uses_name, other_files = _is_sample_column(known, column), other.read_files()
+        if uses_name or _is_sample_column(other, column):  # Sample sheets can differ.
+            samples = (item for item in known.source.samples if has_donor(item, column, ids, uses_name=uses_name))
+            files = {str((known.source.path / sample.path).resolve()) for sample in samples}
+            has_id = _select_values(*other_files, files)
+        else:
+            file_indices, paths = known.read_files()
+            files = {paths[index] for index in np.unique(file_indices[self._is_withdrawn]) if index >= 0}
+            has_id = _select_values(*other.read_column(column), ids)
+        return has_id & _select_values(*other_files, files), has_id & _select_values(*other_files, self._common_files)
+
+    def _compare_files(self, first: Coverage) -> None:
+        """A file with the cells of both datasets gives an id one meaning in that file, also without a shared cell.
+
+        Only the id and the donor column of `first`, the first covered dataset, are known to name the person.
+        """
         known, other, column = self._known, self._other, self._known.donor_column
         is_found = other.source.rows >= 0 if other.source else np.zeros(len(other.is_erased), bool)
         if known.source and other.source:
-            indices, values = known.read_column(column)
-            ids = _list_exclusive_values(indices, values, self._is_withdrawn)
-            uses_name = _is_sample_column(known, column)
-            if uses_name or _is_sample_column(other, column):  # Sample sheets can differ.
-                samples = (item for item in known.source.samples if has_donor(item, column, ids, uses_name=uses_name))
-                files = {str((known.source.path / sample.path).resolve()) for sample in samples}
-                self._is_own |= _select_values(*other.read_files(), files)
-            else:
-                file_indices, paths = known.read_files()
-                files = {paths[index] for index in np.unique(file_indices[self._is_withdrawn]) if index >= 0}
-                has_id, other_files = _select_values(*other.read_column(column), ids), other.read_files()
-                self._is_own |= has_id & _select_values(*other_files, files)
-                self._is_suspected |= has_id & _select_values(*other_files, self._common_files)
+            first_column, first_ids = first.cells.donor_column, _list_stored_ids(first.cells, first.is_undisputed)
+            is_suspected = np.logical_or(*self._select_file_cells(column))
+            if _select_ids(known, first_column, first_ids)[self._is_withdrawn].any():
+                is_in_file, has_id = self._select_file_cells(first_column)
+                is_suspected = (is_suspected & ~_select_other_persons(other, first)) | is_in_file | has_id
+                if not (_is_sample_column(known, first_column) or _is_sample_column(other, first_column)):
+                    is_in_file &= _select_ids(other, first_column, first_ids)
+                if other.donor_column != first_column:  # Only the same rows, such as in another layer, are certain.
+                    is_in_file &= (self._name_rows >= 0) & self._is_withdrawn[self._name_rows]
+                self._is_own |= is_in_file
+            self._is_suspected |= is_suspected
             if other.donor_column == column:  # The donor's rows may have been deleted from the file.
                 self._is_suspected |= (
                     other.select_donors(_list_stored_ids(known, self._is_withdrawn)) & ~is_found & ~self._is_own.any()
@@ -219,7 +262,7 @@ class _Comparison:
         is_foreign = self._is_foreign & ~self._is_own
         return Match(self._is_own, is_foreign, self._is_suspected & ~is_foreign)
 
-    def match_cells(self, is_disputed: Array) -> Match:
+    def match_cells(self, first: Coverage, is_disputed: Array) -> Match:
         """`is_disputed` marks the cells that a covered dataset gives to somebody else. A file's id may pool them."""
         if self._known.dataset.source_hash == self._other.dataset.source_hash:
             self._is_own, self._is_foreign = self._is_withdrawn, ~self._is_withdrawn
@@ -227,7 +270,7 @@ class _Comparison:
         self._compare_values()
         if self._common_files:
             is_equal = self._is_own.copy()
-            self._compare_files()
+            self._compare_files(first)
             self._is_suspected |= self._is_own & is_disputed
             self._is_own &= is_equal | ~is_disputed
         if self._has_common_names:
@@ -298,47 +341,39 @@ class CoverageSearch:
                 return True
         return False
 
-    def _extend_match(self, known: Coverage, coverage: Coverage, match: Match) -> Match:
-        """Add the other cells of the ids that `match` has found, unless they may be those of other people.
+    def _extend_match(self, first: Coverage, coverage: Coverage, match: Match, has_equal_values: Array) -> Match:
+        """Add the cells that have an id of `match.is_own`, and either `has_equal_values` or the person's id.
 
-        The dataset's source may have the donor column of a covered dataset. Only that of the first one is known to
-        name the person: any other may name specimens or pools.
+        That is the id of `first`, in a dataset with the same donor column. Any other id may name a pool, and a column
+        that is not the dataset's donor column may repeat its ids for each cohort, so it can only rule cells out.
         """
         if not match.is_own.any():
             return match
-        cells, (first, *others) = coverage.cells, map(self.coverages.__getitem__, self.found_digests)
-        first_ids, column = _list_stored_ids(first.cells, first.is_undisputed), first.cells.donor_column
-        is_open, is_confirmed = ~coverage.is_withdrawn & ~cells.is_erased, cells.select_donors(first_ids)
+        cells, column, donors = coverage.cells, first.cells.donor_column, coverage.cells.donors.indices
+        first_ids = _list_stored_ids(first.cells, first.is_undisputed)
+        has_first_id = cells.select_donors(first_ids if column == cells.donor_column else ())
         if column != cells.donor_column:
-            indices, values = cells.read_column(column)
-            is_confirmed = _select_values(indices, values, set(select_spellings(first_ids, values)))
+            is_other_person = _select_other_persons(cells, first)
+            if not is_other_person[match.is_own].any():  # Otherwise the column has other ids in this source.
+                match = match._replace(is_foreign=match.is_foreign | is_other_person)
+            indices = cells.read_column(column)[0]
             has_own_value = (indices >= 0) & np.isin(indices, indices[match.is_own])
-            added = extend_to_donors(match, indices, 0, is_confirmed)
-            match = Match(
-                match.is_own | (added.is_own & is_confirmed),
-                match.is_foreign | ((indices >= 0) & ~has_own_value & ~is_confirmed),
-                match.is_suspected | added.is_own,
-            )
-        has_known_id = is_confirmed | cells.select_donors(_list_stored_ids(known.cells, known.is_undisputed))
-        extended = extend_to_donors(match, cells.donors.indices, int(known.is_undisputed.sum()), has_known_id)
-        if not (is_added := extended.is_own & ~match.is_own & is_open).any():
-            return extended
-        columns = {item.cells.donor_column for item in (first, *others)} - {cells.donor_column}
-        is_divided = (is_added & ~is_confirmed).any() and any(
-            not cells.source or not np.isin(indices[is_added], [-1, *np.unique(indices[match.is_own])]).all()
-            for indices, _ in map(cells.read_column, columns)
-        )
-        if is_divided or self._is_pool(cells, match.is_own, is_added):
-            return Match(match.is_own, extended.is_foreign, extended.is_suspected | is_added)
+            match = match._replace(is_suspected=(match.is_suspected | has_own_value) & ~match.is_foreign)
+        is_copy = extend_to_donors(match, donors, has_equal_values).is_own
+        extended = extend_to_donors(match._replace(is_own=is_copy), donors, has_first_id)
+        is_added = extended.is_own & ~is_copy & ~coverage.is_withdrawn & ~cells.is_erased
+        if is_added.any() and self._is_pool(cells, match.is_own, is_added):
+            return Match(is_copy, extended.is_foreign, extended.is_suspected | is_added)
         return extended
 
     def _search(self, known: Coverage, digest: str) -> bool:
         coverage, is_other_person = self.coverages[digest], self.coverages[digest].is_other_person
+        first = self.coverages[self.found_digests[0]]
         comparison = _Comparison(known.cells, known.is_undisputed, coverage.cells)
-        is_own, is_foreign, is_suspected = comparison.match_cells(self._is_foreign[digest])
+        is_own, is_foreign, is_suspected = comparison.match_cells(first, self._is_foreign[digest])
         match = Match(is_own & ~is_other_person, is_foreign | is_other_person, is_suspected & ~is_other_person)
-        match = self._extend_match(known, coverage, match)
-        if known.cells.digest == self.found_digests[0] and known.is_other_person.any():
+        match = self._extend_match(first, coverage, match, comparison.has_equal_values)
+        if known is first and known.is_other_person.any():
             is_other_person |= match.is_foreign
         if not (comparison.is_complete or known.cells.is_searched[known.is_undisputed].all()):
             if not comparison.is_compared:

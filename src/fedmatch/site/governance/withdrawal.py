@@ -5,6 +5,7 @@ imported only when it is needed, because the readers take a second to import.
 """
 
 import logging
+from collections import Counter
 from collections.abc import Collection
 from contextlib import ExitStack, suppress
 from functools import partial
@@ -128,8 +129,22 @@ def resume_withdrawals(layout: SiteLayout) -> None:
         raise errors[0]
 
 
-def repeat_withdrawal(layout: SiteLayout, digest: str, token: str) -> None:
-    """Write the tombstones of the withdrawal `token` from the dataset `digest` again, after they were lost."""
+def repeat_withdrawal(
+    layout: SiteLayout, digest: str, token: str, missing_keys: Collection[tuple[str, str]] = ()
+) -> None:
+    """Write the tombstones of the withdrawal `token` from the dataset `digest` again, after they were lost.
+
+    The steward's requests among `missing_keys`, the digests and tokens of all lost tombstones, come first, because
+    their searches compare cells that any other tombstone erases.
+    """
+    key_counts = Counter(key[0] for key in missing_keys)  # A request that completes another shares its dataset.
+    for key in sorted(missing_keys, key=lambda key: (key_counts[key[0]], key)):
+        with suppress(FedmatchError):  # The call for `key` reports it.
+            _repeat_token(layout, *key, accepts_indirect=False)
+    _repeat_token(layout, digest, token, accepts_indirect=True)
+
+
+def _repeat_token(layout: SiteLayout, digest: str, token: str, *, accepts_indirect: bool) -> None:
     from fedmatch.site.governance.dataset_cells import DatasetCells
     from fedmatch.site.governance.withdrawal_search import WithdrawalSearch
 
@@ -143,7 +158,8 @@ def repeat_withdrawal(layout: SiteLayout, digest: str, token: str) -> None:
                 write_tombstone(layout, msgspec.structs.replace(item, token=token))
                 return
         ids = dict(zip(cells.donors.tokens, cells.donors.ids, strict=True))
-        if donor := {cells.compute_indirect_token(key): value for key, value in ids.items()}.get(token):
+        donor = {cells.compute_indirect_token(key): value for key, value in ids.items()}.get(token)
+        if donor and accepts_indirect:
             request = WithdrawalRequest(cells.name, donor, cells.donor_column, digest)
             WithdrawalSearch(layout, request, resources).write_indirect_tombstone(cells, token)
             return
@@ -152,4 +168,6 @@ def repeat_withdrawal(layout: SiteLayout, digest: str, token: str) -> None:
             f"a donor was withdrawn from dataset {registrations[0].info.name} after the backup that this site was "
             "restored from; repeat `fedmatch site withdraw`"
         )
-    _log_scope(withdraw_donor(layout, registrations[0], donor))
+    # As in the command, the newest version defines the person. It may correct the donors of an earlier one.
+    newest = [item for item in list_all_registrations(layout) if item.info.name == registrations[0].info.name][-1]
+    _log_scope(withdraw_donor(layout, newest, donor, newest.options.donor_column or cells.donor_column))

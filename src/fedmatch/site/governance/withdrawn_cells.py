@@ -13,6 +13,8 @@ from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.errors import FedmatchError, InputError
 from fedmatch.site.governance.dataset_cells import DatasetCells
 from fedmatch.site.storage.catalog import list_all_registrations
+from fedmatch.site.storage.datasets import list_stored_directories
+from fedmatch.site.storage.deferred_searches import list_undecided_searches
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.suppression import hash_dataset_cells
 from fedmatch.site.storage.tombstones import Withdrawal
@@ -47,27 +49,54 @@ def _find_rows_by_source(
     return np.flatnonzero(match_hashes(known_hashes, is_withdrawn, hash_cells(names), unknown, unknown).is_own)
 
 
+def _find_withdrawn_rows(
+    dataset: PreparedDataset,
+    withdrawal: Withdrawal,
+    hash_cells: Callable[[tuple[str, ...]], Array],
+    open_cells: Callable[[str], DatasetCells],
+) -> Array:
+    rows, names = _find_rows_by_hashes(dataset, withdrawal, hash_cells), set(withdrawal.feature_names)
+    if not (len(rows) or (names and names <= set(dataset.feature_names))):
+        with suppress(FedmatchError):  # That dataset may be removed or lost.
+            rows = _find_rows_by_source(dataset, withdrawal, hash_cells, open_cells(withdrawal.digest))
+    return rows
+
+
+def _open_cells(layout: SiteLayout, resources: ExitStack, digest: str) -> DatasetCells:
+    """Close the dataset that `resources` holds, and open the dataset `digest`."""
+    resources.close()
+    registrations = [item for item in list_all_registrations(layout) if item.info.digest == digest]
+    return DatasetCells(layout, digest, registrations, "", resources)
+
+
+def check_no_suspected_cells(layout: SiteLayout, dataset: PreparedDataset) -> None:
+    """Raise `InputError` if the new `dataset` has cells for which another dataset is undecided."""
+    if dataset.digest in list_stored_directories(layout):  # The withdrawal has searched it.
+        return
+    hash_cells = cache(partial(hash_dataset_cells, dataset))
+    with ExitStack() as resources:
+        open_cells = lru_cache(maxsize=1)(partial(_open_cells, layout, resources))
+        for search in list_undecided_searches(layout):
+            cells = open_cells(search.digest)
+            rows = np.setdiff1d(search.suspected_rows, np.flatnonzero(cells.is_erased))
+            hashes = np.setdiff1d(cells.stored_hashes[rows], np.zeros(1, np.uint64))
+            arrays = Withdrawal.compress_arrays(rows, hashes, rows[:0], cells.dataset.feature_names)
+            withdrawal = Withdrawal(search.donor, (), cells.donor_column, cells.name, cells.digest, "", arrays)
+            if len(_find_withdrawn_rows(dataset, withdrawal, hash_cells, open_cells)):
+                raise InputError(f"the source has cells of dataset {cells.name}, and {search.describe_remedy()}")
+
+
 def check_no_withdrawn_cells(layout: SiteLayout, dataset: PreparedDataset, withdrawals: Sequence[Withdrawal]) -> None:
     """Raise `InputError` if the new `dataset` has a withdrawn donor's cells under another id."""
     hash_cells = cache(partial(hash_dataset_cells, dataset))
-
-    @lru_cache(maxsize=1)
-    def open_cells(digest: str) -> DatasetCells:
-        resources.close()
-        registrations = [item for item in list_all_registrations(layout) if item.info.digest == digest]
-        return DatasetCells(layout, digest, registrations, "", resources)
-
     # Each successor has a tombstone with the same hashes. The dataset with the most tombstones stands for them all.
     counts = Counter(item.digest for item in withdrawals)
     ordered = sorted(withdrawals, key=lambda item: (counts[item.digest], item.digest))
     distinct = {item.cell_hashes.tobytes() or item.token: item for item in ordered}.values()
     with ExitStack() as resources:
+        open_cells = lru_cache(maxsize=1)(partial(_open_cells, layout, resources))
         for withdrawal in sorted(distinct, key=lambda item: item.digest):
-            rows, names = _find_rows_by_hashes(dataset, withdrawal, hash_cells), set(withdrawal.feature_names)
-            if not (len(rows) or (names and names <= set(dataset.feature_names))):
-                with suppress(FedmatchError):  # That dataset may be removed or lost.
-                    rows = _find_rows_by_source(dataset, withdrawal, hash_cells, open_cells(withdrawal.digest))
-            if len(rows):
+            if len(rows := _find_withdrawn_rows(dataset, withdrawal, hash_cells, open_cells)):
                 raise InputError(
                     f"{len(rows):,} cells of the source, such as {dataset.read_cell_names()[rows[0]].as_py()!r}, are "
                     f"those of donor {withdrawal.donor!r}, who was withdrawn from dataset "

@@ -372,7 +372,7 @@ def register_dataset(
     `interpretation` replaces the readers' rules.
     """
     from fedmatch.datasets.preparation.prepare import prepare_dataset
-    from fedmatch.site.governance.withdrawn_cells import check_no_withdrawn_cells
+    from fedmatch.site.governance.withdrawn_cells import check_no_suspected_cells, check_no_withdrawn_cells
 
     validate_name(name)
     options.check_limits()
@@ -401,6 +401,8 @@ def register_dataset(
                         raise
                     continue  # The predecessor may have lost further cells.
             check_no_withdrawn_cells(layout, dataset, withdrawals)
+            if not predecessor_digest:  # The withdrawal has searched the cells of a successor.
+                check_no_suspected_cells(layout, dataset)
             info = describe_dataset(name, dataset)
             with (
                 stage_dataset(layout, dataset.directory) as install_copies,

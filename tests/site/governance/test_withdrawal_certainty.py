@@ -1,0 +1,146 @@
+"""Outside the named dataset, uncertain evidence blocks cells instead of erasing them, also after a restore."""
+
+import shutil
+
+import anndata
+import numpy as np
+import pytest
+
+from fedmatch.datasets.sources.base import Exclusion, Sample, SourceOptions
+from fedmatch.errors import InputError
+from fedmatch.site.governance.erasure import complete_erasures
+from fedmatch.site.governance.withdrawal import repeat_withdrawal
+from fedmatch.site.storage.layout import load_layout
+from fedmatch.site.storage.tombstones import list_withdrawals
+from tests.site.governance.cohorts import REMAINING_COUNTS, create_cohort, get_persons, rename_cells, rename_donors
+from tests.site.governance.test_withdrawal_evidence import POOL_IDS, normalize_cells
+
+
+def create_exclusion_options(column, value):
+    return SourceOptions(exclusions=(Exclusion(column, (value,)),))
+
+
+@pytest.mark.parametrize("shares_file", [False, True])
+def test_equal_id_of_another_cohort_in_an_atlas_is_not_erased(site, cohort, shares_file):
+    other = rename_cells(create_cohort(1))
+    atlas = anndata.concat({"A": cohort, "B": other}, label="cohort")
+    atlas.obs["person"] = atlas.obs["cohort"].astype(str) + atlas.obs["donor"]
+    site.prepare_source("atlas", path := site.write_source("atlas", atlas), donor_column="person")
+    if shares_file:
+        site.prepare_source("study", path, source=create_exclusion_options("cohort", "B"))
+    else:
+        site.prepare_cells("study", cohort)
+    site.prepare_cells("second", other)
+    with pytest.raises(InputError, match="dataset atlas is not used"):
+        site.withdraw_donor("study", "P1")
+    site.withdraw_donor("study", "P1", absent_names=["atlas", "second"])
+    assert site.count_cells("atlas", 0) == [400, 200, 400, 400, 400, 400]
+    assert site.count_cells("second", 0) == [200] * 6 and site.is_usable("second")
+
+
+@pytest.mark.parametrize("healthy_column", ["donor", "pool"])
+def test_pool_id_does_not_select_cells_of_a_third_dataset_of_the_file(site, cohort, healthy_column):
+    cohort.obs["pool"] = [f"pool{person // 2}" for person in get_persons(cohort)]
+    cohort.obs["group"] = np.where(get_persons(cohort) % 2, "case", "healthy")
+    path, options = site.write_source("export", cohort), create_exclusion_options("group", "healthy")
+    site.prepare_source("cases", path, source=options)
+    site.prepare_source("pooled", path, donor_column="pool", source=options)
+    site.prepare_source("healthy", path, donor_column=healthy_column, source=create_exclusion_options("group", "case"))
+    site.withdraw_donor("cases", "P1")
+    assert site.count_cells("healthy", 0) == [200, 0] * 3 and site.is_usable("healthy")
+
+
+def test_last_member_of_a_pool_is_kept(site, cohort):
+    site.prepare_cells("study", cohort[get_persons(cohort) != 2])
+    site.prepare_cells("pooled", rename_donors(cohort, ["A", "A", "A", "B", "C", "D"]))
+    for donor in ("P0", "P1"):
+        site.withdraw_donor("study", donor, absent_names=["pooled"])
+    assert site.count_cells("pooled", 0) == [0, 0, 200, 200, 200, 200]
+
+
+def test_further_cells_under_a_pseudonym_are_erased_by_its_withdrawal(site, cohort):
+    site.prepare_cells("study", cohort[:600])
+    site.prepare_cells("atlas", rename_donors(cohort))
+    with pytest.raises(InputError, match="dataset atlas is not used"):
+        site.withdraw_donor("study", "P1")
+    assert site.count_cells("atlas")[1] == 100
+    site.withdraw_donor("atlas", "S1")
+    assert site.count_cells("atlas", 0) == site.count_cells("atlas") == REMAINING_COUNTS and site.is_usable("atlas")
+
+
+def test_file_names_as_ids_do_not_hide_the_donor_in_other_files(site, cohort):
+    site.prepare_files("study", cohort[:600], donor_column="sample")
+    paths = site.write_source("visit1", cohort[:600]), site.write_source("visit2", cohort[600:])
+    samples = tuple(Sample(path.name, path.stem, {}) for path in paths)
+    site.prepare_source("atlas", site.directory, source=SourceOptions(samples=samples))
+    site.prepare_source("followup", paths[1])
+    with pytest.raises(InputError, match="dataset followup is not used"):
+        site.withdraw_donor("study", "file1")
+    assert site.is_blocked("atlas") and site.is_blocked("followup")
+
+
+@pytest.mark.parametrize("first_feature_index", [0, 5])
+def test_undecided_cells_cannot_be_prepared_under_another_name(site, cohort, first_feature_index):
+    site.prepare_cells("raw", cohort)
+    site.prepare_cells("normalized", normalized := normalize_cells(cohort), value_scale="log")
+    with pytest.raises(InputError, match="dataset normalized is not used"):
+        site.withdraw_donor("raw", "P1")
+    with pytest.raises(InputError, match="has cells of dataset normalized"):
+        site.prepare_cells("copy", normalized[::-1, first_feature_index:], value_scale="log")
+    site.prepare_cells("other", rename_donors(create_cohort(1)))
+    site.withdraw_donor("raw", "P1", absent_names=["normalized"])
+    site.prepare_cells("copy", normalized[::-1, first_feature_index:], value_scale="log")
+
+
+def restore_backup(site, backup, first_digest):
+    """Repeat the site's withdrawals in `backup`, starting with those of the dataset `first_digest`."""
+    keys, site.layout = [(item.digest, item.token) for item in list_withdrawals(site.layout)], load_layout(backup)
+    for key in sorted(keys, key=lambda key: key[0] != first_digest):
+        repeat_withdrawal(site.layout, *key, keys)
+        complete_erasures(site.layout)
+
+
+def test_restore_keeps_the_cells_that_a_later_version_gives_to_somebody_else(site, cohort, tmp_path):
+    mislabelled = cohort.copy()
+    mislabelled.obs.loc[cohort.obs_names[2:300:6], "donor"] = "P1"
+    digest = site.prepare_cells("study", mislabelled).info.digest
+    site.prepare_cells("study", cohort, min_metacell_size=11)
+    backup = shutil.copytree(site.layout.directory, tmp_path / "backup")
+    site.withdraw_donor("study", "P1")
+    restore_backup(site, backup, digest)
+    assert site.count_cells("study", 1) == REMAINING_COUNTS
+
+
+def test_dataset_is_undecided_again_after_a_restore(site, cohort, tmp_path):
+    site.prepare_cells("normalized", normalize_cells(cohort[500:]), value_scale="log")
+    site.prepare_cells("baseline", cohort[:500])
+    digest = site.prepare_cells("atlas", cohort).info.digest
+    backup = shutil.copytree(site.layout.directory, tmp_path / "backup")
+    with pytest.raises(InputError, match="dataset normalized is not used"):
+        site.withdraw_donor("baseline", "P1")
+    restore_backup(site, backup, digest)
+    assert site.is_blocked("normalized")
+
+
+def test_restore_repeats_a_withdrawal_and_its_completion_under_a_pseudonym(site, cohort, tmp_path):
+    site.prepare_cells("study", cohort[:600])
+    digest = site.prepare_cells("atlas", rename_donors(cohort)).info.digest
+    backup = shutil.copytree(site.layout.directory, tmp_path / "backup")
+    with pytest.raises(InputError, match="dataset atlas is not used"):
+        site.withdraw_donor("study", "P1")
+    site.withdraw_donor("atlas", "S1")
+    expected_tokens = {item.token for item in list_withdrawals(site.layout)}
+    restore_backup(site, backup, digest)
+    assert {item.token for item in list_withdrawals(site.layout)} == expected_tokens
+    assert site.count_cells("atlas") == REMAINING_COUNTS and not site.is_blocked("atlas")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the servers store no token of an undecided search")
+def test_dataset_is_undecided_again_if_the_backup_lacks_the_named_dataset(site, cohort, tmp_path):
+    digest = site.prepare_cells("normalized", normalize_cells(cohort), value_scale="log").info.digest
+    backup = shutil.copytree(site.layout.directory, tmp_path / "backup")
+    site.prepare_cells("raw", cohort)
+    with pytest.raises(InputError, match="dataset normalized is not used"):
+        site.withdraw_donor("raw", "P1")
+    restore_backup(site, backup, digest)
+    assert site.is_blocked("normalized")
