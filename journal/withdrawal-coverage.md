@@ -28,7 +28,8 @@ covered datasets alike caused most errors of the first fix. A cell that the name
 to somebody else is never erased.
 
 Matches extend to an id only if it is the named id, in a donor column of the same name, all its shared cells are the donor's, and
-no third dataset divides it. Under any other id, only cells with the donor's values are erased. The rest block their dataset and
+no third dataset divides it. Under any other id, only copies of the donor's cells are erased; an empty or repeated cell counts
+as one if the whole id has the donor's values. The rest block their dataset and
 its copies, and cannot be prepared again, until the steward withdraws that id or states the donor's absence.
 
 | Weaker evidence that was tried | Whom it erased |

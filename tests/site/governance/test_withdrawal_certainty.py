@@ -13,7 +13,7 @@ from fedmatch.site.governance.withdrawal import repeat_withdrawal
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.tombstones import list_withdrawals
 from tests.site.governance.cohorts import REMAINING_COUNTS, create_cohort, get_persons, rename_cells, rename_donors
-from tests.site.governance.test_withdrawal_evidence import POOL_IDS, normalize_cells
+from tests.site.governance.test_withdrawal_evidence import normalize_cells
 
 
 def create_exclusion_options(column, value):
@@ -50,7 +50,9 @@ def test_pool_id_does_not_select_cells_of_a_third_dataset_of_the_file(site, coho
     assert site.count_cells("healthy", 0) == [200, 0] * 3 and site.is_usable("healthy")
 
 
-def test_last_member_of_a_pool_is_kept(site, cohort):
+@pytest.mark.parametrize("has_empty_cells", [False, True])
+def test_last_member_of_a_pool_is_kept(site, cohort, has_empty_cells):
+    cohort.X[1 : 3 * has_empty_cells] = 0
     site.prepare_cells("study", cohort[get_persons(cohort) != 2])
     site.prepare_cells("pooled", rename_donors(cohort, ["A", "A", "A", "B", "C", "D"]))
     for donor in ("P0", "P1"):

@@ -342,7 +342,7 @@ class CoverageSearch:
         return False
 
     def _extend_match(self, first: Coverage, coverage: Coverage, match: Match, has_equal_values: Array) -> Match:
-        """Add the cells that have an id of `match.is_own`, and either `has_equal_values` or the person's id.
+        """Add the cells of each id in `match.is_own` if all of them `has_equal_values`, or if it is the person's id.
 
         That is the id of `first`, in a dataset with the same donor column. Any other id may name a pool, and a column
         that is not the dataset's donor column may repeat its ids for each cohort, so it can only rule cells out.
@@ -359,7 +359,8 @@ class CoverageSearch:
             indices = cells.read_column(column)[0]
             has_own_value = (indices >= 0) & np.isin(indices, indices[match.is_own])
             match = match._replace(is_suspected=(match.is_suspected | has_own_value) & ~match.is_foreign)
-        is_copy = extend_to_donors(match, donors, has_equal_values).is_own
+        has_other_values = np.isin(donors, donors[~(match.is_own | has_equal_values | cells.is_erased)])
+        is_copy = extend_to_donors(match, donors, ~has_other_values & ~cells.is_erased).is_own
         extended = extend_to_donors(match._replace(is_own=is_copy), donors, has_first_id)
         is_added = extended.is_own & ~is_copy & ~coverage.is_withdrawn & ~cells.is_erased
         if is_added.any() and self._is_pool(cells, match.is_own, is_added):
