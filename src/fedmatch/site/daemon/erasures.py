@@ -187,7 +187,7 @@ class ErasureWorker:
             WithdrawalKey(digest, n.token) for n in notices if n.kind == "withdrawn"
         }
 
-    def _repeat_withdrawal(self, key: WithdrawalKey, missing_keys: Iterable[WithdrawalKey]) -> None:
+    def _repeat_withdrawal(self, key: WithdrawalKey, missing_keys: Iterable[WithdrawalKey] = ()) -> None:
         self._host.registry.suspended_digests.add(key.dataset_digest)
         if time.monotonic() >= self._retry_times.get(key, 0.0):
             self._retry_times[key] = time.monotonic() + _RETRY_SECONDS
