@@ -154,6 +154,16 @@ def test_a_region_without_a_minority_type_leaves_that_type_of_the_partner_unmatc
     assert get_matched_share(run, "rna", rna.labels == "T") < 0.25
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the filter passes both tests for a region")
+def test_a_filter_on_all_other_lineages_leaves_the_myeloid_cells_of_the_partner_unmatched(tissues, spleen):
+    def sample_cells(cells):
+        return cells[np.sort(np.random.default_rng(5).permutation(len(cells))[:12_000])]
+
+    protein, rna = tissues.prepare_tissue(SPLEEN, "protein", (*BLOOD, "erythroid"), sample_cells), spleen[1]
+    run = match_tissues(protein, rna, protein=np.isin(protein.labels, ["T", "B", "NK", "Erythroid"]))
+    assert get_matched_share(run, "rna", find_cells(rna, "Mono", "Mph", "Neutro", "DC", "pDC")) < 0.4
+
+
 def test_a_filter_on_myeloid_cells_finds_the_unknown_ones_of_the_partner(tissues, spleen):
     protein, rna = spleen
     is_myeloid = [find_cells(tissue, "Mono", "Mph", "Neutro", "DC", "pDC") for tissue in spleen]

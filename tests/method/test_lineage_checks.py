@@ -13,6 +13,7 @@ from tests.method.harness import compute_result
 from tests.method.tissues import BLOOD, STROMA, TUMOUR, Tissue, compute_partner_shares, match_tissues
 
 EPITHELIAL_LABELS = ["Epithelial", "Myoepithelial", "Tumour"]
+MARROW = (*BLOOD, "erythroid", "progenitor")
 
 
 def remove_epithelium(cells):
@@ -145,6 +146,36 @@ def test_the_mixed_shared_metacells_of_a_mostly_local_tumour_confirm_its_lineage
         "mibi_dcis", "rna", TUMOUR, lambda cells: cells[np.random.default_rng(3).random(len(cells)) < 0.5], b"1"
     )
     assert "epithelial" in set(rna.dataset.lineages.shared) - set(rna.dataset.lineages.unconfirmed)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its ratio is under 0.55 of the dataset's best one")
+@pytest.mark.parametrize(
+    ("name", "donor", "lineages", "expected"),
+    [("cytof_marrow", None, MARROW, {"progenitor"}), ("mibi_dcis", "CID4535", TUMOUR, {"T", "B", "myeloid"})],
+)
+def test_a_large_rna_lineage_beside_a_brighter_one_is_confirmed(tissues, name, donor, lineages, expected):
+    rna = tissues.prepare_tissue(
+        name, "rna", lineages, lambda cells: cells[cells.obs["donor"] == donor] if donor else cells
+    )
+    assert expected <= set(rna.dataset.lineages.shared) - set(rna.dataset.lineages.unconfirmed)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the shared T populations have half of the best ratio")
+def test_the_t_cells_of_three_donors_are_confirmed_under_the_donor_floor(tissues):
+    rna = tissues.prepare_tissue(
+        "mibi_dcis", "rna", TUMOUR, lambda cells: cells[cells.obs["donor"] != "CID4535"], bytes([6])
+    )
+    assert "T" in set(rna.dataset.lineages.shared) - set(rna.dataset.lineages.unconfirmed)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="granulocyte progenitors express the neutrophil program")
+def test_marrow_progenitors_do_not_contradict_a_declaration_without_myeloid(tissues):
+    protein = tissues.prepare_tissue("cytof_marrow", "protein", MARROW)
+    lineages = tuple(name for name in MARROW if name != "myeloid")
+    rna = tissues.prepare_tissue(
+        "cytof_marrow", "rna", lineages, lambda cells: cells[~cells.obs["label"].isin(["Mono", "cDC", "pDC"])]
+    )
+    assert match_tissues(protein, rna).reports[-1].failure is None
 
 
 def test_ambient_transcripts_do_not_stand_for_a_local_tumour(tissues):

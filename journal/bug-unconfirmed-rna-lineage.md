@@ -1,0 +1,18 @@
+# A large RNA lineage is unconfirmed beside a brighter one
+
+**Found by** an independent test on real tissue, as a cost of the [check of declarations](bug-wrong-declarations.md). Correctly declared RNA is
+refused for having "no distinct population" of a lineage that has a quarter of the partner's meta-cells. 0.3.0 matched these datasets.
+
+| RNA | Lineage | Its ratio | The best ratio |
+|---|---|---|---|
+| `cytof_marrow` | progenitor | 1.8 | 5.1 |
+| Patient CID4535 of `mibi_dcis` | T, B and myeloid | 1.7 to 2.3 | 5.0 |
+| Its other patients under the donor floor, with 3 of 8 site secrets | T | 2.0 to 2.6 | 4.8 to 5.1 |
+
+**Cause.** Confirmation needs 0.55 of the dataset's best ratio, or a ratio of 3.5. It sees only shared populations, and the donor floor keeps
+about 90% of the T cells local.
+
+**Open.** Doublets reach such ratios too.
+
+**Test.** `test_a_large_rna_lineage_beside_a_brighter_one_is_confirmed` and
+`test_the_t_cells_of_three_donors_are_confirmed_under_the_donor_floor` in `tests/method/test_lineage_checks.py`, expected failures.
