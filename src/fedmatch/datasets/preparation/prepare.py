@@ -73,11 +73,12 @@ def prepare_dataset(
     interpretation: Interpretation | None = None,
     site_secret: bytes | None = None,
     expected_digest: str | None = None,
+    inferred_scale: ValueScale | None = None,
 ) -> PreparedDataset:
     """Prepare `source_path`. `output_directory` must not exist; it appears atomically and durably, or not at all.
 
     `linkable_features` replaces the lookup in the installed link table, and `interpretation` the readers' rules, to
-    reproduce an earlier dataset.
+    reproduce an earlier dataset. `inferred_scale` likewise replaces the inference of the value scale.
     `site_secret` keys the noise under a donor floor. None derives the key from the cells, so the noise of overlapping
     datasets could be averaged out. If the dataset lacks `expected_digest`, it gets the rules of release 0.3.0.
     """
@@ -90,8 +91,9 @@ def prepare_dataset(
         try:
             linkable_indices = _get_linkable_indices(source, options, linkable_features)
             workers = Workers(thread_count, report_progress)
+            resolved = msgspec.structs.replace(options, value_scale=options.value_scale or inferred_scale)
             write_arrays = partial(
-                _write_arrays, source, directory, options, linkable_indices, site_secret, expected_digest, workers
+                _write_arrays, source, directory, resolved, linkable_indices, site_secret, expected_digest, workers
             )
             description, secret = _select_floor_rules(write_arrays, options, expected_digest)
             interpretation = interpretation or source.get_interpretation()

@@ -337,20 +337,20 @@ class AnnDataFile(MatrixFile):
         index = _read_strings(variables)
         columns = {column.lower().replace(" ", "_"): column for column in variables.names}
         symbol_column = next((columns[name] for name in _SYMBOL_COLUMNS if name in columns), "")
+        marker_columns = [name for key, name in columns.items() if _MARKER_COLUMN.fullmatch(key)]
+        marker_scores = {
+            name: (1 if name else 2) * sum(map(bool, map(find_marker, _read_strings(variables, name or None))))
+            for name in (["", *marker_columns] if is_panel else [])
+        }
         if sum(name.isdigit() or is_ensembl_id(name) for name in index) >= 0.9 * len(index):
             if symbol_column:
                 return symbol_column
             ranks = {name: rank_name_column(_read_strings(variables, name or None)) for name in ("", *variables.names)}
-            if best_column := max(ranks, key=ranks.__getitem__):
+            best_column = max(ranks, key=ranks.__getitem__)
+            # A panel sheet may list the gene of each marker beside its name.
+            if best_column and max(ranks[best_column]) > 2 * max(marker_scores.values(), default=0):
                 return best_column
-        if not is_panel:
-            return ""
-        return max(
-            ["", *(name for key, name in columns.items() if _MARKER_COLUMN.fullmatch(key))],
-            key=lambda name: (
-                (1 if name else 2) * sum(map(bool, map(find_marker, _read_strings(variables, name or None))))
-            ),
-        )
+        return max(marker_scores, key=marker_scores.__getitem__, default="")
 
     def _describe_variables(self, variables: _Frame) -> list[Column]:
         keys, types = _read_strings(variables), self._read_types(variables)

@@ -13,7 +13,8 @@ from fedmatch.links.table import is_ensembl_id
 
 _HEADER_NAME = re.compile(r"^x$|^(cell|barcode|bc_|gene|feature|symbol|name|id)[a-z_]*$", re.IGNORECASE)
 _ROW_NUMBER_HEADER = re.compile(r"|x|v1|unnamed: 0|index|row([\W_]?(names?|number))?", re.IGNORECASE)
-_IDENTIFIER = re.compile(r"[ACGT]{8}|ENS[A-Z]*G\d{11}")
+_IDENTIFIER = re.compile(r"(?<![ACGT])[ACGT]{8,32}(?![ACGT])|ENS[A-Z]*G\d{11}")
+_SEQUENCE_HEADER = re.compile(r"cdr[123]|fwr[1-4]|junction|clon[eo]|[tb]cr|vdj|guide|grna|spacer|_nt$", re.IGNORECASE)
 _FEATURE_HEADERS = ("gene_name", "gene_names", "gene_symbol", "gene_symbols", "symbol", "feature_name", "gene")
 _TYPE_HEADER = re.compile(r"(feature[\W_]?)?types?|modality|assay")
 
@@ -55,6 +56,8 @@ def _has_names_after_numbers(names: NameList) -> bool:
     header, rows = names
     second = names.get_column(1)
     if len(set(second)) <= len(rows) / 2 or not any(re.search("[A-DF-Za-df-z]", name) for name in second):
+        return False
+    if any(map(_SEQUENCE_HEADER.search, (header or [])[1:2])):
         return False
     is_named = any(_HEADER_NAME.search(name) or find_id_columns([name]) for name in (header or [])[1:2])
     is_consecutive = any(names.get_column(0) == list(map(str, range(start, start + len(rows)))) for start in (0, 1))

@@ -21,6 +21,8 @@ _SAMPLE_BLOCK_COUNT = 16
 _MAX_SAMPLE_ENTRIES = 2**22
 _MAX_LOG_VALUE = 20
 """log2 of a million: above the logarithm of any count per million or 16-bit intensity."""
+_MAX_LINEAR_MEDIAN_FRACTION = 0.03
+"""Of the instrument's range. A biexponential axis has its zero at about 0.1."""
 _MAX_SCALED_PERCENTILE = 100
 _MIN_SCALED_NEGATIVE_SHARE = 0.25
 _TAIL_QUANTILES = (0.02, 0.97, 0.995)
@@ -193,7 +195,12 @@ def _estimate_scale(blocks: list[Any], side: Side, declared_scale: ValueScale | 
 def are_logarithms(events: Array) -> bool:
     """Whether the fluorescence values `events` have been transformed. Linear ones span several decades."""
     estimate = _estimate_scale([events], "protein", None)
-    return estimate.scale in ("log", "scaled") or bool(np.abs(events).max() <= _MAX_LOG_VALUE)
+    if estimate.scale in ("log", "scaled"):
+        return True
+    magnitudes = np.abs(events)
+    if 0 < magnitudes.max() <= 1:
+        return bool(np.median(magnitudes[magnitudes > 0]) > _MAX_LINEAR_MEDIAN_FRACTION)
+    return bool(magnitudes.max() <= _MAX_LOG_VALUE)
 
 
 def _check_file_scales(source: CellSource, files: Mapping[str, range]) -> None:

@@ -9,6 +9,7 @@ from fedmatch.datasets.sources.base import SourceOptions
 from fedmatch.site.governance.policy import Policy
 from fedmatch.site.storage.catalog import Registration
 from fedmatch.site.storage.layout import SiteLayout
+from fedmatch.site.storage.tombstones import list_withdrawals
 
 
 def _list_files(registration: Registration) -> list[str]:
@@ -45,7 +46,7 @@ def format_prepare_command(layout: SiteLayout, registration: Registration, polic
         ("--donor-column", options.donor_column or ("COLUMN" if needs_donors else None)),
         ("--lineages", "NAME,..." if options.lineages is None else ",".join(options.lineages) or "none"),
         ("--metacells", None if options.metacell_count == DEFAULT_METACELL_COUNT else options.metacell_count),
-        ("--value-scale", options.value_scale),
+        ("--value-scale", registration.value_scale if list_withdrawals(layout, info.digest) else options.value_scale),
         ("--links", "LINKS_FILE" if options.extra_genes else None),
         *_list_source_options(options.source),
     ]

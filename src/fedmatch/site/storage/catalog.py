@@ -9,6 +9,7 @@ import math
 import time
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import Any, Literal
 
@@ -18,7 +19,7 @@ from msgspec.structs import replace
 from fedmatch.checksums import append_checksum, has_invalid_checksum, has_valid_checksum
 from fedmatch.datasets.options import PrepareOptions
 from fedmatch.datasets.prepared import FORMAT_VERSION, PreparedDataset
-from fedmatch.datasets.sources.base import Interpretation
+from fedmatch.datasets.sources.base import Interpretation, ValueScale
 from fedmatch.datasets.verified import DamagedDatasetError
 from fedmatch.errors import FedmatchError, InputError, NotFoundError, convert_read_error
 from fedmatch.pki.identity import validate_name
@@ -51,7 +52,7 @@ class Registration(msgspec.Struct, frozen=True):
     info: DatasetInfo
     source: Source
     options: PrepareOptions
-    value_scale: str
+    value_scale: ValueScale
     registered_at: float
     format_version: Literal[1, 2, 3] = 3
     """Also the format version of the dataset. New runs need version 3."""
@@ -355,6 +356,28 @@ def _select_secret(layout: SiteLayout, source: Source, options: PrepareOptions) 
     return load_site_secret(layout) if options.min_metacell_donors > 1 and isinstance(source, str) else None
 
 
+def _prepare_with_registered_scale(
+    layout: SiteLayout, name: str, prepare_source: Callable[..., PreparedDataset]
+) -> PreparedDataset:
+    """Call `prepare_source`. If the scale is ambiguous, the content that is registered as `name` keeps its scale."""
+    from fedmatch.datasets.sources.scale import AmbiguousScaleError
+
+    try:
+        return prepare_source()
+    except AmbiguousScaleError:
+        if (current := next((item for item in list_registrations(layout) if item.info.name == name), None)) is None:
+            raise
+        source_hash = None
+        with suppress(DamagedDatasetError):
+            source_hash = open_dataset(layout, current.info.digest).source_hash
+        if source_hash is None:  # Only the digest identifies the content of a lost dataset.
+            prepare_source = partial(prepare_source, expected_digest=current.info.digest)
+        dataset = prepare_source(inferred_scale=current.value_scale)
+        if dataset.source_hash != source_hash and dataset.digest != current.info.digest:
+            raise
+        return dataset
+
+
 def register_dataset(
     layout: SiteLayout,
     name: str,
@@ -383,7 +406,8 @@ def register_dataset(
             effective_options = exclude_withdrawn_donors(path, options, withdrawals, predecessor_digest, interpretation)
             if not predecessor_digest:
                 _check_name(layout, name, source, path, effective_options)
-            dataset = prepare_dataset(
+            prepare_source = partial(
+                prepare_dataset,
                 path,
                 scratch_directory / "dataset",
                 effective_options,
@@ -393,6 +417,7 @@ def register_dataset(
                 site_secret=_select_secret(layout, source, options),
                 expected_digest=expected_digest,
             )
+            dataset = _prepare_with_registered_scale(layout, name, prepare_source)
             if predecessor_digest:
                 try:
                     check_successor(layout, dataset, predecessor_digest)
@@ -444,6 +469,7 @@ def restore_dataset(layout: SiteLayout, registration: Registration, *, thread_co
             linkable_features=info.linkable_features,
             interpretation=registration.interpretation,
             expected_digest=info.digest,
+            inferred_scale=registration.value_scale,
             site_secret=_select_secret(layout, registration.source, registration.options),
         )
         if dataset.digest != info.digest:
