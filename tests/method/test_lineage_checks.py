@@ -14,6 +14,7 @@ from tests.method.tissues import BLOOD, STROMA, TUMOUR, Tissue, compute_partner_
 
 EPITHELIAL_LABELS = ["Epithelial", "Myoepithelial", "Tumour"]
 MARROW = (*BLOOD, "erythroid", "progenitor")
+RARE_LINEAGE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="doublets can imitate a lineage under 5%")
 
 
 def remove_epithelium(cells):
@@ -148,10 +149,13 @@ def test_the_mixed_shared_metacells_of_a_mostly_local_tumour_confirm_its_lineage
     assert "epithelial" in set(rna.dataset.lineages.shared) - set(rna.dataset.lineages.unconfirmed)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its ratio is under 0.55 of the dataset's best one")
 @pytest.mark.parametrize(
     ("name", "donor", "lineages", "expected"),
-    [("cytof_marrow", None, MARROW, {"progenitor"}), ("mibi_dcis", "CID4535", TUMOUR, {"T", "B", "myeloid"})],
+    [
+        ("cytof_marrow", None, MARROW, {"progenitor"}),
+        ("mibi_dcis", "CID4535", TUMOUR, {"T", "myeloid"}),
+        pytest.param("mibi_dcis", "CID4535", TUMOUR, {"B"}, marks=RARE_LINEAGE),
+    ],
 )
 def test_a_large_rna_lineage_beside_a_brighter_one_is_confirmed(tissues, name, donor, lineages, expected):
     rna = tissues.prepare_tissue(
@@ -160,7 +164,6 @@ def test_a_large_rna_lineage_beside_a_brighter_one_is_confirmed(tissues, name, d
     assert expected <= set(rna.dataset.lineages.shared) - set(rna.dataset.lineages.unconfirmed)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the shared T populations have half of the best ratio")
 def test_the_t_cells_of_three_donors_are_confirmed_under_the_donor_floor(tissues):
     rna = tissues.prepare_tissue(
         "mibi_dcis", "rna", TUMOUR, lambda cells: cells[cells.obs["donor"] != "CID4535"], bytes([6])

@@ -47,8 +47,12 @@ def _get_names(flags: Array) -> tuple[str, ...]:
     return decode_lineages(int(pack_masks(flags)))
 
 
+def _find_rare_lineages(is_called: Array, sizes: Array) -> Array:
+    return np.less((sizes[:, None] * is_called).sum(axis=0), _RARE_SHARE * sizes.sum())
+
+
 def _find_confirmed_lineages(ratios: Array, is_called: Array, evidence: Evidence, side: Side, sizes: Array) -> Array:
-    is_rare = (sizes[:, None] * is_called).sum(axis=0) < _RARE_SHARE * sizes.sum()
+    is_rare = _find_rare_lineages(is_called, sizes)
     factors = np.where(is_rare, _RARE_CONFIRMING_FACTORS[side], _CONFIRMING_FACTOR)
     best = (ratios * is_called).max(axis=0)
     is_bright = is_called & evidence.has_bright_markers[: len(sizes)] & (ratios >= _BRIGHT_CONFIRMING_RATIO)
@@ -81,10 +85,15 @@ def call_populations(evidence: Evidence, side: Side, declared: tuple[str, ...], 
     if declared and is_callable:
         is_unconfirmed = is_present & ~is_confirmed
         is_covered = evidence.is_covered & (unknown_share <= _MAX_COVERED_UNKNOWN_SHARE)
-        is_covered &= ratios[shared].max(axis=0) >= EVIDENT_RATIO
+        is_evident = ratios[shared].max(axis=0) >= EVIDENT_RATIO
+        is_covered &= is_evident
         if side == "rna":
             index = LINEAGES.index("epithelial")
             is_called[:, index] &= ratios[shared, index] >= _MIN_EPITHELIAL_FACTOR * ratios[shared].max()
+            # Doublets are rare, so only ambient epithelial transcripts imitate a frequent, evident lineage.
+            can_be_imitated = _find_rare_lineages(is_called, shared_sizes) | ~is_evident
+            can_be_imitated[index] = True
+            is_unconfirmed &= can_be_imitated
         is_present = is_present & (is_called.any(axis=0) | ~evidence.is_testable)
         is_unconfirmed &= is_present | (unknown_share >= _HIDING_UNKNOWN_SHARE)
     may_hide_lineages = not declared and unknown_share >= _HIDING_UNKNOWN_SHARE
