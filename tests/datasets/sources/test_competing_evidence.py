@@ -1,15 +1,32 @@
 """Files in which a second column, table or rule suggests another reading."""
 
 import anndata
+import h5py
 import numpy as np
 import pandas as pd
 import pytest
+from anndata.io import write_elem
 
-from tests.datasets.sources.reading import read_contents
+from fedmatch.datasets.sources.scale import AmbiguousScaleError, infer_value_scale
+from fedmatch.errors import InputError
+from tests.datasets.sources.reading import open_files, read_contents
 from tests.datasets.sources.test_fcs_misreads import SIGNALS, SPILLOVER, write_events
-from tests.datasets.sources.writing import CELL_COUNT, MARKERS, draw_intensities, write_h5ad, write_matrix_market
+from tests.datasets.sources.writing import (
+    CELL_COUNT,
+    MARKERS,
+    create_anndata,
+    draw_intensities,
+    write_h5ad,
+    write_matrix_market,
+)
 
 GENES = ["CD3E", "CD4", "CD8A", "CD19", "CD14", "NCAM1"]
+
+
+@pytest.fixture(autouse=True)
+def allow_nullable_strings():
+    with anndata.settings.override(allow_write_nullable_strings=True):
+        yield
 
 
 @pytest.mark.parametrize("genes", [GENES, [f"ENSG{index:011}" for index in range(6)]])
@@ -40,3 +57,43 @@ def test_linear_fractions_of_the_range_are_compensated(tmp_path):
 def test_transformed_fractions_of_the_range_are_not_compensated(tmp_path):
     expected = (np.arcsinh(SIGNALS / 150) + 1) / 10
     np.testing.assert_allclose(read_contents(write_events(tmp_path, expected))["values"], expected, atol=1e-6)
+
+
+def test_unrounded_channel_values_are_ambiguous_and_not_compensated(tmp_path):
+    expected = np.random.default_rng(0).uniform(1000, 3500, SIGNALS.shape)
+    path = write_events(tmp_path, expected)
+    np.testing.assert_allclose(read_contents(path)["values"], expected, atol=1e-3)
+    with open_files([path]) as source, pytest.raises(AmbiguousScaleError):
+        infer_value_scale(source)
+
+
+def test_zero_filled_batch_between_the_sampled_blocks_is_refused(tmp_path):
+    values = np.random.default_rng(0).lognormal(2, 1, (32_000, 6))
+    batches = np.repeat(["main", "pilot", "main"], [1000, 500, 30_500])
+    values[batches == "pilot", :2] = 0
+    path = write_h5ad(tmp_path, create_anndata(pd.DataFrame(values, columns=MARKERS), batch=batches))
+    with pytest.raises(InputError, match="not measured there: 'CD3', 'CD4'"):
+        open_files([path])
+
+
+def test_serum_level_with_a_decimal_does_not_decide_the_scale(tmp_path):
+    values = np.log1p(draw_intensities(GENES)).assign(CRP=np.repeat([3.2, 48.5, 112.7, 0.8], CELL_COUNT // 4))
+    path = write_h5ad(tmp_path, create_anndata(values))
+    with open_files([path], "rna") as source, pytest.raises(AmbiguousScaleError, match="CRP"):
+        infer_value_scale(source)
+
+
+def test_genes_with_equal_totals_are_not_read_as_logarithms(tmp_path):
+    values = draw_intensities(GENES)
+    path = write_h5ad(tmp_path, create_anndata(values.div(values.sum(axis=1), axis=0)))
+    with open_files([path], "rna") as source, pytest.raises(AmbiguousScaleError):
+        infer_value_scale(source)
+
+
+@pytest.mark.parametrize("side", ["rna", "protein"])
+def test_derived_modality_is_not_selected(tmp_path, side):
+    cells = create_anndata(draw_intensities(GENES))
+    with h5py.File(tmp_path / "cells.h5mu", "w") as file:
+        write_elem(file, "mod", dict.fromkeys(["SCT", "GeneActivity", "AB", "predicted_ADT"], cells))
+    with pytest.raises(InputError, match="select one with --layer"):
+        read_contents(tmp_path / "cells.h5mu", side)

@@ -52,6 +52,7 @@ _SIDE_KEYS = {
     ),
     "rna": re.compile(r".*(rna|gex|gene)", re.IGNORECASE),
 }
+_DERIVED_TABLE = re.compile(r"activit|atac|score|predict|imput", re.IGNORECASE)
 _RESULT_KEY = "match_imputed"
 """The partner's genes in an annotated object. Their symbols are the names of known markers too."""
 _MISSING_TEXTS = ("nan", "<NA>")
@@ -218,7 +219,8 @@ class AnnDataFile(MatrixFile):
 
     def _select_table(self, names: list[str]) -> str:
         matches = [name for name in names if _SIDE_KEYS[self.context.side or "rna"].match(name)]
-        if len(names) > 1 and len(matches) != 1:
+        is_derived = not self.context.is_legacy and any(map(_DERIVED_TABLE.search, matches))
+        if len(names) > 1 and (len(matches) != 1 or is_derived):
             raise InputError(f"it holds several tables; select one with --layer NAME: {list_names(names)}")
         return (matches or names)[0]
 

@@ -48,6 +48,7 @@ _MIN_TAIL_CELL_COUNT = 100
 _MAX_CHANNEL_VALUE = 4096
 _MIN_MEDIAN_CHANNEL_VALUE = 20
 _MIN_RELATIVE_MEDIAN = 0.3
+_MIN_CELLS_PER_ANNOTATION_VALUE = 20
 
 
 class AmbiguousScaleError(InputError):
@@ -162,6 +163,19 @@ def _are_channel_values(markers: Iterable[Array]) -> bool:
     return bool(np.mean(is_central) > 0.5)
 
 
+def _may_be_channel_values(matrix: Array) -> bool:
+    """Whether `matrix` has the range, the medians and the short tail of a logarithmic axis, at any precision."""
+    if matrix.min() < 0 or matrix.max() > _MAX_CHANNEL_VALUE:
+        return False
+    return _classify_tail(matrix) == _Tail(is_long=False, is_decisive=True) and _are_channel_values(matrix.T)
+
+
+def _have_equal_totals(blocks: list[Any]) -> bool:
+    totals = np.concatenate([np.ravel(block.sum(axis=1)) for block in blocks])
+    totals = totals[totals > 0]
+    return len(totals) >= _MIN_TAIL_CELL_COUNT // 2 and bool(np.allclose(totals, totals[0], rtol=1e-3))
+
+
 class _Estimate(NamedTuple):
     scale: ValueScale
     is_decisive: bool = True
@@ -182,9 +196,18 @@ def _estimate_scale(blocks: list[Any], side: Side, declared_scale: ValueScale | 
         return _Estimate("counts", not _are_channel_values(column[column > 0] for column in matrix.T))
     # Compensation and background subtraction leave negative values in linear data too.
     if np.percentile(values, 99) > _MAX_SCALED_PERCENTILE:
-        return _Estimate("intensities")
+        return _Estimate("intensities", matrix is None or bool(declared_scale) or not _may_be_channel_values(matrix))
     if tail and tail.is_long:
         return _Estimate("intensities", tail.is_decisive)
+    # Normalisation gives equal totals to linear values, but is sometimes repeated after the logarithm.
+    if (
+        side == "rna"
+        and not declared_scale
+        and minimum > 0
+        and maximum <= _MAX_LOG_VALUE
+        and _have_equal_totals(blocks)
+    ):
+        return _Estimate("intensities", is_decisive=False)
     if _is_centered(values) or (minimum > 0 and maximum == 1):
         return _Estimate("scaled", not tail or tail.is_decisive)
     if tail:
@@ -200,7 +223,7 @@ def are_logarithms(events: Array) -> bool:
     magnitudes = np.abs(events)
     if 0 < magnitudes.max() <= 1:
         return bool(np.median(magnitudes[magnitudes > 0]) > _MAX_LINEAR_MEDIAN_FRACTION)
-    return bool(magnitudes.max() <= _MAX_LOG_VALUE)
+    return bool(magnitudes.max() <= _MAX_LOG_VALUE) or _may_be_channel_values(events)
 
 
 def _check_file_scales(source: CellSource, files: Mapping[str, range]) -> None:
@@ -234,7 +257,11 @@ def _check_unknown_genes(source: CellSource, blocks: list[Any], scale: ValueScal
     unknown = find_unknown_genes(source.feature_names)
     matrix = np.nan_to_num(np.vstack(list(map(densify, blocks))))
     if np.count_nonzero(fractions := matrix % 1) > np.count_nonzero(matrix) / 2:  # A serum level may be named CRP.
-        unknown = sorted({*unknown, *np.flatnonzero(~fractions.any(axis=0)).tolist()})
+        is_suspect = ~np.asarray(fractions.any(axis=0))
+        for index in np.flatnonzero(matrix.max(axis=0) > _MAX_LOG_VALUE):  # The cells of a donor share its level.
+            levels = matrix[matrix[:, index] > _MAX_LOG_VALUE, index]
+            is_suspect[index] |= len(levels) >= _MIN_CELLS_PER_ANNOTATION_VALUE * len(np.unique(levels))
+        unknown = sorted({*unknown, *np.flatnonzero(is_suspect).tolist()})
     genes, others = np.delete(matrix, unknown, axis=1), matrix[:, unknown]
     if np.count_nonzero(genes) <= np.count_nonzero(others):
         return

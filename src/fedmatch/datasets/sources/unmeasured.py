@@ -2,14 +2,20 @@
 
 import re
 from collections.abc import Iterable, Sequence
-from functools import partial
 from typing import NamedTuple
 
 import numpy as np
 import pandas as pd
 
 from fedmatch.arrays import Array
-from fedmatch.datasets.sources.matrices import DenseMatrix, Matrix, RowSubset, densify, sample_blocks
+from fedmatch.datasets.sources.matrices import (
+    Matrix,
+    RowSubset,
+    densify,
+    list_sample_ranges,
+    read_blocks,
+    sample_blocks,
+)
 from fedmatch.datasets.sources.vocabulary import is_acquisition_name, split_words
 
 _BATCH_NAME = re.compile(
@@ -18,6 +24,7 @@ _BATCH_NAME = re.compile(
 )
 _SAMPLE_BLOCK_SIZE = 512
 _FILE_BLOCK_SIZE = 64
+_MAX_ADDED_BATCH_COUNT = 64
 _MIN_CELL_COUNT = 100
 _MIN_SMALL_BATCH_SIZE = 25
 """Replaces `_MIN_CELL_COUNT` for a batch that is a file, or a tenth of a small source."""
@@ -172,16 +179,30 @@ def is_batch_name(name: str) -> bool:
     return is_acquisition_name(name) or _BATCH_NAME.fullmatch(" ".join(split_words(name))) is not None
 
 
+def _select_added_rows(codes: Array, sampled_rows: Array) -> Array:
+    """Return further rows of the batches that have fewer than `_MIN_CELL_COUNT` of `sampled_rows`."""
+    codes = codes.astype(np.int32) + 1  # A missing value has the code -1.
+    sizes = np.bincount(codes)
+    sampled_counts = np.bincount(codes[sampled_rows], minlength=len(sizes))
+    batches = np.flatnonzero((sizes >= _MIN_SMALL_BATCH_SIZE) & (sampled_counts < np.minimum(sizes, _MIN_CELL_COUNT)))
+    batches = batches[:: max(1, -(-len(batches) // _MAX_ADDED_BATCH_COUNT))]
+    rows = [np.flatnonzero(codes == batch)[:_SAMPLE_BLOCK_SIZE] for batch in batches]
+    return np.setdiff1d(np.concatenate([sampled_rows, *rows]), sampled_rows)
+
+
 def _compare_annotated_batches(matrix: Matrix, annotations: Iterable[Array]) -> set[int]:
     """Return the markers that some categories of `annotations` lack. Those are not read if no batch can lack any."""
-    is_zero = _sample_rows(matrix, _SAMPLE_BLOCK_SIZE) == 0
-    is_cell = ~is_zero.all(axis=1)
-    is_zero = is_zero[is_cell]
+    sampled_zeros = _sample_rows(matrix, _SAMPLE_BLOCK_SIZE) == 0
+    sampled_rows = np.concatenate(list_sample_ranges(matrix.row_count, _SAMPLE_BLOCK_SIZE))
+    if len(sampled_rows) == matrix.row_count and np.count_nonzero(sampled_zeros.sum(axis=1) > 1) < _MIN_CELL_COUNT:
+        return set()
     markers: set[int] = set()
-    for codes in annotations if np.count_nonzero(is_zero.sum(axis=1) > 1) >= _MIN_CELL_COUNT else ():
-        batches = _sample_rows(DenseMatrix(partial(np.reshape, codes, (-1, 1)), np.float64), _SAMPLE_BLOCK_SIZE)[
-            is_cell, 0
-        ]
+    for codes in annotations:
+        added_rows = _select_added_rows(codes, sampled_rows)
+        blocks = read_blocks(RowSubset(matrix, added_rows), sampled_zeros.shape[1])
+        is_zero = np.concatenate([sampled_zeros, *(densify(block) == 0 for block in blocks)])
+        is_cell = ~is_zero.all(axis=1)
+        is_zero, batches = is_zero[is_cell], codes[np.concatenate([sampled_rows, added_rows])][is_cell]
         groups = pd.DataFrame(is_zero).groupby(batches)
         is_absent = groups.all()[groups.size() >= _MIN_SMALL_BATCH_SIZE]
         # A panel usually covers several batches, such as donors, which are compared as one.
