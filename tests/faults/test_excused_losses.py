@@ -1,4 +1,4 @@
-"""The strict forms of the two losses that the checks accept, each on a fixed schedule without load."""
+"""The strict forms of the losses that the checks accept, each on a fixed schedule without load."""
 
 from contextlib import suppress
 from types import SimpleNamespace
@@ -7,6 +7,8 @@ import pytest
 
 from fedmatch.errors import InputError, UnavailableError
 from fedmatch.site.export import load_result
+from fedmatch.site.storage.catalog import find_registration
+from fedmatch.site.storage.datasets import get_dataset_directories
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.runs import RunStorage
 from fedmatch.storage.files import delete_path
@@ -26,7 +28,7 @@ def consortium(tmp_path_factory):
         (cluster.record_directory / "client.jsonl").open("ab") as record,
     ):
         cluster.prepare_synthetic_sites(4000)
-        datasets = [prepare_file_dataset(cluster, i, Job("protein-1", "rna-1", 0, 200), "protein") for i in range(3)]
+        datasets = [prepare_file_dataset(cluster, i, Job("protein-1", "rna-1", 0, 200), "protein") for i in range(5)]
         cluster.start_processes()
         writer = RecordWriter("client", "client", record.fileno())
         for dataset in datasets:
@@ -46,6 +48,26 @@ def export_result(site, dataset):
     return wait_until(try_export)
 
 
+def check_export_succeeds(site, dataset, known_error):
+    """Call `pytest.fail` for an error with the text `known_error`, and raise any other."""
+    try:
+        export_result(site, dataset)
+    except InputError as error:
+        if known_error not in str(error):
+            raise
+        pytest.fail(str(error))
+
+
+def test_corrupt_result_is_replayed_before_any_export(consortium):
+    """Otherwise the loss would become final with the next upgrade, withdrawal or removal."""
+    store = RunStorage(load_layout(consortium.site.directory)).result_store
+    expected = store.verify_file(run_id := consortium.datasets.pop().reference_run_id)
+    with store.exclude_repairs():
+        for path in store.get_paths(run_id):
+            path.write_bytes(b"corrupt")
+    wait_until(lambda: store.verify_file(run_id) == expected)
+
+
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the erasure forbids a replay")
 @pytest.mark.parametrize("erasure", ["removal", "withdrawal"])
 def test_result_survives_the_loss_of_both_copies_after_an_erasure(consortium, erasure):
@@ -59,12 +81,19 @@ def test_result_survives_the_loss_of_both_copies_after_an_erasure(consortium, er
     for disk in ("data", "mirror"):
         delete_path(site.directory / disk / "checkpoints" / dataset.reference_run_id)
     consortium.cluster.start_processes()
-    try:
-        export_result(site, dataset)
-    except InputError as error:
-        if "both copies of the result" not in str(error):
-            raise
-        pytest.fail(str(error))
+    check_export_succeeds(site, dataset, "both copies of the result")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="preparing it again would use the donor's cells")
+def test_dataset_survives_the_loss_of_both_copies_after_a_withdrawal(consortium):
+    site, dataset = consortium.site, consortium.datasets.pop()
+    digest = find_registration(layout := load_layout(site.directory), dataset.name).info.digest
+    consortium.steward.withdraw_donor(site, dataset)
+    site.kill_process(includes_children=True)
+    for directory in get_dataset_directories(layout, digest):
+        delete_path(directory)
+    consortium.cluster.start_processes()
+    check_export_succeeds(site, dataset, f"both copies of dataset {dataset.name} ")
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no remaining node has heard of the withdrawal")

@@ -87,8 +87,15 @@ class SiteHost:
         for record in filter(None, map(self.ledger.read_record, sorted(run_ids))):
             self._update_replay(record)
 
-    def _update_replay(self, record: RunRecord) -> None:
-        if record.has_result and not self.storage.has_result(record.run_id) and not find_replay_obstacle(record):
+    def handle_lost_file(self, kind: str, name: str) -> None:
+        """Replay a corrupt result at once, because an upgrade or an erasure would make its loss final."""
+        with suppress(LedgerError):  # The next export or full pass of the scrubber finds it again.
+            if kind == self.storage.result_store.kind and (record := self.ledger.read_record(name)):
+                self._update_replay(record, is_corrupt=True)
+
+    def _update_replay(self, record: RunRecord, *, is_corrupt: bool = False) -> None:
+        is_lost = record.has_result and (is_corrupt or not self.storage.has_result(record.run_id))
+        if is_lost and not find_replay_obstacle(record):
             self.replays.add_run(record.run_id, record.request.get_partner(self.site))
         else:
             self.replays.remove_run(record.run_id)

@@ -54,8 +54,11 @@ def _read_root_ids(store: MirroredStore[Any]) -> dict[Path, tuple[int, int]]:
 
 
 class Scrubber:
-    def __init__(self, stores: Sequence[MirroredStore[Any]]) -> None:
-        self._stores = stores
+    def __init__(
+        self, stores: Sequence[MirroredStore[Any]], on_loss: Callable[[str, str], None] = lambda *_: None
+    ) -> None:
+        """`on_loss` gets the store's `kind` and the name of each file that has no intact copy."""
+        self._stores, self._on_loss = stores, on_loss
         self._root_ids: list[dict[Path, tuple[int, int]]] = [{} for _ in stores]
         """For each store, what its roots were when they last existed."""
         self._failed_files: set[_File] = set()
@@ -124,6 +127,7 @@ class Scrubber:
         self._failed_files.discard(file)
         if status.is_lost:
             _LOGGER.error("no copy of the file %s of the %s is intact", name, store.kind)
+            self._on_loss(store.kind, name)
         return bool(status.damaged_paths) and not status.is_lost
 
 

@@ -71,7 +71,7 @@ class _Site:
             create_model=self._workers.create_model,
             selections=SelectionResolver(layout, jobs),
         )
-        self._scrubber = Scrubber(list_stores(layout, ledger))
+        self._scrubber = Scrubber(list_stores(layout, ledger), self._host.handle_lost_file)
         self._scrubber.restore_missing_copies()
         self._releases = ReleaseHandler(layout, self._host, jobs)
         self._queue = RunQueue(self._host, thread_count)
