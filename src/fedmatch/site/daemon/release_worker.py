@@ -10,7 +10,7 @@ from pathlib import Path
 
 import msgspec
 
-from fedmatch.errors import FedmatchError, PolicyError, UnavailableError
+from fedmatch.errors import FedmatchError, InputError, PolicyError, UnavailableError
 from fedmatch.protocol.messages import Rejected
 from fedmatch.releases.interfaces import ReleaseError
 from fedmatch.releases.kinds import KINDS
@@ -28,8 +28,17 @@ def _run_job(layout: SiteLayout, registration: Registration, job: Job) -> JobRes
         DatasetSender(layout, registration, dataset).freeze_filter(job.cell_filter)
         return None
     sender = DatasetSender(layout, registration, apply_donor_floor(layout, dataset, job.min_donor_count))
-    pair_metacells = read_stored_result(layout, read_record(layout, job.request.run_id), dataset).get_pair_metacells()
-    return KINDS[job.request.kind].compute_release(job.request, sender, dataset, pair_metacells)
+    record = read_record(layout, job.request.run_id)
+    try:
+        result = read_stored_result(layout, record, dataset)
+    except InputError as error:
+        if layout.is_run_removed(record.run_id):
+            raise ReleaseError(f"run {record.run_id} has been removed") from error
+        raise ReleaseError(
+            f"both copies of the result of run {record.run_id} are lost or unreadable, and no replay can restore them; "
+            "submit a new run, or see `fedmatch site export` at that site"
+        ) from error
+    return KINDS[job.request.kind].compute_release(job.request, sender, dataset, result.get_pair_metacells())
 
 
 def _convert_error(job: Job, error: FedmatchError | OSError) -> Rejected:
