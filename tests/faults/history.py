@@ -182,13 +182,26 @@ class History:
         return any(found and found["start_time"] < time for found in events)
 
     def list_lost_names(self, site, time=math.inf):
-        """Return the results, releases and datasets of `site` whose two copies a fault had destroyed by `time`.
+        """Return the results, releases and datasets of `site` that faults had destroyed and left lost by `time`.
 
-        A loss before any fault that can destroy both copies is the product's own, and is omitted.
+        A loss before any fault that can destroy both copies is the product's own, and is omitted. So is one during the
+        fault of a single disk, unless an earlier fault has destroyed the other copy of that file.
         """
-        losses = (e for e in self.list_events("injector", "loss") if e["site"] == site and e["start_time"] < time)
-        losses = (e for e in losses if self.list_faults(site, -math.inf, e["time"], _LOSS_OF_BOTH_COPIES))
-        return {name for event in losses for name in event["names"]}
+        events = self.list_events("injector", "loss") + self.list_events("injector", "intact-files")
+        events = [event for event in events if event["site"] == site and event["start_time"] < time]
+        lost_versions, damaged_names = {}, set()
+        for event in sorted(events, key=lambda e: e["time" if e["event"] == "loss" else "start_time"]):
+            versions = event["versions"]
+            if event["event"] == "intact-files":
+                lost_versions = {name: lost for name, lost in lost_versions.items() if versions.get(name, -1) < lost}
+                damaged_names -= versions.keys()
+                continue
+            faults = self.list_faults(site, -math.inf, event["time"], _LOSS_OF_BOTH_COPIES)
+            for name, version in versions.items():
+                if any(name in damaged_names or fault["end_time"] >= event["start_time"] for fault in faults):
+                    lost_versions[name] = max(version, lost_versions.get(name, version))
+            damaged_names.update(event["damaged_names"])
+        return set(lost_versions)
 
     def was_lost_with_all_copies(self, run_id):
         """Whether a server and a site had stored the run, and all holders lost all their copies together."""

@@ -51,6 +51,10 @@ def describe_status(status):
     }
 
 
+def _list_dataset_digests(plan):
+    return list(map(RunRecord(plan.signed_request, 0.0).request.spec.get_dataset, SIDES))
+
+
 class Researcher:
     """Repeats each request until it is confirmed and never afterwards, so that the loss of a confirmed one shows.
 
@@ -98,7 +102,8 @@ class Researcher:
         if side := options.pop("filtered_side"):
             options[f"{side}_where"] = LABEL_COLUMN, FILTER_VALUES
         if plan := self.retry_call(lambda: self._submit_client.plan_run(**options)):
-            self._writer.write_event("plan", run=plan.run_id, job=job, is_reference=is_reference)
+            fields = {"job": job, "is_reference": is_reference, "digests": _list_dataset_digests(plan)}
+            self._writer.write_event("plan", run=plan.run_id, **fields)
         else:
             self._writer.write_event("abandoned", job=job)
         return plan
@@ -106,8 +111,7 @@ class Researcher:
     def record_dataset_digests(self, job):
         """Record and return the datasets that a new run of the unfiltered `job` would use."""
         start_time, names = time.time(), {"protein_dataset": job.protein_dataset, "rna_dataset": job.rna_dataset}
-        spec = RunRecord(self.client.plan_run(*job[:2], **names).signed_request, 0.0).request.spec
-        digests = list(map(spec.get_dataset, SIDES))
+        digests = _list_dataset_digests(self.client.plan_run(*job[:2], **names))
         self._writer.write_event("dataset-digests", start_time=start_time, job=job, digests=digests)
         return digests
 

@@ -13,6 +13,7 @@ import anndata
 import msgspec
 from msgspec.structs import replace
 
+from fedmatch.deploy.backup_format import open_archive, read_manifest
 from fedmatch.deploy.local import LOG_NAME
 from fedmatch.errors import FedmatchError
 from fedmatch.site.storage.catalog import list_registrations
@@ -23,6 +24,7 @@ from fedmatch.transport.config import CONFIG_FILE, load_node_config, write_node_
 from tests.faults.cluster import CLIENT_NAME, start_module
 from tests.faults.collector import describe_export, list_data_files
 from tests.faults.disks import get_mirror_directory
+from tests.faults.losses import record_intact_files
 from tests.faults.recorder import MARKER_FILE_NAME
 
 _GROUPS = ("site", "cluster", "certs")
@@ -78,6 +80,9 @@ class Steward:
         is_killed = kill_operation > 0 and process.returncode == -9
         is_crashed = not is_killed and (process.returncode < 0 or "Traceback" in output)
         fields = {"code": process.returncode, "is_killed": is_killed, "is_crashed": is_crashed, "text": output[-2000:]}
+        if arguments[0] == "backup" and (path := arguments[arguments.index("--output") + 1]).exists():
+            with open_archive(path) as archive:  # The error names only the first few.
+                fields["losses"] = read_manifest(archive).losses
         self._writer.write_event("command", site=node_name, name=arguments[arguments[0] in _GROUPS], **fields)
         return process.returncode, output
 
@@ -111,6 +116,8 @@ class Steward:
     def back_up_node(self, node):
         """Return the path of a new backup, or None. A backup that the command reports as incomplete counts."""
         path = self._directory / f"{node.name}.zip"
+        if node.role == "site":
+            record_intact_files(node, self._writer)
         self._run_fedmatch(node, "backup", "--output", path)
         return path if path.exists() else None
 
@@ -179,8 +186,9 @@ class Steward:
 
     def remove_runs(self, site, run_ids, kill_operation=0):
         with self.disk_locks[site.name]:
+            start_time = time.time()
             code = self._run_removal(site, "remove-run", *run_ids, kill_operation=kill_operation)
-            self._record_removal(site, run_ids, code)
+            self._record_removal(site, run_ids, code, start_time)
 
     def prepare_and_remove_dataset(self, site, kill_operation):
         name = f"spare-{uuid.uuid4().hex[:8]}"
@@ -190,11 +198,12 @@ class Steward:
             if self._run_command(site, "prepare", self._source_path, *options) == 0:
                 registrations = list_registrations(load_layout(site.directory))
                 digests = [item.info.digest for item in registrations if item.info.name == name]
+                start_time = time.time()
                 code = self._run_removal(site, "remove-dataset", name, kill_operation=kill_operation)
                 is_shared = sum(item.info.digest in digests for item in registrations) > 1
-                self._record_removal(site, [] if is_shared else digests, code)
+                self._record_removal(site, [] if is_shared else digests, code, start_time)
 
-    def _record_removal(self, site, names, code):
+    def _record_removal(self, site, names, code, start_time):
         """Record the removal of each run id or dataset digest in `names`, with the files that it left."""
         deadline = time.monotonic() + _DELETION_SECONDS
         while paths := [path for path in list_data_files(site.directory) if any(name in path for name in names)]:
@@ -202,5 +211,5 @@ class Steward:
                 break
             time.sleep(0.2)
         for name in names:
-            files = [path for path in paths if name in path]
-            self._writer.write_event("removal", site=site.name, name=name, is_complete=code == 0, files=files)
+            fields = {"start_time": start_time, "files": [path for path in paths if name in path]}
+            self._writer.write_event("removal", site=site.name, name=name, is_complete=code == 0, **fields)

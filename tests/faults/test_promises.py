@@ -288,11 +288,11 @@ def edit_filter_before_run(editor):
 
 def report_loss_of_other_result(editor):
     """A fault's damage excuses only the files that it has destroyed."""
-    fields = {"site": "shard-1", "start_time": 0, "names": ["1" * 24]}
+    fields = {"site": "shard-1", "start_time": 0, "versions": {"1" * 24: 0}, "damaged_names": []}
     editor.append_event(editor.history.faults[0], kind="corrupt-files", target="shard-1", start_time=0)
     editor.append_event(editor.history.faults[0], event="loss", **fields)
-    text = f"the backup has no intact copy of results/{'1' * 24}, results/{'2' * 24}; keep the earlier backups"
-    editor.append_event(editor.history.faults[0], event="command", name="backup", code=2, text=text, **fields)
+    losses = [f"results/{digit * 24}" for digit in "12"]
+    editor.append_event(editor.history.faults[0], event="command", name="backup", code=1, losses=losses, **fields)
 
 
 def wait_for_steward_before_any_fault(editor):
@@ -540,9 +540,9 @@ def test_only_a_fault_of_both_copies_excuses_a_failed_backup(record, kind, comma
     editor, name = RecordEditor(record), "1" * 24
     template = editor.history.faults[0]
     editor.append_event(template, kind=kind, target="shard-1", start_time=0)
-    editor.append_event(template, event="loss", site="shard-1", start_time=0, names=[name])
-    text = f"the backup has no intact copy of results/{name}; keep the earlier backups"
-    editor.append_event(template, event="command", site="shard-1", name=command, code=2, text=text)
+    editor.append_event(template, event="loss", site="shard-1", start_time=0, versions={name: 0}, damaged_names=[])
+    losses = [f"results/{name}"] * (command == "backup")
+    editor.append_event(template, event="command", site="shard-1", name=command, code=1, text="", losses=losses)
     assert len(list(storage.check_backups_are_written_and_restored(History(editor.processes)))) == violation_count
 
 

@@ -16,12 +16,14 @@ def check_exports_equal_their_references(history):
                 yield f"run {export['run']} at {export['site']} differs from its reference in the {kind}"
 
 
-def _is_unrecoverable(history, run_id, site):
-    """Whether a fault has destroyed both copies of a result or dataset that an erasure forbids computing again."""
+def _describe_final_losses(history, run_id, site):
+    """Yield the result or dataset whose two copies a fault has destroyed, if an erasure forbids computing it again."""
     lost_names, withdrawal = history.list_lost_names(site), history.find_dataset_event("withdrawal", run_id, site)
+    if withdrawal and history.plans[run_id]["digests"][history.get_sites(run_id).index(site)] in lost_names:
+        yield f"both copies of dataset {withdrawal['dataset']} "
     is_removed = history.is_removed_at(run_id, history.get_partner(run_id, site))
-    is_replay_forbidden = is_removed or history.was_dataset_changed("withdrawal", run_id)
-    return (run_id in lost_names and is_replay_forbidden) or (withdrawal and withdrawal["dataset"] in lost_names)
+    if run_id in lost_names and (is_removed or history.was_dataset_changed("withdrawal", run_id)):
+        yield f"both copies of the result of run {run_id} "
 
 
 def check_every_result_is_exported(history):
@@ -33,17 +35,31 @@ def check_every_result_is_exported(history):
             key = run_id, site
             if key in exported or history.is_removed_at(*key):
                 continue
-            if not (_is_unrecoverable(history, *key) and "both copies" in refusals.get(key, "")):
+            if not any(loss in refusals.get(key, "") for loss in _describe_final_losses(history, *key)):
                 yield f"{site} exported no result of the succeeded run {run_id}: {refusals.get(key)}"
     for event in history.list_events("collector", "export-timeout"):
         yield f"{event['site']} did not catch up with run {event['run']}: {event['text']}"
 
 
+def _describe_erasures(history, release):
+    """Yield the refusals that erasures before the end of `release` cause. A receiver's withdrawal needs a loss too."""
+    run_id, sender = release["run"], history.get_sites(release["run"])[1]
+    for removal in history.list_events("injector", "removal"):
+        is_earlier = removal["name"] == run_id and removal["start_time"] < release["time"]
+        if is_earlier and history.is_removed_at(run_id, removal["site"]):
+            yield f"site {removal['site']}: run {run_id} has been removed"
+    withdrawal = history.find_dataset_event("withdrawal", run_id, sender)
+    if withdrawal and withdrawal["start_time"] < release["time"]:
+        yield f"site {sender}: a donor has been withdrawn from dataset {withdrawal['dataset']};"
+        yield f"site {sender}: the dataset has been removed, or a donor has been withdrawn from it"
+    yield from (f"site {sender}: {loss}" for loss in _describe_final_losses(history, run_id, sender))
+
+
 def _is_release_prevented(history, release):
-    """Either site may refuse a run that it has removed or withdrawn. A scenario does not wait for a delivery."""
-    run_id, is_abandoned = release["run"], release["node"] == "injector" and release["state"] == "pending"
-    is_removed = any(history.is_removed_at(run_id, site) for site in history.removals.get(run_id, ()))
-    return is_abandoned or is_removed or history.was_dataset_changed("withdrawal", run_id, release["time"])
+    """A refusal must name an erasure that has occurred. A scenario does not wait for a delivery."""
+    if release["state"] == "pending":
+        return release["node"] == "injector"
+    return release["text"].startswith(tuple(_describe_erasures(history, release)))
 
 
 def check_releases_are_delivered_and_kept(history):

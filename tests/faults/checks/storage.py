@@ -2,8 +2,8 @@
 
 import re
 
-_BACKUP_LOSSES = re.compile(r"the backup has no intact copy of (.*?)(?: and [0-9,]+ more)?; keep the earlier backups")
-_RUN_ID_OR_DIGEST = re.compile("[0-9a-f]{24,}")
+_LOST_FILE = re.compile(r"(?:results|releases)/(\S+)|datasets/([0-9a-f]+)/\S+")
+_INCOMPLETE_RUN_PREFIX = "the result or a release of run "
 
 
 def check_single_copies_are_repaired(history):
@@ -18,15 +18,19 @@ def check_damage_is_reported(history):
             yield f"`fedmatch check` at {event['site']} reported no damaged copy: {event['text']}"
 
 
-def _names_only_destroyed_files(history, command):
-    if command["name"] != "backup" or not (match := _BACKUP_LOSSES.search(command["text"])):
-        return False
-    lost_names = {name.partition("/")[0] for name in history.list_lost_names(command["site"], command["time"])}
-    return all(lost_names.intersection(_RUN_ID_OR_DIGEST.findall(loss)) for loss in match[1].split(", "))
+def _names_destroyed_file(loss, lost_names):
+    if match := _LOST_FILE.fullmatch(loss):
+        return (match[1] or match[2]) in lost_names
+    return any(loss == _INCOMPLETE_RUN_PREFIX + name.partition("/")[0] for name in lost_names)
 
 
 def check_backups_are_written_and_restored(history):
     """`fedmatch backup` may fail only to report files of which a fault has destroyed both copies."""
     for event in history.list_events("injector", "command"):
-        if event["code"] and event["name"] in ("backup", "restore") and not _names_only_destroyed_files(history, event):
-            yield f"`fedmatch {event['name']}` of {event['site']} exited with code {event['code']}: {event['text']}"
+        site, losses = event["site"], event.get("losses", ())
+        if event["name"] in ("backup", "restore") and event["code"] != (1 if losses else 0):
+            yield f"`fedmatch {event['name']}` of {site} exited with code {event['code']}: {event['text']}"
+        lost_names = history.list_lost_names(site, event["time"]) if losses else ()
+        for loss in losses:
+            if not _names_destroyed_file(loss, lost_names):
+                yield f"the backup of {site} lacks {loss}, although no fault has destroyed both copies"
