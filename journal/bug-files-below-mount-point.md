@@ -6,7 +6,8 @@
 - **Cause.** An empty directory counted as a replaced disk.
 - **Options.** Refusing every empty directory would end the unattended recovery from a new disk. A volume's UUID changes
   with the disk too. Only whether anything is mounted there tells the two cases apart.
-- **Fix.** `init` and every start record the mount points. The layout refuses an empty directory whose mount point has no
+- **Fix.** `init`, `restore`, `check`, `site prepare` and every start record the mount points.
+  The layout refuses an empty directory whose mount point has no
   volume, for the site and all its commands. Export and backup [read the other disk](bug-unreadable-disk.md).
 - **Test.** `tests/site/storage/test_volumes.py`.
 - **Cost.** A site whose volume cannot be mounted stays down until its steward mounts another or deletes the record.

@@ -118,6 +118,7 @@ def prepare_file(
         source=source,
         lineages=declared_lineages,
     )
+    layout.record_mount_points()
     with show_progress() as report_progress, source_options.draft_panel_on_error(source):
         registration = register_dataset(
             layout,

@@ -257,6 +257,8 @@ def restore_backup(
         write_file(marker_path, marker)
         for parent in sorted({path.parent for _, path in targets}):
             _create_target_directory(parent)
+        if manifest.role == "site":
+            layout.record_mount_points()
         for member, path in targets:
             _extract_member(archive, member, path)
     invalidate_stamp(directory)

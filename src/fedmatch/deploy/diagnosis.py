@@ -117,6 +117,7 @@ def _check_storage(directory: Path) -> str:
         create_directory(path)
         TemporaryFile(dir=path).close()
     check_mirror_owner(layout, read_identity(directory).name)
+    layout.record_mount_points()
     return "writable"
 
 

@@ -1,15 +1,19 @@
 """A site whose data or mirror directory is a mount point."""
 
 import os
+import shutil
 from pathlib import Path
 
 import pytest
 
 from fedmatch.cli.serve import start_site
-from fedmatch.deploy.backup import write_backup
+from fedmatch.cli.site import prepare_file
+from fedmatch.deploy.backup import restore_backup, write_backup
+from fedmatch.deploy.diagnosis import diagnose_node
 from fedmatch.errors import UnavailableError
 from fedmatch.site.export import load_result
 from fedmatch.site.governance.removal import remove_runs
+from fedmatch.site.storage.catalog import find_registration
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.ownership import claim_mirror
 from fedmatch.site.storage.stores import repair_stored_files
@@ -76,3 +80,23 @@ def test_site_continues_without_its_volume(site, remedy):
         (site.directory / "mount-points").unlink()
     site.repair_files()
     assert (site.mount_point / "results" / site.run_id).exists()
+
+
+@pytest.mark.parametrize("command", ["restore", "check", "prepare"])
+def test_command_before_the_first_start_records_the_volume(tmp_path, monkeypatch, command):
+    site = Site(extract_archive(tmp_path / "archive", "0.3.0"), "mirror", tmp_path / "volume")
+    monkeypatch.setattr(os.path, "ismount", site.is_mount_point)
+    registration = find_registration(remove_servers(load_layout(site.directory)), "cells")
+    if command == "restore":
+        write_backup(site.directory, tmp_path / "backup.zip")
+        shutil.rmtree(site.directory)
+        restore_backup(tmp_path / "backup.zip", site.directory)
+    elif command == "check":
+        list(diagnose_node(site.directory, (), 0))
+    else:
+        paths, donor_column = [Path(registration.source)], registration.options.donor_column
+        prepare_file(site.directory, "rna", "new", paths, "none", 20, donor_column, thread_count=1)
+    site.mount_point.rename(site.volume)
+    site.is_mounted = False
+    with pytest.raises(UnavailableError, match="is not mounted"):
+        site.repair_files()

@@ -16,7 +16,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from fedmatch.errors import InputError, UnavailableError, is_transient_error
-from fedmatch.site.storage.volumes import check_volume_is_mounted
+from fedmatch.site.storage.volumes import check_volume_is_mounted, record_mount_points
 from fedmatch.storage.files import open_descriptor
 from fedmatch.transport.config import CONFIG_FILE, NodeConfig, load_node_config
 
@@ -74,6 +74,10 @@ class SiteLayout:
     def is_run_removed(self, run_id: str) -> bool:
         """Return whether the run has been removed from this site."""
         return any(root.joinpath(REMOVED_RUNS, run_id).exists() for root in self.tombstone_roots)
+
+    def record_mount_points(self) -> None:
+        """Call it in each command that can be the first to write to a volume."""
+        record_mount_points(self.directory, (self.data_directory, self.mirror_directory))
 
     def check_disks_are_readable(self) -> None:
         """Call it before reporting that no copy of a file is intact."""

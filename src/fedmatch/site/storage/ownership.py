@@ -4,7 +4,6 @@ from contextlib import suppress
 
 from fedmatch.errors import InputError
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.site.storage.volumes import record_mount_points
 from fedmatch.storage.files import create_directory, write_file
 
 _DATA_PREFIX, _MIRROR_PREFIX = ".data-of-", ".mirror-of-"
@@ -33,4 +32,4 @@ def claim_mirror(layout: SiteLayout, site: str) -> None:
                 create_directory(path.parent)
                 write_file(path)
     check_mirror_owner(layout, site)  # Another site may have claimed it at the same time.
-    record_mount_points(layout.directory, (layout.data_directory, layout.mirror_directory))
+    layout.record_mount_points()

@@ -25,11 +25,12 @@ def record_mount_points(node_directory: Path, directories: Iterable[Path]) -> No
         mount_point = next(filter(os.path.ismount, (directory, *directory.parents)))
         if not node_directory.resolve().is_relative_to(mount_point):
             mount_points[bytes(directory)] = bytes(mount_point)
+    path, volumes = node_directory / _FILE_NAME, _Volumes(mount_points)
     with suppress(OSError):  # A full disk must not keep the site from starting.
-        if mount_points:
-            write_content(node_directory / _FILE_NAME, _Volumes(mount_points))
-        else:
-            (node_directory / _FILE_NAME).unlink(missing_ok=True)
+        if not mount_points:
+            path.unlink(missing_ok=True)
+        elif read_content(path, _Volumes) != volumes:  # A check by another user must not change the file's owner.
+            write_content(path, volumes)
 
 
 def check_volume_is_mounted(node_directory: Path, directory: Path) -> None:
