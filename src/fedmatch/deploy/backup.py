@@ -177,6 +177,8 @@ def write_backup(directory: Path, output_path: Path) -> Manifest:
         elif count_pending_erasures(layout):
             raise UnavailableError(f"{layout.disk_error}, so a removal or a withdrawal cannot be completed first")
     losses = list(repair_node(layout, identity.role))
+    if is_site and layout.disk_error is None:
+        complete_erasures(layout)  # Only the redaction verifies a dataset whose withdrawal has begun meanwhile.
     with ExitStack() as stack:
         if is_site:
             stack.enter_context(lock_datasets(layout))

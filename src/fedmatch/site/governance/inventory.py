@@ -1,6 +1,7 @@
 """What a site stores of each dataset, and what keeps new runs from using it."""
 
 from contextlib import suppress
+from pathlib import Path
 from typing import Literal
 
 import msgspec
@@ -14,8 +15,10 @@ from fedmatch.site.governance.policy import Policy
 from fedmatch.site.governance.prepare_command import format_prepare_command
 from fedmatch.site.governance.removal import list_runs, select_dataset_runs
 from fedmatch.site.storage.catalog import Registration, list_registrations
+from fedmatch.site.storage.dataset_loss import is_awaiting_redaction, was_erased
 from fedmatch.site.storage.datasets import (
     create_dataset_store,
+    describe_incomplete_withdrawal,
     get_dataset_directories,
     list_file_names,
     list_stored_directories,
@@ -72,9 +75,8 @@ def _find_obstacle(layout: SiteLayout, registration: Registration, policy: Polic
     return None
 
 
-def _find_damage(layout: SiteLayout, registration: Registration) -> str | None:
+def _find_damage(layout: SiteLayout, registration: Registration, directories: list[Path]) -> str | None:
     """Read both copies of a dataset completely, and return what is wrong with them."""
-    directories = get_dataset_directories(layout, registration.info.digest)
     try:
         dataset = open_copies(directories)
     except DamagedDatasetError:
@@ -102,12 +104,17 @@ def list_dataset_statuses(layout: SiteLayout, policy: Policy, *, verifies_conten
     for registration in list_registrations(layout):
         for version in registration.list_versions()[::-1]:
             info, is_current = version.info, version.key == registration.key
-            damage = _find_damage(layout, version) if verifies_content else None
+            directories = get_dataset_directories(layout, info.digest)
+            was_awaiting_redaction = is_awaiting_redaction(layout, info.digest)
+            damage = _find_damage(layout, version, directories) if verifies_content else None
             try:
                 obstacle = _find_obstacle(layout, version, policy) if is_current else None
                 counts = compute_composition(open_dataset(layout, info.digest)).counts if is_current else []
             except DamagedDatasetError:
                 damage, obstacle, counts = _describe_loss(layout, version), None, []
+            if damage and (was_awaiting_redaction or was_erased(layout, info.digest, directories)):
+                is_incomplete = is_awaiting_redaction(layout, info.digest)
+                damage, obstacle = None, describe_incomplete_withdrawal(info.digest) if is_incomplete else obstacle
             has_withdrawal = bool(list_withdrawals(layout, info.digest))
             state: _State = "withdrawn" if has_withdrawal else "published"
             statuses.append(

@@ -1,6 +1,6 @@
 """Whether a dataset without an intact copy returns by itself, and the error that says so."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
@@ -44,6 +44,17 @@ def _find_preparation_obstacle(layout: SiteLayout, registration: Registration) -
     return None
 
 
+def is_awaiting_redaction(layout: SiteLayout, digest: str) -> bool:
+    """Return whether a withdrawal has yet to replace the files of the dataset `digest`."""
+    return not set(list_stored_directories(layout).get(digest, ())) <= set(get_dataset_directories(layout, digest))
+
+
+def was_erased(layout: SiteLayout, digest: str, directories: Sequence[Path]) -> bool:
+    """Return whether a removal or a withdrawal has followed the `get_dataset_directories` that gave `directories`."""
+    is_registered = any(item.info.digest == digest for item in list_all_registrations(layout))
+    return not is_registered or directories != get_dataset_directories(layout, digest)
+
+
 @contextmanager
 def explain_dataset_loss(layout: SiteLayout, digest: str, alternative: str = "submit a new run") -> Iterator[None]:
     """Name the dataset and the remedy in a `DamagedDatasetError`, or raise `InputError` if waiting cannot help."""
@@ -51,8 +62,8 @@ def explain_dataset_loss(layout: SiteLayout, digest: str, alternative: str = "su
         yield
     except DamagedDatasetError as error:
         layout.check_disks_are_readable()
-        if set(list_stored_directories(layout).get(digest, ())).difference(get_dataset_directories(layout, digest)):
-            raise  # A withdrawal is replacing its files.
+        if is_awaiting_redaction(layout, digest):
+            raise
         registrations = [item for item in list_all_registrations(layout) if item.info.digest == digest]
         loss = f"both copies of dataset {registrations[0].info.name if registrations else digest} are lost or corrupt"
         obstacles = [_find_preparation_obstacle(layout, item) for item in registrations]

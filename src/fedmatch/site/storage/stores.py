@@ -9,6 +9,7 @@ from fedmatch.datasets.prepared import MANIFEST_NAME
 from fedmatch.datasets.verified import DamagedDatasetError
 from fedmatch.site.storage.catalog import create_catalog_store, list_all_registrations
 from fedmatch.site.storage.columns import create_column_store
+from fedmatch.site.storage.dataset_loss import is_awaiting_redaction, was_erased
 from fedmatch.site.storage.datasets import (
     create_dataset_store,
     get_dataset_directories,
@@ -61,8 +62,7 @@ def repair_stored_files(layout: SiteLayout) -> Iterator[Damage]:
                     yield Damage(store.kind, status.name, status.damaged_paths, status.is_lost)
 
 
-def _repair_dataset_files(layout: SiteLayout, digest: str) -> Iterator[Damage]:
-    directories = get_dataset_directories(layout, digest)
+def _repair_dataset_files(layout: SiteLayout, digest: str, directories: list[Path]) -> Iterator[Damage]:
     try:
         dataset = open_copies(directories)
     except DamagedDatasetError:
@@ -79,4 +79,7 @@ def repair_site_files(layout: SiteLayout) -> Iterator[Damage]:
     """Like `repair_stored_files`, and also for the registered datasets. Call it without `lock_datasets`."""
     yield from repair_stored_files(layout)
     for digest in sorted({registration.info.digest for registration in list_all_registrations(layout)}):
-        yield from _repair_dataset_files(layout, digest)
+        directories = get_dataset_directories(layout, digest)
+        if not is_awaiting_redaction(layout, digest):
+            damages = _repair_dataset_files(layout, digest, directories)
+            yield from (damage for damage in damages if not was_erased(layout, digest, directories))

@@ -1,0 +1,64 @@
+"""A removal or a withdrawal while `backup` or `check` verifies the datasets of an intact site."""
+
+import pytest
+
+from fedmatch.deploy.backup import write_backup
+from fedmatch.site.governance import inventory
+from fedmatch.site.governance.erasure import complete_erasures
+from fedmatch.site.governance.policy import Policy
+from fedmatch.site.governance.removal import list_runs, remove_dataset, remove_runs
+from fedmatch.site.governance.withdrawal import withdraw_donor
+from fedmatch.site.storage import stores
+from fedmatch.site.storage.catalog import find_registration
+from fedmatch.site.storage.datasets import get_dataset_directories, open_dataset
+from fedmatch.site.storage.layout import load_layout
+from tests.archives.archive import extract_archive
+
+
+@pytest.fixture
+def layout(tmp_path):
+    return load_layout(extract_archive(tmp_path / "archive", "0.3.0").get_node_directory("rna"))
+
+
+@pytest.fixture(params=["removal", "withdrawal", "incomplete withdrawal"])
+def pending_erasures(request, layout, monkeypatch):
+    """Erase from the dataset "cells" when its verification starts. The returned list is empty afterwards."""
+    registration, erasures = find_registration(layout, "cells"), [request.param]
+    digest = registration.info.digest
+
+    def erase_and_get_directories(_, verified_digest):
+        directories = get_dataset_directories(layout, verified_digest)
+        if erasures and verified_digest == digest:
+            if erasures.pop() == "removal":
+                remove_runs(layout, [record.run_id for record in list_runs(layout)])
+                remove_dataset(layout, "cells")
+            else:
+                withdraw_donor(layout, registration, open_dataset(layout, digest).donor_names[0])
+            if request.param == "incomplete withdrawal":
+                return get_dataset_directories(layout, digest)
+            complete_erasures(layout)
+        return directories
+
+    for module in (stores, inventory):
+        monkeypatch.setattr(module, "get_dataset_directories", erase_and_get_directories)
+    return erasures
+
+
+def test_backup_reports_no_loss(layout, pending_erasures, tmp_path):
+    assert (write_backup(layout.directory, tmp_path / "backup.zip").losses, pending_erasures) == ([], [])
+
+
+def test_check_reports_no_loss(layout, pending_erasures):
+    statuses = inventory.list_dataset_statuses(layout, Policy(), verifies_content=True)
+    assert ([status.problem for status in statuses if not status.is_intact], pending_erasures) == ([], [])
+
+
+def test_loss_after_a_withdrawal_is_reported(layout, tmp_path):
+    digest = (registration := find_registration(layout, "cells")).info.digest
+    withdraw_donor(layout, registration, open_dataset(layout, digest).donor_names[0])
+    complete_erasures(layout)
+    for directory in get_dataset_directories(layout, digest):
+        (directory / "cell_order.npy").unlink()
+    assert write_backup(layout.directory, tmp_path / "backup.zip").losses == [f"datasets/{digest}/cell_order.npy"]
+    statuses = inventory.list_dataset_statuses(layout, Policy(), verifies_content=True)
+    assert {status.digest for status in statuses if not status.is_intact} == {digest}
