@@ -7,3 +7,4 @@
 - **Test.** `test_site_with_an_outdated_policy_never_lists_a_researcher` in
   `tests/simulator/cluster/test_restrictions.py`.
 - **Cost.** A site that has served with a damaged policy and is then restored waits for its steward.
+  Damage cannot be told from a mistyped restriction; `tests/site/daemon/test_damaged_policy.py` has an `xfail`.

@@ -7,3 +7,5 @@
 - **Test.** `tests/site/daemon/test_renewed_registration.py`.
 - **Limit.** A removal cannot name a version that an earlier restore has lost. Removing all earlier times instead would
   delete a new dataset after a step of the clock.
+  Doing so only in a restored directory makes that rarer, not impossible. Following the predecessors would delete a
+  successor that was prepared after the removal, and miss a dataset that was prepared again. The test file has an `xfail`.
