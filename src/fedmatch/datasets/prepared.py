@@ -198,7 +198,9 @@ def _compute_checksum(array: Array) -> str:
 def write_array(directory: Path, name: str, array: Array) -> str:
     """Write `array` durably and return its checksum."""
     path, array = directory / f"{name}.npy", np.ascontiguousarray(array)
-    np.save(path, array)
+    with path.open("wb") as file:  # `np.save` ignores an error in writing its last buffer.
+        np.lib.format.write_array_header_1_0(file, np.lib.format.header_data_from_array_1_0(array))
+        file.write(array.data)
     sync_path(path)
     return _compute_checksum(array)
 
