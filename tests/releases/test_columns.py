@@ -65,6 +65,15 @@ def test_every_label_is_carried_by_three_donors_of_whom_none_dominates():
         assert ((np.count_nonzero(counts, axis=1) >= 3) & (2 * counts.max(axis=1) <= counts.sum(axis=1))).any()
 
 
+def test_metacell_of_a_rare_type_does_not_get_the_label_of_its_neighbors():
+    """One donor has half of each meta-cell of B cells, and so often the majority of its voters."""
+    is_rare = METACELLS % 10 == 0
+    donors = np.where(is_rare, (np.tile([0] * 5 + [1, 1, 1, 2, 2], METACELL_COUNT) + METACELLS // 10) % 6, DONORS)
+    labels = get_labels(label_column(np.where(is_rare, "B", "T"), donors=donors))
+    assert set(labels[is_rare[::SIZE]]) - {""} == {"B"}
+    assert set(labels[~is_rare[::SIZE]]) == {"T"}
+
+
 @pytest.mark.parametrize("min_donor_count", [1, 3])
 @pytest.mark.parametrize("cells", [DONORS, DONORS * 100 + METACELLS // 50, np.arange(CELL_COUNT)])
 def test_column_that_identifies_donors_or_cells_releases_nothing(cells, min_donor_count):

@@ -1,8 +1,9 @@
 """The labels of an annotation column that may leave a site, in a label transfer or through a run's filter.
 
 A meta-cell gets the most frequent value of the smallest neighbourhood in which the cells with that value meet the
-floors. Only a subset of the cells votes. Any edit draws another subset, which hides where the edit is, so no earlier
-column has to be kept. Nothing else about the column leaves. See journal/release-attributes.md.
+floors, unless its own cells contradict that value. Only a subset of the cells votes. Any edit draws another subset,
+which hides where the edit is, so no earlier column has to be kept. Nothing else about the column leaves. See
+journal/release-attributes.md.
 """
 
 import hashlib
@@ -15,10 +16,12 @@ from fedmatch.arrays import Array
 from fedmatch.datasets.floors import MIN_CONTRIBUTOR_COUNT, Floors, compute_donor_limit, meets_floors
 from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.numerics.kernels import compile_kernel
-from fedmatch.releases.attributes import count_cells, describes_donors, identifies_donors, is_predicted_by_donors
+from fedmatch.releases.attributes import count_cells, describes_donors, find_predicted_values, identifies_donors
 from fedmatch.releases.interfaces import LabelledColumn, ReleaseError, describe_refusal
 
 _VOTER_FRACTION = 0.8
+_MAX_FREQUENCY_RATIO = 3
+"""One donor has at most twice the other donors' cells in a meta-cell, so it cannot suppress their common label."""
 
 
 class Voters(NamedTuple):
@@ -66,9 +69,17 @@ def _list_voters(voters: Voters, metacell: int, neighbor_count: int) -> Array:
 
 
 @compile_kernel
-def _vote(voters: Voters, codes: Array, value_count: int) -> Array:
+def _is_contradicted(own_codes: Array, label: int) -> bool:
+    """Return whether another value is far more frequent than `label` among all cells of a meta-cell."""
+    return bool(_MAX_FREQUENCY_RATIO * np.count_nonzero(own_codes == label) < np.bincount(own_codes).max())
+
+
+@compile_kernel
+def _vote(voters: Voters, codes: Array, value_count: int, all_codes: Array, all_offsets: Array) -> Array:
+    """`all_codes` and `all_offsets` include the cells outside the subset, so each meta-cell meets the floors there."""
     votes, metacell_codes = np.zeros(value_count, np.int32), np.full(len(voters.neighbors), -1, np.int32)
     for metacell in range(len(metacell_codes)):
+        own_codes = all_codes[all_offsets[metacell] : all_offsets[metacell + 1]]
         for neighbor_count in range(voters.neighbors.shape[1] + 1):
             indices, winner = _list_voters(voters, metacell, neighbor_count), 0
             for index in indices:
@@ -78,6 +89,8 @@ def _vote(voters: Voters, codes: Array, value_count: int) -> Array:
                     winner = code
             votes[codes[indices]] = 0
             carriers = voters.donors[indices[codes[indices] == winner]]
+            if neighbor_count and _is_contradicted(own_codes, winner):
+                continue
             if meets_floors(carriers, MIN_CONTRIBUTOR_COUNT, voters.min_donor_count):
                 metacell_codes[metacell] = winner
                 break
@@ -101,11 +114,24 @@ def _find_mixed_values(voters: Voters, codes: Array, value_count: int) -> Array:
     return ~np.isin(range(value_count), table.values[table.cell_counts > limits[table.values]])
 
 
-def _is_noisy_attribute(voters: Voters, codes: Array, is_shareable: Array) -> bool:
-    """Test the shareable values, with and without the missing one. A value below the floors must cause no refusal."""
+def _exclude_attributes(voters: Voters, codes: Array, is_shareable: Array) -> Array:
+    """Return `is_shareable` without the values that the donor predicts. Those are tested again, as missing values.
+
+    The test reads the shareable values, with and without the missing one. A value below the floors must not affect it.
+    """
     metacells = np.repeat(np.arange(len(voters.neighbors)), np.diff(voters.offsets))
-    masks = (np.append(is_shareable, includes_missing)[codes] for includes_missing in (False, True))
-    return any(is_predicted_by_donors(codes[mask], voters.donors[mask], metacells[mask]) for mask in masks)
+    is_predicted = np.zeros_like(is_shareable)
+    for includes_missing in (False, True):
+        mask = np.append(is_shareable, includes_missing)[codes]
+        if (values := find_predicted_values(codes[mask], voters.donors[mask], metacells[mask])) is None:
+            return np.zeros_like(is_shareable)
+        is_predicted |= is_shareable & np.isin(range(len(is_shareable)), values)
+    if not is_predicted.any():
+        return is_shareable
+    if voters.min_donor_count == 1:  # A meta-cell of one donor predicts a further level as well as the donor does.
+        return np.zeros_like(is_shareable)
+    codes = np.where(np.append(is_predicted, False)[codes], len(is_shareable), codes)
+    return _exclude_attributes(voters, codes, is_shareable & ~is_predicted)
 
 
 def label_metacells(
@@ -123,7 +149,7 @@ def label_metacells(
     if (
         not is_shareable.any()
         or describes_donors(table, is_shareable)
-        or _is_noisy_attribute(all_voters, codes[all_voters.cells], is_shareable)
+        or not (is_shareable := _exclude_attributes(all_voters, codes[all_voters.cells], is_shareable)).any()
     ):
         raise ReleaseError(describe_refusal(column))
     shareable_names = [str(names[code]) for code in np.flatnonzero(is_shareable).tolist()]
@@ -132,6 +158,7 @@ def label_metacells(
     translations[:-1][is_shareable] = indices
     cell_codes = translations[codes]
     voter_codes = cell_codes[voters.cells].astype(np.int32)
-    metacell_codes = _vote(voters, voter_codes, len(values) + 1)
+    all_codes = cell_codes[all_voters.cells].astype(np.int32)
+    metacell_codes = _vote(voters, voter_codes, len(values) + 1, all_codes, all_voters.offsets)
     is_selectable = _find_mixed_values(voters, voter_codes, len(values)) | np.isin(range(len(values)), metacell_codes)
     return LabelledColumn(tuple(values.tolist()), cell_codes, metacell_codes, is_selectable)
