@@ -45,6 +45,10 @@ The cost is a second command for a superset under pseudonyms, or by specimen.
 (`test_other_cohort_with_row_numbers_stays_usable`, an expected failure). Neither the stored hashes nor the names tell it from a
 sorted copy, which must not be used.
 
+**Two cases of pools cannot be decided,** and are expected failures in `test_withdrawal_certainty.py`. A pool under the named id and
+column, which no dataset divides, has the same files as a dataset with more cells of the donor. Blocking it would make every such superset need a
+second command. And under other cell names, the donor's empty or repeated cells in a pool equal those of another member, so erasing them would be a guess.
+
 **Noise.** The statistic is the correlation between the two datasets' cosine similarities of each cell's deviation from its
 meta-cell. On simulated sites of 6,000 cells, with 20 to 300 pairs, with and without a donor floor:
 

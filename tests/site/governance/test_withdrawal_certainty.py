@@ -60,6 +60,27 @@ def test_last_member_of_a_pool_is_kept(site, cohort, has_empty_cells):
     assert site.count_cells("pooled", 0) == [0, 0, 200, 200, 200, 200]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the pool equals further cells of the donor")
+def test_pool_with_the_id_of_the_donor_keeps_its_other_member(site, cohort):
+    site.prepare_cells("study", cohort[get_persons(cohort) != 2])
+    site.prepare_cells("pooled", rename_donors(cohort, ["P0", "P1", "P1", "P3", "P4", "P5"]))
+    site.withdraw_donor("study", "P1", absent_names=["pooled"])
+    assert site.count_cells("pooled", 0) == REMAINING_COUNTS
+
+
+EQUAL_CELLS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="another member of the pool has equal cells")
+
+
+@pytest.mark.parametrize("name_prefix", ["cell", pytest.param("renamed", marks=EQUAL_CELLS)])
+@pytest.mark.parametrize("is_empty", [False, True])
+def test_empty_and_repeated_cells_of_the_donor_are_erased_from_a_pool(site, cohort, is_empty, name_prefix):
+    cohort.X[[1, 2, 7, 8]] = 0 if is_empty else cohort.X[1]
+    site.prepare_cells("study", cohort[get_persons(cohort) != 2])
+    site.prepare_cells("pooled", rename_donors(rename_cells(cohort, name_prefix), ["A", "A", "A", "B", "C", "D"]))
+    site.withdraw_donor("study", "P1", absent_names=["pooled"])
+    assert site.count_cells("pooled", 0) == site.count_cells("pooled") == REMAINING_COUNTS
+
+
 def test_further_cells_under_a_pseudonym_are_erased_by_its_withdrawal(site, cohort):
     site.prepare_cells("study", cohort[:600])
     site.prepare_cells("atlas", rename_donors(cohort))

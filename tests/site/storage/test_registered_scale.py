@@ -8,9 +8,12 @@ import pytest
 from fedmatch.datasets.options import PrepareOptions
 from fedmatch.datasets.preparation import prepare
 from fedmatch.datasets.sources.scale import AmbiguousScaleError
+from fedmatch.site.governance.policy import Policy
+from fedmatch.site.governance.prepare_command import format_prepare_command
 from fedmatch.site.storage.catalog import register_dataset, restore_dataset
 from fedmatch.site.storage.datasets import open_dataset
 from tests.datasets.preparation.fixtures import generate_counts, write_matrix
+from tests.site.governance.cohorts import REMAINING_COUNTS, Site, create_cohort
 from tests.site.sites import create_site
 
 
@@ -44,3 +47,13 @@ def test_other_content_does_not_inherit_the_scale(layout, registration, tmp_path
     options = PrepareOptions("protein", lineages=("T", "B"))
     with pytest.raises(AmbiguousScaleError):
         register_dataset(layout, "cells", registration.source, options, thread_count=1)
+
+
+def test_successor_and_printed_command_keep_the_inferred_scale_after_a_withdrawal(tmp_path, monkeypatch):
+    site = Site(tmp_path)
+    registration = site.prepare_cells("study", create_cohort())
+    assert "--value-scale" not in format_prepare_command(site.layout, registration, Policy())
+    monkeypatch.setattr(prepare, "infer_value_scale", Mock(side_effect=AmbiguousScaleError("ambiguous scale")))
+    site.withdraw_donor("study", "P1")
+    assert site.count_cells("study") == REMAINING_COUNTS and site.is_usable("study")
+    assert "--value-scale counts" in format_prepare_command(site.layout, registration, Policy())
