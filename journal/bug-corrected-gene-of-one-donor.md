@@ -18,6 +18,10 @@ Preparation applies the same step to the linkable genes. Datasets of 0.3.0 keep 
 **Cost.** One more pass over a source of logarithms or z-scores. Sparse genes are released without the source's offsets; the noise
 step removes the donors' deviations anyway.
 
+A repeated request for a run of 0.3.0 therefore gives other values, down to r = -0.8 for very sparse genes, whose earlier values were
+mostly the offsets. The median correlation of 202 genes with their types' uncorrected means rises from 0.66 to 0.74 on a shifted `teaseq`,
+and from 0.52 to 0.59 on `mibi_dcis`. Stored releases keep their values.
+
 **Still open,** with an expected failure in the same file: a correction with several batches for a donor, or an offset for each
 cell, leaves no single zero level. Treating every frequent value as one would erase the counts of 1 in logarithms without a size
 factor. With an offset for each cell, the corrected gene is also a possible uncorrected gene that all donors express weakly and one

@@ -216,7 +216,6 @@ def test_later_preparations_do_not_reveal_a_withdrawn_donor(consortium):
     )
 
 
-@expect_disclosure("the noise bounds the correlation only on average")
 def test_two_releases_do_not_reveal_an_added_donor(consortium):
     cells = create_rna_cells(8, cells_per_donor=200)
     consortium.prepare_dataset("addition", cells[get_donors(cells) != 0])

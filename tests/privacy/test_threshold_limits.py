@@ -50,16 +50,14 @@ def test_row_counts_do_not_reveal_the_composition_of_a_withdrawn_donor(tmp_path)
 
 @expect_disclosure("the noise is keyed by the donor id")
 def test_noise_cannot_be_averaged_over_renamed_donors(tmp_path):
-    cells, means = create_rna_cells(51, cells_per_donor=200), []
+    cells, differences = create_rna_cells(51, cells_per_donor=200), []
     is_donor, expression = get_donors(cells) == 0, get_expression(cells, GENES)
-    other_means = get_shared_means(prepare_cells(tmp_path, cells[~is_donor])).mean(axis=1)
-    for _ in range(24):
-        cells.obs["donor"] = cells.obs["donor"].cat.rename_categories(
-            {(name := cells.obs["donor"].iloc[0]): f"{name}x"}
-        )
-        means.append(get_shared_means(prepare_cells(tmp_path, cells)).mean(axis=1))
+    for _ in range(12):
+        cells.obs["donor"] = cells.obs["donor"].cat.rename_categories(lambda name: f"{name}x")
+        means = (get_shared_means(prepare_cells(tmp_path, cohort)).mean(axis=1) for cohort in (cells, cells[~is_donor]))
+        differences.append(np.subtract(*means))
     deviation = expression[is_donor].mean(axis=0) - expression[~is_donor].mean(axis=0)
-    check_figures(profile_correlation=(correlate(np.mean(means, axis=0) - other_means, deviation), MAX_CORRELATION))
+    check_figures(profile_correlation=(correlate(np.mean(differences, axis=0), deviation), MAX_CORRELATION))
 
 
 def create_bright_cells(bright_count):

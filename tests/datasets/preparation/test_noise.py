@@ -73,13 +73,36 @@ def test_the_noise_keeps_the_scale_of_a_marker_gene_in_300_cells(tmp_path):
     assert 1.1 < ratios.max() < 1.5
 
 
+SINGLE_DRAW = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a dataset of 0.3.0 keeps its first draw")
+
+
+@pytest.mark.parametrize("has_strict_floors", [True, pytest.param(False, marks=SINGLE_DRAW)])
+@pytest.mark.parametrize("cell_count", [400, 1600])
+def test_the_noise_of_four_unequal_donors_erases_no_marker_gene(tmp_path, cell_count, has_strict_floors):
+    counts, types = generate_counts(cell_count, 300)
+    values, donors = np.log1p(counts).astype(np.float32), np.arange(cell_count) % 4
+    values[:, 0] = (types == 0) * np.log1p(np.random.default_rng(1).poisson(np.array([0.5, 1, 3, 9])[donors]))
+    path = write_matrix(tmp_path, values, donor=donors.astype(str))
+    options = PrepareOptions("rna", donor_column="donor", min_metacell_donors=3, value_scale="log")
+    dataset = prepare_dataset(path, tmp_path / "dataset", options, thread_count=1)
+    dataset = replace(dataset, has_strict_floors=has_strict_floors)
+    datasets = [replace(dataset, metacell_clusters=None)]
+    datasets += [replace(dataset, noise_secret=bytes([index])) for index in range(40)]
+    with open_source(path, "rna") as source:
+        means = np.vstack([pool_features(variant, source, np.array([0])) for variant in datasets])
+    levels = means[:, means[0] > means[0].max() / 2].mean(axis=1)
+    ratios = levels[1:] / levels[0]
+    assert 0.5 < ratios.min() < 0.9
+    assert 1.1 < ratios.max() < 1.5
+
+
 def test_draws_are_standard_normal_and_depend_only_on_the_secret_and_the_names():
     names = tuple(map(str, range(5000)))
     noise = DonorNoise(b"secret", names, ("CD4", "CD8A"), None, None)
     draws = noise.draw_normals(1)
     assert (draws.mean(), draws.std()) == pytest.approx((0, 1), abs=0.04)
     assert (noise._replace(donor_names=names[1:], feature_names=("CD8A",)).draw_normals(0) == draws[1:]).all()
-    for other in (noise.draw_normals(0), noise._replace(secret=b"other").draw_normals(1)):
+    for other in (noise.draw_normals(0), noise.draw_normals(1, 1), noise._replace(secret=b"other").draw_normals(1)):
         assert abs(np.corrcoef(draws, other)[0, 1]) < 0.05
 
 

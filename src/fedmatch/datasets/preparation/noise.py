@@ -8,7 +8,7 @@ journal/prepare-noise.md.
 
 import hmac
 import math
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 import msgspec
@@ -27,6 +27,8 @@ _SAMPLING_ERROR_MULTIPLE = 0.75
 """Two datasets cap different cells, which hides sampling errors too. With 0.5, their recovery exceeds r = 0.6."""
 _SAMPLING_VARIANCE_FACTOR = 9.0
 """Half of a residual of three standard errors counts as sampling error."""
+MAX_DRAW_COUNT = 32
+_MAX_RELATIVE_ERROR = 0.5
 _SCALE_STEP, _MAX_SCALE_STEP_COUNT = 1.5, 5
 
 
@@ -39,9 +41,10 @@ class DonorNoise(NamedTuple):
     donors: Array
     """int32[input row]: an index into `donor_names`."""
 
-    def draw_normals(self, feature: int) -> Array:
+    def draw_normals(self, feature: int, draw_index: int = 0) -> Array:
         """Return a nearly standard normal value for each donor: the standardised sum of the 32 bytes of an HMAC."""
-        messages = (msgspec.json.encode(["noise", name, self.feature_names[feature]]) for name in self.donor_names)
+        prefix = f"noise {draw_index}" if draw_index else "noise"
+        messages = (msgspec.json.encode([prefix, name, self.feature_names[feature]]) for name in self.donor_names)
         sums = np.array([sum(hmac.digest(self.secret, message, "sha256")) for message in messages])
         return (sums - 32 * 127.5) / np.sqrt(32 * (256**2 - 1) / 12)
 
@@ -173,3 +176,19 @@ def restore_scale(noisy_means: Array, means: Array, background: float) -> Array:
         elif factor * actual > math.sqrt(_SCALE_STEP) * expected:
             factor /= _SCALE_STEP
     return noisy_means + (factor - 1) * noisy_signals
+
+
+def select_draw(draws: Iterable[Array], means: Array, background: float) -> Array:
+    """Return the first of the noisy `draws` of `means` whose error is within the limit, or else the closest one.
+
+    The limit is `_MAX_RELATIVE_ERROR` times the signal, both as root mean squares. With few donors, a draw can erase a
+    feature. Clipping it would let two datasets be solved for `means`. See journal/bug-noise-erases-gene.md.
+    """
+    signal_power = compute_mean(np.square(np.maximum(means - background, 0)))
+    rejected = []
+    for draw in draws:
+        error_power = compute_mean(np.square(draw - means))
+        if error_power <= _MAX_RELATIVE_ERROR * _MAX_RELATIVE_ERROR * signal_power:
+            return draw
+        rejected.append((error_power, draw))
+    return min(rejected, key=lambda item: item[0])[1]

@@ -23,11 +23,13 @@ from fedmatch.datasets.preparation.blocks import (
     split_range,
 )
 from fedmatch.datasets.preparation.noise import (
+    MAX_DRAW_COUNT,
     MAX_RESCALED_CELL_COUNT,
     DonorNoise,
     compute_noise,
     create_strata,
     restore_scale,
+    select_draw,
     sum_strata,
 )
 from fedmatch.datasets.preparation.normalization import (
@@ -335,13 +337,17 @@ def average_features(
         stratum_sums = sum_strata(strata, read_blocks(feature_indices, stage="Adding noise"), caps)
         is_rescaled = has_strict_floors and sizes[:shared_count].sum() <= MAX_RESCALED_CELL_COUNT
 
-        def add_noise(index: int) -> None:
-            background, normals = float(backgrounds[index]), noise.draw_normals(feature_indices[index])
-            additions = compute_noise(strata, stratum_sums[index], pools[index], background, normals)
+        def draw_means(index: int, draw_index: int) -> Array:
+            background, normals = float(backgrounds[index]), noise.draw_normals(feature_indices[index], draw_index)
+            additions = compute_noise(strata, stratum_sums[index].copy(), pools[index], background, normals)
             means = values[index, :shared_count]
             noisy_means = means + _average_pools(pools[index], additions, sizes[:shared_count], 0.0)
             noisy_means = np.maximum(noisy_means, np.minimum(means, background))
-            means[:] = restore_scale(noisy_means, means, background) if is_rescaled else noisy_means
+            return restore_scale(noisy_means, means, background) if is_rescaled else noisy_means
+
+        def add_noise(index: int) -> None:
+            draws = map(partial(draw_means, index), range(MAX_DRAW_COUNT if has_strict_floors else 1))
+            values[index, :shared_count] = select_draw(draws, values[index, :shared_count], float(backgrounds[index]))
 
         workers.run_items(add_noise, range(feature_count))
     return FeatureMeans(values, shifts, deviations)
