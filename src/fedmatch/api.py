@@ -176,6 +176,7 @@ def match(
                 paths,
                 options,
                 scratch_directory,
+                cell_names={side: objects[side].obs_names for side in SIDES},
                 links=requested,
                 label_columns=_list_names(transfer_labels),
                 imputed_genes=genes,

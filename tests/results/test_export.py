@@ -126,3 +126,9 @@ def test_h5ad_writer_raises_the_error_of_a_full_disk(tmp_path, duration):
     command = [sys.executable, "-c", FULL_DISK_SCRIPT, tmp_path / "result", duration]
     result = subprocess.run(command, cwd=Path(__file__).parents[2], capture_output=True, text=True, check=False)
     assert (result.returncode, result.stderr) == (0, "")
+
+
+def test_anndata_shares_loaded_names_only_if_they_are_equal():
+    fields, names = create_fields(name_cells(9), 2), pd.Index(name_cells(9), dtype=object)
+    assert build_anndata(fields, names).obs_names[0] is names[0]
+    assert build_anndata(fields, names[::-1]).obs_names.tolist() == name_cells(9)

@@ -9,6 +9,7 @@ from typing import NamedTuple
 
 import anndata
 import msgspec
+import pandas as pd
 
 from fedmatch.arrays import Arrays, encode_arrays
 from fedmatch.datasets.composition import LineageCount
@@ -106,6 +107,7 @@ def _export_results(
     layouts: Mapping[Side, SiteLayout],
     results: Mapping[Side, StoredResult],
     releases: Sequence[tuple[Side, ReleaseKind, tuple[str, ...]]],
+    cell_names: Mapping[Side, pd.Index],
 ) -> dict[Side, anndata.AnnData]:
     """Deliver `releases`, each given by its sender, kind and names, and return each side's export."""
     record = results["protein"].record
@@ -116,7 +118,9 @@ def _export_results(
         content = KINDS[kind].compute_release(request, sender, dataset, pair_metacells)
         write_release(layouts[PARTNER_SIDES[side]], request, content)
     return {
-        side: build_anndata(ResultFields(results[side], read_releases(layouts[side], run_id, version), None))
+        side: build_anndata(
+            ResultFields(results[side], read_releases(layouts[side], run_id, version), None), cell_names[side]
+        )
         for side in SIDES
     }
 
@@ -126,6 +130,7 @@ def match_in_process(
     options: Mapping[Side, PrepareOptions],
     scratch_directory: Path,
     *,
+    cell_names: Mapping[Side, pd.Index],
     links: list[tuple[str, str]] | None,
     label_columns: tuple[str, ...],
     imputed_genes: tuple[str, ...],
@@ -166,4 +171,4 @@ def match_in_process(
         lineage_counts=lineage_counts,
     )
     results = {side: StoredResult(record, datasets[side], arrays[side]) for side in SIDES}
-    return MatchOutput(summary, _export_results(layouts, results, releases))
+    return MatchOutput(summary, _export_results(layouts, results, releases, cell_names))

@@ -42,8 +42,11 @@ def _collect_matrices(result: ResultFields) -> Arrays:
     return {"X_match": result.embedding, **coordinates}
 
 
-def build_anndata(result: ResultFields) -> anndata.AnnData:
+def build_anndata(result: ResultFields, loaded_names: pd.Index | None = None) -> anndata.AnnData:
+    """The object shares `loaded_names` if they equal its cell names, which take about 100 bytes each."""
     cell_names = pd.Index(result.cell_names.to_numpy(zero_copy_only=False), dtype=object)
+    if loaded_names is not None and cell_names.equals(loaded_names):
+        cell_names = loaded_names
     matrices: dict[str, Any] = _collect_matrices(result)
     if result.imputed_names:
         values = np.empty((len(cell_names), len(result.imputed_names)), np.float32, order="F")
