@@ -97,3 +97,18 @@ def test_derived_modality_is_not_selected(tmp_path, side):
         write_elem(file, "mod", dict.fromkeys(["SCT", "GeneActivity", "AB", "predicted_ADT"], cells))
     with pytest.raises(InputError, match="select one with --layer"):
         read_contents(tmp_path / "cells.h5mu", side)
+
+
+def test_zero_filled_batch_among_many_small_ones_is_refused(tmp_path):
+    values, batches = np.random.default_rng(0).lognormal(2, 1, (48_000, 6)), np.arange(48_000) // 120
+    values[batches == 10, :2] = 0
+    path = write_h5ad(tmp_path, create_anndata(pd.DataFrame(values, columns=MARKERS), batch=batches))
+    with pytest.raises(InputError, match="not measured there: 'CD3', 'CD4'"):
+        open_files([path])
+
+
+@pytest.mark.parametrize("column", ["gene", "gene_symbol"])
+def test_marker_column_takes_precedence_over_a_gene_column(tmp_path, column):
+    panel = pd.DataFrame({"marker": MARKERS, column: [*GENES[:-1], ""]}, list("012345"))
+    path = write_h5ad(tmp_path, anndata.AnnData(draw_intensities(MARKERS).to_numpy(), var=panel))
+    assert read_contents(path, "protein")["features"] == MARKERS

@@ -1,6 +1,7 @@
 """AnnData and Matrix Market files, in the forms that were once misread or refused without a cause."""
 
 import gzip
+import shutil
 
 import anndata
 import h5py
@@ -280,3 +281,20 @@ def test_dropped_zarr_feature_needs_no_chunk(tmp_path, is_frame, name):
     with pytest.raises(InputError, match=r"lacks the chunk .* --drop-feature"):
         read_contents(path, "protein")
     assert read_contents(path, "protein", drop_features=(name,))["features"] == MARKERS
+
+
+@pytest.mark.parametrize("removes_column", [False, True])
+@pytest.mark.parametrize("key", ["gene_symbols", "feature_types/codes"])
+def test_zarr_store_with_an_incomplete_var_is_refused(tmp_path, key, removes_column):
+    data, path = create_anndata(COUNTS), tmp_path / "cells.zarr"
+    types = ["Antibody Capture"] + ["Gene Expression"] * (data.n_vars - 1)
+    ids = [f"ENSG{index:011}" for index in range(data.n_vars)]
+    data.var = pd.DataFrame({"gene_symbols": list(COUNTS), "feature_types": pd.Categorical(types), "mt": 0}, ids)
+    data.write_zarr(path)
+    assert read_contents(path, "rna")["features"] == list(COUNTS)[1:]
+    if removes_column:
+        shutil.rmtree(path / "var" / key.removesuffix("/codes"))
+    else:
+        min(file for file in (path / "var" / key).rglob("[0-9]*") if file.is_file()).unlink()
+    with pytest.raises(InputError, match="as after an interrupted copy"):
+        read_contents(path, "rna")

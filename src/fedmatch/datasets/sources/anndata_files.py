@@ -35,7 +35,7 @@ from fedmatch.datasets.sources.zarr_chunks import (
 )
 from fedmatch.errors import InputError
 from fedmatch.links.channels import find_marker
-from fedmatch.links.table import is_ensembl_id
+from fedmatch.links.table import is_ensembl_id, is_gene_symbol
 
 _SYMBOL_COLUMNS = (
     *("gene_symbols", "gene_symbol", "feature_name", "gene_names", "gene_name", "hgnc_symbol", "symbol"),
@@ -44,6 +44,8 @@ _SYMBOL_COLUMNS = (
 _MARKER_COLUMN = re.compile(
     r"(markers?|target|antigen|antibody|protein|stain|channel|clean_target)(_?name)?|\$?pns|desc|name"
 )
+_MIN_GENE_SHARE = 0.75
+"""The share of gene symbols from which a column lists genes. Many markers are named like their gene too."""
 _TYPE_COLUMNS = ("feature_types", "feature_type", "modality")
 _COORDINATE_KEYS = ("spatial", "X_spatial")
 _SIDE_KEYS = {
@@ -87,7 +89,8 @@ class _Frame:
         self._open_group, group = open_group, open_group()
         self._index_name = _decode_text(np.ravel(group.attrs.get("_index", "_index"))[0])
         order = group.attrs.get("column-order", [key for key in group if key not in (self._index_name, "__categories")])
-        self.names = tuple(name for name in map(_decode_text, np.ravel(order)) if name in group)
+        self.listed_names = tuple(map(_decode_text, np.ravel(order)))
+        self.names = tuple(name for name in self.listed_names if name in group)
 
     def count_rows(self) -> int:
         return int(self.open_index().shape[0])
@@ -131,6 +134,7 @@ class _Frame:
 class _LoadedFrame(_Frame):
     def __init__(self, frame: pd.DataFrame) -> None:
         self._frame, self.names = frame, tuple(frame.columns)
+        self.listed_names = self.names
 
     def count_rows(self) -> int:
         return len(self._frame)
@@ -143,10 +147,6 @@ class _LoadedFrame(_Frame):
 
     def check_chunks(self, store_path: Path, name: str) -> None:
         """A frame in memory has no chunks."""
-
-
-def _read_strings(frame: _Frame, name: str | None = None) -> list[str]:
-    return ["" if pd.isna(value) else _decode_text(value) for value in frame.read_column(name)]
 
 
 def _get_shape(element: Any) -> tuple[int, ...]:
@@ -202,6 +202,20 @@ class AnnDataFile(MatrixFile):
         arrays = [element[name] for name in ("data", "indices", "indptr") if _is_group(element) and name in element]
         for array in (*arrays, self._obs.open_index(), *(frame.open_index() for frame in self._variables.values())):
             check_chunks(self.path, array)
+        table = self._get_obsm_frame(self._matrix_key) if self._matrix_key.startswith("obsm/") else None
+        for frame in [table] if table else self._variables.values():
+            if names := sorted(set(frame.listed_names) - set(frame.names)):
+                raise InputError(
+                    f"it lacks the listed columns {list_names(names)}, as after an interrupted copy; copy it again"
+                )
+
+    def _read_strings(self, variables: _Frame, name: str | None = None) -> list[str]:
+        values = variables.read_column(name)
+        if (
+            name and self._checks_chunks and values.dtype.kind not in "biuf"
+        ):  # Numbers give no feature a name or a type.
+            variables.check_chunks(self.path, name)
+        return ["" if pd.isna(value) else _decode_text(value) for value in values]
 
     def _select_object(self, layer: str | None) -> str | None:
         """Select a modality or a table of a container, and return the rest of `layer`."""
@@ -258,7 +272,7 @@ class AnnDataFile(MatrixFile):
             return False
         if variables.count_rows() > MAX_USUAL_PANEL_SIZE:
             return True
-        names = _read_strings(variables, self._select_name_column(variables, is_panel=True) or None)
+        names = self._read_strings(variables, self._select_name_column(variables, is_panel=True) or None)
         # A table with the features of X is another transformation of X.
         return may_be_genes(names) and not any(set(names) <= set(self._get_obsm_columns(key)) for key in protein_keys)
 
@@ -266,7 +280,7 @@ class AnnDataFile(MatrixFile):
         """Genes that have only numbers do not count."""
 
         def is_named(frame: _Frame) -> bool:
-            return not all(map(str.isdigit, _read_strings(frame, self._select_name_column(frame, False) or None)))
+            return not all(map(str.isdigit, self._read_strings(frame, self._select_name_column(frame, False) or None)))
 
         return variables.count_rows() > other.count_rows() and (is_named(variables) or not is_named(other))
 
@@ -313,18 +327,18 @@ class AnnDataFile(MatrixFile):
 
     def _read_types(self, variables: _Frame) -> list[str]:
         for name in _TYPE_COLUMNS[: 1 if self.context.is_version_1 else None]:
-            if name in variables.names and any(map(get_feature_side, types := _read_strings(variables, name))):
+            if name in variables.names and any(map(get_feature_side, types := self._read_strings(variables, name))):
                 return types
         if variables is self._variables["X"] or self.context.is_legacy:
             return [""] * variables.count_rows()
-        return self._derive_raw_types(_read_strings(variables))
+        return self._derive_raw_types(self._read_strings(variables))
 
     def _derive_raw_types(self, names: list[str]) -> list[str]:
         """Return the types that var gives to the features `names` of raw.X. Those that X lacks are genes."""
         variables = self._variables["X"]
         types = {
             name: feature_type
-            for name, feature_type in zip(_read_strings(variables), self._read_types(variables), strict=True)
+            for name, feature_type in zip(self._read_strings(variables), self._read_types(variables), strict=True)
             if feature_type and get_feature_side(feature_type) != "rna"
         }
         if repeated_names := [name for name, count in Counter(names).items() if count > 1 and name in types]:
@@ -336,18 +350,22 @@ class AnnDataFile(MatrixFile):
 
     def _select_name_column(self, variables: _Frame, is_panel: bool) -> str:
         """Return the column with the features' names if the index holds ids, numbers or detectors, and else ""."""
-        index = _read_strings(variables)
+        index = self._read_strings(variables)
         columns = {column.lower().replace(" ", "_"): column for column in variables.names}
         symbol_column = next((columns[name] for name in _SYMBOL_COLUMNS if name in columns), "")
         marker_columns = [name for key, name in columns.items() if _MARKER_COLUMN.fullmatch(key)]
         marker_scores = {
-            name: (1 if name else 2) * sum(map(bool, map(find_marker, _read_strings(variables, name or None))))
+            name: (1 if name else 2) * sum(map(bool, map(find_marker, self._read_strings(variables, name or None))))
             for name in (["", *marker_columns] if is_panel else [])
         }
         if sum(name.isdigit() or is_ensembl_id(name) for name in index) >= 0.9 * len(index):
-            if symbol_column:
+            names = list(filter(None, self._read_strings(variables, symbol_column or None)))
+            has_genes = any(marker_scores.values()) and sum(map(is_gene_symbol, names)) > _MIN_GENE_SHARE * len(names)
+            if symbol_column and (symbol_column in marker_columns or not has_genes):
                 return symbol_column
-            ranks = {name: rank_name_column(_read_strings(variables, name or None)) for name in ("", *variables.names)}
+            ranks = {
+                name: rank_name_column(self._read_strings(variables, name or None)) for name in ("", *variables.names)
+            }
             best_column = max(ranks, key=ranks.__getitem__)
             # A panel sheet may list the gene of each marker beside its name.
             if best_column and max(ranks[best_column]) > 2 * max(marker_scores.values(), default=0):
@@ -355,7 +373,7 @@ class AnnDataFile(MatrixFile):
         return max(marker_scores, key=marker_scores.__getitem__, default="")
 
     def _describe_variables(self, variables: _Frame) -> list[Column]:
-        keys, types = _read_strings(variables), self._read_types(variables)
+        keys, types = self._read_strings(variables), self._read_types(variables)
         is_panel = self.context.side != "rna" and len(keys) <= MAX_USUAL_PANEL_SIZE and not self.context.is_version_1
         column = self._choose("names", lambda: self._select_name_column(variables, is_panel))
         if not column:
@@ -363,7 +381,7 @@ class AnnDataFile(MatrixFile):
         self.details["feature names"] = f"var[{column!r}]"
         return [
             Column(name.strip() or key, detector=key if is_panel else "", feature_type=feature_type)
-            for key, name, feature_type in zip(keys, _read_strings(variables, column), types, strict=True)
+            for key, name, feature_type in zip(keys, self._read_strings(variables, column), types, strict=True)
         ]
 
     def _open_matrix(self, dtype: type[np.floating]) -> Matrix:

@@ -5,17 +5,9 @@ from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 import numpy as np
-import pandas as pd
 
 from fedmatch.arrays import Array
-from fedmatch.datasets.sources.matrices import (
-    Matrix,
-    RowSubset,
-    densify,
-    list_sample_ranges,
-    read_blocks,
-    sample_blocks,
-)
+from fedmatch.datasets.sources.matrices import Matrix, RowSubset, densify, read_blocks, sample_blocks
 from fedmatch.datasets.sources.vocabulary import is_acquisition_name, split_words
 
 _BATCH_NAME = re.compile(
@@ -24,7 +16,6 @@ _BATCH_NAME = re.compile(
 )
 _SAMPLE_BLOCK_SIZE = 512
 _FILE_BLOCK_SIZE = 64
-_MAX_ADDED_BATCH_COUNT = 64
 _MIN_CELL_COUNT = 100
 _MIN_SMALL_BATCH_SIZE = 25
 """Replaces `_MIN_CELL_COUNT` for a batch that is a file, or a tenth of a small source."""
@@ -83,12 +74,8 @@ def _count_detections(batches: Iterable[Array]) -> Detection:
     return Detection(*map(np.array, zip(*counts, strict=True)))
 
 
-def _sample_rows(matrix: Matrix, block_size: int) -> Array:
-    return np.concatenate(list(map(densify, sample_blocks(matrix, block_size))))
-
-
 def _sample_zeros(matrix: Matrix, block_size: int) -> Array:
-    is_zero: Array = _sample_rows(matrix, block_size) == 0
+    is_zero: Array = np.concatenate(list(map(densify, sample_blocks(matrix, block_size)))) == 0
     return is_zero[~is_zero.all(axis=1)]
 
 
@@ -179,37 +166,27 @@ def is_batch_name(name: str) -> bool:
     return is_acquisition_name(name) or _BATCH_NAME.fullmatch(" ".join(split_words(name))) is not None
 
 
-def _select_added_rows(codes: Array, sampled_rows: Array) -> Array:
-    """Return further rows of the batches that have fewer than `_MIN_CELL_COUNT` of `sampled_rows`."""
-    codes = codes.astype(np.int32) + 1  # A missing value has the code -1.
-    sizes = np.bincount(codes)
-    sampled_counts = np.bincount(codes[sampled_rows], minlength=len(sizes))
-    batches = np.flatnonzero((sizes >= _MIN_SMALL_BATCH_SIZE) & (sampled_counts < np.minimum(sizes, _MIN_CELL_COUNT)))
-    batches = batches[:: max(1, -(-len(batches) // _MAX_ADDED_BATCH_COUNT))]
-    rows = [np.flatnonzero(codes == batch)[:_SAMPLE_BLOCK_SIZE] for batch in batches]
-    return np.setdiff1d(np.concatenate([sampled_rows, *rows]), sampled_rows)
-
-
-def _compare_annotated_batches(matrix: Matrix, annotations: Iterable[Array]) -> set[int]:
+def _compare_annotated_batches(matrix: Matrix, marker_count: int, annotations: Iterable[Array]) -> set[int]:
     """Return the markers that some categories of `annotations` lack. Those are not read if no batch can lack any."""
-    sampled_zeros = _sample_rows(matrix, _SAMPLE_BLOCK_SIZE) == 0
-    sampled_rows = np.concatenate(list_sample_ranges(matrix.row_count, _SAMPLE_BLOCK_SIZE))
-    if len(sampled_rows) == matrix.row_count and np.count_nonzero(sampled_zeros.sum(axis=1) > 1) < _MIN_CELL_COUNT:
+    blocks = (densify(block) != 0 for block in read_blocks(matrix, marker_count))
+    parts = [(np.packbits(is_detected, axis=1), is_detected.sum(axis=1)) for is_detected in blocks]
+    bits, detected_counts = map(np.concatenate, zip(*parts, strict=True))
+    if np.count_nonzero((detected_counts > 0) & (detected_counts < marker_count - 1)) < _MIN_CELL_COUNT:
         return set()
+    bits = bits[detected_counts > 0]
     markers: set[int] = set()
     for codes in annotations:
-        added_rows = _select_added_rows(codes, sampled_rows)
-        blocks = read_blocks(RowSubset(matrix, added_rows), sampled_zeros.shape[1])
-        is_zero = np.concatenate([sampled_zeros, *(densify(block) == 0 for block in blocks)])
-        is_cell = ~is_zero.all(axis=1)
-        is_zero, batches = is_zero[is_cell], codes[np.concatenate([sampled_rows, added_rows])][is_cell]
-        groups = pd.DataFrame(is_zero).groupby(batches)
-        is_absent = groups.all()[groups.size() >= _MIN_SMALL_BATCH_SIZE]
+        batches = codes[detected_counts > 0].astype(np.int32) + 1  # A missing value has the code -1.
+        batches[np.bincount(batches)[batches] < _MIN_SMALL_BATCH_SIZE] = -1
+        rows = np.argsort(batches)
+        batch_ids, starts = np.unique(batches[rows], return_index=True)
+        detection = _count_detections(
+            np.unpackbits(~part, axis=1, count=marker_count).view(bool) for part in np.split(bits[rows], starts[1:])
+        )
         # A panel usually covers several batches, such as donors, which are compared as one.
-        for absent_batches in {tuple(is_absent.index[column]) for column in is_absent.to_numpy().T}:
-            is_member = np.isin(batches, absent_batches)
-            detection = _count_detections([is_zero[is_member], is_zero[~is_member]])
-            markers |= _find_absent_markers(detection, _MIN_CELL_COUNT, _ANNOTATION_EVIDENCE)
+        for is_member in np.unique((detection.nonzero_counts.T == 0) & (batch_ids >= 0), axis=0):
+            totals = (np.array([counts[is_member].sum(axis=0), counts[~is_member].sum(axis=0)]) for counts in detection)
+            markers |= _find_absent_markers(Detection(*totals), _MIN_CELL_COUNT, _ANNOTATION_EVIDENCE)
     return markers
 
 
@@ -221,7 +198,7 @@ def find_unmeasured_markers(matrix: Matrix, files: Detection, annotations: Itera
     is_zero = _sample_zeros(matrix, _SAMPLE_BLOCK_SIZE)
     min_count = min(_MIN_CELL_COUNT, max(_MIN_SMALL_BATCH_SIZE, len(is_zero) // 10))
     markers = _find_absent_markers(files, _MIN_SMALL_BATCH_SIZE, _RUN_EVIDENCE)
-    markers |= _compare_annotated_batches(matrix, annotations)
+    markers |= _compare_annotated_batches(matrix, is_zero.shape[1], annotations)
     for column in is_zero.T:
         for is_member, evidence in (
             (_trim_run(is_zero, _find_zero_runs(column, min_count)), _RUN_EVIDENCE),
