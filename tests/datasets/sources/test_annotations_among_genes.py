@@ -50,3 +50,36 @@ def test_integers_named_like_a_gene_do_not_decide_the_scale(tmp_path):
     path = write_table(tmp_path, LOGARITHMS, draw_columns(["CRP", "Ki67"], 90, int))
     with open_files([path], "rna") as source, pytest.raises(AmbiguousScaleError, match="do not: 'CRP', 'Ki67'"):
         infer_value_scale(source)
+
+
+@pytest.mark.parametrize(
+    "levels",
+    [
+        np.repeat([3, 48, 0, 112], 100),
+        np.repeat([0, 2, 1, 3, 0], 80),
+        np.tile([3, 48, 0, 112], 100),
+        np.full(400, 7),
+    ],
+)
+def test_clinical_column_among_counts_is_an_annotation(tmp_path, levels):
+    paths = [write_table(tmp_path, pd.DataFrame(COUNTS, columns=GENES).assign(LDHA=levels))]
+    with open_files(paths, "rna") as source:
+        assert (list(source.feature_names), infer_value_scale(source)) == (GENES, "counts")
+        assert "read as annotations: 'LDHA'; pass --keep-feature" in source.warnings[-1]
+    with open_files(paths, "rna", keep_features=("LDHA",)) as source:
+        assert "LDHA" in source.feature_names
+
+
+@pytest.mark.parametrize("rank", [0, 20, 100])
+def test_gene_by_which_the_cells_are_sorted_is_kept(tmp_path, rank):
+    table = pd.DataFrame(COUNTS, columns=GENES)
+    table = table.sort_values(table.sum().sort_values(ascending=False).index[rank])
+    with open_files([write_table(tmp_path, table)], "rna") as source:
+        assert list(source.feature_names) == GENES
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="consecutive integers in shuffled rows resemble counts")
+def test_clinical_score_of_shuffled_cells_is_an_annotation(tmp_path):
+    table = pd.DataFrame(COUNTS, columns=GENES).assign(LDHA=np.tile([0, 2, 1, 3], 100))
+    with open_files([write_table(tmp_path, table)], "rna") as source:
+        assert list(source.feature_names) == GENES

@@ -10,7 +10,7 @@ import numpy as np
 from fedmatch.arrays import Array
 from fedmatch.datasets.sources.base import Role, SourceOptions
 from fedmatch.datasets.sources.cell_file import Column, list_names, number_duplicates
-from fedmatch.datasets.sources.genes import SPELLING_REASON, classify_genes, extract_symbols
+from fedmatch.datasets.sources.genes import SAMPLE_LEVEL_REASON, SPELLING_REASON, classify_genes, extract_symbols
 from fedmatch.datasets.sources.markers import Assignment, classify_markers
 from fedmatch.datasets.sources.vocabulary import (
     find_coordinate_columns,
@@ -210,11 +210,12 @@ def describe_unused_markers(columns: Sequence[Column], assignments: Sequence[Ass
     warnings = []
     if unused:
         warnings.append(f"these columns are named like known markers, but are not used: {', '.join(unused.values())}")
-    if names := [item.name for item in assignments if item.reason == SPELLING_REASON]:
-        warnings.append(
-            f"these columns are {SPELLING_REASON}, and are read as annotations: {list_names(names)}; pass "
-            "--keep-feature for a gene"
-        )
+    for reason in (SPELLING_REASON, SAMPLE_LEVEL_REASON):
+        if names := [item.name for item in assignments if item.reason == reason]:
+            warnings.append(
+                f"these columns are {reason}, and are read as annotations: {list_names(names)}; pass "
+                "--keep-feature for a gene"
+            )
     return warnings
 
 

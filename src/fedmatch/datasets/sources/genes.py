@@ -18,11 +18,13 @@ from fedmatch.datasets.sources.vocabulary import (
 from fedmatch.links.table import get_marker, is_gene_symbol
 
 SPELLING_REASON = "not spelled like the genes"
+SAMPLE_LEVEL_REASON = "constant within samples, unlike the genes"
 _MAX_SCORE_COUNT = 64
 """The number of columns at each end of a gene table whose values are checked."""
 _MIN_FRACTION_SHARE = 0.8
 """Rounding to one decimal leaves 0.9 of the nonzero values fractional."""
 _MIN_INTEGER_COUNT = 10
+_MIN_CELLS_PER_LEVEL = 20
 _MIN_AFFIX_SHARE = 0.1
 _APPENDED_WORD = re.compile(r"[._]([A-Za-z]{5,})(?![A-Za-z\d])")
 _ENSEMBL_ID = re.compile(r"[\W_]*ENS[A-Z]*G\d{11}(\.\d+)?[\W_]*")
@@ -94,6 +96,40 @@ def _find_score_columns(indices: list[int], sample_columns: Callable[[list[int]]
     return [outer[position] for position in np.flatnonzero(is_signed | is_fractional)]
 
 
+def _has_constant_runs(values: Array) -> bool:
+    """Whether the positive `values` lie in long runs, which sorting the cells by them does not explain."""
+    steps = np.diff(values)
+    steps = steps[steps != 0]
+    is_sorted = 3 * max(np.count_nonzero(steps > 0), np.count_nonzero(steps < 0)) > 2 * len(steps)
+    return bool(np.count_nonzero(values > 0) >= _MIN_CELLS_PER_LEVEL * (len(steps) + 1) and not is_sorted)
+
+
+def _has_isolated_levels(values: Array) -> bool:
+    """Whether many cells share each positive value, and mostly no cell has one less, as it would among counts."""
+    levels, counts = np.unique(values[values > 0], return_counts=True)
+    is_isolated = ~np.isin(levels - 1, values)
+    return bool(counts.sum() >= _MIN_CELLS_PER_LEVEL * len(levels) and 2 * counts[is_isolated].sum() > counts.sum())
+
+
+def _find_sample_level_columns(indices: list[int], sample_columns: Callable[[list[int]], Array]) -> list[int]:
+    """Return the columns at both ends of the genes `indices` that have one value for each sample, as serum CRP has."""
+    outer = list(dict.fromkeys(indices[:_MAX_SCORE_COUNT] + indices[-_MAX_SCORE_COUNT:]))
+    if not outer:
+        return []
+    values = np.nan_to_num(sample_columns(outer))
+    # A batch correction turns the zeros of a gene into one value for each sample.
+    if np.mean((values == 0).any(axis=0)) <= 0.5:
+        return []
+    has_counts = (
+        2 * np.count_nonzero((values % 1 == 0).all(axis=0) & (values == 1).any(axis=0)) > values.any(axis=0).sum()
+    )
+    return [
+        index
+        for index, column in zip(outer, values.T, strict=True)
+        if _has_constant_runs(column) or (has_counts and _has_isolated_levels(column))
+    ]
+
+
 def _resembles_expression(values: Array) -> bool:
     """Whether `values` are counts from zero or, as after any normalisation of sparse counts, mostly their minimum."""
     if len(values) == 0 or not np.isfinite(values).all():
@@ -149,6 +185,8 @@ def classify_genes(
         if _resembles_expression(values):
             assignments[index] = Assignment("feature", columns[index].name, "gene")
     gene_indices = [index for index, item in enumerate(assignments) if is_table and item.role == "feature"]
+    for index in _find_sample_level_columns(gene_indices, sample_columns):
+        assignments[index] = Assignment("annotation", columns[index].name, SAMPLE_LEVEL_REASON)
     for index in _find_score_columns(gene_indices, sample_columns):
         assignments[index] = Assignment("annotation", columns[index].name, "negative or fractional, unlike the genes")
     for index in _find_integer_columns(gene_indices, [columns[index].name for index in gene_indices], sample_columns):
