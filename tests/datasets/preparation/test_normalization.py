@@ -19,3 +19,16 @@ def test_a_centered_log_ratio_is_normalized_like_the_logarithm(dropped_count):
     ratios = logarithms - logarithms.mean(axis=1, keepdims=True)
     actual, expected = (normalize_markers(values[:, dropped_count:], "log") for values in (ratios, logarithms))
     np.testing.assert_allclose(actual, expected, atol=1e-3)
+
+
+@pytest.mark.parametrize("total", [1, 100])
+def test_genes_with_a_small_total_are_log_transformed(total):
+    generator = np.random.default_rng(0)
+    counts = generator.poisson(generator.lognormal(-0.5, 1.5, 1000), (200, 1000))
+
+    def normalize_genes(values, value_scale):
+        block = compress_matrix(values.astype(np.float32))
+        return normalize_block(block, fit_normalization([block], 1000, "rna", value_scale), np.arange(1000)).values
+
+    actual = normalize_genes(total * counts / counts.sum(axis=1, keepdims=True), "intensities")
+    assert np.corrcoef(actual, normalize_genes(counts, "counts"))[0, 1] > 0.99

@@ -1,5 +1,6 @@
 """A dataset of release 0.3.0 regains its digest when it is prepared again after the loss of both copies."""
 
+import anndata
 import pytest
 
 from fedmatch.datasets.options import PrepareOptions
@@ -37,3 +38,13 @@ def test_the_expected_digest_selects_the_earlier_lineage_calls(shared_data, tmp_
     assert (
         prepare_dataset(path, tmp_path / "restored", options, thread_count=1, expected_digest=digest).digest == digest
     )
+
+
+def test_the_expected_digest_selects_the_earlier_unit_of_small_genes(shared_data, tmp_path):
+    digest = "0f824b0b0725f3fd08b8862cff2bd8ba51fbaf00ee9c89de73c884c814dbe482"
+    cells, path = anndata.read_h5ad(shared_data / "teaseq_shifted" / "rna.h5ad"), tmp_path / "rna.h5ad"
+    cells.X = cells.X / 1024
+    cells.write_h5ad(path)
+    options = PrepareOptions("rna", value_scale="intensities")
+    assert prepare_dataset(path, tmp_path / "new", options, thread_count=1).digest != digest
+    assert prepare_dataset(path, tmp_path / "old", options, thread_count=1, expected_digest=digest).digest == digest

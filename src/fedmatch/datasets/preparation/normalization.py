@@ -190,8 +190,13 @@ def _fit_markers(sample: list[Block], feature_count: int, value_scale: ValueScal
     return _create_normalization("protein", value_scale, weights, _PROTEIN_MEAN / divisors, baselines, log_parameters)
 
 
-def fit_normalization(sample: list[Block], feature_count: int, side: Side, value_scale: ValueScale) -> Normalization:
-    """Fit the normalisation to a `sample` of non-empty cells; their mean size factor is about 1."""
+def fit_normalization(
+    sample: list[Block], feature_count: int, side: Side, value_scale: ValueScale, rescales_genes: bool = True
+) -> Normalization:
+    """Fit the normalisation to a `sample` of non-empty cells; their mean size factor is about 1.
+
+    With `rescales_genes`, linear genes get a mean nonzero value of at least 1, because log1p is nearly linear below it.
+    """
     if side == "protein":
         return _fit_markers(sample, feature_count, value_scale)
     weights, factors = np.zeros(feature_count), np.ones(feature_count)
@@ -205,4 +210,8 @@ def fit_normalization(sample: list[Block], feature_count: int, side: Side, value
             1, _MAX_GENE_SHARE * sum_rows(means[None])[0] / np.where(means > 0, means, 1)
         )
         weights, factors = weights / (sum_rows((weights * means)[None])[0] or 1), is_included * _COUNT_FACTOR
+        total = sum_rows(means[None])[0] * sum(block.row_count for block in sample)
+        entry_count = sum(np.count_nonzero(block.values) for block in sample)
+        if rescales_genes and value_scale == "intensities" and 0 < total < entry_count:
+            factors = factors * (entry_count / total)
     return _create_normalization(side, value_scale, weights, factors, np.zeros(0), np.zeros(0))

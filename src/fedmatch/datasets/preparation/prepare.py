@@ -12,6 +12,7 @@ from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
+from scipy.sparse import csr_array
 
 from fedmatch.arrays import Array
 from fedmatch.datasets.floors import Floors
@@ -48,7 +49,7 @@ from fedmatch.datasets.preparation.zero_levels import remove_zero_levels
 from fedmatch.datasets.prepared import Description, PreparedDataset, load_dataset, write_array, write_manifest
 from fedmatch.datasets.sources.base import CellSource, Interpretation, ValueScale
 from fedmatch.datasets.sources.formats import open_source
-from fedmatch.datasets.sources.scale import infer_value_scale
+from fedmatch.datasets.sources.scale import check_cell_scales, infer_value_scale
 from fedmatch.errors import InputError
 from fedmatch.links.resolve import select_linkable_genes
 from fedmatch.numerics.clustering import cluster_rows
@@ -85,7 +86,9 @@ def prepare_dataset(
     options.check_limits()
     if output_directory.exists():
         raise InputError(f"the output directory {output_directory} already exists")
-    with open_source(source_path, options.side, options.source, stored=interpretation) as source:
+    with open_source(
+        source_path, options.side, options.source, stored=interpretation, value_scale=options.value_scale
+    ) as source:
         create_directory(output_directory.parent)
         directory = Path(tempfile.mkdtemp(".tmp", f".{output_directory.name}.", output_directory.parent))
         try:
@@ -95,7 +98,7 @@ def prepare_dataset(
             write_arrays = partial(
                 _write_arrays, source, directory, resolved, linkable_indices, site_secret, expected_digest, workers
             )
-            description, secret = _select_floor_rules(write_arrays, options, expected_digest)
+            description, secret = _select_rules(write_arrays, expected_digest)
             interpretation = interpretation or source.get_interpretation()
             write_manifest(directory, description, secret, source_path, options, interpretation)
             directory.rename(output_directory)
@@ -105,13 +108,12 @@ def prepare_dataset(
     return load_dataset(output_directory)
 
 
-def _select_floor_rules(
-    write_arrays: Callable[[bool], tuple[Description, bytes]], options: PrepareOptions, expected_digest: str | None
+def _select_rules(
+    write_arrays: Callable[[bool], tuple[Description, bytes]], expected_digest: str | None
 ) -> tuple[Description, bytes]:
-    """Call `write_arrays` with the value of `has_strict_floors` that gives `expected_digest`."""
-    has_donor_floor = options.min_metacell_donors > 1
-    if expected_digest is None or not has_donor_floor:
-        return write_arrays(has_donor_floor)
+    """Call `write_arrays` with the value of `uses_current_rules` that gives `expected_digest`."""
+    if expected_digest is None:
+        return write_arrays(True)
     with suppress(InputError):  # The strict floors can leave too few shared meta-cells.
         description, secret = write_arrays(True)
         if description.compute_digest(secret) == expected_digest:
@@ -179,8 +181,9 @@ def _fit_model(
     value_scale: ValueScale,
     workers: Workers,
     has_strict_floors: bool,
+    rescales_genes: bool,
 ) -> _Model:
-    normalization = fit_normalization(sample, feature_count, side, value_scale)
+    normalization = fit_normalization(sample, feature_count, side, value_scale, rescales_genes)
     projection = fit_projection(sample, donors, normalization, value_scale == "scaled", workers)
     is_released_raw = has_strict_floors and side == "rna" and normalization.is_identity
     return _Model(normalization, fit_backgrounds(sample, normalization, is_averaged=is_released_raw), projection)
@@ -247,6 +250,10 @@ def _scan_cells(
 
     value_scale = options.value_scale or infer_value_scale(source)
     scan = scan_source(source, cell_names, value_scale, workers)
+    if options.value_scale is None:  # The blocks that the inference reads can miss a small sample.
+        offsets, features, values = scan.sample
+        shape = scan.sample.row_count, len(source.feature_names)
+        check_cell_scales(csr_array((values, features, offsets.astype(np.int32)), shape), source.side)
     distinct = find_distinct_cells(scan.cell_hashes, row_donors)
     if distinct.empty_count == source.cell_count:
         raise InputError("the matrix is empty: every value is zero")
@@ -287,7 +294,7 @@ def _write_arrays(
     site_secret: bytes | None,
     expected_digest: str | None,
     workers: Workers,
-    has_strict_floors: bool,
+    uses_current_rules: bool,
 ) -> tuple[Description, bytes]:
     """Write every array of the dataset to `directory`; return its description and its secret."""
     checksums = {}
@@ -296,6 +303,7 @@ def _write_arrays(
         checksums.update({name: write_array(directory, name, array) for name, array in arrays.items()})
 
     floors = Floors(options.min_metacell_size, options.min_metacell_donors)
+    has_strict_floors = uses_current_rules and floors.min_donor_count > 1
     cells, scan = _scan_cells(source, options, store_arrays, workers)
     rows, value_scale = cells.distinct.rows, cells.value_scale
     hashes, donors = cells.row_hashes[rows], cells.row_donors[rows]
@@ -306,7 +314,14 @@ def _write_arrays(
         sampled_cells = fitted_cells[: sum(block.row_count for block in sample)]  # They have the smallest hashes.
         sampled_donors = donors[sampled_cells] * (floors.min_donor_count > 1)
         model = _fit_model(
-            sample, sampled_donors, len(source.feature_names), options.side, value_scale, workers, has_strict_floors
+            sample,
+            sampled_donors,
+            len(source.feature_names),
+            options.side,
+            value_scale,
+            workers,
+            has_strict_floors,
+            uses_current_rules,
         )
         del sample
         components = project_cells(source, cells.row_indices, model.normalization, model.projection, workers)

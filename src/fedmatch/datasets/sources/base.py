@@ -143,6 +143,10 @@ class CellSource(ABC):
         """Return the cells of each file."""
         return {"": range(self.cell_count)}
 
+    def get_assumed_scales(self) -> set[ValueScale]:
+        """Return the scales that the files' readers have assumed, if the values that they return depend on them."""
+        return set()
+
     @abstractmethod
     def read_rows(self, start: int, stop: int) -> Array | csr_array:
         """Return the float32 values of cells `start` to `stop`. Thread-safe."""

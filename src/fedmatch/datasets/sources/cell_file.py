@@ -12,7 +12,7 @@ import pandas as pd
 import pyarrow as pa
 
 from fedmatch.arrays import Array
-from fedmatch.datasets.sources.base import SourceOptions
+from fedmatch.datasets.sources.base import SourceOptions, ValueScale
 from fedmatch.datasets.sources.hdf5_pool import Hdf5Pool
 from fedmatch.datasets.sources.matrices import (
     ColumnSubset,
@@ -62,6 +62,8 @@ class ReadContext(NamedTuple):
     temporary_arrays: TemporaryArrays
     choices: dict[str, str]
     """The decisions of `CellFile._choose` for one file; those of a stored dataset are present from the start."""
+    value_scale: ValueScale | None
+    """The scale that the user has stated."""
 
 
 def list_names(names: Iterable[object]) -> str:

@@ -8,12 +8,15 @@ from typing import NamedTuple
 import numpy as np
 
 from fedmatch.arrays import Array
-from fedmatch.datasets.sources.scale import are_logarithms
+from fedmatch.datasets.sources.base import ValueScale
+from fedmatch.datasets.sources.scale import may_be_logarithms
 from fedmatch.errors import InputError
 from fedmatch.numerics.linear_algebra import multiply_matrices
 
 DECISION_KEY = "spillover matrix"
 APPLIED = "applied"
+TRANSFORMED = "not applied to transformed values"
+_COMPENSATED = "not applied to compensated values"
 _KEYWORDS = ("spillover", "spill")
 _MIN_TESTED_SPILLOVER = 0.05
 _BRIGHT_EVENT_SHARE = 0.02
@@ -32,13 +35,13 @@ class Compensation(NamedTuple):
         compensated[:, self.column_indices] = multiply_matrices(events[:, self.column_indices], self.inverse)
         return compensated
 
-    def decide_use(self, blocks: Sequence[Array]) -> str:
+    def decide_use(self, blocks: Sequence[Array], value_scale: ValueScale | None) -> str:
         """Return `APPLIED` if the events in `blocks` need the compensation, and otherwise why they do not."""
         events = np.concatenate([block[:, self.column_indices] for block in blocks]).astype(np.float64)
         # Compensation is linear, so it precedes a transformation and is invalid after one.
-        if are_logarithms(np.nan_to_num(events)):
-            return "not applied to transformed values"
-        return "not applied to compensated values" if self.is_applied(events) else APPLIED
+        if may_be_logarithms(np.nan_to_num(events), value_scale):
+            return TRANSFORMED
+        return _COMPENSATED if self.is_applied(events) else APPLIED
 
     def is_applied(self, events: Array) -> bool:
         """Whether `events` are compensated already; software often keeps the matrix when it saves them.
@@ -75,14 +78,12 @@ def _invert_matrix(matrix: Array) -> Array:
 
 
 def check_decisions(file_choices: Mapping[Path, Mapping[str, str]]) -> None:
-    """Raise InputError unless all files with a spillover matrix seem to be in the same state."""
-    paths = {
-        choices[DECISION_KEY] == APPLIED: path for path, choices in file_choices.items() if DECISION_KEY in choices
-    }
-    if len(paths) > 1:
+    """Raise InputError if only some of the linear files with a spillover matrix seem compensated."""
+    paths = {choices.get(DECISION_KEY): path for path, choices in file_choices.items()}
+    if APPLIED in paths and _COMPENSATED in paths:
         raise InputError(
-            f"the values of {paths[False]} seem compensated already, but those of {paths[True]} do not; export all "
-            "files as compensated values, without a spillover matrix"
+            f"the values of {paths[_COMPENSATED]} seem compensated already, but those of {paths[APPLIED]} do not; "
+            "export all files as compensated values, without a spillover matrix"
         )
 
 

@@ -173,7 +173,9 @@ class FcsFile(MatrixFile):
             )
         if compensation and self._events.row_count:
             blocks = map(densify, sample_blocks(self._events, _SAMPLE_BLOCK_SIZE))
-            self.details[DECISION_KEY] = self._choose(DECISION_KEY, lambda: compensation.decide_use(list(blocks)))
+            self.details[DECISION_KEY] = self._choose(
+                DECISION_KEY, lambda: compensation.decide_use(list(blocks), self.context.value_scale)
+            )
             self._events.compensation = compensation if self.details[DECISION_KEY] == APPLIED else None
 
     def _open_matrix(self, dtype: type[np.floating]) -> Matrix:

@@ -33,6 +33,7 @@ from fedmatch.datasets.sources.base import (
     Sample,
     SourceOptions,
     StoredNames,
+    ValueScale,
 )
 from fedmatch.datasets.sources.cell_file import (
     CellFile,
@@ -51,7 +52,7 @@ from fedmatch.datasets.sources.checks import (
     is_object_column,
 )
 from fedmatch.datasets.sources.columns import AXES, KEPT_REASON, classify_columns, describe_unused_markers
-from fedmatch.datasets.sources.compensation import check_decisions
+from fedmatch.datasets.sources.compensation import APPLIED, DECISION_KEY, TRANSFORMED, check_decisions
 from fedmatch.datasets.sources.file_states import FileStates
 from fedmatch.datasets.sources.hdf5_pool import Hdf5Pool
 from fedmatch.datasets.sources.headers import (
@@ -125,6 +126,7 @@ class FileSource(CellSource):
         options: SourceOptions,
         open_file: OpenFile,
         stored: Interpretation | StoredNames | None,
+        value_scale: ValueScale | None,
     ) -> None:
         super().__init__()
         self.path, self._stored = path, stored
@@ -137,7 +139,8 @@ class FileSource(CellSource):
             arrays = TemporaryArrays(self.resources.enter_context(tempfile.TemporaryFile()))  # noqa: SIM115
             pool = self.resources.enter_context(closing(Hdf5Pool()))
             is_version_1 = isinstance(stored, StoredNames)
-            self._open_files(open_file, ReadContext(side, options, is_version_1, self._is_legacy, pool, arrays, {}))
+            context = ReadContext(side, options, is_version_1, self._is_legacy, pool, arrays, {}, value_scale)
+            self._open_files(open_file, context)
             if stored is None:
                 self._classify(side, options)
             else:
@@ -355,6 +358,13 @@ class FileSource(CellSource):
         offsets = np.cumsum([0, *(matrix.row_count for matrix in self._matrices)])
         bounds = pairwise((offsets if self._rows is None else np.searchsorted(self._rows, offsets)).tolist())
         return {str(part.file.path): range(*rows) for part, rows in zip(self._parts, bounds, strict=True)}
+
+    def get_assumed_scales(self) -> set[ValueScale]:
+        return {
+            "intensities" if decision == APPLIED else "log"
+            for part in self._parts
+            if (decision := part.file.context.choices.get(DECISION_KEY)) in (APPLIED, TRANSFORMED)
+        }
 
     def _check_cells(self) -> None:
         binary_names = {item.name for header in self._headers for item in header.columns if item.content == "binary"}

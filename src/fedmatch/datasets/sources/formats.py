@@ -3,7 +3,7 @@
 from pathlib import Path
 
 from fedmatch.datasets.sources.anndata_files import AnnDataFile
-from fedmatch.datasets.sources.base import Interpretation, SourceOptions, StoredNames
+from fedmatch.datasets.sources.base import Interpretation, SourceOptions, StoredNames, ValueScale
 from fedmatch.datasets.sources.cell_file import CellFile, ReadContext
 from fedmatch.datasets.sources.cell_tables import ParquetTable, TextTable
 from fedmatch.datasets.sources.fcs import FcsFile
@@ -79,9 +79,11 @@ def open_source(
     options: SourceOptions = _DEFAULT_OPTIONS,
     *,
     stored: Interpretation | StoredNames | None = None,
+    value_scale: ValueScale | None = None,
 ) -> FileSource:
     """Open `path` as a context manager. If `side` is None, it is inferred from the features.
 
     With `stored`, it is read as it was for that dataset, and without the checks that its rows are cells.
+    A stated `value_scale` decides whether the events of an FCS file are linear, and so may need compensation.
     """
-    return FileSource(path, side, options, _open_file, stored)
+    return FileSource(path, side, options, _open_file, stored, value_scale)

@@ -6,6 +6,7 @@ from itertools import combinations
 from typing import Any, NamedTuple
 
 import numpy as np
+from scipy.sparse import csr_array, vstack
 
 from fedmatch.arrays import Array
 from fedmatch.datasets.sources.base import CellSource, ValueScale
@@ -15,7 +16,7 @@ from fedmatch.datasets.sources.matrices import densify
 from fedmatch.errors import InputError
 from fedmatch.protocol.spec import Side
 
-__all__ = ["AmbiguousScaleError", "are_logarithms", "infer_value_scale"]
+__all__ = ["AmbiguousScaleError", "check_cell_scales", "infer_value_scale", "may_be_logarithms"]
 
 _SAMPLE_BLOCK_COUNT = 16
 _MAX_SAMPLE_ENTRIES = 2**22
@@ -49,6 +50,11 @@ _MAX_CHANNEL_VALUE = 4096
 _MIN_MEDIAN_CHANNEL_VALUE = 20
 _MIN_RELATIVE_MEDIAN = 0.3
 _MIN_CELLS_PER_ANNOTATION_VALUE = 20
+_MIN_GROUP_SIZE = 20
+"""The fewest cells whose values are evidence of a scale."""
+_MIN_EXCEEDING_CELL_COUNT = 3
+_MAX_MULTIPLE_ERROR = 0.05
+_AMBIGUOUS_MULTIPLE_SHARES = (0.5, 0.9)
 
 
 class AmbiguousScaleError(InputError):
@@ -176,6 +182,21 @@ def _have_equal_totals(blocks: list[Any]) -> bool:
     return len(totals) >= _MIN_TAIL_CELL_COUNT // 2 and bool(np.allclose(totals, totals[0], rtol=1e-3))
 
 
+def _measure_multiple_share(blocks: list[Any]) -> float:
+    """Return the share of cells whose second smallest value is a multiple of the smallest, as in rescaled counts.
+
+    Small logarithms are nearly multiples too, but their exponentials are closer.
+    """
+    rows = (row for block in blocks for row in densify(block))
+    levels = [values for row in rows if len(values := np.unique(row[row > 0])[:2]) == 2]
+    if len(levels) < _MIN_GROUP_SIZE:
+        return 0
+    first, second = np.array(levels, np.float64).T
+    multiples = np.maximum(np.rint(second / first), 2)
+    tolerances = np.minimum(np.abs(np.expm1(second) / np.expm1(first) - multiples), _MAX_MULTIPLE_ERROR)
+    return float(np.mean((np.abs(second / first - multiples) < tolerances) & (first % 1 != 0)))
+
+
 class _Estimate(NamedTuple):
     scale: ValueScale
     is_decisive: bool = True
@@ -199,15 +220,11 @@ def _estimate_scale(blocks: list[Any], side: Side, declared_scale: ValueScale | 
         return _Estimate("intensities", matrix is None or bool(declared_scale) or not _may_be_channel_values(matrix))
     if tail and tail.is_long:
         return _Estimate("intensities", tail.is_decisive)
-    # Normalisation gives equal totals to linear values, but is sometimes repeated after the logarithm.
-    if (
-        side == "rna"
-        and not declared_scale
-        and minimum > 0
-        and maximum <= _MAX_LOG_VALUE
-        and _have_equal_totals(blocks)
-    ):
-        return _Estimate("intensities", is_decisive=False)
+    if side == "rna" and not declared_scale and minimum > 0 and maximum <= _MAX_LOG_VALUE:
+        share = _measure_multiple_share(blocks)
+        # Normalisation gives equal totals to linear values, but is sometimes repeated after the logarithm.
+        if share > _AMBIGUOUS_MULTIPLE_SHARES[0] or _have_equal_totals(blocks):
+            return _Estimate("intensities", share > _AMBIGUOUS_MULTIPLE_SHARES[1])
     if _is_centered(values) or (minimum > 0 and maximum == 1):
         return _Estimate("scaled", not tail or tail.is_decisive)
     if tail:
@@ -215,15 +232,28 @@ def _estimate_scale(blocks: list[Any], side: Side, declared_scale: ValueScale | 
     return _Estimate(declared_scale or ("log" if maximum <= _MAX_LOG_VALUE else "intensities"))
 
 
-def are_logarithms(events: Array) -> bool:
-    """Whether the fluorescence values `events` have been transformed. Linear ones span several decades."""
-    estimate = _estimate_scale([events], "protein", None)
-    if estimate.scale in ("log", "scaled"):
-        return True
-    magnitudes = np.abs(events)
-    if 0 < magnitudes.max() <= 1:
-        return bool(np.median(magnitudes[magnitudes > 0]) > _MAX_LINEAR_MEDIAN_FRACTION)
-    return bool(magnitudes.max() <= _MAX_LOG_VALUE) or _may_be_channel_values(events)
+def may_be_logarithms(events: Array, stated_scale: ValueScale | None) -> bool:
+    """Whether the fluorescence values `events` are neither stated nor inferred to be linear."""
+    scale, is_decisive = _Estimate(stated_scale) if stated_scale else _estimate_scale([events], "protein", None)
+    return scale in ("log", "scaled") or not is_decisive
+
+
+def check_cell_scales(cells: csr_array, side: Side) -> None:
+    """Raise AmbiguousScaleError if some of `cells` hold counts and others logarithms, as concatenated samples can."""
+    rows = np.flatnonzero(np.diff(cells.indptr))
+    maxima = np.maximum.reduceat(cells.data, cells.indptr[rows])
+    is_fractional = np.logical_or.reduceat(cells.data != np.rint(cells.data), cells.indptr[rows])
+    if np.count_nonzero(is_fractional) < _MIN_GROUP_SIZE:
+        return
+    # A cell's logarithms can all be integers, as those of 1 and 3 counts to base 2 are, but they exceed no others.
+    if np.count_nonzero(maxima > maxima[is_fractional].max()) < _MIN_EXCEEDING_CELL_COUNT:
+        return
+    step = 1 + np.count_nonzero(is_fractional) * cells.shape[1] // _MAX_SAMPLE_ENTRIES
+    if _estimate_scale([cells[rows[is_fractional][::step]]], side, None).scale in ("log", "scaled"):
+        raise AmbiguousScaleError(
+            f"the cells seem to have different value scales: {np.mean(is_fractional):.1%} have logarithms, and the "
+            f"others counts. Save all samples on one scale; if they have one, {_ADVICE.format(side=side)}"
+        )
 
 
 def _check_file_scales(source: CellSource, files: Mapping[str, range]) -> None:
@@ -283,11 +313,13 @@ def infer_value_scale(source: CellSource) -> ValueScale:
         _check_file_scales(source, files)
     blocks = _sample_blocks(source, range(source.cell_count), _MAX_SAMPLE_ENTRIES)
     scale, is_decisive = _estimate_scale(blocks, source.side, source.declared_scale)
-    if not is_decisive:
+    scales = {scale, *source.get_assumed_scales()}
+    if not is_decisive or len({item in ("log", "scaled") for item in scales}) > 1:
         raise AmbiguousScaleError(
             "the values do not show whether they are linear (intensities) or logarithms (log, scaled); "
             + _ADVICE.format(side=source.side)
         )
     if source.side == "rna":
         _check_unknown_genes(source, blocks, scale)
+    check_cell_scales(vstack(list(map(csr_array, blocks)), format="csr"), source.side)
     return scale

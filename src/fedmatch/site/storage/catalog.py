@@ -323,7 +323,10 @@ def _check_name(layout: SiteLayout, name: str, source: Source, path: Path, optio
         return
     if current.source == source and current.options.lineages != options.lineages:
         return
-    with open_source(path, options.side, options.source) as cells, suppress(DamagedDatasetError):
+    with (
+        open_source(path, options.side, options.source, value_scale=options.value_scale) as cells,
+        suppress(DamagedDatasetError),
+    ):
         dataset = open_dataset(layout, current.info.digest)
         try:
             verify_source(dataset, cells)
