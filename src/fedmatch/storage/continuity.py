@@ -24,6 +24,11 @@ def read_anchor_inode(directory: Path) -> int:
     return (directory / _ANCHOR_NAME).stat().st_ino
 
 
+def read_anchor_id(directory: Path) -> bytes:
+    """Return the random content that each stamping gives the anchor."""
+    return (directory / _ANCHOR_NAME).read_bytes()
+
+
 def has_valid_stamp(directory: Path) -> bool:
     try:
         return (directory / _STAMP_NAME).read_bytes() == _compute_stamp(directory)

@@ -2,6 +2,7 @@
 
 import logging
 import threading
+import time
 import zlib
 from collections.abc import Callable, Iterable
 from contextlib import suppress
@@ -22,9 +23,12 @@ from fedmatch.site.governance.restriction_keys import (
     create_dataset_restriction,
     decode_key,
     read_dataset_restrictions,
+    read_directory_subject,
+    sort_directories,
 )
 from fedmatch.site.storage.catalog import list_all_registrations, list_registrations
 from fedmatch.site.storage.layout import SiteLayout
+from fedmatch.site.storage.restores import ensure_directory_id
 from fedmatch.site.storage.supersessions import mark_superseded
 from fedmatch.site.storage.tombstones import DatasetRemoval, RegistrationKey, write_run_tombstone, write_tombstone
 from fedmatch.storage.files import write_file
@@ -89,6 +93,8 @@ class RestrictionTracker:
         self._policy = read_policy_restriction(layout)
         """The last one that this node directory has numbered or adopted."""
         self._stored_policy = self._policy
+        self._directory: Restriction | None = None
+        """The key with which this process has replaced another node directory."""
         self.local_keys: frozenset[WithdrawalKey] = frozenset()
         """Without the removals of runs: a serving site replicates those as notices."""
         self.superseded_datasets: frozenset[tuple[str, str]] = frozenset()
@@ -113,6 +119,8 @@ class RestrictionTracker:
     def _apply_restrictions(self, *, is_caught_up: bool, is_confirmed: bool = False) -> None:
         with suppress(PolicyError):  # The next pass reads it again.
             self._compare_policy(is_caught_up, is_confirmed)
+        if is_caught_up:
+            self._register_directory()
         if self._changes.poll_paths() or self.has_unapplied_keys:
             is_complete = self._repeat_removals()
             current = (item.key for item in list_registrations(self._layout))
@@ -123,9 +131,19 @@ class RestrictionTracker:
             self._dataset_restrictions = read_dataset_restrictions(self._layout)
             self.has_unapplied_keys = not is_complete
         restrictions = self._dataset_restrictions.union([self._policy] if self._policy.number else [])
+        restrictions.update([self._directory] if self._directory else [])
         # A rebuilt server vouches with what it gets from this site, so that includes the keys that the site has lost.
         restrictions.update(item for item in self._reported if item.kind != Kind.RUN_REMOVAL)
         self.local_keys = frozenset(restriction.encode_key() for restriction in restrictions)
+
+    def _register_directory(self) -> None:
+        """Add at most one key for a directory id, because two processes would otherwise add keys without end."""
+        with suppress(OSError):  # The next pass tries again.
+            ensure_directory_id(self._layout)
+        subject, newest = read_directory_subject(self._layout), sort_directories(self._reported)[-1:]
+        if subject and all(item.subject != subject for item in (*newest, self._directory) if item):
+            number = max([int(1e6 * time.time()), *(item.number + 1 for item in newest)])
+            self._directory = Restriction(Kind.DIRECTORY, subject, number)
 
     def _list_reported(self, kind: Kind) -> list[Restriction]:
         return [restriction for restriction in self._reported if restriction.kind == kind]

@@ -10,7 +10,14 @@ from fedmatch.protocol.quorum import has_majority
 from fedmatch.site.daemon.registry import DatasetRegistry
 from fedmatch.site.governance.audit import AuditLog
 from fedmatch.site.governance.egress import Egress
-from fedmatch.site.governance.restriction_keys import Kind, Restriction, create_dataset_restriction
+from fedmatch.site.governance.restriction_keys import (
+    Kind,
+    Restriction,
+    create_dataset_restriction,
+    decode_key,
+    read_directory_subject,
+    sort_directories,
+)
 from fedmatch.site.storage.catalog import list_removed_keys
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.restores import has_regained_tombstones, is_restored
@@ -38,11 +45,25 @@ def publish_removals(layout: SiteLayout, run_ids: Iterable[str] = ()) -> None:
     removals = [create_dataset_restriction(Kind.DATASET_REMOVAL, key) for key in list_removed_keys(layout)]
     removals += [Restriction(Kind.RUN_REMOVAL, run_id) for run_id in run_ids]
     message = messages.Withdrawals(frozenset(), restrictions=frozenset(removal.encode_key() for removal in removals))
-    if layout.config.servers and not _publish_keys(layout, message):
+    if layout.config.servers and not (_confirm_directory(layout) and _publish_keys(layout, message)):
         raise UnavailableError(
             "the removal is in effect at this site, but too few servers answered to confirm it, so restoring an older "
             "backup without the mirror would undo it; repeat this command when the servers answer"
         )
+
+
+def _confirm_directory(layout: SiteLayout) -> bool:
+    """Return whether a quorum has answered. Raise `UnavailableError` if another directory has served last."""
+    servers, key = ServerPool(layout.directory), get_site_key(read_identity(layout.directory).name)
+    request = messages.Withdrawals(frozenset())
+    replies = servers.broadcast_to_holders(key, request, messages.Withdrawals, messages.WITHDRAWALS_PATH)
+    directories = sort_directories(decode_key(item) for reply in replies.values() for item in reply.restrictions)
+    if directories and directories[-1].subject != read_directory_subject(layout):
+        raise UnavailableError(
+            "the removal is in effect in this directory, but is not stored at the servers, because another directory "
+            "has served as this site last; if this one is to be the site, restart `fedmatch site serve`, then repeat"
+        )
+    return all(has_majority(replies.keys(), group) for group in servers.members.placement.get_groups(key))
 
 
 def _publish_keys(layout: SiteLayout, keys: messages.Withdrawals) -> bool:

@@ -1,12 +1,14 @@
 """The keys under which the servers hold a site's removals, supersessions and policy edits. None reveals a name."""
 
 import enum
+from collections.abc import Iterable
 from typing import NamedTuple
 
 from fedmatch.protocol.messages import RESTRICTION_PREFIX, WithdrawalKey
 from fedmatch.protocol.versions import compute_digest
 from fedmatch.site.storage.catalog import list_registrations, list_removed_keys
 from fedmatch.site.storage.layout import SiteLayout
+from fedmatch.site.storage.restores import read_directory_id
 from fedmatch.site.storage.tombstones import RegistrationKey, list_withdrawals
 
 SUBJECT_LENGTH = 48
@@ -17,14 +19,16 @@ class Kind(enum.IntEnum):
     DATASET_REMOVAL = 2
     SUPERSESSION = 3
     POLICY = 4
+    DIRECTORY = 5
+    """The node directory with the highest number has served last. Only its removals are the site's."""
 
 
 class Restriction(NamedTuple):
     kind: int
     subject: str
-    """Hexadecimal digits: a run id followed by zeros, or a digest of a dataset or a policy."""
+    """Hexadecimal digits: a run id followed by zeros, or a digest of a dataset, a policy or a directory id."""
     number: int = 0
-    """A policy's serial number, or the time of a dataset's registration in microseconds."""
+    """A policy's serial number, or the time in microseconds of a dataset's registration or a directory's start."""
 
     def encode_key(self) -> WithdrawalKey:
         return WithdrawalKey(
@@ -39,6 +43,16 @@ def decode_key(key: WithdrawalKey) -> Restriction:
 def create_dataset_restriction(kind: Kind, dataset: RegistrationKey) -> Restriction:
     subject = compute_digest(f"{dataset.name}/{dataset.digest}".encode())[:SUBJECT_LENGTH]
     return Restriction(kind, subject, int(1e6 * dataset.registered_at))
+
+
+def read_directory_subject(layout: SiteLayout) -> str | None:
+    directory_id = read_directory_id(layout)
+    return None if directory_id is None else compute_digest(directory_id)[:SUBJECT_LENGTH]
+
+
+def sort_directories(restrictions: Iterable[Restriction]) -> list[Restriction]:
+    """Return the `restrictions` of `Kind.DIRECTORY`, in the order in which the directories have served."""
+    return sorted((item for item in restrictions if item.kind == Kind.DIRECTORY), key=lambda item: (item.number, item))
 
 
 def read_dataset_restrictions(layout: SiteLayout) -> set[Restriction]:

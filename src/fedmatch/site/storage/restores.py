@@ -5,12 +5,13 @@ from contextlib import suppress
 from pathlib import Path
 
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.storage.continuity import delete_anchor, has_anchor, has_valid_stamp, is_copy, write_stamp
+from fedmatch.storage.continuity import delete_anchor, has_anchor, has_valid_stamp, is_copy, read_anchor_id, write_stamp
 from fedmatch.storage.files import create_directory
 
 _NODE_STAMP_DIRECTORY = ".continuity"
 """It holds the stamp that stands for the node directory, whose own is the steward's confirmation."""
 _TOMBSTONE_STAMP_DIRECTORY = f"{_NODE_STAMP_DIRECTORY}/tombstones"
+_ID_STAMP_DIRECTORY = f"{_NODE_STAMP_DIRECTORY}/id"
 
 
 def _holds_for_any(predicate: Callable[[Path], bool], *directories: Path) -> bool:
@@ -39,6 +40,20 @@ def has_regained_tombstones(layout: SiteLayout) -> bool:
 def mark_tombstones_regained(layout: SiteLayout) -> None:
     if is_restored(layout) and not has_regained_tombstones(layout):
         create_directory(directory := layout.directory / _TOMBSTONE_STAMP_DIRECTORY)
+        write_stamp(directory)
+
+
+def read_directory_id(layout: SiteLayout) -> bytes | None:
+    """Return what tells this node directory from its original and its copies, or None if it has never served."""
+    directory = layout.directory / _ID_STAMP_DIRECTORY
+    with suppress(OSError):
+        return read_anchor_id(directory) if has_valid_stamp(directory) else None
+    return None
+
+
+def ensure_directory_id(layout: SiteLayout) -> None:
+    if read_directory_id(layout) is None:
+        create_directory(directory := layout.directory / _ID_STAMP_DIRECTORY)
         write_stamp(directory)
 
 

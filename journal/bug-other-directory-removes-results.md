@@ -1,0 +1,15 @@
+# A removal on a replaced machine, or in a confirmed copy, deleted the site's results
+
+- **Found by** an independent test of restores.
+- **Symptom.** The steward erased the old machine, or a test restore, with `site remove-run` and `site remove-dataset`. The
+  serving site repeated both.
+- **Cause.** [The guard](bug-removal-in-restored-copy.md) asked only whether the directory looked restored. An original never
+  does, and `site confirm-withdrawals` ends that state.
+- **Fix.** A node directory gets a random id when it first serves, in a stamp that no copy has. The site stores it at the servers
+  as a numbered key. The commands first read the keys of a majority, and send nothing unless the newest has their id.
+- **Rejected.** An id for each process would also tell volume snapshots apart, but a restart loop would exhaust the limit of keys.
+- **Test.** `tests/simulator/cluster/test_replaced_directories.py`.
+- **Cost.** One more request for each command, and one key for each restore or move.
+- **Open.** Before the new machine has served, a removal on the old one cannot be told from a removal after a backup, which a
+  restore must repeat. Neither can one on the original of a volume snapshot. A withdrawal in a copy still applies to the site, as
+  in 0.3.0: it is a fact about a person, and a restored site's steward has to be able to store one before the start.

@@ -1,0 +1,89 @@
+"""Removals in directories that have the identity of a site, but are not the one that has served last."""
+
+from contextlib import nullcontext
+
+import pytest
+
+from fedmatch.errors import UnavailableError
+from fedmatch.site.governance.confirmation import publish_removals
+from fedmatch.site.storage.layout import load_layout
+from fedmatch.site.storage.tombstones import read_removed_runs
+from fedmatch.storage.continuity import write_stamp
+from tests.simulator.cluster.scenario import simulate_scenario
+from tests.simulator.cluster.test_catch_up import SERVERS
+from tests.simulator.cluster.test_restrictions import SITE, get_layout, mark_as_restored
+
+
+async def assert_only_the_serving_directory_removes(scenario, run_id, other_layout):
+    for layout, is_serving in ((other_layout, False), (get_layout(scenario), True)):
+        with nullcontext() if is_serving else pytest.raises(UnavailableError, match="another directory has served"):
+            await scenario.consortium.start_steward(SITE, publish_removals, layout, [run_id])
+        await scenario.restart_nodes(SITE)
+        assert (run_id in read_removed_runs(get_layout(scenario))) == is_serving
+
+
+def test_confirmed_copy_removes_nothing_from_the_site():
+    async def execute_schedule(scenario):
+        run_id = await scenario.submit_runs()
+        copy = load_layout((await scenario.take_snapshots(SITE))[SITE])
+        for directory in (copy.directory, copy.data_directory):  # As `site confirm-withdrawals --yes` does.
+            write_stamp(directory)
+        await assert_only_the_serving_directory_removes(scenario, run_id, copy)
+
+    simulate_scenario(execute_schedule)
+
+
+@pytest.mark.parametrize("event", [None, "server down", "rebuilt servers"])
+def test_replaced_directory_removes_nothing_from_its_successor(event):
+    async def execute_schedule(scenario):
+        consortium, run_id, directory = (
+            scenario.consortium,
+            await scenario.submit_runs(),
+            get_layout(scenario).directory,
+        )
+        scenario.kill_nodes(SITE, *["server-3"] * (event == "server down"))
+        copy_directory = consortium.take_snapshot(SITE)
+        old_layout = load_layout(directory.rename(directory.with_name("old")))
+        copy_directory.rename(directory)
+        mark_as_restored(scenario)
+        await scenario.restart_nodes(SITE)
+        for server in SERVERS if event == "rebuilt servers" else ():
+            scenario.kill_nodes(server)
+            consortium.rebuild_server(server)
+            await scenario.restart_nodes(server)
+        await assert_only_the_serving_directory_removes(scenario, run_id, old_layout)
+
+    simulate_scenario(execute_schedule)
+
+
+def test_original_directory_removes_again_once_it_has_served_after_its_copy():
+    async def execute_schedule(scenario):
+        def count_keys():
+            return len(list(scenario.consortium.get_data_directory("server-1").parent.glob(f"restrictions/{SITE}/*")))
+
+        run_id, directory = await scenario.submit_runs(), get_layout(scenario).directory
+        other_directory, key_count = (await scenario.take_snapshots(SITE))[SITE], count_keys()
+        for _ in range(2):
+            scenario.kill_nodes(SITE)
+            temporary_directory = directory.rename(directory.with_name("old"))
+            other_directory.rename(directory)
+            temporary_directory.rename(other_directory)
+            await scenario.restart_nodes(SITE)
+        await scenario.restart_nodes(SITE)
+        assert count_keys() == key_count + 2  # A restart of one directory adds none.
+        await assert_only_the_serving_directory_removes(scenario, run_id, load_layout(other_directory))
+
+    simulate_scenario(execute_schedule)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the copy looks like a backup from before the removal")
+def test_original_directory_removes_nothing_from_a_copy_that_has_not_served_yet():
+    async def execute_schedule(scenario):
+        run_id = await scenario.submit_runs()
+        scenario.kill_nodes(SITE)
+        snapshots = {SITE: scenario.consortium.take_snapshot(SITE)}
+        await scenario.consortium.start_steward(SITE, publish_removals, get_layout(scenario), [run_id])
+        await scenario.restart_nodes(SITE, snapshots=snapshots)
+        assert run_id not in read_removed_runs(get_layout(scenario))
+
+    simulate_scenario(execute_schedule)
