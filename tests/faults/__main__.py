@@ -38,6 +38,7 @@ import argparse
 import logging
 import multiprocessing
 import os
+import shutil
 import signal
 import sys
 import tempfile
@@ -145,7 +146,7 @@ def main():
     parser.add_argument("--kind", choices=kinds, action="append", help="inject only these kinds")
     parser.add_argument("--defect", choices=DEFECTS, action="append", default=[], help="plant it in the nodes")
     parser.add_argument("--interval-seconds", type=float, default=0.8, help="mean time between faults")
-    parser.add_argument("--directory", type=Path, help="keep the clusters and the records in this new directory")
+    parser.add_argument("--directory", type=Path, help="keep the records in this new directory, also without a failure")
     burst = parser.add_argument_group("the burst cluster")
     burst.add_argument("--sites", type=int, default=14)
     burst.add_argument("--servers", type=int, default=3)
@@ -160,14 +161,16 @@ def main():
     experiments = create_experiments(options)
     if "volumes" in experiments and not can_mount_volumes():
         parser.error("the cluster `volumes` cannot mount a loop device; run as root, or pass --skip-volumes")
-    with tempfile.TemporaryDirectory(prefix="fedmatch-faults-") as temporary_directory:
-        directory = (options.directory or Path(temporary_directory)).absolute()
-        records = run_experiments(experiments, directory)
-        required_totals = ["sampled_summaries"] + ["scans"] * ("scans" in experiments or "shard-links" in experiments)
-        required_totals += ["moved_requests"] * ("membership" in experiments and not options.kind)
-        if "burst" in experiments and len(experiments["burst"].faults) >= 2 * len(ALL_FAULTS) and not options.kind:
-            required_totals += [*OPERATION_TOTALS, "worker_faults"]
-        sys.exit(print_report(records, required_totals=required_totals))
+    required_totals = ["sampled_summaries"] + ["scans"] * ("scans" in experiments or "shard-links" in experiments)
+    required_totals += ["moved_requests"] * ("membership" in experiments and not options.kind)
+    if "burst" in experiments and len(experiments["burst"].faults) >= 2 * len(ALL_FAULTS) and not options.kind:
+        required_totals += [*OPERATION_TOTALS, "worker_faults"]
+    directory = (options.directory or Path(tempfile.mkdtemp(prefix="fedmatch-faults-"))).absolute()
+    print(f"The records and logs are written to {directory}", file=sys.stderr, flush=True)
+    exit_code = print_report(run_experiments(experiments, directory), required_totals=required_totals)
+    if not (exit_code or options.directory):
+        shutil.rmtree(directory)
+    sys.exit(exit_code)
 
 
 if __name__ == "__main__":

@@ -115,6 +115,8 @@ def print_report(record_directories, external_fault_count=0, required_totals=())
     for name, descriptions in violations.items():
         print(f"{name}: {len(descriptions)} violations", *descriptions[:_MAX_PRINTED_VIOLATIONS], sep="\n    ")
         totals["violations"] += len(descriptions)
+    if violations:
+        print("The records are kept in:", *record_directories, sep="\n    ")
     print(json.dumps(totals))
     return int(bool(violations))
 

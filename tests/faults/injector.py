@@ -12,7 +12,7 @@ from fedmatch.protocol.api import MAX_LIST_COUNT
 from tests.faults.catch_up_scenarios import CATCH_UP_SCENARIOS
 from tests.faults.disks import back_up_disks
 from tests.faults.file_datasets import prepare_file_dataset
-from tests.faults.membership_faults import MEMBERSHIP_FAULTS, MEMBERSHIP_SCENARIOS
+from tests.faults.membership_faults import MEMBERSHIP_FAULTS, MEMBERSHIP_SCENARIOS, copy_membership_if_needed
 from tests.faults.node_faults import NODE_FAULTS, SHARD_LINK_FAULTS, Fault
 from tests.faults.researcher import Researcher
 from tests.faults.scenarios import SCENARIOS, Scenario
@@ -126,13 +126,19 @@ class Injector:
             time.sleep(0.1)
 
     def restart_exited_nodes(self):
-        for name, fault in list(self._active_faults.items()):
-            if fault.done():
-                self._active_faults.pop(name).result()
+        ended_names = [name for name, fault in self._active_faults.items() if fault.done()]
+        for name in ended_names:
+            self._active_faults.pop(name).result()
         for node in self._cluster.nodes.values():
             if node.name not in self._active_faults and node.process.poll() is not None:
                 self._writer.write_event("exit", target=node.name, code=node.process.returncode)
                 node.start_process()
+        for site in self._cluster.list_nodes("site") if ended_names else ():
+            if site.name not in self._active_faults:
+                copy_membership_if_needed(self._create_fault("restart", None, site, is_part=True))
+
+    def _create_fault(self, kind, generator, node, **flags):
+        return Fault(kind, node, generator, self._cluster, self._steward, self._writer, self._deadline_seconds, **flags)
 
     def _export_continuously(self, generator, has_ended):
         while not has_ended.wait(_EXPORT_INTERVAL_SECONDS):
@@ -142,11 +148,7 @@ class Injector:
                 self._steward.export_run(site, generator.choice(statuses[:20]).run_id)
 
     def _start_fault(self, kind, role, generator, executor, is_isolated, dataset):
-        def create_fault(node):
-            return Fault(
-                kind, node, generator, self._cluster, self._steward, self._writer, self._deadline_seconds, is_isolated
-            )
-
+        create_fault = partial(self._create_fault, kind, generator, is_isolated=is_isolated)
         if kind in _SCENARIOS:
             nodes, job = self._select_scenario_nodes(_SCENARIOS[kind].server_count, dataset, generator.random())
             protein, rna, *servers = map(create_fault, nodes)

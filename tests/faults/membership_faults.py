@@ -3,6 +3,9 @@
 import time
 from dataclasses import replace
 
+from fedmatch.storage.files import write_file
+from fedmatch.transport.config import load_node_config
+from fedmatch.transport.membership import MEMBERSHIP_FILE, MembershipStore
 from tests.faults.scenarios import ScenarioKind
 
 _CHANGE_TIMEOUT_SECONDS = 300.0
@@ -60,6 +63,19 @@ def replace_server_without_sites(scenario):
         remove_server(server)
     for site in scenario.sites:
         site.node.start_process()
+
+
+def copy_membership_if_needed(fault):
+    """The operator's documented step for a site whose servers have all been removed and stopped."""
+    site = fault.node
+    members = MembershipStore(site.directory, load_node_config(site.directory))
+    if fault.cluster.nodes.keys().isdisjoint(members.addresses):
+        fields = {"site": site.name, "version": members.membership.version, "servers": list(members.addresses)}
+        fault.writer.write_event("membership-copy", **fields)
+        with fault.record_period():
+            site.kill_process(includes_children=True)
+            write_file(site.directory / MEMBERSHIP_FILE, (fault.cluster.directory / MEMBERSHIP_FILE).read_bytes())
+        site.start_process()
 
 
 MEMBERSHIP_FAULTS = {

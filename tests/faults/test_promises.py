@@ -348,6 +348,12 @@ def replace_server_without_copying(editor):
     editor.append_event(template, event="membership", **fields | {"version": 2})
 
 
+def miss_membership_without_fault(editor):
+    fields = {"version": 1, "servers": ["server-1"], "previous_servers": [], "time": LATE_TIME}
+    editor.append_event(editor.find_event("server", "confirm"), event="membership", **fields)
+    editor.append_event(editor.history.faults[0], event="membership-copy", site=editor.site, **fields | {"version": 0})
+
+
 DOCTORED_RECORDS = [
     (withdrawals.check_restored_sites_use_servers_that_vouch, wait_for_steward_before_any_fault),
     (answers.check_round_counts_never_decrease, lambda d: append_statuses(d, {"rounds": 99}, {"rounds": 98})),
@@ -362,6 +368,7 @@ DOCTORED_RECORDS = [
     (copies.check_requests_are_confirmed_by_a_quorum, lambda d: d.remove_events("site", "store-request")),
     (copies.check_requests_are_confirmed_by_a_quorum, lambda d: d.remove_events("server", "store-request")),
     (copies.check_changes_of_servers_keep_every_copy, replace_server_without_copying),
+    (copies.check_sites_learn_memberships_from_their_servers, miss_membership_without_fault),
     (copies.check_only_holders_store_a_run, lambda d: d.find_event("server", "store-request").update(node="server-9")),
     (
         answers.check_lists_are_complete,

@@ -37,12 +37,20 @@ def change_cluster_servers(
     ] = None,
 ) -> None:
     """Add and remove servers while runs go on. Without --add or --remove, complete an interrupted change."""
-    from fedmatch.deploy.servers import change_servers
+    from fedmatch.deploy.servers import change_servers, list_absent_sites
+    from fedmatch.transport.membership import MEMBERSHIP_FILE
 
     addresses = [parse_server(text, "--add") for text in added or ()]
     change = change_servers(cluster, authority_directory or cluster / "authority", addresses, removed or ())
     print(f"The servers are {', '.join(change.servers)}.")
     if change.lost_servers:
         print(f"No answer from {', '.join(change.lost_servers)}; the other servers and the sites supply those records.")
-    if names := [name for name in change.previous_servers if name not in change.servers]:
-        print(f"Now stop {', '.join(names)}, and revoke each with `fedmatch certs revoke`.")
+    if not (names := ", ".join(name for name in change.previous_servers if name not in change.servers)):
+        return
+    if sites := list_absent_sites(cluster):
+        print(
+            f"These sites are not connected to any of them: {', '.join(sites)}. A site learns of the change only from "
+            f"a running server that it already knows. If none remains, give it a copy of {cluster / MEMBERSHIP_FILE} "
+            f"and restart it, or keep {names} running until it has connected."
+        )
+    print(f"{'Then' if sites else 'Now'} stop {names}, and revoke each with `fedmatch certs revoke`.")

@@ -27,6 +27,9 @@ from fedmatch.transport.servers import ServerPool
 
 _COPY_SECONDS = 60.0
 _COPY_THREAD_COUNT = 16
+_CONNECT_SECONDS = 3.0
+"""Running sites redial within about 2 s."""
+_POLL_SECONDS = 0.2
 
 
 class ServerEntry(msgspec.Struct, frozen=True):
@@ -55,6 +58,18 @@ def list_servers(directory: Path) -> list[ServerEntry]:
         is_joining = placement.previous_servers and name not in placement.previous_servers
         entries.append(replace(entry, state="joining") if is_joining else entry)
     return entries
+
+
+def list_absent_sites(directory: Path) -> list[str]:
+    """Return the sites that connect to no server within `_CONNECT_SECONDS`, and so may have missed a change."""
+    pool, deadline = ServerPool(directory), time.monotonic() + _CONNECT_SECONDS
+    while True:
+        overviews, _ = pool.broadcast_request(pool.names, api.GetOverview(), api.Overview)
+        sites = [site for overview in overviews.values() for site in overview.sites]
+        names = {site.name for site in sites} - {site.name for site in sites if site.is_connected}
+        if not names or time.monotonic() >= deadline:
+            return sorted(names)
+        time.sleep(_POLL_SECONDS)
 
 
 def _read_membership(pool: ServerPool, added: Collection[str]) -> Membership:

@@ -15,7 +15,7 @@ from fedmatch.transport.config import NodeConfig, ServerAddress
 from fedmatch.transport.connection import Connection, LinkOptions
 from fedmatch.transport.endpoints import maintain_connection
 from fedmatch.transport.events import wait_for_event
-from fedmatch.transport.gossip import exchange_membership
+from fedmatch.transport.gossip import exchange_membership, store_membership
 from fedmatch.transport.membership import MembershipStore
 
 _SERVER_LINK = LinkOptions(messages.ServerToShard, messages.MAX_MESSAGE_BYTES, heartbeat_seconds=0.4)
@@ -77,6 +77,7 @@ class ServerLinks:
                 await self._is_membership_changed.wait()
                 self._is_membership_changed.clear()
                 fallback.cancel()
+                self._tasks.create_task(store_membership(self._members))
                 self._servers = self._rank_servers()
                 self._is_status_changed.set()
                 for address in self._dials.keys() - self._servers[:_SERVER_COUNT]:

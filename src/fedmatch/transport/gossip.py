@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from contextlib import suppress
 
 from fedmatch.errors import FedmatchError
 from fedmatch.protocol.messages import Membership, ServerStatus
@@ -9,6 +10,7 @@ from fedmatch.transport.connection import Connection
 from fedmatch.transport.membership import MembershipStore
 
 logger = logging.getLogger(__name__)
+_RETRY_SECONDS = 1.0
 
 
 async def exchange_membership(store: MembershipStore, connection: Connection, status: ServerStatus) -> None:
@@ -20,3 +22,11 @@ async def exchange_membership(store: MembershipStore, connection: Connection, st
             await asyncio.to_thread(store.adopt_membership, reply)
     except (FedmatchError, OSError) as error:
         logger.error("cannot exchange or store the list of servers of %s: %s", connection.peer, error)
+
+
+async def store_membership(store: MembershipStore) -> None:
+    """Repeat a failed write of the membership, without which a restarted node may know only removed servers."""
+    while True:
+        with suppress(OSError):
+            return await asyncio.to_thread(store.adopt_membership, store.membership)
+        await asyncio.sleep(_RETRY_SECONDS)

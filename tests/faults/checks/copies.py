@@ -5,6 +5,8 @@ import itertools
 from tests.faults.history import CLOCK_TOLERANCE_SECONDS, LEDGER_LOSS, TERMINAL_STATES
 
 QUORUM_COPY_COUNT = 3
+MEMBERSHIP_EXCHANGE_SECONDS = 5.0
+"""How long a site and a server may take to connect and to pass on a membership."""
 
 
 def _list_confirmed_requests(history):
@@ -56,6 +58,16 @@ def check_changes_of_servers_keep_every_copy(history):
         expected_count = min(max(len(earlier), QUORUM_COPY_COUNT), len(servers) + 2) - destroyed_count
         if len(later) < expected_count:
             yield f"membership {new['version']} left the {action} of run {run_id} at {later}, earlier at {earlier}"
+
+
+def check_sites_learn_memberships_from_their_servers(history):
+    """A site may need a copy of servers.toml only if it was absent during each change that it could have learned of."""
+    for event in history.list_events("injector", "membership-copy"):
+        for membership in history.final_memberships:
+            period = membership["time"], membership["time"] + MEMBERSHIP_EXCHANGE_SECONDS
+            servers = sorted(set(event["servers"]).intersection(membership["servers"]))
+            if servers and membership["version"] > event["version"] and history.was_undisturbed(event["site"], *period):
+                yield f"{event['site']} had no fault, but did not get membership {membership['version']} from {servers}"
 
 
 def check_only_holders_store_a_run(history):

@@ -1,6 +1,7 @@
 """Interrupted and concurrent changes of servers, and nodes that disagree about the servers."""
 
 import asyncio
+import errno
 import itertools
 import shutil
 import time
@@ -9,11 +10,13 @@ from unittest.mock import patch
 
 import pytest
 
+from fedmatch.cli.servers import change_cluster_servers
 from fedmatch.client import Client
 from fedmatch.deploy import servers
 from fedmatch.errors import InputError, UnavailableError
 from fedmatch.protocol.placement import Placement
 from fedmatch.server.sites import SiteRegistry
+from fedmatch.transport import membership
 from fedmatch.transport.config import NodeConfig, ServerAddress, load_node_config, write_node_config
 from tests.simulator.cluster.consortium import SITES
 from tests.simulator.cluster.scenario import STEP_SECONDS, simulate_scenario
@@ -189,6 +192,7 @@ def test_site_whose_servers_were_all_removed_finds_the_new_ones():
     async def execute_schedule(scenario):
         scenario.kill_nodes("rna-1")
         await scenario.change_servers([scenario.consortium.create_server()], ["server-1"])
+        await scenario.call_client("get_overviews")  # The client learns of the change.
         await scenario.keep_running(*SITES, "server-2")
         await assert_runs_succeed(scenario, 1)
 
@@ -235,5 +239,69 @@ def test_server_that_has_missed_a_membership_gets_it_from_a_site():
         assert scenario.consortium.get_data_directory("server-3").with_name("servers.toml").exists()
         scenario.kill_nodes("server-4")
         await assert_runs_succeed(scenario, 12)
+
+    simulate_scenario(execute_schedule, 4)
+
+
+def test_site_stores_the_membership_once_its_disk_has_space_again():
+    write_file = membership.write_file
+
+    def fail_at_site(path, content):
+        if path.parent.name == "rna-1":
+            raise OSError(errno.ENOSPC, "No space left on device")
+        write_file(path, content)
+
+    async def execute_schedule(scenario):
+        with patch.object(membership, "write_file", fail_at_site):
+            await scenario.change_servers([scenario.consortium.create_server()], ["server-1"])
+            await scenario.call_client("get_overviews")  # The client learns of the change.
+            await scenario.keep_running(*SITES, "server-2")
+        await asyncio.sleep(STEP_SECONDS)
+        await scenario.restart_nodes("rna-1")
+        await assert_runs_succeed(scenario, 1)
+
+    simulate_scenario(execute_schedule, 1)
+
+
+@pytest.mark.parametrize("remedy", ["removed server", "copy"])
+def test_change_names_the_absent_site_and_each_remedy_reconnects_it(remedy, capsys):
+    async def execute_schedule(scenario):
+        async def replace_server(name):
+            address = consortium.create_server()
+            await asyncio.sleep(1)
+            added = [f"{address.name}={address.url}"]
+            await consortium.start_researcher("operator", change_cluster_servers, consortium.directory, added, [name])
+            await scenario.call_client("get_overviews")  # The client learns of the change.
+            return capsys.readouterr().out
+
+        consortium = scenario.consortium
+        assert "servers.toml" not in await replace_server("server-1")
+        scenario.kill_nodes("rna-1", "server-1")
+        output = await replace_server("server-2")
+        assert "not connected to any of them: rna-1." in output and "Now stop" not in output
+        if remedy == "copy":
+            shutil.copy(consortium.directory / "servers.toml", consortium.get_data_directory("rna-1").parent)
+        await scenario.keep_running(*SITES, "server-3", *["server-2"] * (remedy != "copy"))
+        await assert_runs_succeed(scenario, 1)
+
+    simulate_scenario(execute_schedule, 1)
+
+
+def test_server_that_rejoins_with_its_ledger_pulls_the_runs_that_it_did_not_hold():
+    async def execute_schedule(scenario):
+        consortium = scenario.consortium
+        address = load_node_config(consortium.directory).servers[1]
+        await scenario.submit_runs(12)
+        await asyncio.sleep(5 * STEP_SECONDS)
+        assert not all(consortium.read_record("server-2", run_id) for run_id in scenario.checker.runs)
+        await scenario.keep_running(*SITES, "server-1")
+        await scenario.change_servers([], ["server-2", "server-3", "server-4"])
+        await asyncio.sleep(STEP_SECONDS)
+        await scenario.keep_running()
+        consortium.replace_disk("server-1")
+        await scenario.keep_running("server-1", "server-2")
+        await scenario.change_servers([address], ["server-1"])
+        await scenario.keep_running(*SITES, "server-1", "server-2")
+        assert len(await scenario.call_client("list_runs")) == 12
 
     simulate_scenario(execute_schedule, 4)

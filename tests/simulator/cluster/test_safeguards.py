@@ -217,7 +217,7 @@ async def replace_the_confirming_server(scenario):
     await scenario.keep_running(*SITES, *OTHER_SERVERS, address.name)
 
 
-@require_safeguard(site_catch_up.CatchUp._offer_moved_records, "if not ", "if False and ", server_count=5)
+@require_safeguard(site_catch_up.CatchUp._offer_moved_records, "if change.sources", "if False", server_count=5)
 async def remove_three_dead_servers_of_five(scenario):
     """The cursors of the two servers that stay have passed a run that only the dead ones held."""
     consortium, dead_servers = scenario.consortium, {"server-1", "server-2", "server-3"}

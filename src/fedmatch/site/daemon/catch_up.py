@@ -261,8 +261,8 @@ class CatchUp:
         self._anchor_inode = read_anchor_inode(self._layout.data_directory)
 
     def _offer_moved_records(self, change: Placement) -> None:
-        """The cursor of a server that gains a removed server's records has already passed them."""
-        if not change.previous_servers.isdisjoint(change.sources):
-            self._ledger.renew_records(lambda run_id: bool(change.get_new_holders(run_id) & change.previous_servers))
+        """The cursor of a server that gains records has already passed them, if it has ever been a member."""
+        if change.sources:
+            self._ledger.renew_records(lambda run_id: bool(change.get_new_holders(run_id)))
         self._ledger.store_setting("servers", change.servers)
         self._stored_servers = change.servers

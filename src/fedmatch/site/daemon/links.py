@@ -20,7 +20,7 @@ from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.storage.replication import RecordPuller
 from fedmatch.transport.connection import Connection, LinkOptions
 from fedmatch.transport.endpoints import maintain_connection
-from fedmatch.transport.gossip import exchange_membership
+from fedmatch.transport.gossip import exchange_membership, store_membership
 from fedmatch.transport.membership import MembershipStore
 
 _SERVER_LINK = LinkOptions(messages.ServerToSite, messages.MAX_MESSAGE_BYTES, heartbeat_seconds=1.0)
@@ -122,6 +122,7 @@ class ServerLinks:
                 await self._is_membership_changed.wait()
                 self._offer_membership()
                 self._on_change()
+                tasks.create_task(store_membership(self._members))
 
     def _offer_membership(self) -> None:
         """A server that has missed the change sends no new status, which would start an exchange."""
