@@ -104,6 +104,17 @@ def describe_list_gap(run_lists: Mapping[str, RunList], groups: Iterable[Group])
     return next(filter(None, (_describe_group_gap(run_lists, sites, group) for group in groups)), None)
 
 
+def _describe_catalog_gap(replies: Iterable[RunList], sites: frozenset[str]) -> str | None:
+    """A server lists another researcher's run only if it has received the catalogs of both its `sites`."""
+    pulled_sets = [
+        sites if item.caught_up_sites is None else item.caught_up_sites | item.current_sites for item in replies
+    ]
+    for site in () if any(sites <= pulled for pulled in pulled_sets) else sorted(sites):
+        if partners := sites.difference([site], *(pulled for pulled in pulled_sets if site in pulled)):
+            return f"no server has heard from both site {site} and site {min(partners)} since its start"
+    return None
+
+
 def _describe_group_gap(run_lists: Mapping[str, RunList], sites: frozenset[str], servers: Group) -> str | None:
     """Apply `is_read_quorum` to every pair of `sites`."""
     replies = [run_lists[server] for server in servers if server in run_lists]
@@ -132,7 +143,7 @@ def _describe_group_gap(run_lists: Mapping[str, RunList], sites: frozenset[str],
 
     # Only a site at level 1 has passed on the names of the sites that an absent server knows.
     if current_sites and all(is_covered(site, absent) for absent in sites - current_sites for site in sites - {absent}):
-        return None
+        return _describe_catalog_gap(replies, current_sites)
     names = sites - current_sites - pulled_sites or sites - (current_sites & pulled_sites)
     reason = f"these sites have not reported their runs: {', '.join(sorted(names))}"
     if absent_servers:

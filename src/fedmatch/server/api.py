@@ -13,7 +13,7 @@ from msgspec.structs import asdict, replace
 from fedmatch.errors import FedmatchError, InputError, NotFoundError, PolicyError, UnavailableError
 from fedmatch.protocol import api, messages
 from fedmatch.protocol.placement import COPY_COUNT
-from fedmatch.protocol.quorum import describe_missing_pulls
+from fedmatch.protocol.quorum import describe_missing_pulls, is_read_quorum
 from fedmatch.protocol.records import OutcomeStage, RunCommand, RunRecord, Signed, settle_cancellation
 from fedmatch.protocol.releases import decode_release_request
 from fedmatch.protocol.replies import describe_list_gap
@@ -87,9 +87,8 @@ class ResearcherApi:
 
         async def create_reply() -> api.Reply:
             reply = await self._dispatch_request(researcher.name, message := _DECODER.decode(body))
-            is_write = isinstance(message, api.SubmitRun | api.CommandRun)
-            if is_write and isinstance(reply, api.StatusReply) and api.SERVERS_PARAMETER not in request.query:
-                return _omit_single_site(reply)
+            if isinstance(reply, api.StatusReply) and api.SERVERS_PARAMETER not in request.query:
+                return _omit_insufficient_sites(reply, is_write=isinstance(message, api.SubmitRun | api.CommandRun))
             return reply
 
         response = await create_response(create_reply)
@@ -349,7 +348,8 @@ class ResearcherApi:
                 known_sites = sorted(self._sites.catalogs)
                 examples = ", ".join(known_sites[:20]) + (", ..." if len(known_sites) > 20 else "")
                 raise NotFoundError(f"site {name} has not connected to this server; it knows: {examples or 'none'}")
-        return [replace(self._get_site(researcher, name), is_connected=name in replying_sites) for name in names]
+        current_sites = {name for name in replying_sites if (link := self._sites.links.get(name)) and link.has_catalog}
+        return [replace(self._get_site(researcher, name), is_connected=name in current_sites) for name in names]
 
     async def _find_record(self, researcher: str, run_id: str) -> RunRecord:
         """Return the run's record if `researcher` may see it, after a short wait for sites that have not reported."""
@@ -398,7 +398,8 @@ class ResearcherApi:
         # A server that holds only some runs would go on misordering them after the correction of a clock.
         if not self._members.placement.is_partitioned:
             await self._wait_for_sites(record.request.sites)
-            record = replace(record, logical_time=self._runs.create_logical_time(record.submitted_at))
+            clock_time = time.time()  # Later runs may have arrived during the wait.
+            record = replace(record, submitted_at=clock_time, logical_time=self._runs.create_logical_time(clock_time))
         with self._scheduler.balancer.assign_run(record, request.loads) as assigned:
             return self._get_confirmation(await self._store_durably(assigned, request.signed_request, deadline))
 
@@ -490,12 +491,14 @@ class ResearcherApi:
         return exchange
 
 
-def _omit_single_site(reply: api.StatusReply) -> api.StatusReply:
-    """A client of release 0.3.0 takes any three of five witnesses for a write quorum, also two servers and a site."""
+def _omit_insufficient_sites(reply: api.StatusReply, *, is_write: bool) -> api.StatusReply:
+    """A client of release 0.3.0 takes any three of five witnesses for a quorum, also two servers and a site."""
     sites, witnesses = {reply.protein_site, reply.rna_site}, reply.witnesses or frozenset()
-    return (
-        reply if witnesses >= sites or len(reply.holders) < COPY_COUNT else replace(reply, witnesses=witnesses - sites)
-    )
+    if is_write:
+        are_sufficient = witnesses >= sites or len(reply.holders) < COPY_COUNT
+    else:
+        are_sufficient = is_read_quorum(reply.levels or {}, sites, reply.holders)
+    return reply if are_sufficient else replace(reply, witnesses=witnesses - sites)
 
 
 async def _wait_until(condition: Callable[[], bool], timeout_seconds: float = _CATCH_UP_SECONDS) -> None:

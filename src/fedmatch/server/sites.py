@@ -41,6 +41,8 @@ class SiteLink:
     """That of the last pull, without its records; None if the pull does not count for the catch-up."""
     status: messages.SiteStatus | None = None
     sent_status: messages.ServerStatus | None = None
+    has_catalog: bool = False
+    """A restored site reports its status before it may publish its catalog."""
 
 
 class SiteRegistry:
@@ -278,7 +280,7 @@ class SiteRegistry:
                 self._send_status(link)
                 self._on_change()
             case messages.Catalog():
-                self.received_catalogs[site] = message
+                self.received_catalogs[site], link.has_catalog = message, True
                 await self.store_catalog(site, message)
             case messages.RecordsChanged(RunRecord() as record):
                 await self._merge_record(link, record)
@@ -308,6 +310,8 @@ class SiteRegistry:
     async def store_catalog(self, site: str, catalog: messages.Catalog) -> None:
         """Keep the catalog, so that runs can be submitted while the site is offline."""
         self.catch_up.seen_sites |= {site}
+        if site in self.catch_up.retired_sites:
+            self.received_catalogs[site] = catalog
         if self.catalogs.get(site) != catalog:
             self.catalogs[site] = catalog
             try:

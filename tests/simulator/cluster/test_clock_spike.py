@@ -1,3 +1,9 @@
+import asyncio
+from unittest.mock import patch
+
+import pytest
+
+from fedmatch.server.api import ResearcherApi
 from tests.simulator.cluster.scenario import simulate_scenario
 from tests.simulator.cluster.test_catch_up import shift_clocks
 
@@ -12,3 +18,34 @@ def test_corrected_clock_orders_the_runs_of_five_servers_again():
         assert [status.run_id for status in reversed(statuses)] == list(scenario.checker.runs)[1:]
 
     simulate_scenario(execute_schedule, 5)
+
+
+def test_correct_clock_orders_a_submit_that_has_waited_for_its_sites():
+    async def wait_for_sites(_, sites):
+        await asyncio.sleep(1.5 * ("rna-2" in sites))
+
+    async def execute_schedule(scenario):
+        consortium = scenario.consortium
+        plan = consortium.create_plan("delayed", "rna-2", 2)
+        delayed = consortium.start_researcher("other", consortium.create_client("other").submit_plan, plan)
+        await asyncio.sleep(1)
+        await asyncio.gather(scenario.submit_runs(), delayed)
+        newer, older = await scenario.call_client("list_runs")
+        assert newer.submitted_at > older.submitted_at
+
+    with patch.object(ResearcherApi, "_wait_for_sites", wait_for_sites):
+        simulate_scenario(execute_schedule, 1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="logical times that followed the spike stay above it")
+def test_newest_run_is_listed_first_after_a_spike_and_the_addition_of_a_fourth_server():
+    async def execute_schedule(scenario):
+        with shift_clocks(3600):
+            run_id = await scenario.submit_runs()
+        await scenario.send_request(scenario.checker.remove_run, run_id)
+        await scenario.submit_runs()
+        await scenario.change_servers([scenario.consortium.create_server()], [])
+        run_id = await scenario.submit_runs()
+        assert (await scenario.call_client("list_runs", 1))[0].run_id == run_id
+
+    simulate_scenario(execute_schedule)

@@ -1,0 +1,66 @@
+"""A list must have the runs of other researchers that the policies show, or be refused."""
+
+import asyncio
+import shutil
+from unittest.mock import patch
+
+import pytest
+
+from fedmatch.client import Client
+from fedmatch.errors import UnavailableError
+from fedmatch.pki.authority import issue_node
+from fedmatch.pki.identity import Identity
+from fedmatch.protocol.messages import Catalog
+from fedmatch.protocol.spec import SIDES
+from fedmatch.site.daemon.service import _Site
+from tests.simulator.cluster.scenario import STEP_SECONDS, simulate_scenario
+from tests.simulator.cluster.test_catch_up import SERVERS, edit_config
+from tests.simulator.method import create_spec
+
+
+@pytest.fixture(autouse=True)
+def publish_datasets():
+    catalog = Catalog((), retired_digests={side: (create_spec(2).get_dataset(side),) for side in SIDES})
+    with patch.object(_Site, "_restrict_catalog", return_value=catalog):
+        yield
+
+
+async def list_as_colleague(scenario):
+    consortium = scenario.consortium
+    if not (directory := consortium.directory / "colleague").exists():
+        issue_node(consortium.directory / "authority", directory, "colleague", "researcher")
+        shutil.copy(consortium.directory / "node.toml", directory)
+    task = consortium.start_researcher("colleague", lambda: Client(directory).list_runs())
+    consortium.identities["colleague"] = Identity("colleague", "researcher")
+    return [status.run_id for status in await task]
+
+
+def test_new_server_lists_the_run_of_a_retired_site():
+    async def execute_schedule(scenario):
+        run_id, address = await scenario.submit_runs(), scenario.consortium.create_server()
+        await asyncio.sleep(1)
+        scenario.kill_nodes("rna-1")
+        for server in SERVERS[:2]:
+            edit_config(scenario, server, retired_sites=("rna-1",))
+        await scenario.restart_nodes(*SERVERS[:2])
+        assert await list_as_colleague(scenario) == [run_id]
+        await scenario.change_servers([address], ["server-1"])
+        await asyncio.sleep(STEP_SECONDS)
+        assert await list_as_colleague(scenario) == [run_id]
+
+    simulate_scenario(execute_schedule, 1)
+
+
+def test_list_is_refused_while_no_server_has_received_both_catalogs():
+    async def execute_schedule(scenario):
+        run_id = await scenario.submit_runs()
+        with scenario.separate_nodes(["protein-1"], SERVERS[:1]), scenario.separate_nodes(["rna-1"], SERVERS[1:]):
+            await asyncio.sleep(STEP_SECONDS)
+            assert await list_as_colleague(scenario) == [run_id]
+            await scenario.restart_nodes(*SERVERS)
+            with pytest.raises(UnavailableError, match="both site protein-1 and site rna-1"):
+                await list_as_colleague(scenario)
+        await asyncio.sleep(STEP_SECONDS)
+        assert await list_as_colleague(scenario) == [run_id]
+
+    simulate_scenario(execute_schedule)
