@@ -7,5 +7,6 @@
   up, an overview shows the catalog with the highest version.
 - **Test.** `tests/simulator/cluster/test_restored_catalog.py`.
 - **Failed attempt.** Reporting no status until then hid the reason for the wait, and the tests of restores hung.
-- **Limits.** That server still has its own old catalog, so a submit can be planned from it; the run gets no data.
-  A site cannot tell a volume snapshot from its own disk. It then lists the dataset, but sends none of its data.
+- **Second fix.** That server still called its own old catalog current, so a client asked no other. It now does so only once
+  the site has sent one on its present connection; until then, a plan is made as for an absent site.
+- **Limits.** A site cannot tell a volume snapshot from its own disk. It then lists the dataset, but sends none of its data.
