@@ -27,5 +27,5 @@ lead's test, lose a region with 90% of a tumour and 30% of the other cells.
 
 **Cost.** The server and shards learn the levels. A level is 0 unless the lineage has a selected meta-cell, which meets the floors.
 
-**Left.** A region without a type that is a minority of its own populations, such as the labelled T cells of the spleen, has the counts of a
-whole region. An expected failure in the same file shows it.
+A region without a type that is a minority of its own populations has the counts of a whole region, so
+[a test of the cells' positions](bug-many-type-filter.md) has replaced the levels.

@@ -146,7 +146,6 @@ def test_a_quadrant_without_its_t_cells_leaves_those_of_the_partner_unmatched(ti
     assert get_matched_share(run, "rna", rna.labels == "Tumour") > 0.9
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="most cells of the T populations are still selected")
 def test_a_region_without_a_minority_type_leaves_that_type_of_the_partner_unmatched(tissues, spleen):
     protein, rna = spleen
     region = find_quadrant(protein, [False, False]) & (protein.labels != "T")
@@ -154,7 +153,28 @@ def test_a_region_without_a_minority_type_leaves_that_type_of_the_partner_unmatc
     assert get_matched_share(run, "rna", rna.labels == "T") < 0.25
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the filter passes both tests for a region")
+def test_a_region_without_a_subtype_leaves_that_subtype_of_the_partner_unmatched(tissues, blood):
+    protein, rna = blood
+    region = (np.random.default_rng(0).random(len(protein.labels)) < 0.5) & (protein.labels != "T.CD4.Naive")
+    run = match_tissues(protein, rna, tissues.read_links("teaseq"), protein=region)
+    assert get_matched_share(run, "rna", rna.labels == "T.CD4.Naive") < 0.25
+    assert get_matched_share(run, "rna", find_cells(rna, "B", "Mono")) > 0.9
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="many cells of the myeloid populations have other labels")
+def test_a_region_without_a_type_with_noisy_labels_leaves_that_type_of_the_partner_unmatched(tissues, spleen):
+    protein, rna = spleen
+    is_myeloid = [find_cells(tissue, "Mono", "Mph", "Neutro", "DC", "pDC") for tissue in spleen]
+    region = find_quadrant(protein, [True, True]) & ~is_myeloid[0]
+    run = match_tissues(protein, rna, tissues.read_links(SPLEEN), protein=region)
+    assert get_matched_share(run, "rna", is_myeloid[1]) < 0.25
+
+
+def test_a_filter_that_selects_every_cell_changes_no_pair(blood):
+    runs = match_tissues(*blood), match_tissues(*blood, protein=np.ones(len(blood[0].labels), bool))
+    np.testing.assert_array_equal(*(compute_result(run, "rna")["pair"] for run in runs))
+
+
 def test_a_filter_on_all_other_lineages_leaves_the_myeloid_cells_of_the_partner_unmatched(tissues, spleen):
     def sample_cells(cells):
         return cells[np.sort(np.random.default_rng(5).permutation(len(cells))[:12_000])]

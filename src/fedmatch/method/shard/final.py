@@ -56,7 +56,7 @@ def _decode_summary(summary: Arrays, link_count: int) -> tuple[Populations, Arra
     if not 0 <= indices.min() <= indices.max() < len(populations.shares):
         raise InputError(f"the received array 'populations' has a value outside range({len(populations.shares)})")
     vectors = decode_directions(summary)
-    offers = measure_offers(populations, vectors, indices, summary["region_evidence"])
+    offers = measure_offers(summary["direction_peaks"] > 0, indices, summary["region_evidence"])
     return populations._replace(selection=offers), vectors
 
 

@@ -137,15 +137,5 @@ class SiteModel:
         if self._selection is not None:
             is_selected[: len(self._selection.metacells)] = self._selection.metacells
         masks = calls.compute_permitted_masks(partner).take(metacells)
-        is_selected, cell_counts = is_selected.take(metacells), self._count_filtered_cells(restriction)
-        return RoundModel(self._dataset, restriction, self._side, self._spec, masks, is_selected, cell_counts)
-
-    def _count_filtered_cells(self, restriction: Restriction) -> Array:
-        """Return the numbers of selected and of other cells in each shared population, or zeros without a filter."""
-        structure, shared_count = restriction.structure, len(restriction.structure.masses)
-        if self._selection is None:
-            return np.zeros((2, structure.shared_population_count), np.int64)
-        offsets, metacells = self._dataset.metacell_offsets[:], restriction.metacells[:shared_count]
-        selected_counts = np.diff(np.searchsorted(np.flatnonzero(self._selection.cells), offsets))
-        counts = selected_counts[metacells], (np.diff(offsets) - selected_counts)[metacells]
-        return np.array([np.bincount(structure.populations[:shared_count], weights) for weights in counts], np.int64)
+        is_selected, cell_mask = is_selected.take(metacells), self._selection.cells if self._selection else None
+        return RoundModel(self._dataset, restriction, self._side, self._spec, masks, is_selected, cell_mask)

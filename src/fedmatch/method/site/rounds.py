@@ -25,6 +25,7 @@ from fedmatch.method.regions import measure_region_evidence
 from fedmatch.method.schema import EXCHANGE_ROUND_INDICES, FINAL_ROUND_INDEX
 from fedmatch.method.site.compactness import estimate_compactness
 from fedmatch.method.site.dataset import CalledDataset
+from fedmatch.method.site.filters import sample_filtered_cells
 from fedmatch.method.site.frame import Frame, standardize_links
 from fedmatch.method.site.pls import Block
 from fedmatch.method.site.projection import compute_directions, compute_scores, create_projection
@@ -70,7 +71,7 @@ class RoundModel:
     """`masks` and `is_selected` have an element for each meta-cell of `restriction`.
 
     The masks are their permitted lineages, or zeros to ignore those. The partner's cells can be matched only to
-    selected meta-cells. `cell_counts` is the argument of `measure_region_evidence`.
+    selected meta-cells. `cell_mask` has the cells that the run's filter selects, and is None without a filter.
     """
 
     def __init__(
@@ -81,13 +82,13 @@ class RoundModel:
         spec: Spec,
         masks: Array,
         is_selected: Array,
-        cell_counts: Array,
+        cell_mask: Array | None,
     ) -> None:
         self._dataset, self.restriction, self._structure = dataset, restriction, restriction.structure
         self._side = side
         self._spec = spec
         self._slot_order = compute_slot_order(dataset, spec, len(self._structure.masses))
-        self.masks, self._is_selected, self._cell_counts = masks, is_selected, cell_counts
+        self.masks, self._is_selected, self._cell_mask = masks, is_selected, cell_mask
         self._frame: Frame | None = None
 
     def run_round(self, round_index: int, state: Arrays) -> Steps:
@@ -196,8 +197,11 @@ class RoundModel:
             selection=structure.average_populations(self._is_selected[:, None])[:, 0],
         )
         shared_populations = populations.select_rows(slice(structure.shared_population_count))
+        sample = None
+        if self._cell_mask is not None:
+            sample = sample_filtered_cells(self._dataset, self.restriction, self._cell_mask, state["mean"], loadings)
         summary = encode_populations(shared_populations) | {
-            "region_evidence": measure_region_evidence(shared_populations, self._cell_counts),
+            "region_evidence": measure_region_evidence(shared_populations, sample),
             "compactness": encode_values(compactness, UNIT_SCALE, np.int8)[order],
             "lineages": self.masks[order],
             "populations": structure.populations[order].astype(np.int8),
