@@ -171,14 +171,26 @@ def test_the_t_cells_of_three_donors_are_confirmed_under_the_donor_floor(tissues
     assert "T" in set(rna.dataset.lineages.shared) - set(rna.dataset.lineages.unconfirmed)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="granulocyte progenitors express the neutrophil program")
 def test_marrow_progenitors_do_not_contradict_a_declaration_without_myeloid(tissues):
     protein = tissues.prepare_tissue("cytof_marrow", "protein", MARROW)
     lineages = tuple(name for name in MARROW if name != "myeloid")
     rna = tissues.prepare_tissue(
         "cytof_marrow", "rna", lineages, lambda cells: cells[~cells.obs["label"].isin(["Mono", "cDC", "pDC"])]
     )
-    assert match_tissues(protein, rna).reports[-1].failure is None
+    run = match_tissues(protein, rna)
+    assert run.reports[-1].failure is None
+    assert (compute_result(run, "protein")["pair"][protein.labels == "Mono"] >= 0).mean() < 0.05
+
+
+@pytest.mark.parametrize(
+    ("omitted", "removed_labels"), [({"myeloid"}, []), ({"myeloid", "progenitor"}, ["Mono", "cDC", "pDC", "HSPC"])]
+)
+def test_only_declared_progenitors_are_exempt_from_the_omitted_myeloid_cells(tissues, omitted, removed_labels):
+    lineages = tuple(name for name in MARROW if name not in omitted)
+    rna = tissues.prepare_tissue(
+        "cytof_marrow", "rna", lineages, lambda cells: cells[~cells.obs["label"].isin(removed_labels)]
+    )
+    assert "myeloid" in rna.dataset.lineages.omitted
 
 
 def test_ambient_transcripts_do_not_stand_for_a_local_tumour(tissues):

@@ -115,9 +115,15 @@ def call_populations(evidence: Evidence, side: Side, declared: tuple[str, ...], 
     )
 
 
-def find_omitted_lineages(calls: PopulationCalls, declared: tuple[str, ...], shared_sizes: Array) -> tuple[str, ...]:
-    """Return the lineages of the shared populations that rule out all `declared` ones in the undeclared `calls`."""
-    rows = np.flatnonzero(calls.masks.permitted[: len(shared_sizes)] & encode_lineages(declared) == 0)
+def find_omitted_lineages(
+    calls: PopulationCalls, declared: tuple[str, ...], shared_sizes: Array, is_progenitor: Array
+) -> tuple[str, ...]:
+    """Return the lineages of the shared populations that rule out all `declared` ones in the undeclared `calls`.
+
+    A population with `is_progenitor` permits that lineage, although it has the program of its descendants.
+    """
+    permitted = calls.masks.permitted | is_progenitor * encode_lineages(("progenitor",))
+    rows = np.flatnonzero(permitted[: len(shared_sizes)] & encode_lineages(declared) == 0)
     if shared_sizes[rows].sum() < _MAX_OMITTED_SHARE * shared_sizes.sum():
         rows = rows[calls.is_confirmed[calls.indices[rows]]]
     if shared_sizes[rows].sum() < _MAX_CONFIRMED_OMITTED_SHARE * shared_sizes.sum():

@@ -32,6 +32,8 @@ _PROGRAM_GENE_COUNT = 3
 _CYTOTOXIC_SHARE = 0.5
 """Of the T program's level, which is subtracted from the NK program's: cytotoxic T cells express both."""
 _MIN_FOREIGN_GENE_LEVEL = 0.15
+_MIN_GRANULE_LEVEL = 0.5
+"""Most granulocyte-monocyte progenitors have 0.6 or more, and mature monocytes under 0.1."""
 _TYPICAL_GENE_LEVEL = 2.0
 """The log-normalised value of a gene in a cell that expresses it."""
 
@@ -64,6 +66,15 @@ def estimate_unscaled_means(means: Array, backgrounds: Array) -> Array:
     return _TYPICAL_GENE_LEVEL * (means - backgrounds) * np.maximum(-backgrounds, 0) / (1 + backgrounds * backgrounds)
 
 
+def _compute_gene_levels(means: Array) -> Array:
+    return average_columns(1 - compute_exponential(-np.maximum(means, 0)).T)
+
+
+def find_myeloid_progenitors(granule_means: Array) -> Array:
+    """`granule_means` has each population's mean normalised value of each primary granule gene of the dataset."""
+    return _compute_gene_levels(granule_means) >= _MIN_GRANULE_LEVEL
+
+
 def compute_gene_evidence(program_means: Sequence[Array], shared_count: int) -> Evidence:
     """`program_means` has, for each of `GENE_PROGRAMS`, each population's mean normalised value of each gene."""
     levels = np.zeros((len(LINEAGES), len(program_means[0])), np.float32)
@@ -71,8 +82,7 @@ def compute_gene_evidence(program_means: Sequence[Array], shared_count: int) -> 
     for program, means in zip(GENE_PROGRAMS, program_means, strict=True):
         if means.shape[1] >= _PROGRAM_GENE_COUNT:
             index, highest = LINEAGES.index(program.lineage), np.sort(means)[:, -_PROGRAM_GENE_COUNT:]
-            program_levels = average_columns(1 - compute_exponential(-np.maximum(highest, 0)).T)
-            levels[index], is_testable[index] = np.maximum(levels[index], program_levels), True
+            levels[index], is_testable[index] = np.maximum(levels[index], _compute_gene_levels(highest)), True
     nk_levels = levels[LINEAGES.index("NK")]
     nk_levels[:] = np.maximum(nk_levels - _CYTOTOXIC_SHARE * levels[LINEAGES.index("T")], 0)
     second, first = np.sort(levels, axis=0)[-2:]

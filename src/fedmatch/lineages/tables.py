@@ -49,6 +49,8 @@ GENE_PROGRAMS = (
     _define_program("endothelial", "endothelial", "CDH5 CLDN5 PECAM1 PLVAP RAMP2 VWF"),
     _define_program("stromal", "stromal", "ACTA2 COL1A1 COL1A2 COL3A1 DCN LUM PDGFRB RGS5"),
 )
+_PRIMARY_GRANULE_GENES = ("AZU1", "ELANE", "MPO")
+"""The part of the neutrophil program that granulocyte-monocyte progenitors transcribe, and mature cells do not."""
 
 DEFINING_MARKERS = {
     "T": ("CD2", "CD3", "CD3d", "CD3e", "CD3g", "CD4", "CD5", "CD7", "CD8", "CD8a", "CD8b", "TCRab", "TCRb"),
@@ -112,6 +114,11 @@ def find_program_genes(genes: Sequence[str]) -> list[list[str]]:
         sorted({gene for symbol in program.genes + program.mouse_genes for gene in _find_gene(index, symbol)})
         for program in GENE_PROGRAMS
     ]
+
+
+def find_primary_granule_genes(genes: Sequence[str]) -> list[str]:
+    index = GeneIndex(genes)
+    return [gene for symbol in _PRIMARY_GRANULE_GENES for gene in _find_gene(index, symbol)]
 
 
 @cache

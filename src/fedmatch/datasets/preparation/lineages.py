@@ -14,10 +14,15 @@ from fedmatch.datasets.preparation.normalization import Normalization, linearize
 from fedmatch.datasets.preparation.workers import Workers
 from fedmatch.datasets.sources.base import CellSource, ValueScale
 from fedmatch.lineages.calls import call_cells, call_populations, find_omitted_lineages
-from fedmatch.lineages.evidence import MarkerPanel, compute_gene_evidence, estimate_unscaled_means
+from fedmatch.lineages.evidence import (
+    MarkerPanel,
+    compute_gene_evidence,
+    estimate_unscaled_means,
+    find_myeloid_progenitors,
+)
 from fedmatch.lineages.names import LINEAGES, normalize_lineages
 from fedmatch.lineages.stored import DatasetLineages
-from fedmatch.lineages.tables import find_program_genes, resolve_marker_names
+from fedmatch.lineages.tables import find_primary_granule_genes, find_program_genes, resolve_marker_names
 from fedmatch.numerics.elementary import compute_exponential
 from fedmatch.numerics.structure import Structure
 from fedmatch.numerics.vectors import divide_safely
@@ -79,7 +84,12 @@ def call_lineages(
             means = estimate_unscaled_means(means, inputs.backgrounds)
         program_means = [means[:, np.isin(inputs.feature_indices, program) & has_levels] for program in programs]
         evidence = undeclared_evidence = compute_gene_evidence(program_means, shared_count)
+        granule_features = [
+            source.feature_names.index(gene) for gene in find_primary_granule_genes(source.feature_names)
+        ]
+        is_progenitor = find_myeloid_progenitors(means[:, np.isin(inputs.feature_indices, granule_features)])
     else:
+        is_progenitor = np.zeros(len(sizes), bool)
         levels = divide_safely(np.maximum(compute_exponential(means) - 1, 0), normalization.feature_factors)
         names = resolve_marker_names(source.feature_names, options.source.get_marker_genes())
         panel = MarkerPanel(names, levels + np.maximum(normalization.feature_baselines, 0), sizes, shared_count)
@@ -96,7 +106,8 @@ def call_lineages(
         lineages = replace(lineages, unconfirmed=(), covered=())
     elif declared:
         undeclared_calls = call_populations(undeclared_evidence, options.side, (), sizes[:shared_count])
-        lineages = replace(lineages, omitted=find_omitted_lineages(undeclared_calls, declared, sizes[:shared_count]))
+        omitted = find_omitted_lineages(undeclared_calls, declared, sizes[:shared_count], is_progenitor)
+        lineages = replace(lineages, omitted=omitted)
     return lineages, arrays | {
         "metacell_lineages": calls.indices[structure.populations],
         "metacell_lineage_masks": np.stack(calls.masks)[:, structure.populations],
