@@ -19,7 +19,7 @@ def enter_directory(tmp_path, monkeypatch):
 @pytest.fixture
 def prepare_arguments():
     run_command("init", "site", "--directory", "site", "--name", "north", "--server", "hub=https://hub.example:8443")
-    options = "--side", "protein", "--name", "tonsil", "--donor-column", "donor", "--lineages", "none"
+    options = "--side", "protein", "--name", "tonsil", "--donor-column", "donor", "--lineages", "T,B,myeloid"
     return "site", "prepare", "--directory", "site", *options
 
 
