@@ -14,4 +14,5 @@ of a site wrong. So the new calls count only below a contrast of 5.5, and above 
 run, which had 59% wrong.
 
 **Test.** `test_undeclared_images_with_a_high_background_pass_the_lineage_check` in `tests/method/test_lineage_checks.py`. Its second case is
-the run that still fails.
+the run that still fails. Its endothelium is distinct in 1% of the meta-cells, but so is an epithelium that the tissue lacks, so a
+lower limit on that share is no fix.

@@ -29,6 +29,8 @@ under a filter that omits nothing else.
 Of the filters on types, 26 were over 10 points worse than with the rule of 0.3.0, and now 2 are. The limits were chosen on these
 cases. On seven further samples, 13 of 500 were, and now none is.
 
+In 481 whole runs against release 0.3.0 itself, 49%, 57% and 56% of the partner's cells get the right lineage, and 3.0%, 3.9% and 3.5% a wrong one.
+
 | Also tried | Result |
 |---|---|
 | Deleting only the lead's test | It fixes the filters on types, but not the regions without a type. The last row falls to 71 |

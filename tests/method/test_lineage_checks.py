@@ -14,7 +14,6 @@ from tests.method.tissues import BLOOD, STROMA, TUMOUR, Tissue, compute_partner_
 
 EPITHELIAL_LABELS = ["Epithelial", "Myoepithelial", "Tumour"]
 MARROW = (*BLOOD, "erythroid", "progenitor")
-RARE_LINEAGE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="doublets can imitate a lineage under 5%")
 
 
 def remove_epithelium(cells):
@@ -154,7 +153,7 @@ def test_the_mixed_shared_metacells_of_a_mostly_local_tumour_confirm_its_lineage
     [
         ("cytof_marrow", None, MARROW, {"progenitor"}),
         ("mibi_dcis", "CID4535", TUMOUR, {"T", "myeloid"}),
-        pytest.param("mibi_dcis", "CID4535", TUMOUR, {"B"}, marks=RARE_LINEAGE),
+        ("mibi_dcis", "CID4535", TUMOUR, {"B"}),
     ],
 )
 def test_a_large_rna_lineage_beside_a_brighter_one_is_confirmed(tissues, name, donor, lineages, expected):
@@ -162,6 +161,15 @@ def test_a_large_rna_lineage_beside_a_brighter_one_is_confirmed(tissues, name, d
         name, "rna", lineages, lambda cells: cells[cells.obs["donor"] == donor] if donor else cells
     )
     assert expected <= set(rna.dataset.lineages.shared) - set(rna.dataset.lineages.unconfirmed)
+
+
+def test_the_largest_imitation_of_an_rna_lineage_stays_unconfirmed(tissues):
+    def remove_t_cells(cells):
+        cells = cells[np.sort(np.random.default_rng(5).permutation(len(cells))[: len(cells) * 2 // 3])]
+        return cells[~cells.obs["label"].str.fullmatch(r"c\d_(0|1|2|5|6|7|8|11)")]
+
+    lineages = tissues.prepare_tissue("mimitou", "rna", BLOOD, remove_t_cells).dataset.lineages
+    assert "T" in set(lineages.shared) & set(lineages.unconfirmed)
 
 
 def test_the_t_cells_of_three_donors_are_confirmed_under_the_donor_floor(tissues):

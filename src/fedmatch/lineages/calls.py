@@ -18,6 +18,8 @@ _HIDING_UNKNOWN_SHARE = 0.05
 _CONFIRMING_FACTOR, _RARE_SHARE = 0.55, 0.05
 _RARE_CONFIRMING_FACTORS: dict[Side, float] = {"protein": 0.7, "rna": 0.75}
 """Of the dataset's best ratio, which one population of a lineage must reach. Doublets can imitate a rare lineage."""
+_MAX_DOUBLET_SHARE = 0.035
+"""Of the RNA meta-cells. In real data, doublets imitate an absent lineage in up to 2.9%."""
 _MAX_OMITTED_SHARE = 0.25
 """Of the meta-cells that contradict a declaration. Spillover makes up to a fifth contradict a right one."""
 _MAX_CONFIRMED_OMITTED_SHARE = 0.1
@@ -47,12 +49,12 @@ def _get_names(flags: Array) -> tuple[str, ...]:
     return decode_lineages(int(pack_masks(flags)))
 
 
-def _find_rare_lineages(is_called: Array, sizes: Array) -> Array:
-    return np.less((sizes[:, None] * is_called).sum(axis=0), _RARE_SHARE * sizes.sum())
+def _find_rare_lineages(is_called: Array, sizes: Array, max_share: float) -> Array:
+    return np.less((sizes[:, None] * is_called).sum(axis=0), max_share * sizes.sum())
 
 
 def _find_confirmed_lineages(ratios: Array, is_called: Array, evidence: Evidence, side: Side, sizes: Array) -> Array:
-    is_rare = _find_rare_lineages(is_called, sizes)
+    is_rare = _find_rare_lineages(is_called, sizes, _RARE_SHARE)
     factors = np.where(is_rare, _RARE_CONFIRMING_FACTORS[side], _CONFIRMING_FACTOR)
     best = (ratios * is_called).max(axis=0)
     is_bright = is_called & evidence.has_bright_markers[: len(sizes)] & (ratios >= _BRIGHT_CONFIRMING_RATIO)
@@ -91,7 +93,7 @@ def call_populations(evidence: Evidence, side: Side, declared: tuple[str, ...], 
             index = LINEAGES.index("epithelial")
             is_called[:, index] &= ratios[shared, index] >= _MIN_EPITHELIAL_FACTOR * ratios[shared].max()
             # Doublets are rare, so only ambient epithelial transcripts imitate a frequent, evident lineage.
-            can_be_imitated = _find_rare_lineages(is_called, shared_sizes) | ~is_evident
+            can_be_imitated = _find_rare_lineages(is_called, shared_sizes, _MAX_DOUBLET_SHARE) | ~is_evident
             can_be_imitated[index] = True
             is_unconfirmed &= can_be_imitated
         is_present = is_present & (is_called.any(axis=0) | ~evidence.is_testable)
