@@ -184,3 +184,10 @@ def test_integer_index_mixed_categories_and_an_index_in_uns_are_accepted(objects
     protein.uns["protein_names"] = protein.var_names
     fedmatch.match(protein, rna)
     assert all((data.obs["match_pair"] >= 0).mean() > 0.9 for data in objects)
+
+
+def test_ambiguous_scale_names_only_the_parameter(objects):
+    protein, rna = objects
+    protein.X = np.vstack([protein.X[:1000], np.log1p(protein.X[1000:])])
+    with pytest.raises(InputError, match=r"state the scale with protein_scale$"):
+        fedmatch.match(protein, rna)

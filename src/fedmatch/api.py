@@ -33,7 +33,7 @@ _PARAMETER_NAMES = {
     "--drop-feature": "drop_features",
     "--keep-feature": "keep_features",
     "--layer NAME": "protein_layer or rna_layer",
-    "--value-scale": "protein_scale or rna_scale",
+    **{f"--value-scale, or with --{side}-scale in `match`": f"{side}_scale" for side in SIDES},
     "--compartment": "compartment",
     "--links": "links",
     "--protein-lineages": "protein_lineages",

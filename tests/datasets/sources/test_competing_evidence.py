@@ -112,3 +112,16 @@ def test_marker_column_takes_precedence_over_a_gene_column(tmp_path, column):
     panel = pd.DataFrame({"marker": MARKERS, column: [*GENES[:-1], ""]}, list("012345"))
     path = write_h5ad(tmp_path, anndata.AnnData(draw_intensities(MARKERS).to_numpy(), var=panel))
     assert read_contents(path, "protein")["features"] == MARKERS
+
+
+@pytest.mark.parametrize(
+    ("fields", "expected"),
+    [([310, 25, 7, 112, 54, 9], GENES), (["Gene Expression"] * 5 + ["Antibody Capture"], GENES[:5])],
+)
+def test_annotation_in_a_list_without_a_header_does_not_name_the_genes(tmp_path, fields, expected):
+    lists = {
+        "barcodes.tsv": "\n".join(f"AAAC-{index}" for index in range(CELL_COUNT)),
+        "features.tsv": pd.Series(fields, GENES).to_csv(sep="\t", header=False),
+    }
+    path = write_matrix_market(tmp_path, draw_intensities(GENES).round(), lists)
+    assert read_contents(path, "rna")["features"] == expected

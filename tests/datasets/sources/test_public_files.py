@@ -11,6 +11,7 @@ from typer.testing import CliRunner
 
 from fedmatch.cli.inspect import inspect_file
 from fedmatch.datasets.sources.formats import open_source
+from fedmatch.datasets.sources.scale import infer_value_scale
 from fedmatch.errors import InputError
 from tests.datasets.sources.reading import read_dense
 
@@ -111,3 +112,11 @@ def test_inspect_lists_links_and_dropped_columns(tmp_path):
     output = " ".join(run_inspect(tmp_path / "cells.csv", "--drop-feature", "CD4", "--keep-feature", "*Novel").split())
     for expected in ("PD1 -> PDCD1", "unlinked markers [bold]Novel", "nuclear stain DAPI", "on request CD4"):
         assert expected in output
+
+
+@pytest.mark.parametrize("donor", ["1", "29", "32"])
+def test_one_donor_of_a_standardized_cohort_keeps_its_scale(shared_data, tmp_path, donor):
+    cells = anndata.read_h5ad(shared_data / "mibi_breast" / "protein.h5ad")
+    cells[cells.obs["donor"] == donor].copy().write_h5ad(tmp_path / "donor.h5ad")
+    with open_source(tmp_path / "donor.h5ad", "protein") as source:
+        assert infer_value_scale(source) == "intensities"

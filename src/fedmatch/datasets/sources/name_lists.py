@@ -89,10 +89,21 @@ def _select_name_column(features: NameList, headers: list[str]) -> int:
     return max(range(len(headers)), key=lambda index: rank_name_column(features.get_column(index)))
 
 
+def _are_annotations(values: list[str]) -> bool:
+    """Whether `values` are numbers, feature types or other categories, and so name no features."""
+    return (
+        not any(re.search("[A-DF-Za-df-z]", value) for value in values)
+        or 2 * sum(map(bool, map(get_feature_side, values))) > len(values)
+        or len(set(values)) <= len(values) / 10
+    )
+
+
 def describe_features(features: NameList, choices: dict[str, str], is_legacy: bool) -> list[Column]:
     """`choices` records the column of the names, or prescribes it."""
     header, rows = features
     if header is None:
+        if not is_legacy and all(len(fields) > 1 for fields in rows) and _are_annotations(features.get_column(1)):
+            return [Column(row[0], feature_type=next(filter(get_feature_side, row[1:]), "")) for row in rows]
         has_types = all(len(fields) > 2 for fields in rows)
         # The symbol follows the id, except in BD Rhapsody's and some GEO files.
         is_first = all(len(fields) > 1 and is_ensembl_id(fields[1]) > is_ensembl_id(fields[0]) for fields in rows[:9])

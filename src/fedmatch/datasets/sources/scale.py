@@ -158,6 +158,9 @@ def _classify_tail(matrix: Array) -> _Tail | None:
             return _Tail(is_long=True, is_decisive=False)
         if tail < upper:
             tail, (lower, upper) = share, _AMBIGUOUS_CLIPPED_TAILS
+    elif _is_centered(matrix):
+        # The tails of one standardised cohort's donors lie on both sides of any limit.
+        lower = upper = lower if matrix.max() > _MAX_LOG_VALUE else (lower + upper) / 2
     is_decisive = tail <= lower or (tail >= upper and _confirm_long_tail(matrix, clipped_tail is not None))
     return _Tail(tail > (lower + upper) / 2, is_decisive)
 
