@@ -12,3 +12,9 @@
   On two or four cores, `fedmatch.match` exceeds that limit, which also counts an arena of 1 GiB
   that Arrow reserves but hardly uses. Returning freed memory between the stages did not suffice on four cores.
 - **Cost.** The two preparations no longer overlap.
+
+**Second fix.** On four cores the data segment peaked at 4.37 GiB while the results were built, which held a second copy of
+6 million names as Python strings. They now share the caller's names, and the run completes under the limit with the same version. The peak,
+3.97 GiB with 2.65 GiB of anonymous resident memory, is now in the RNA preparation, so the margin under `prlimit --data` is small.
+Arrow's arena stays: replacing its allocator would change the caller's whole process.
+Test: `tests/results/test_export.py::test_anndata_shares_loaded_names_only_if_they_are_equal`.
