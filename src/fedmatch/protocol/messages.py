@@ -331,6 +331,8 @@ class SiteStatus(Message, frozen=True):
     configured_servers: tuple[Name, ...] = ()
     catch_up_reason: str | None = None
     """Why the site would refuse the steps of some runs until it has caught up."""
+    is_catalog_outdated: bool = False
+    """Whether the site cannot send this server a change of its catalog, because its audit log is not writable."""
 
 
 class ServerStatus(Message, frozen=True):

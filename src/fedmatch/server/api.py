@@ -258,6 +258,9 @@ class ResearcherApi:
         return run_list.statuses
 
     def _check_listed(self, researcher: str, record: RunRecord) -> None:
+        for name in record.request.sites:
+            if (status := self._sites.get_status(name)) and status.is_catalog_outdated:
+                raise UnavailableError(f"site {name} cannot publish its policy, because its audit log is not writable")
         if site := find_hiding_site(self._sites.catalogs, researcher, record.request):
             name = f"site {site}" if researcher == record.request.researcher else "one of its sites"
             raise PolicyError(f"run {record.run_id} is hidden: the policy of {name} does not list {researcher} for it")

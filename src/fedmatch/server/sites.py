@@ -272,6 +272,8 @@ class SiteRegistry:
         match message:
             case messages.SiteStatus():
                 link.status = message
+                if message.is_catalog_outdated:
+                    self.received_catalogs.pop(site, None)
                 self._members.set_configured_servers(site, message.configured_servers)
                 if self._members.describe_conflict(site):
                     self.catch_up.history.remove_peer(site)

@@ -1,10 +1,13 @@
 """A list must have the runs of other researchers that the policies show, or be refused."""
 
 import asyncio
+import errno
 import shutil
+from contextlib import nullcontext
 from unittest.mock import patch
 
 import pytest
+from msgspec.structs import replace
 
 from fedmatch.client import Client
 from fedmatch.errors import UnavailableError
@@ -13,6 +16,8 @@ from fedmatch.pki.identity import Identity
 from fedmatch.protocol.messages import Catalog
 from fedmatch.protocol.spec import SIDES
 from fedmatch.site.daemon.service import _Site
+from fedmatch.site.governance.egress import Egress
+from tests.simulator.cluster.consortium import SITES
 from tests.simulator.cluster.scenario import STEP_SECONDS, simulate_scenario
 from tests.simulator.cluster.test_catch_up import SERVERS, edit_config
 from tests.simulator.method import create_spec
@@ -62,5 +67,27 @@ def test_list_is_refused_while_no_server_has_received_both_catalogs():
                 await list_as_colleague(scenario)
         await asyncio.sleep(STEP_SECONDS)
         assert await list_as_colleague(scenario) == [run_id]
+
+    simulate_scenario(execute_schedule)
+
+
+@pytest.mark.parametrize("is_edited", [False, True])
+def test_catalog_does_not_count_while_its_site_cannot_publish_an_edit(is_edited):
+    async def execute_schedule(scenario):
+        run_id = await scenario.submit_runs()
+        with patch.object(Egress, "_append_entry", side_effect=OSError(errno.ENOSPC, "No space left on device")):
+            if is_edited:
+                _Site._restrict_catalog.return_value = replace(_Site._restrict_catalog(), researchers=("researcher",))
+            with scenario.separate_nodes(SITES, SERVERS):
+                await asyncio.sleep(STEP_SECONDS)
+            await asyncio.sleep(STEP_SECONDS)
+            assert (await scenario.call_client("get_status", run_id)).state == "succeeded"
+            with pytest.raises(UnavailableError) if is_edited else nullcontext():
+                assert await list_as_colleague(scenario) == [run_id]
+            with pytest.raises(UnavailableError, match="cannot publish") if is_edited else nullcontext():
+                await scenario.call_client("get_record", run_id)
+        await asyncio.sleep(STEP_SECONDS)
+        assert await list_as_colleague(scenario) == ([] if is_edited else [run_id])
+        assert (await scenario.call_client("get_record", run_id)).has_result
 
     simulate_scenario(execute_schedule)

@@ -53,6 +53,7 @@ class ServerLink:
     """The site's membership version at the last exchange of withdrawals, and the reply's `is_complete`."""
     announced_progress: _Progress | None = None
     is_catalog_pending: bool = True
+    is_catalog_outdated: bool = False
     sent_catalog: messages.Catalog | None = None
     sent_status: messages.SiteStatus | None = None
     status_due_time: float | None = None
@@ -184,6 +185,8 @@ class ServerLinks:
             link_status = status
             if holders and not link.is_outdated:
                 link_status = replace(status, missing_results=tuple(r for r in holders if name in holders[r]))
+            if link.is_catalog_outdated:
+                link_status = replace(link_status, is_catalog_outdated=True)
             if link.sent_status is not link_status and (status.is_disk_blocked or not link.is_catalog_pending):
                 self._send_status(link, link_status)
             version = self._members.membership.version

@@ -54,6 +54,8 @@ class _Site:
         self._layout = layout
         self._is_changed, self._are_files_changed = asyncio.Event(), asyncio.Event()
         self._written_replay_failures: dict[str, messages.Rejected] | None = None
+        self._published_catalog: messages.Catalog | None = None
+        """The last one that this process has sent to all connected servers, with version 0."""
         self._loop = asyncio.get_running_loop()
         thread_count = layout.config.thread_count or get_default_thread_count()
         site = read_identity(layout.directory).name
@@ -154,6 +156,8 @@ class _Site:
                 if may_publish:
                     await self._publish_catalog(link, catalog)
                 link.is_catalog_pending = False
+            if links and all(link.sent_catalog is catalog for link in links):
+                self._published_catalog = replace(catalog, version=0)
             self._is_changed.set()
             try:
                 await self._call_disk(self._exchange_replay_files)
@@ -193,8 +197,9 @@ class _Site:
             message = await self._call_disk(self._host.egress.authorize_message, catalog, link.connection.peer.name)
         except OSError as error:
             _LOGGER.error("cannot publish the catalog, because the audit log is not writable: %s", error)
+            link.is_catalog_outdated = self._published_catalog not in (None, replace(catalog, version=0))
         else:
-            link.sent_catalog = catalog
+            link.sent_catalog, link.is_catalog_outdated = catalog, False
             link.connection.notify(message)
 
     async def _handle_message(self, link: ServerLink, message: messages.ServerToSite) -> messages.SiteToServer | None:
