@@ -95,7 +95,7 @@ class Client:
     def _place_request(self, request: RunRequest, server: str) -> RunRequest:
         """Draw nonces until `server`, which has just answered, is one of the run's. All three could be down."""
         placement = self._servers.members.placement
-        while server in placement.all_servers:
+        while server in placement.live_servers:
             if server in placement.get_holders(compute_run_id(msgspec.msgpack.encode(request))):
                 break
             request = msgspec.structs.replace(request, nonce=secrets.token_hex(16))

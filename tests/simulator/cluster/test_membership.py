@@ -15,6 +15,7 @@ from fedmatch.client import Client
 from fedmatch.deploy import servers
 from fedmatch.errors import InputError, UnavailableError
 from fedmatch.protocol.placement import Placement
+from fedmatch.protocol.records import RunRecord
 from fedmatch.server.sites import SiteRegistry
 from fedmatch.transport import membership
 from fedmatch.transport.config import NodeConfig, ServerAddress, load_node_config, write_node_config
@@ -305,3 +306,16 @@ def test_server_that_rejoins_with_its_ledger_pulls_the_runs_that_it_did_not_hold
         assert len(await scenario.call_client("list_runs")) == 12
 
     simulate_scenario(execute_schedule, 4)
+
+
+def test_run_is_planned_from_a_server_that_returns_during_its_removal():
+    async def execute_schedule(scenario):
+        consortium = scenario.consortium
+        scenario.kill_nodes("server-2")
+        with patch.object(servers, "_copy_records", side_effect=UnavailableError), pytest.raises(UnavailableError):
+            await scenario.change_servers([consortium.create_server()], ["server-2"])
+        request = RunRecord(consortium.create_plan("run", "rna-1", 2).signed_request, submitted_at=0.0).request
+        with patch("secrets.token_hex", side_effect=map(str, range(1000))):  # An endless search raises StopIteration.
+            assert Client(consortium.directory)._place_request(request, "server-2") == request
+
+    simulate_scenario(execute_schedule, 2)
