@@ -8,5 +8,6 @@
 memory. `site prepare` used the same function.
 
 **Fix.** `write_array` writes the same bytes through a Python file, which raises every error. The package has no other use of `np.save` or `tofile`.
+A withdrawal also reads both redacted copies before it deletes the originals.
 
-**Test.** `tests/datasets/test_array_writes.py`.
+**Test.** `tests/datasets/test_array_writes.py` and `tests/site/governance/test_redaction_verification.py`.

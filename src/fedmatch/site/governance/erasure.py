@@ -174,6 +174,8 @@ def _install_redacted_copies(layout: SiteLayout, digest: str, outdated_directori
             write_redacted_dataset(dataset, read_withdrawn_rows(layout, digest), donors, scratch_directory / digest)
             with stage_dataset(layout, scratch_directory / digest) as install_copies:
                 install_copies(directories[0].name)
+            if _count_intact_copies(directories) < len(directories):
+                raise UnavailableError(f"a redacted copy of dataset {digest} has failed its verification")
             return
     if not copy_count:
         raise DamagedDatasetError(f"no stored version of dataset {digest} is intact")
