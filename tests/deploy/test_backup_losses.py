@@ -3,6 +3,7 @@
 import errno
 import shutil
 import zipfile
+from pathlib import Path
 
 import anndata
 import pytest
@@ -156,3 +157,14 @@ def test_check_names_a_store_without_any_copy(directory, pattern, name):
     delete_files(directory, pattern)
     finding = find_subject(directory, "copies")
     assert (finding.is_ok, f"every copy of {name} is deleted" in finding.detail) == (False, True)
+
+
+def test_site_with_an_unreadable_fingerprint_is_backed_up(directory, tmp_path, monkeypatch):
+    def open_other_file(path, *arguments, **options):
+        if path.name == "secret.sha256":
+            raise OSError(errno.EIO, "Input/output error")
+        return open_file(path, *arguments, **options)
+
+    open_file = Path.open
+    monkeypatch.setattr(Path, "open", open_other_file)
+    assert "catalog/secret.sha256" in write_backup(directory, tmp_path / "site.zip").losses

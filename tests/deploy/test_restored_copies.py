@@ -10,6 +10,7 @@ from fedmatch.errors import InputError, UnavailableError
 from fedmatch.site.export import load_result
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.secret import load_site_secret
+from fedmatch.site.storage.stores import repair_site_files
 from fedmatch.storage.continuity import write_stamp
 from tests.archives.archive import extract_archive
 from tests.archives.exports import assert_same_export
@@ -28,6 +29,12 @@ def test_copy_without_its_data_directory_exports_only_after_a_confirmation(archi
         load_result(site, run_id)
     confirm_site_withdrawals(site, is_confirmed=True)
     assert_same_export(load_result(site, run_id), archive.read_export("released", "rna"))
+
+
+def test_restored_site_has_every_copy(archive, tmp_path):
+    write_backup(archive.get_node_directory("rna"), tmp_path / "site.zip")
+    restore_backup(tmp_path / "site.zip", tmp_path / "site")
+    assert list(repair_site_files(load_layout(tmp_path / "site"))) == []
 
 
 def test_repeated_restore_keeps_an_edited_configuration(archive, tmp_path):

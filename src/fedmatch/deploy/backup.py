@@ -142,7 +142,10 @@ def _add_site_files(archive: zipfile.ZipFile, layout: SiteLayout, losses: list[s
     names = (layout.catalog_directory.name, layout.pending_withdrawal_directory.name)
     for name in (*names, *DIRECTORY_NAMES):
         for path in _list_files(layout.directory / name):
-            _add_file(archive, f"node/{name}/{path}", layout.directory / name / path)
+            if name == layout.catalog_directory.name and not _is_readable(layout.directory / name / path):
+                losses += {f"{name}/{path}"} - readable_paths
+            else:  # An unreadable tombstone stops the backup, because a restore could undo its erasure.
+                _add_file(archive, f"node/{name}/{path}", layout.directory / name / path)
     return mirrored_paths
 
 
@@ -267,6 +270,7 @@ def restore_backup(
     try:
         if manifest.role == "site":
             complete_erasures(layout)
+            (store := create_secret_store(layout)).repair_file(store.pattern)  # A backup omits its third copy.
     finally:  # Without node.toml, no command accepts the directory. The site retries a failed erasure.
         if not (directory / CONFIG_FILE).exists():  # A repetition keeps the operator's edits.
             write_node_config(directory, config)
