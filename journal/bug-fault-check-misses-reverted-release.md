@@ -18,3 +18,5 @@
 
 - **Tests.** `tests/faults/test_loss_records.py`. `test_excused_losses.py` has the strict form for the dataset as an `xfail`:
   only the withdrawn donor's cells give the same meta-cells again. A backup cannot hold a file of which no copy exists.
+- **Results.** No violation in one run each of `burst` (seed 211, 250 faults, 1,615 runs), `membership` (seed 212, 70 faults)
+  and `catch-up` (seed 212, 7 faults).
