@@ -69,10 +69,22 @@ def read_cell_files(source: CellSource) -> tuple[Array, tuple[str, ...]]:
     return read_ids(source, _FILE_COLUMN)
 
 
+def _create_prefix_pattern(samples: Sequence[Sample]) -> str:
+    names = sorted((sample.name for sample in samples), key=len, reverse=True)
+    return f"^(?P<sample>{'|'.join(map(re.escape, names))})_"
+
+
+def remove_sample_prefixes(samples: Sequence[Sample], cell_names: pa.Array) -> pa.Array:
+    """Return `cell_names` as the files of `samples` have them. Different files may repeat a name."""
+    if len(samples) < 2:
+        return cell_names
+    return pc.replace_substring_regex(cell_names, _create_prefix_pattern(samples), "")
+
+
 def list_sample_names(samples: Sequence[Sample], cell_names: pa.Array) -> set[str]:
     """Return the names of the `samples` with one of `cell_names`, which start with them if there are several."""
-    names = sorted((sample.name for sample in samples), key=len, reverse=True)
+    names = [sample.name for sample in samples]
     if len(names) < 2 or len(cell_names) == 0:
         return set(names if len(cell_names) else ())
-    matches = pc.extract_regex(cell_names, f"^(?P<sample>{'|'.join(map(re.escape, names))})_")
+    matches = pc.extract_regex(cell_names, _create_prefix_pattern(samples))
     return set(pc.unique(pc.struct_field(matches, 0)).drop_null().to_pylist())

@@ -9,10 +9,20 @@ import pytest
 from fedmatch.datasets.sources.base import Exclusion, Sample, SourceOptions
 from fedmatch.errors import InputError
 from fedmatch.site.governance.erasure import complete_erasures
+from fedmatch.site.governance.removal import remove_dataset
 from fedmatch.site.governance.withdrawal import repeat_withdrawal
+from fedmatch.site.storage.catalog import list_registrations
+from fedmatch.site.storage.datasets import list_stored_directories
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.tombstones import list_withdrawals
-from tests.site.governance.cohorts import REMAINING_COUNTS, create_cohort, get_persons, rename_cells, rename_donors
+from tests.site.governance.cohorts import (
+    PERSON_COUNT,
+    REMAINING_COUNTS,
+    create_cohort,
+    get_persons,
+    rename_cells,
+    rename_donors,
+)
 from tests.site.governance.test_withdrawal_evidence import normalize_cells
 
 
@@ -113,6 +123,74 @@ def test_undecided_cells_cannot_be_prepared_under_another_name(site, cohort, fir
     site.prepare_cells("other", rename_donors(create_cohort(1)))
     site.withdraw_donor("raw", "P1", absent_names=["normalized"])
     site.prepare_cells("copy", normalized[::-1, first_feature_index:], value_scale="log")
+
+
+def prepare_donor_files(site, name, cells, has_row_numbers, **options):
+    samples = []
+    for person in range(PERSON_COUNT):
+        file_cells = cells[get_persons(cells) == person]
+        path = site.write_source(f"{name}{person}", rename_cells(file_cells) if has_row_numbers else file_cells)
+        samples.append(Sample(path.name, path.stem, {}))
+    site.prepare_source(name, site.directory, source=SourceOptions(samples=tuple(samples)), **options)
+
+
+@pytest.mark.parametrize("split_names", [["raw"], ["copy", "other"], ["raw", "copy", "other"]])
+def test_file_names_in_cell_names_do_not_hide_a_normalized_copy(site, cohort, split_names):
+    """If all datasets have a file for each donor, every file also has the same cell names."""
+    copy, other = (rename_donors(normalize_cells(cells[:-60])) for cells in (cohort, create_cohort(1)))
+    for name, cells, scale in (("raw", cohort, "counts"), ("copy", copy, "log"), ("other", other, "log")):
+        if name in split_names:
+            prepare_donor_files(site, name, cells, len(split_names) == 3, value_scale=scale)
+        else:
+            site.prepare_cells(name, cells, value_scale=scale)
+    with pytest.raises(InputError, match="dataset copy is not used"):
+        site.withdraw_donor("raw", "P1")
+    assert site.count_cells("copy") == [190] * PERSON_COUNT
+    site.withdraw_donor("copy", "S1")
+    assert site.count_cells("copy") == [190, 0, 190, 190, 190, 190] and site.is_usable("copy")
+    assert site.count_cells("other", 0) == [190] * PERSON_COUNT and site.is_usable("other")
+
+
+def create_sorted_cohort(seed):
+    """In two such cohorts, equal rows deviate alike from their meta-cells, if those mix the 30 types."""
+    generator, types = np.random.default_rng(seed), np.arange(1200 - 60 * seed) // 40
+    return create_cohort(seed, generator.poisson(generator.lognormal(3, 1, (30, 30))[types]).astype(np.float32))
+
+
+def test_unrelated_cohorts_whose_files_are_sorted_by_type_stay_usable(site):
+    for seed, name in enumerate(["study", "other"]):
+        prepare_donor_files(site, name, create_sorted_cohort(seed), True, metacell_count=20)
+    site.withdraw_donor("study", "P1")
+    assert site.is_usable("other")
+
+
+@pytest.fixture
+def undecided_site(site, cohort):
+    site.prepare_cells("raw", cohort)
+    site.prepare_cells("copy", rename_donors(normalize_cells(cohort)), value_scale="log")
+    with pytest.raises(InputError, match="dataset copy is not used"):
+        site.withdraw_donor("raw", "P1")
+    return site
+
+
+def test_undecided_dataset_is_removed_only_after_the_decision(undecided_site):
+    site = undecided_site
+    with pytest.raises(InputError, match="has to be decided first"):
+        remove_dataset(site.layout, "copy")
+    site.withdraw_donor("copy", "S1")
+    remove_dataset(site.layout, "copy")
+    complete_erasures(site.layout)
+    site.prepare_source("again", site.directory / "copy.h5ad", value_scale="log", min_metacell_size=11)
+    assert site.count_cells("again") == REMAINING_COUNTS
+
+
+@pytest.mark.parametrize("damaged_name", ["raw", "copy"])
+def test_undecided_dataset_is_removed_if_damage_prevents_the_decision(undecided_site, damaged_name):
+    layout = undecided_site.layout
+    for directory in list_stored_directories(layout)[undecided_site.get_digest(damaged_name)]:
+        (directory / "cell_hashes.npy").unlink()
+    remove_dataset(layout, "copy")
+    assert [item.info.name for item in list_registrations(layout)] == ["raw"]
 
 
 def restore_backup(site, backup, first_digest):

@@ -23,7 +23,7 @@ from fedmatch.datasets.donor_cells import (
     has_numbered_names,
     match_hashes,
 )
-from fedmatch.datasets.source_cells import pair_names
+from fedmatch.datasets.source_cells import pair_names, remove_sample_prefixes
 from fedmatch.datasets.sources.samples import SAMPLE_COLUMN
 from fedmatch.datasets.verified import DamagedDatasetError
 from fedmatch.site.governance.dataset_cells import DatasetCells
@@ -212,12 +212,14 @@ class _Comparison:
         if known.dataset.side != other.dataset.side and bool(known.source) == bool(other.source):
             self._is_suspected |= (self._name_rows >= 0) & self._is_withdrawn[self._name_rows] & ~is_found
 
-    def _correlate_pairs(self, known_rows: Array, is_paired: Array) -> float:
+    def _correlate_pairs(
+        self, known_rows: Array, is_paired: Array, if_damaged: float = _MIN_SUSPECTED_CORRELATION
+    ) -> float:
         rows = np.flatnonzero(is_paired)
         try:
             return correlate_cells(self._known.dataset, known_rows[rows], self._other.dataset, rows)
         except DamagedDatasetError:
-            return _MIN_SUSPECTED_CORRELATION
+            return if_damaged
 
     def _compare_components(self, known_rows: Array) -> None:
         """Test whether each cell is the cell `known_rows` of the known dataset, although no equal values show it."""
@@ -234,6 +236,32 @@ class _Comparison:
                 self._is_own |= is_selected & (
                     self._correlate_pairs(known_rows, is_selected) >= _MIN_CERTAIN_CORRELATION
                 )
+
+    def _exceeds_adjacent_rows(self, known_rows: Array, is_paired: Array) -> bool:
+        """Return whether the pairs correlate more than shifted ones. Files that are sorted alike correlate in both."""
+        max_baseline = self._correlate_pairs(known_rows, is_paired) - _MIN_SUSPECTED_CORRELATION
+        shifted_rows = known_rows.copy()
+        for shift in (1, -1):
+            shifted_rows[is_paired] = np.roll(known_rows[is_paired], shift)
+            if max_baseline < 0 or self._correlate_pairs(shifted_rows, is_paired, if_damaged=0.0) > max_baseline:
+                return False
+        return True
+
+    def _compare_unprefixed_names(self) -> None:
+        """Suspect the cells that resemble a marked one with the same name within its file.
+
+        Every file may have that name, so each id is tested alone, and no cell is erased.
+        """
+        known, other, donors = self._known, self._other, self._other.donors.indices
+        known_samples, samples = known.dataset.options.source.samples, other.dataset.options.source.samples
+        if max(len(known_samples), len(samples)) < 2:
+            return
+        rows = np.flatnonzero(self._is_withdrawn & ~known.is_erased)
+        known_names = remove_sample_prefixes(known_samples, known.read_names().take(rows))
+        known_rows = np.append(rows, -1)[pair_names(remove_sample_prefixes(samples, other.read_names()), known_names)]
+        is_candidate = (known_rows >= 0) & ~(other.is_erased | self._is_foreign | self._is_own)
+        for is_selected in (is_candidate & (donors == donor) for donor in np.unique(donors[is_candidate])):
+            self._is_suspected |= is_selected & self._exceeds_adjacent_rows(known_rows, is_selected)
 
     def _list_positional_pairings(self) -> Iterator[Array]:
         """Yield the known row of each cell, if both datasets have equally many cells, or equally many remaining."""
@@ -277,6 +305,7 @@ class _Comparison:
             self._compare_components(self._name_rows)
         for known_rows in self._list_positional_pairings():
             self._compare_components(known_rows)
+        self._compare_unprefixed_names()
         # The datasets overlap, but the sources lack some cells, and the names do not tell which those are.
         if not self.is_complete and self._has_renamed_cells and self._is_own.sum() < self._is_withdrawn.sum():
             self._is_suspected |= (self._other.donors.indices < 0) | ~self._is_own.any()

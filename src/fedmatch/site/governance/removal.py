@@ -1,8 +1,9 @@
 """The steward's listing and removal of runs and datasets. A removal writes tombstones; `erasure.py` deletes files."""
 
 from collections.abc import Collection, Sequence
+from contextlib import ExitStack
 
-from fedmatch.errors import InputError, NotFoundError
+from fedmatch.errors import FedmatchError, InputError, NotFoundError
 from fedmatch.protocol.records import RunRecord
 from fedmatch.protocol.spec import SIDES
 from fedmatch.site.storage.catalog import (
@@ -18,6 +19,7 @@ from fedmatch.site.storage.runs import RunStorage
 from fedmatch.site.storage.tombstones import (
     DatasetRemoval,
     RegistrationKey,
+    UndecidedSearch,
     read_removed_runs,
     read_tombstones,
     write_run_tombstone,
@@ -63,20 +65,37 @@ def _select_keys(layout: SiteLayout, name: str) -> list[RegistrationKey]:
     return [find_registration(layout, name).key]
 
 
+def _can_decide(layout: SiteLayout, search: UndecidedSearch) -> bool:
+    """Return whether a repetition of the withdrawal can read both of its datasets."""
+    from fedmatch.site.governance.dataset_cells import DatasetCells  # The readers take a second to import.
+
+    try:
+        with ExitStack() as resources:
+            for digest in (search.digest, find_registration(layout, search.requested_dataset).info.digest):
+                DatasetCells(layout, digest, (), "", resources)
+    except FedmatchError:
+        return False
+    return True
+
+
 def remove_dataset(layout: SiteLayout, name: str) -> None:
     """Write the tombstone of the dataset with the name or digest `name`."""
     with lock_datasets(layout):
         keys = _select_keys(layout, name)
         kept_digests = {item.info.digest for item in list_all_registrations(layout) if item.key not in keys}
-        if records := select_dataset_runs(list_runs(layout), {key.digest for key in keys} - kept_digests):
+        removed_digests = {key.digest for key in keys} - kept_digests
+        if records := select_dataset_runs(list_runs(layout), removed_digests):
             raise InputError(
                 f"{len(records)} run(s) refer to dataset {name}; remove them first with `fedmatch site remove-run`: "
                 + " ".join(record.run_id for record in records[:_MAX_REPORTED_RUNS])
             )
         for search in list_undecided_searches(layout):
-            if keys and search.requested_dataset == name and search.digest in kept_digests:
+            is_requested = keys and search.requested_dataset == name and search.digest in kept_digests
+            # Without the undecided dataset, a later preparation could not recognize the cells in doubt.
+            if is_requested or (search.digest in removed_digests and _can_decide(layout, search)):
                 raise InputError(
-                    f"a withdrawal from dataset {name} has to be decided first: {search.describe_remedy()}"
+                    f"a withdrawal from dataset {search.requested_dataset} has to be decided first: "
+                    + search.describe_remedy()
                 )
         if keys:
             write_tombstone(layout, DatasetRemoval(tuple(keys)))
