@@ -1,6 +1,6 @@
 # An ordinary column of clusters is refused
 
-**Found by** an independent test on real tissue.
+**Found by** an independent test on real tissue. It is open.
 
 **Symptom.** 15 k-means clusters of the markers of `mibi_breast` cannot be transferred. Of five clusterings with 10 to 30
 clusters, all are refused there (9 donors), and one on `mibi_dcis`.
@@ -10,15 +10,13 @@ clusters, all are refused there (9 donors), and one on `mibi_dcis`.
 
 **Attempt.** Clusters should follow from a cell's own features, and diagnoses should not. A cross-validated linear classifier on the
 cells' components explained 0.72 to 0.97 of the four refused pairs, but also 0.71 to 0.97 of random diagnoses in the largest cell
-type, because the features reflect the donor. Accepting such pairs would release those diagnoses, so they cannot leave.
+type, because the features reflect the donor. Accepting such pairs would release those diagnoses, so the refusal stays.
 
-**Fix.** Only such a pair is suppressed, with every value that the donor tells from one of the two, and those beyond the 64 tested ones.
-Their cells then count as missing, and the column is tested again. Of the 13 clusterings of the real files that such a pair
-had refused, 10 are accepted; 4% to 56% of their meta-cells have no label. In the others, such values have most of the cells.
-
-Random diagnoses of 2 to 5 values, up to 15% of them wrong, were joined to one of the five largest types of four datasets. With donor floors of 2
-and 3, none of 960 leaves that was refused before. With a floor of 1, 16 of 480 did: a meta-cell of one donor predicts a value as
-well as the donor does, so a further value escaped. There the whole column is still refused; no real clustering had such a pair.
+**Second attempt, undone.** It suppressed only such a pair, with every value that the donor tells from one of the two, and tested the
+rest again. That accepted 10 of the 13 real clusterings that such a pair had refused, with 4% to 56% of the meta-cells unlabelled. Under a donor floor, none of 960
+random diagnoses in one type left that had been refused. But an independent test joined one diagnosis to several types: the large
+types' pairs were suppressed, and a small type's left, because its sampling margin is wider. A pair that shows a diagnosis is therefore evidence
+against the whole column. `test_diagnosis_of_a_large_type_also_keeps_that_of_a_small_type_from_leaving` fails with that attempt.
 
 **Test.** `test_column_with_two_clusters_that_are_frequent_in_different_donors_is_accepted` in
-`tests/releases/test_attributes.py`. The release of the two clusters themselves is an expected failure.
+`tests/releases/test_attributes.py`, an expected failure.

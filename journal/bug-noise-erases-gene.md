@@ -33,6 +33,8 @@ averaged 12 pairs of synthetic datasets that lack a random 2% of the cells: thre
 Two expected failures in `tests/privacy/` began to pass, because two datasets can now use different draws. That of one added donor
 is a plain test now (r = 0.45). That of renamed donors renames all of them, and still shows its bug (0.78).
 
-**Cost.** With few donors, r rises by about 0.03. The bound is on the whole feature, so one small population can still be further off.
+**Cost.** With few donors, r rises: by about 0.03 above, and from 0.62 to 0.68 in an independent test of the four RNA donors. There,
+averaging five meta-cell sizes added 0.01 to 0.04, and nothing before. The bound is on the whole feature, so one population can be
+further off: a marker gene had 0.48 to 1.51 times its level in its type (1st and 99th percentile), and 0.32 at worst.
 
 **Still open,** as an expected failure of the same test: a dataset of 0.3.0 keeps its first draw. Its stored means are part of its digest.

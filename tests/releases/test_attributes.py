@@ -4,14 +4,8 @@ import numpy as np
 import pytest
 
 from fedmatch.releases.attributes import count_cells, describes_donors
-from tests.releases.test_columns import (
-    DONORS,
-    SIZE,
-    TRUE_TYPES,
-    assert_refused,
-    get_labels,
-    label_column,
-)
+from fedmatch.releases.interfaces import ReleaseError
+from tests.releases.test_columns import DONORS, TRUE_TYPES, assert_refused, label_column
 
 UNDETECTED = pytest.mark.xfail(
     strict=True, raises=pytest.fail.Exception, reason="wrong values lower the donors' tau in each pair of subtypes"
@@ -31,19 +25,20 @@ UNDETECTED = pytest.mark.xfail(
     ],
 )
 def test_diagnosis_in_the_label_of_one_type_is_refused(subtype_count, error_rate, cell_count):
-    """The first `cell_count` of 2,000 cells have a diagnosis. With wrong values, the other types may leave."""
+    """The first `cell_count` of 2,000 cells have a diagnosis."""
     donors = 2 * DONORS + np.arange(len(DONORS), dtype=np.int32) % 2
     is_wrong = np.random.default_rng(0).random(len(donors)) < error_rate
     diagnoses = np.array(["tumour ER+", "tumour HER2+", "tumour TNBC"], object)[(donors + is_wrong) % subtype_count]
-    cells = np.where(np.arange(len(donors)) < cell_count, diagnoses, TRUE_TYPES)
-    assert_refused(cells, donors=donors, min_donor_count=1)
-    for diagnosis in set(diagnoses):
-        assert_refused(cells, "T", diagnosis, donors=donors)
-    if error_rate:
-        expected = np.where(np.arange(len(donors)) < cell_count, "", TRUE_TYPES)[::SIZE]
-        np.testing.assert_array_equal(get_labels(label_column(cells, donors=donors)), expected)
-    else:
-        assert_refused(cells, donors=donors)
+    assert_refused(np.where(np.arange(len(donors)) < cell_count, diagnoses, TRUE_TYPES), donors=donors)
+
+
+def test_diagnosis_of_a_large_type_also_keeps_that_of_a_small_type_from_leaving():
+    """The 40 plasma cells alone are too few to show that the donor determines their label."""
+    indices = np.arange(len(DONORS))
+    is_wrong = np.random.default_rng(0).random(len(DONORS)) < 0.05
+    suffixes = np.array([" stable", " relapse"], object)[(DONORS + is_wrong) % 2]
+    types = np.where(indices < 40, "plasma", TRUE_TYPES)
+    assert_refused(np.where(TRUE_TYPES == "B", types + suffixes, types))
 
 
 @pytest.mark.parametrize(("donor_count", "expected"), [(20, True), (12, False)])
@@ -54,30 +49,8 @@ def test_subtypes_that_partition_the_donors_describe_them_whatever_their_metacel
     assert describes_donors(count_cells(codes, donors), np.ones(5, bool)) == expected
 
 
-def create_clusters(split_types):
-    """Split each of `split_types` into two clusters that are frequent in different donors."""
-    is_other_cluster = np.random.default_rng(0).random(len(DONORS)) < 0.03
-    suffixes = np.array([" 1", " 2"], object)[(DONORS + is_other_cluster) % 2]
-    return np.where(np.isin(TRUE_TYPES, split_types), TRUE_TYPES + suffixes, TRUE_TYPES)
-
-
+@pytest.mark.xfail(strict=True, raises=ReleaseError, reason="the donor tells the two clusters apart, like a diagnosis")
 def test_column_with_two_clusters_that_are_frequent_in_different_donors_is_accepted():
-    column = label_column(create_clusters(["B"]))
-    assert column.values == ("NK", "T", "monocyte")
-    np.testing.assert_array_equal(get_labels(column), np.where(TRUE_TYPES == "B", "", TRUE_TYPES)[::SIZE])
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the donor tells two clusters apart, like a diagnosis")
-def test_two_clusters_that_are_frequent_in_different_donors_are_released():
-    assert {"B 1", "B 2"} <= set(label_column(create_clusters(["B"])).values)
-
-
-def test_column_is_refused_if_such_clusters_have_most_cells():
-    assert_refused(create_clusters(["B", "NK", "T"]))
-
-
-def test_values_beyond_the_tested_pairs_are_suppressed_with_a_diagnosis(monkeypatch):
-    monkeypatch.setattr("fedmatch.releases.attributes._MAX_PAIRED_VALUE_COUNT", 5)
-    cells = create_clusters(["B"])
-    cells[:50], cells[50:100] = "rare 1", "rare 2"
-    assert label_column(cells).values == ("NK", "T", "monocyte")
+    is_other_cluster = np.random.default_rng(0).random(len(DONORS)) < 0.03
+    clusters = np.array(["cluster 1", "cluster 2"], object)[(DONORS + is_other_cluster) % 2]
+    assert {"NK", "T", "monocyte"} <= set(label_column(np.where(TRUE_TYPES == "B", clusters, TRUE_TYPES)).values)

@@ -1,6 +1,6 @@
 """Recognizes annotation columns that describe donors instead of cells. See journal/release-attributes.md."""
 
-from itertools import chain, combinations
+from itertools import combinations
 from math import fsum, sqrt
 from typing import NamedTuple
 
@@ -95,30 +95,25 @@ def _select_values(table: ContingencyTable, values: tuple[int, int]) -> Continge
     return ContingencyTable(*(array[rows] for array in table))
 
 
-def find_predicted_values(codes: Array, donors: Array, metacells: Array) -> Array | None:
-    """Return the values that a cell's donor predicts better than its meta-cell does, or None for the whole column.
+def is_predicted_by_donors(codes: Array, donors: Array, metacells: Array) -> bool:
+    """Return whether a cell's donor predicts its value better than its meta-cell does.
 
     Wrong values weaken both predictions alike. An attribute that is joined to a cell type shows only within pairs of
-    values. If such pairs have most of the cells, the result is None. Otherwise it has each pair that the donor largely
-    determines, with the values that may be further levels of that attribute. Each array has an element for each cell.
+    values, so the result is also true if such pairs have most of the cells, or if the donor largely determines one
+    of them. Each array has an element for each cell.
     """
     donor_table, metacell_table = count_cells(codes, donors), count_cells(codes, metacells)
     tau, margin = _estimate_tau(donor_table)
     if tau > max(_MIN_COLUMN_TAU, margin, _estimate_tau(metacell_table)[0]):
-        return None
+        return True
     sizes = np.bincount(codes)
-    order = np.argsort(-sizes, kind="stable").tolist()
-    predicted_pairs, determined = [], set[int]()
-    for pair in combinations(order[:_MAX_PAIRED_VALUE_COUNT], 2):
+    is_predicted = np.zeros(len(sizes), bool)
+    for pair in combinations(np.argsort(-sizes, kind="stable")[:_MAX_PAIRED_VALUE_COUNT].tolist(), 2):
         tau, margin = _estimate_tau(_select_values(donor_table, pair))
         if tau > max(_MIN_PAIR_TAU, margin):
             metacell_tau, _ = _estimate_tau(_select_values(metacell_table, pair))
             if tau > _MIN_PAIR_TAU_RATIO * metacell_tau:
-                predicted_pairs.append(pair)
                 if tau > _MAX_TAU + margin:
-                    determined.update(pair)
-    if 2 * sizes[list(set(chain(*predicted_pairs)))].sum() > len(codes):
-        return None
-    related = set(chain(*filter(determined.intersection, predicted_pairs)))
-    untested = order[_MAX_PAIRED_VALUE_COUNT:] if determined else []
-    return np.array([*sorted(related), *untested], np.int64)
+                    return True
+                is_predicted[list(pair)] = True
+    return bool(2 * sizes[is_predicted].sum() > len(codes))

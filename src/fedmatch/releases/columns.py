@@ -16,7 +16,7 @@ from fedmatch.arrays import Array
 from fedmatch.datasets.floors import MIN_CONTRIBUTOR_COUNT, Floors, compute_donor_limit, meets_floors
 from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.numerics.kernels import compile_kernel
-from fedmatch.releases.attributes import count_cells, describes_donors, find_predicted_values, identifies_donors
+from fedmatch.releases.attributes import count_cells, describes_donors, identifies_donors, is_predicted_by_donors
 from fedmatch.releases.interfaces import LabelledColumn, ReleaseError, describe_refusal
 
 _VOTER_FRACTION = 0.8
@@ -114,24 +114,11 @@ def _find_mixed_values(voters: Voters, codes: Array, value_count: int) -> Array:
     return ~np.isin(range(value_count), table.values[table.cell_counts > limits[table.values]])
 
 
-def _exclude_attributes(voters: Voters, codes: Array, is_shareable: Array) -> Array:
-    """Return `is_shareable` without the values that the donor predicts. Those are tested again, as missing values.
-
-    The test reads the shareable values, with and without the missing one. A value below the floors must not affect it.
-    """
+def _is_noisy_attribute(voters: Voters, codes: Array, is_shareable: Array) -> bool:
+    """Test the shareable values, with and without the missing one. A value below the floors must cause no refusal."""
     metacells = np.repeat(np.arange(len(voters.neighbors)), np.diff(voters.offsets))
-    is_predicted = np.zeros_like(is_shareable)
-    for includes_missing in (False, True):
-        mask = np.append(is_shareable, includes_missing)[codes]
-        if (values := find_predicted_values(codes[mask], voters.donors[mask], metacells[mask])) is None:
-            return np.zeros_like(is_shareable)
-        is_predicted |= is_shareable & np.isin(range(len(is_shareable)), values)
-    if not is_predicted.any():
-        return is_shareable
-    if voters.min_donor_count == 1:  # A meta-cell of one donor predicts a further level as well as the donor does.
-        return np.zeros_like(is_shareable)
-    codes = np.where(np.append(is_predicted, False)[codes], len(is_shareable), codes)
-    return _exclude_attributes(voters, codes, is_shareable & ~is_predicted)
+    masks = (np.append(is_shareable, includes_missing)[codes] for includes_missing in (False, True))
+    return any(is_predicted_by_donors(codes[mask], voters.donors[mask], metacells[mask]) for mask in masks)
 
 
 def label_metacells(
@@ -149,7 +136,7 @@ def label_metacells(
     if (
         not is_shareable.any()
         or describes_donors(table, is_shareable)
-        or not (is_shareable := _exclude_attributes(all_voters, codes[all_voters.cells], is_shareable)).any()
+        or _is_noisy_attribute(all_voters, codes[all_voters.cells], is_shareable)
     ):
         raise ReleaseError(describe_refusal(column))
     shareable_names = [str(names[code]) for code in np.flatnonzero(is_shareable).tolist()]

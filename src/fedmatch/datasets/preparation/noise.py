@@ -2,8 +2,8 @@
 
 In each cluster of meta-cells, a donor moves a feature's mean by its share of the cells times its deviation. The noise
 adds that term again, times a normal draw that depends only on the site's secret, the donor id and the feature name.
-Every dataset of the site repeats the draw, so neither subtracting nor averaging datasets removes it. See
-journal/prepare-noise.md.
+Every dataset of the site uses the first acceptable draw of the same sequence, so subtracting datasets does not remove
+the noise, and averaging them removes little. See journal/prepare-noise.md.
 """
 
 import hmac
