@@ -248,8 +248,8 @@ def check_cell_scales(cells: csr_array, side: Side) -> None:
     is_fractional = np.logical_or.reduceat(cells.data != np.rint(cells.data), cells.indptr[rows])
     if np.count_nonzero(is_fractional) < _MIN_GROUP_SIZE:
         return
-    # A cell's logarithms can all be integers, as those of 1 and 3 counts to base 2 are, but they exceed no others.
-    if np.count_nonzero(maxima > maxima[is_fractional].max()) < _MIN_EXCEEDING_CELL_COUNT:
+    # A cell's logarithms can all be integers, after rounding or to base 2, but then hardly exceed those of others.
+    if np.count_nonzero(maxima > maxima[is_fractional].max() + 1) < _MIN_EXCEEDING_CELL_COUNT:
         return
     step = 1 + np.count_nonzero(is_fractional) * cells.shape[1] // _MAX_SAMPLE_ENTRIES
     if _estimate_scale([cells[rows[is_fractional][::step]]], side, None).scale in ("log", "scaled"):
