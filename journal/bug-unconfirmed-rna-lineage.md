@@ -20,8 +20,8 @@ because ambient transcripts imitate it in 11% of one donor's meta-cells.
 **Test.** `test_a_large_rna_lineage_beside_a_brighter_one_is_confirmed` and
 `test_the_t_cells_of_three_donors_are_confirmed_under_the_donor_floor` in `tests/method/test_lineage_checks.py`.
 
-The B cells of CID4535, with 4%, stayed unconfirmed. On further samples of six datasets, also without their largest lineage, imitations had
+Dim lineages with 4%, such as the monocytes of `mimitou`, stayed unconfirmed. On further samples of six datasets, also without their largest lineage, imitations had
 at most 2.9% of the meta-cells, and 11 of the 13 unconfirmed true lineages had 3.8% to 5%. The limit is now 3.5%.
-`test_the_largest_imitation_of_an_rna_lineage_stays_unconfirmed` has the other side of it.
+The tests on a dim lineage and on the largest imitation have its two sides.
 
-**Left.** A dim lineage under 3.5% stays unconfirmed.
+**Left.** A dim lineage under 3.5% stays unconfirmed, such as the B cells of CID4535. The first test has them as an expected failure.

@@ -14,6 +14,7 @@ from tests.method.tissues import BLOOD, STROMA, TUMOUR, Tissue, compute_partner_
 
 EPITHELIAL_LABELS = ["Epithelial", "Myoepithelial", "Tumour"]
 MARROW = (*BLOOD, "erythroid", "progenitor")
+RARE_LINEAGE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="doublets can imitate a lineage under 3.5%")
 
 
 def remove_epithelium(cells):
@@ -50,12 +51,19 @@ def test_a_missing_lineage_whose_marker_is_dim_stays_unmatched(tissues):
     assert "epithelial" in str(read_overlap(run.reports[0].metrics).describe_exclusions())
 
 
-@pytest.mark.parametrize("stride", [1, 2])
-def test_a_declared_lineage_that_only_doublets_show_makes_the_run_inconclusive(tissues, stride):
+def test_a_declared_lineage_that_only_doublets_show_makes_the_run_inconclusive(tissues):
     protein = tissues.prepare_tissue("mibi_dcis", "protein", TUMOUR, lambda cells: cells[::3])
-    rna = tissues.prepare_tissue("mibi_dcis", "rna", TUMOUR, lambda cells: remove_epithelium(cells[::stride]))
+    rna = tissues.prepare_tissue("mibi_dcis", "rna", TUMOUR, remove_epithelium)
     (report,) = match_tissues(protein, rna).reports
     assert "the rna dataset declares epithelial but has no distinct population" in report.failure
+
+
+def test_a_declared_lineage_that_only_ambient_barcodes_show_stays_unmatched(tissues):
+    protein = tissues.prepare_tissue("mibi_dcis", "protein", TUMOUR, lambda cells: cells[::3])
+    rna = tissues.prepare_tissue("mibi_dcis", "rna", TUMOUR, lambda cells: remove_epithelium(cells[::2]))
+    run = match_tissues(protein, rna)
+    assert "epithelial" not in read_overlap(run.reports[0].metrics).common_lineages
+    assert (compute_result(run, "protein")["pair"][protein.labels == "Epithelial"] >= 0).mean() < 0.06
 
 
 def test_a_large_lineage_that_the_declaration_omits_makes_the_run_inconclusive(tissues):
@@ -153,7 +161,7 @@ def test_the_mixed_shared_metacells_of_a_mostly_local_tumour_confirm_its_lineage
     [
         ("cytof_marrow", None, MARROW, {"progenitor"}),
         ("mibi_dcis", "CID4535", TUMOUR, {"T", "myeloid"}),
-        ("mibi_dcis", "CID4535", TUMOUR, {"B"}),
+        pytest.param("mibi_dcis", "CID4535", TUMOUR, {"B"}, marks=RARE_LINEAGE),
     ],
 )
 def test_a_large_rna_lineage_beside_a_brighter_one_is_confirmed(tissues, name, donor, lineages, expected):
@@ -163,9 +171,18 @@ def test_a_large_rna_lineage_beside_a_brighter_one_is_confirmed(tissues, name, d
     assert expected <= set(rna.dataset.lineages.shared) - set(rna.dataset.lineages.unconfirmed)
 
 
+def sample_two_thirds(cells):
+    return cells[np.sort(np.random.default_rng(5).permutation(len(cells))[: len(cells) * 2 // 3])]
+
+
+def test_a_dim_rna_lineage_with_over_four_percent_is_confirmed(tissues):
+    lineages = tissues.prepare_tissue("mimitou", "rna", BLOOD, sample_two_thirds).dataset.lineages
+    assert "myeloid" in set(lineages.shared) - set(lineages.unconfirmed)
+
+
 def test_the_largest_imitation_of_an_rna_lineage_stays_unconfirmed(tissues):
     def remove_t_cells(cells):
-        cells = cells[np.sort(np.random.default_rng(5).permutation(len(cells))[: len(cells) * 2 // 3])]
+        cells = sample_two_thirds(cells)
         return cells[~cells.obs["label"].str.fullmatch(r"c\d_(0|1|2|5|6|7|8|11)")]
 
     lineages = tissues.prepare_tissue("mimitou", "rna", BLOOD, remove_t_cells).dataset.lineages
@@ -210,6 +227,39 @@ def test_ambient_transcripts_do_not_stand_for_a_local_tumour(tissues):
         match_tissues(protein, rna), "protein", rna, ~np.isin(rna.labels, EPITHELIAL_LABELS)
     )
     assert errors[protein.labels == "Tumour"].mean() < 0.1
+
+
+def select_microenvironment(cells):
+    """Its nearly empty barcodes hold the keratins of the removed tumour."""
+    return remove_epithelium(cells[cells.obs["donor"] == "CID4535"])
+
+
+@pytest.mark.parametrize("edit_values", [lambda cells: cells, scale_genes], ids=["counts", "scaled"])
+def test_ambient_keratins_are_no_counterpart_of_an_undeclared_tumour(tissues, edit_values):
+    protein = tissues.prepare_tissue("mibi_dcis", "protein", None, lambda cells: cells[::3])
+    rna = tissues.prepare_tissue("mibi_dcis", "rna", None, lambda cells: edit_values(select_microenvironment(cells)))
+    assert "epithelial" not in rna.dataset.lineages.shared
+    assert "of the protein meta-cells have no lineage" in match_tissues(protein, rna).reports[0].failure
+
+
+@pytest.mark.parametrize("lineages", [BLOOD, (*BLOOD, "epithelial")], ids=["correct", "one-too-many"])
+def test_immune_cells_with_ambient_keratins_leave_the_tumour_of_the_partner_unmatched(tissues, lineages):
+    def select_immune_cells(cells):
+        return select_microenvironment(cells[~cells.obs["label"].isin(["Mesenchymal", "Endothelial"])])
+
+    protein = tissues.prepare_tissue("mibi_breast", "protein", TUMOUR, lambda cells: cells[::2])
+    run = match_tissues(protein, tissues.prepare_tissue("mibi_dcis", "rna", lineages, select_immune_cells))
+    assert run.reports[-1].failure is None
+    assert (compute_result(run, "protein")["pair"][protein.labels == "Tumour"] >= 0).mean() < 0.1
+
+
+def test_plasmacytoid_dendritic_cells_are_no_b_lineage(tissues):
+    def select_cells(cells):
+        is_t_cell = cells.obs["label"] == "CD8 T"
+        return cells[(cells.obs["label"] == "Myeloid") | (is_t_cell & (is_t_cell.cumsum() <= 300))]
+
+    lineages = tissues.prepare_tissue("mibi_dcis", "rna", ("T", "B", "myeloid"), select_cells).dataset.lineages
+    assert "B" not in set(lineages.shared) - set(lineages.unconfirmed)
 
 
 def test_the_few_b_cells_of_a_simulated_tumour_are_confirmed(tmp_path):

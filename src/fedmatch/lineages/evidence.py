@@ -1,6 +1,6 @@
 """The evidence for each lineage: the ratio of the level of its own features to that of features it cannot express."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from itertools import compress
 from typing import NamedTuple
 
@@ -32,6 +32,8 @@ _PROGRAM_GENE_COUNT = 3
 _CYTOTOXIC_SHARE = 0.5
 """Of the T program's level, which is subtracted from the NK program's: cytotoxic T cells express both."""
 _MIN_FOREIGN_GENE_LEVEL = 0.15
+_MAX_AMBIENT_RATIO, _MAX_AMBIENT_GENE_SHARE = 4.0, 0.5
+"""Ambient barcodes detect under 0.4 times as many genes as the other lineages, and most epithelia over 0.7."""
 _MIN_GRANULE_LEVEL = 0.5
 """Most granulocyte-monocyte progenitors have 0.6 or more, and mature monocytes under 0.1."""
 _TYPICAL_GENE_LEVEL = 2.0
@@ -75,14 +77,22 @@ def find_myeloid_progenitors(granule_means: Array) -> Array:
     return _compute_gene_levels(granule_means) >= _MIN_GRANULE_LEVEL
 
 
-def compute_gene_evidence(program_means: Sequence[Array], shared_count: int) -> Evidence:
-    """`program_means` has, for each of `GENE_PROGRAMS`, each population's mean normalised value of each gene."""
+def compute_gene_evidence(program_means: Sequence[Array], shared_count: int, discounts_pdcs: bool = True) -> Evidence:
+    """`program_means` has, for each of `GENE_PROGRAMS`, each population's mean normalised value of each gene.
+
+    With `discounts_pdcs`, the plasma program loses the level of the pDC program, because pDCs express both.
+    """
     levels = np.zeros((len(LINEAGES), len(program_means[0])), np.float32)
     is_testable = np.zeros(len(LINEAGES), bool)
-    for program, means in zip(GENE_PROGRAMS, program_means, strict=True):
+    programs = list(zip(GENE_PROGRAMS, program_means, strict=True))
+    program_levels = {
+        program.name: _compute_gene_levels(np.sort(means)[:, -_PROGRAM_GENE_COUNT:]) for program, means in programs
+    }
+    program_levels["plasma"] -= discounts_pdcs * program_levels["pDC"]
+    for program, means in programs:
         if means.shape[1] >= _PROGRAM_GENE_COUNT:
-            index, highest = LINEAGES.index(program.lineage), np.sort(means)[:, -_PROGRAM_GENE_COUNT:]
-            levels[index], is_testable[index] = np.maximum(levels[index], _compute_gene_levels(highest)), True
+            index = LINEAGES.index(program.lineage)
+            levels[index], is_testable[index] = np.maximum(levels[index], program_levels[program.name]), True
     nk_levels = levels[LINEAGES.index("NK")]
     nk_levels[:] = np.maximum(nk_levels - _CYTOTOXIC_SHARE * levels[LINEAGES.index("T")], 0)
     second, first = np.sort(levels, axis=0)[-2:]
@@ -90,6 +100,27 @@ def compute_gene_evidence(program_means: Sequence[Array], shared_count: int) -> 
     shared, anywhere = (ratios[:count].max(axis=0) >= EVIDENT_RATIO for count in (shared_count, None))
     is_covered = is_testable & (np.array(LINEAGES) != "myeloid")  # The programs miss some pDCs and granulocytes.
     return Evidence(ratios, is_testable, shared, anywhere, is_covered, np.zeros(ratios.shape, bool))
+
+
+def remove_ambient_keratins(
+    program_means: Sequence[Array], shared_sizes: Array, count_genes: Callable[[], Array]
+) -> Sequence[Array]:
+    """Return `program_means` without the dim epithelial program of populations of nearly empty barcodes.
+
+    Size normalisation makes their few ambient transcripts look like expression. `count_genes` reads the source, and
+    returns the mean number of detected genes in the cells of each population.
+    """
+    shared = slice(len(shared_sizes))
+    ratios = compute_gene_evidence(program_means, shared.stop).ratios[:, LINEAGES.index("epithelial")]
+    is_dim, reference_sizes = (ratios > 1) & (ratios < _MAX_AMBIENT_RATIO), shared_sizes * (ratios[shared] <= 1)
+    if not (is_dim.any() and reference_sizes.any()):
+        return program_means
+    counts = count_genes()
+    is_ambient = is_dim & (counts < _MAX_AMBIENT_GENE_SHARE * np.median(np.repeat(counts[shared], reference_sizes)))
+    return [
+        means * ~is_ambient[:, None] if program.lineage == "epithelial" else means
+        for program, means in zip(GENE_PROGRAMS, program_means, strict=True)
+    ]
 
 
 def _subtract_backgrounds(levels: Array, shared_count: int) -> Array:

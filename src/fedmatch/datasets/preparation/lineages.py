@@ -1,6 +1,7 @@
 """The lineage calls of a dataset. Those of meta-cells read only means that meet the floors, by population."""
 
 from collections.abc import Sequence
+from functools import partial
 from itertools import compress
 from typing import NamedTuple
 
@@ -19,13 +20,14 @@ from fedmatch.lineages.evidence import (
     compute_gene_evidence,
     estimate_unscaled_means,
     find_myeloid_progenitors,
+    remove_ambient_keratins,
 )
 from fedmatch.lineages.names import LINEAGES, normalize_lineages
 from fedmatch.lineages.stored import DatasetLineages
 from fedmatch.lineages.tables import find_primary_granule_genes, find_program_genes, resolve_marker_names
 from fedmatch.numerics.elementary import compute_exponential
 from fedmatch.numerics.structure import Structure
-from fedmatch.numerics.vectors import divide_safely
+from fedmatch.numerics.vectors import average_groups, divide_safely
 from fedmatch.protocol.spec import Side
 
 _SOLID_TISSUE_LINEAGES = frozenset({"epithelial", "stromal"})
@@ -40,6 +42,8 @@ class LineageInput(NamedTuple):
     value_scale: ValueScale
     structure: Structure
     cell_order: Array
+    row_metacells: Array
+    """The meta-cell of each input row; -1 for an empty or repeated one."""
     backgrounds: Array
     """For each of `feature_indices`."""
     uses_first_rules: bool = False
@@ -70,6 +74,19 @@ def _call_source_rows(
     return np.concatenate(list(workers.map_items(call_rows, get_block_ranges(source), "Calling lineages")))
 
 
+def _count_detected_genes(source: CellSource, inputs: LineageInput, workers: Workers) -> Array:
+    """Return the mean number of positive values in the cells of each population."""
+
+    def count_rows(rows: slice) -> Array:
+        block = read_block(source, rows)
+        return np.diff(np.searchsorted(np.flatnonzero(block.values > 0), block.offsets))
+
+    counts = np.concatenate(list(workers.map_items(count_rows, get_block_ranges(source), "Calling lineages")))
+    structure, is_counted = inputs.structure, inputs.row_metacells >= 0
+    populations = structure.populations[inputs.row_metacells[is_counted]]
+    return average_groups(counts[is_counted, None], populations, structure.population_count)[:, 0]
+
+
 def call_lineages(
     source: CellSource, options: PrepareOptions, normalization: Normalization, inputs: LineageInput, workers: Workers
 ) -> tuple[DatasetLineages, Arrays]:
@@ -83,7 +100,10 @@ def call_lineages(
         if inputs.value_scale == "scaled":
             means = estimate_unscaled_means(means, inputs.backgrounds)
         program_means = [means[:, np.isin(inputs.feature_indices, program) & has_levels] for program in programs]
-        evidence = undeclared_evidence = compute_gene_evidence(program_means, shared_count)
+        if not inputs.uses_first_rules:
+            count_genes = partial(_count_detected_genes, source, inputs, workers)
+            program_means = list(remove_ambient_keratins(program_means, sizes[:shared_count], count_genes))
+        evidence = undeclared_evidence = compute_gene_evidence(program_means, shared_count, not inputs.uses_first_rules)
         granule_features = [
             source.feature_names.index(gene) for gene in find_primary_granule_genes(source.feature_names)
         ]

@@ -378,7 +378,7 @@ def _write_arrays(
     counts = {"shared_metacell_count": shared_count, "empty_cell_count": cells.distinct.empty_count}
     structure = _store_derived_arrays(directory, counts, store_arrays)
     lineage_input = LineageInput(
-        features, means.values, value_scale, structure, cell_order, model.backgrounds[features]
+        features, means.values, value_scale, structure, cell_order, metacells, model.backgrounds[features]
     )
     lineages, lineage_arrays = call_lineages(source, options, model.normalization, lineage_input, workers)
     store_arrays(**lineage_arrays)
