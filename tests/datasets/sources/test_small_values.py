@@ -96,6 +96,6 @@ def test_fractional_linear_values_and_logarithms_in_one_file_are_refused(tmp_pat
 
 
 def test_rounded_logarithms_with_an_integer_maximum_are_accepted(tmp_path):
-    values = np.log1p(NORMALIZED / 100).round(1).clip(max=2)
+    values = np.log1p(NORMALIZED / 100).round(1).clip(max=1.9)
     values[:5] = 2 * np.eye(5, values.shape[1])
     assert infer_matrix_scale(tmp_path, values) == "log"
