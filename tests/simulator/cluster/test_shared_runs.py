@@ -3,7 +3,7 @@
 import asyncio
 import errno
 import shutil
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 from unittest.mock import patch
 
 import pytest
@@ -91,3 +91,30 @@ def test_catalog_does_not_count_while_its_site_cannot_publish_an_edit(is_edited)
         assert (await scenario.call_client("get_record", run_id)).has_result
 
     simulate_scenario(execute_schedule)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new process cannot tell that its catalog has changed")
+def test_catalog_does_not_count_if_its_site_starts_with_an_edit_on_a_full_disk():
+    async def execute_schedule(scenario):
+        await scenario.submit_runs()
+        scenario.kill_nodes(*SITES)
+        _Site._restrict_catalog.return_value = replace(_Site._restrict_catalog(), researchers=("researcher",))
+        with patch.object(Egress, "_append_entry", side_effect=OSError(errno.ENOSPC, "No space left on device")):
+            await scenario.restart_nodes(*SITES)
+            with suppress(UnavailableError):
+                assert await list_as_colleague(scenario) == []
+
+    simulate_scenario(execute_schedule, 1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no node sends a retired site's catalog again")
+def test_server_with_an_empty_disk_lists_the_run_of_a_retired_site():
+    async def execute_schedule(scenario):
+        run_id = await scenario.submit_runs()
+        scenario.kill_nodes("rna-1", "server-1")
+        edit_config(scenario, "server-1", retired_sites=("rna-1",))
+        scenario.consortium.replace_disk("server-1")
+        await scenario.restart_nodes("server-1")
+        assert await list_as_colleague(scenario) == [run_id]
+
+    simulate_scenario(execute_schedule, 1)
