@@ -84,6 +84,9 @@ def prepare_datasets(archive):
 
 
 def test_datasets_prepared_again_serve_new_runs_and_leave_the_old_results(archive, client):
+    if archive.release == "0.3.0":  # Its datasets serve new runs unchanged.
+        status = client.wait_for_run(client.submit_run(*SIDES).run_id, timeout_seconds=TIMEOUT_SECONDS)
+        assert status.state == "succeeded", status.reason
     outdated_plan = client.plan_run(*SIDES)
     # A dataset of 0.3.0 is superseded only if its lineage calls change. The RNA dataset has too few genes for calls.
     superseded_sides = ("protein",) if archive.release == "0.3.0" else SIDES

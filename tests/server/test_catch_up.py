@@ -17,6 +17,7 @@ from fedmatch.site.governance.audit import read_audit_entries
 from fedmatch.site.governance.policy import load_policy, write_policy
 from fedmatch.site.governance.staleness import check_site_is_current
 from fedmatch.site.storage.layout import load_layout
+from fedmatch.site.storage.restores import is_restored
 from fedmatch.storage.continuity import write_stamp
 from fedmatch.synthetic.writer import simulate_pair
 from fedmatch.transport.quorum_client import IncompleteListError
@@ -257,6 +258,7 @@ def test_restored_site_stays_restored_until_it_has_pulled_every_server(cluster, 
         load_result(layout.directory, run_id)
     cluster.start_processes()
     assert load_result(layout.directory, run_id).n_obs
+    wait_until(lambda: not is_restored(layout))
 
 
 def test_steward_lets_a_restored_site_send_with_one_server(cluster, tmp_path):
