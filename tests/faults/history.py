@@ -17,6 +17,7 @@ LOSS_WINDOW_SECONDS = 30.0
 LEDGER_LOSS = re.compile("^(old-disk|restored-disk|empty-disk|corrupt-files$|truncated-files)")
 _LOSS_OF_BOTH_COPIES = re.compile("disk-and-mirror|corrupt-files|corrupt-dataset|truncated-files")
 """The faults that can destroy both copies of a site's file."""
+_LOSS_OF_ONE_COPY = re.compile("^(old|restored|empty|corrupt|truncated)-")
 _STEWARD_KIND = re.compile("removal|export|^withdrawal")
 
 
@@ -184,8 +185,8 @@ class History:
     def list_lost_names(self, site, time=math.inf):
         """Return the results, releases and datasets of `site` that faults had destroyed and left lost by `time`.
 
-        A loss before any fault that can destroy both copies is the product's own, and is omitted. So is one during the
-        fault of a single disk, unless an earlier fault has destroyed the other copy of that file.
+        A loss before any fault that can destroy both copies is the product's own, and is omitted. So is the loss of a
+        single copy, unless an earlier fault has destroyed the other copy of that file, or this one replaces both disks.
         """
         events = self.list_events("injector", "loss") + self.list_events("injector", "intact-files")
         events = [event for event in events if event["site"] == site and event["start_time"] < time]
@@ -197,10 +198,13 @@ class History:
                 damaged_names -= versions.keys()
                 continue
             faults = self.list_faults(site, -math.inf, event["time"], _LOSS_OF_BOTH_COPIES)
+            period = site, event["start_time"], event["time"]
             for name, version in versions.items():
-                if any(name in damaged_names or fault["end_time"] >= event["start_time"] for fault in faults):
+                kind_pattern = "disk-and-mirror" if name in event["single_copy_names"] else _LOSS_OF_BOTH_COPIES
+                if (faults and name in damaged_names) or self.list_faults(*period, kind_pattern):
                     lost_versions[name] = max(version, lost_versions.get(name, version))
-            damaged_names.update(event["damaged_names"])
+            if self.list_faults(*period, _LOSS_OF_ONE_COPY):
+                damaged_names.update(event["damaged_names"])
         return set(lost_versions)
 
     def was_lost_with_all_copies(self, run_id):

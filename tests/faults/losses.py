@@ -1,6 +1,7 @@
 """Records the results, releases and datasets of which a fault has destroyed both copies, and their recovery."""
 
 import time
+from collections import Counter
 from contextlib import contextmanager, suppress
 from typing import NamedTuple
 
@@ -17,6 +18,8 @@ class _FileState(NamedTuple):
     """Of the intact copies."""
     version: float = 0.0
     """The `received_at` of a release. An intact copy of an earlier delivery does not hold a correction."""
+    path_count: int = 0
+    """Of the existing copies, intact or not."""
 
 
 def _count_copies(status):
@@ -36,11 +39,13 @@ def _verify_files(site):
     layout, states = load_layout(site.directory), {}
     for store in RunStorage(layout).result_store, create_release_store(layout):
         for status in map(store.verify_file, store.list_names()):
-            states[status.name] = _FileState(_count_copies(status), getattr(status.content, "received_at", 0.0))
+            version, paths = getattr(status.content, "received_at", 0.0), store.get_paths(status.name)
+            states[status.name] = _FileState(_count_copies(status), version, sum(path.exists() for path in paths))
     for info in (registration.info for registration in list_all_registrations(layout)):
         # An incomplete withdrawal can be completed from the directories that it has not replaced yet.
-        names = {directory.name for directory in list_stored_directories(layout).get(info.digest, ())}
-        state = _FileState(max((_count_dataset_copies(layout, name) for name in names), default=0))
+        counts = Counter(directory.name for directory in list_stored_directories(layout).get(info.digest, ()))
+        candidates = (_FileState(_count_dataset_copies(layout, name), 0.0, counts[name]) for name in counts)
+        state = max(candidates, default=_FileState())
         states |= {info.digest: state, info.name: min(state, states.get(info.name, state))}
     return states
 
@@ -53,9 +58,17 @@ def record_intact_files(site, writer):
     return states
 
 
+def _had_both_copies(earlier, state):
+    """Whether both copies were intact in the state `earlier`, or the site has written the second one since."""
+    return earlier.copy_count == 2 or earlier.path_count < state.path_count == 2
+
+
 @contextmanager
 def record_losses(fault):
-    """Write a `loss` event with the versions whose last copy the block has destroyed, and the files with one copy."""
+    """Write a `loss` event with the versions whose last copy the block has destroyed.
+
+    The block has destroyed one of two copies of its `damaged_names`. Its `single_copy_names` lacked a copy before.
+    """
     if fault.node.role != "site":
         yield
         return
@@ -66,5 +79,10 @@ def record_losses(fault):
         earlier = earlier_states.get(name, _FileState(copy_count=2))  # A serving site writes files during the block.
         if earlier.copy_count and (not state.copy_count or state.version < earlier.version):
             versions[name] = earlier.version
-    fields = {"versions": versions, "damaged_names": [name for name in states if states[name].copy_count == 1]}
+    fields = {"versions": versions, "damaged_names": [], "single_copy_names": []}
+    for name, state in states.items():
+        if not _had_both_copies(earlier_states.get(name, _FileState()), state):
+            fields["single_copy_names"].append(name)
+        elif state.copy_count == 1:
+            fields["damaged_names"].append(name)
     fault.writer.write_event("loss", site=fault.node.name, start_time=start_time, **fields)

@@ -1,13 +1,15 @@
 """Which losses the injector records, and which failures the checks accept for them."""
 
+from contextlib import contextmanager
 from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
-from fedmatch.site.storage.content import read_content
+from fedmatch.site.storage.content import read_content, write_copies
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.releases import StoredRelease, create_release_store
+from fedmatch.site.storage.runs import RunStorage
 from tests.archives.archive import extract_archive
 from tests.faults.checks import exports, storage
 from tests.faults.history import History
@@ -41,23 +43,56 @@ def create_history(*steps):
     return History([Process(start, [e for e in events if e["node"] == start["node"]]) for start in starts])
 
 
-def create_loss(kind, *names, version=0, damaged_names=()):
+def create_loss(kind, *names, version=0, damaged_names=(), single_copy_names=()):
     loss = {"event": "loss", "versions": dict.fromkeys(names, version), "damaged_names": damaged_names}
-    return [{"event": "fault", "kind": kind}, loss]
+    return [{"event": "fault", "kind": kind}, loss | {"single_copy_names": single_copy_names}]
+
+
+def format_backup_error(*losses):
+    cause = f"the backup has no intact copy of {', '.join(losses)}"
+    return f"error: the node is damaged, so {cause}; keep the earlier backups\n"
+
+
+def delay_events(events):
+    return [event | AT_THE_END | {"end_time": AT_THE_END["time"]} for event in events]
 
 
 def create_recovery(name, version=0):
     return {"event": "intact-files", "versions": {name: version}}
 
 
-def test_rollback_of_both_copies_of_a_corrected_release_is_a_loss(tmp_path):
-    layout, events = load_layout(extract_archive(tmp_path / "archive", "0.3.0").get_node_directory("protein")), {}
+@pytest.fixture
+def layout(tmp_path):
+    return load_layout(extract_archive(tmp_path / "archive", "0.3.0").get_node_directory("protein"))
+
+
+@contextmanager
+def record_events(layout):
+    node, events = SimpleNamespace(role="site", name="protein", directory=layout.directory), {}
+    writer = SimpleNamespace(write_event=lambda event, **fields: events.update({event: fields}))
+    with record_losses(SimpleNamespace(node=node, writer=writer)):
+        yield events
+
+
+@pytest.mark.parametrize("is_written_during_fault", [False, True])
+@pytest.mark.parametrize("has_second_copy", [False, True])
+def test_only_a_copy_that_was_written_counts_as_damaged(layout, is_written_during_fault, has_second_copy):
+    store = RunStorage(layout).result_store
+    content, paths = store.get_paths(store.list_names()[0])[0].read_bytes(), store.get_paths(RUN_ID)
+    written_paths = paths[: 1 + has_second_copy]
+    write_copies([] if is_written_during_fault else written_paths, (content,))
+    with record_events(layout) as events:
+        write_copies(written_paths if is_written_during_fault else [], (content,))
+        write_copies(written_paths[1:], (b"corrupt",))
+    assert events["loss"]["damaged_names"] == [RUN_ID] * has_second_copy
+    assert events["loss"]["single_copy_names"] == [RUN_ID] * (not has_second_copy)
+
+
+def test_rollback_of_both_copies_of_a_corrected_release_is_a_loss(layout):
     name = (store := create_release_store(layout)).list_names()[0]
     original = read_content(store.get_paths(name)[0], StoredRelease)
     store.write_file(name, corrected := replace(original, received_at=original.received_at + 1))
-    node = SimpleNamespace(role="site", name="protein", directory=layout.directory)
-    writer = SimpleNamespace(write_event=lambda event, **fields: events.update({event: fields}))
-    with record_losses(SimpleNamespace(node=node, writer=writer)):
+    with record_events(layout) as events:
         store.write_file(name, original)
     assert events["loss"]["versions"] == {name: corrected.received_at}
 
@@ -67,6 +102,10 @@ RESULT_LOSS, RELEASE_LOSS = (
     create_loss("old-disk-and-mirror", RELEASE_NAME, version=2),
 )
 SINGLE_COPY_LOSS = create_loss("corrupt-files", damaged_names=[RUN_ID])
+KILL_WITH_SINGLE_COPY = create_loss("kill", damaged_names=[RUN_ID])
+LAST_COPY_LOSS = create_loss("corrupt-files", RUN_ID, single_copy_names=[RUN_ID])
+DATASET_LOSS = create_loss("empty-disk-and-mirror", DIGEST)
+BACKUP = {"event": "command", "name": "backup", "code": 1}
 
 
 @pytest.mark.parametrize(
@@ -82,12 +121,22 @@ SINGLE_COPY_LOSS = create_loss("corrupt-files", damaged_names=[RUN_ID])
         ([SINGLE_COPY_LOSS, create_loss("empty-disk", RUN_ID)], LOST_RESULT, 0),
         ([SINGLE_COPY_LOSS, create_recovery(RUN_ID), create_loss("empty-disk", RUN_ID)], LOST_RESULT, 1),
         ([create_loss("corrupt-files"), create_loss("empty-disk", RUN_ID)], LOST_RESULT, 1),
+        ([create_loss("corrupt-files"), KILL_WITH_SINGLE_COPY, create_loss("empty-disk", RUN_ID)], LOST_RESULT, 1),
+        ([LAST_COPY_LOSS], LOST_RESULT, 1),
+        ([SINGLE_COPY_LOSS, LAST_COPY_LOSS], LOST_RESULT, 0),
+        ([create_loss("empty-disk-and-mirror", RUN_ID, single_copy_names=[RUN_ID])], LOST_RESULT, 0),
         ([create_loss("corrupt-dataset-while-serving", DIGEST)], f"datasets/{DIGEST}/manifest.json", 0),
     ],
 )
 def test_backup_may_lack_only_what_a_fault_has_left_lost(steps, loss, violation_count):
-    history = create_history(*steps, {"event": "command", "name": "backup", "code": 1, "losses": [loss]})
+    history = create_history(*steps, BACKUP | {"losses": [loss], "text": format_backup_error(loss)})
     assert len(list(storage.check_backups_are_written_and_restored(history))) == violation_count
+
+
+@pytest.mark.parametrize("text", ["error: [Errno 5] Input/output error\n", format_backup_error("its secret"), ""])
+def test_backup_with_excused_losses_must_fail_for_those_losses(text):
+    history = create_history(RESULT_LOSS, BACKUP | {"losses": [LOST_RESULT], "text": text})
+    assert len(list(storage.check_backups_are_written_and_restored(history))) == 1
 
 
 @pytest.mark.parametrize(
@@ -117,6 +166,13 @@ def test_export_may_fail_only_for_a_loss_that_an_erasure_makes_final(steps, text
         ([WITHDRAWAL | AT_RECEIVER], "refused", WITHDRAWAL_REFUSAL, 1),
         ([WITHDRAWAL | AT_RECEIVER], "refused", f"site rna: {RESULT_ERROR}", 1),
         ([WITHDRAWAL | AT_RECEIVER, RESULT_LOSS], "refused", f"site rna: {RESULT_ERROR}", 0),
+        ([WITHDRAWAL | AT_RECEIVER | AT_THE_END, RESULT_LOSS], "refused", f"site rna: {RESULT_ERROR}", 1),
+        ([WITHDRAWAL | AT_RECEIVER, delay_events(RESULT_LOSS)], "refused", f"site rna: {RESULT_ERROR}", 1),
+        ([REMOVAL | AT_RECEIVER, RESULT_LOSS], "refused", f"site rna: {RESULT_ERROR}", 0),
+        ([REMOVAL | AT_RECEIVER | AT_THE_END, RESULT_LOSS], "refused", f"site rna: {RESULT_ERROR}", 1),
+        ([WITHDRAWAL, DATASET_LOSS], "refused", f"site rna: {DATASET_ERROR}", 0),
+        ([WITHDRAWAL | AT_THE_END, DATASET_LOSS], "refused", f"site rna: {DATASET_ERROR}", 1),
+        ([WITHDRAWAL, delay_events(DATASET_LOSS)], "refused", f"site rna: {DATASET_ERROR}", 1),
         ([REMOVAL], "refused", REMOVAL_REFUSAL, 0),
         ([REMOVAL | AT_RECEIVER], "refused", REMOVAL_REFUSAL, 1),
         ([REMOVAL | AT_THE_END], "refused", REMOVAL_REFUSAL, 1),

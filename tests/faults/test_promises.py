@@ -23,6 +23,7 @@ from tests.faults.checks import (
 from tests.faults.experiment import Experiment, run_experiment
 from tests.faults.history import History
 from tests.faults.record import load_record
+from tests.faults.test_loss_records import format_backup_error
 
 FAULTS = [
     ("kill", "server"),
@@ -288,10 +289,12 @@ def edit_filter_before_run(editor):
 
 def report_loss_of_other_result(editor):
     """A fault's damage excuses only the files that it has destroyed."""
-    fields = {"site": "shard-1", "start_time": 0, "versions": {"1" * 24: 0}, "damaged_names": []}
+    fields = {"site": "shard-1", "start_time": 0, "versions": {"1" * 24: 0}}
+    fields |= {"damaged_names": [], "single_copy_names": []}
     editor.append_event(editor.history.faults[0], kind="corrupt-files", target="shard-1", start_time=0)
     editor.append_event(editor.history.faults[0], event="loss", **fields)
     losses = [f"results/{digit * 24}" for digit in "12"]
+    fields["text"] = format_backup_error(*losses)
     editor.append_event(editor.history.faults[0], event="command", name="backup", code=1, losses=losses, **fields)
 
 
@@ -547,9 +550,11 @@ def test_only_a_fault_of_both_copies_excuses_a_failed_backup(record, kind, comma
     editor, name = RecordEditor(record), "1" * 24
     template = editor.history.faults[0]
     editor.append_event(template, kind=kind, target="shard-1", start_time=0)
-    editor.append_event(template, event="loss", site="shard-1", start_time=0, versions={name: 0}, damaged_names=[])
+    fields = {"versions": {name: 0}, "damaged_names": [], "single_copy_names": []}
+    editor.append_event(template, event="loss", site="shard-1", start_time=0, **fields)
     losses = [f"results/{name}"] * (command == "backup")
-    editor.append_event(template, event="command", site="shard-1", name=command, code=1, text="", losses=losses)
+    text = format_backup_error(f"results/{name}")
+    editor.append_event(template, event="command", site="shard-1", name=command, code=1, text=text, losses=losses)
     assert len(list(storage.check_backups_are_written_and_restored(History(editor.processes)))) == violation_count
 
 

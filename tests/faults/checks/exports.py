@@ -16,13 +16,20 @@ def check_exports_equal_their_references(history):
                 yield f"run {export['run']} at {export['site']} differs from its reference in the {kind}"
 
 
-def _describe_final_losses(history, run_id, site):
+def _list_removing_sites(history, run_id, time):
+    """Return the sites whose stewards have removed the run with a command that began before `time`."""
+    removals = (e for e in history.list_events("injector", "removal") if e["name"] == run_id and e["start_time"] < time)
+    return [removal["site"] for removal in removals if history.is_removed_at(run_id, removal["site"])]
+
+
+def _describe_final_losses(history, run_id, site, time=math.inf):
     """Yield the result or dataset whose two copies a fault has destroyed, if an erasure forbids computing it again."""
-    lost_names, withdrawal = history.list_lost_names(site), history.find_dataset_event("withdrawal", run_id, site)
-    if withdrawal and history.plans[run_id]["digests"][history.get_sites(run_id).index(site)] in lost_names:
+    lost_names, withdrawal = history.list_lost_names(site, time), history.find_dataset_event("withdrawal", run_id, site)
+    digest = history.plans[run_id]["digests"][history.get_sites(run_id).index(site)]
+    if withdrawal and withdrawal["start_time"] < time and digest in lost_names:
         yield f"both copies of dataset {withdrawal['dataset']} "
-    is_removed = history.is_removed_at(run_id, history.get_partner(run_id, site))
-    if run_id in lost_names and (is_removed or history.was_dataset_changed("withdrawal", run_id)):
+    is_removed = history.get_partner(run_id, site) in _list_removing_sites(history, run_id, time)
+    if run_id in lost_names and (is_removed or history.was_dataset_changed("withdrawal", run_id, time)):
         yield f"both copies of the result of run {run_id} "
 
 
@@ -44,15 +51,13 @@ def check_every_result_is_exported(history):
 def _describe_erasures(history, release):
     """Yield the refusals that erasures before the end of `release` cause. A receiver's withdrawal needs a loss too."""
     run_id, sender = release["run"], history.get_sites(release["run"])[1]
-    for removal in history.list_events("injector", "removal"):
-        is_earlier = removal["name"] == run_id and removal["start_time"] < release["time"]
-        if is_earlier and history.is_removed_at(run_id, removal["site"]):
-            yield f"site {removal['site']}: run {run_id} has been removed"
+    for site in _list_removing_sites(history, run_id, release["time"]):
+        yield f"site {site}: run {run_id} has been removed"
     withdrawal = history.find_dataset_event("withdrawal", run_id, sender)
     if withdrawal and withdrawal["start_time"] < release["time"]:
         yield f"site {sender}: a donor has been withdrawn from dataset {withdrawal['dataset']};"
         yield f"site {sender}: the dataset has been removed, or a donor has been withdrawn from it"
-    yield from (f"site {sender}: {loss}" for loss in _describe_final_losses(history, run_id, sender))
+    yield from (f"site {sender}: {loss}" for loss in _describe_final_losses(history, run_id, sender, release["time"]))
 
 
 def _is_release_prevented(history, release):
