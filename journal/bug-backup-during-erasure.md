@@ -8,3 +8,7 @@
 - **Fix.** Damage counts only if the dataset is still registered, has the same directory, and awaited no redaction.
   `backup` completes the erasures again after its verification, and `check` names the incomplete withdrawal.
 - **Test.** `tests/deploy/test_concurrent_erasures.py`.
+
+An independent test with a slow `site remove-dataset` then got the advice to restore `catalog/`: the files of a removed dataset,
+or of one prepared during the check, counted as unregistered. Only if there are such files, the listing now takes
+`lock_datasets` and reads the catalog again. It reports the files of a killed removal as an incomplete removal.

@@ -9,7 +9,7 @@ from fedmatch.site.governance.policy import Policy
 from fedmatch.site.governance.removal import list_runs, remove_dataset, remove_runs
 from fedmatch.site.governance.withdrawal import withdraw_donor
 from fedmatch.site.storage import stores
-from fedmatch.site.storage.catalog import find_registration
+from fedmatch.site.storage.catalog import delete_registration, find_registration, list_registrations, write_registration
 from fedmatch.site.storage.datasets import get_dataset_directories, open_dataset
 from fedmatch.site.storage.layout import load_layout
 from tests.archives.archive import extract_archive
@@ -62,3 +62,24 @@ def test_loss_after_a_withdrawal_is_reported(layout, tmp_path):
     assert write_backup(layout.directory, tmp_path / "backup.zip").losses == [f"datasets/{digest}/cell_order.npy"]
     statuses = inventory.list_dataset_statuses(layout, Policy(), verifies_content=True)
     assert {status.digest for status in statuses if not status.is_intact} == {digest}
+
+
+def test_removed_dataset_that_still_has_files_is_only_an_incomplete_erasure(layout):
+    remove_runs(layout, [record.run_id for record in list_runs(layout)])
+    complete_erasures(layout)
+    remove_dataset(layout, "cells")
+    problems = {status.problem for status in inventory.list_dataset_statuses(layout, Policy()) if not status.is_intact}
+    assert problems == {"its removal is incomplete; repeat `fedmatch site remove-dataset`, or start the site"}
+
+
+def test_dataset_that_is_registered_during_the_check_is_not_unregistered(layout, monkeypatch):
+    registration = find_registration(layout, "cells")
+    delete_registration(layout, "cells")
+
+    def list_and_register(_):
+        registrations = list_registrations(layout)
+        write_registration(layout, registration)
+        return registrations
+
+    monkeypatch.setattr(inventory, "list_registrations", list_and_register)
+    assert [status for status in inventory.list_dataset_statuses(layout, Policy()) if not status.is_intact] == []

@@ -69,7 +69,7 @@ def _delete_removed_runs(layout: SiteLayout) -> None:
         storage.delete_run_files(run_id)
 
 
-def _list_removed_digests(layout: SiteLayout) -> set[str]:
+def list_removed_digests(layout: SiteLayout) -> set[str]:
     """Return the removed datasets that still have files.
 
     A restored catalog can lack a later registration of a removed digest. A run with a commit shows that there was one,
@@ -92,7 +92,7 @@ def _list_removed_columns(layout: SiteLayout) -> list[str]:
 
 
 def _delete_removed_datasets(layout: SiteLayout) -> None:
-    if not (list_removed_registration_names(layout) or _list_removed_digests(layout) or _list_removed_columns(layout)):
+    if not (list_removed_registration_names(layout) or list_removed_digests(layout) or _list_removed_columns(layout)):
         return
     with lock_datasets(layout):
         for name in _list_removed_columns(layout):
@@ -100,7 +100,7 @@ def _delete_removed_datasets(layout: SiteLayout) -> None:
         for name in list_removed_registration_names(layout):
             delete_registration(layout, name)
         directories = list_stored_directories(layout)
-        for digest in _list_removed_digests(layout):
+        for digest in list_removed_digests(layout):
             delete_columns(layout, digest)
             for directory in directories.get(digest, ()):
                 delete_path(directory)
@@ -275,7 +275,7 @@ def complete_erasures(layout: SiteLayout) -> None:
 def count_pending_erasures(layout: SiteLayout) -> int:
     """Return the number of erased runs and datasets of which files are still stored, and of incomplete searches."""
     run_ids = RunStorage(layout).list_run_ids() & read_removed_runs(layout).keys()
-    digests = _list_removed_digests(layout) & list_stored_directories(layout).keys()
+    digests = list_removed_digests(layout) & list_stored_directories(layout).keys()
     digests.update(digest for digest in _list_withdrawn_digests(layout) if not is_redacted(layout, digest))
     digests.update(search.digest for search in list_due_searches(layout))
     digests.update(search.digest for search in list_undecided_searches(layout))

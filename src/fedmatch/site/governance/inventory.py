@@ -1,6 +1,6 @@
 """What a site stores of each dataset, and what keeps new runs from using it."""
 
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Literal
 
@@ -11,10 +11,11 @@ from fedmatch.datasets.prepared import FORMAT_VERSION
 from fedmatch.datasets.verified import DamagedDatasetError
 from fedmatch.errors import PolicyError
 from fedmatch.protocol.spec import Side
+from fedmatch.site.governance.erasure import list_removed_digests
 from fedmatch.site.governance.policy import Policy
 from fedmatch.site.governance.prepare_command import format_prepare_command
 from fedmatch.site.governance.removal import list_runs, select_dataset_runs
-from fedmatch.site.storage.catalog import Registration, list_registrations
+from fedmatch.site.storage.catalog import Registration, list_all_registrations, list_registrations
 from fedmatch.site.storage.dataset_loss import is_awaiting_redaction, was_erased
 from fedmatch.site.storage.datasets import (
     create_dataset_store,
@@ -22,6 +23,7 @@ from fedmatch.site.storage.datasets import (
     get_dataset_directories,
     list_file_names,
     list_stored_directories,
+    lock_datasets,
     open_copies,
     open_dataset,
 )
@@ -98,6 +100,21 @@ def _describe_loss(layout: SiteLayout, registration: Registration) -> str:
     return f"it is lost or damaged in both the data directory and the mirror; {remedy}"
 
 
+def _describe_unregistered_datasets(layout: SiteLayout) -> dict[str, str]:
+    """Return the problem by digest. The lock lets a running installation or deletion end first."""
+    with ExitStack() as stack:
+        with suppress(OSError):  # The node directory is read-only.
+            stack.enter_context(lock_datasets(layout))
+        digests = list_stored_directories(layout).keys() - {item.info.digest for item in list_all_registrations(layout)}
+        removed_digests = list_removed_digests(layout)
+    return {
+        digest: "its removal is incomplete; repeat `fedmatch site remove-dataset`, or start the site"
+        if digest in removed_digests
+        else f"the catalog does not list it; restore catalog/, or run `fedmatch site remove-dataset {digest}`"
+        for digest in sorted(digests)
+    }
+
+
 def list_dataset_statuses(layout: SiteLayout, policy: Policy, *, verifies_content: bool = False) -> list[DatasetStatus]:
     """Return the current datasets, oldest first, each followed by its predecessors; then the unregistered ones."""
     records, statuses = list_runs(layout), []
@@ -133,12 +150,12 @@ def list_dataset_statuses(layout: SiteLayout, policy: Policy, *, verifies_conten
                     lineage_counts=counts,
                 )
             )
-    for digest in sorted(list_stored_directories(layout).keys() - {status.digest for status in statuses}):
-        problem = f"the catalog does not list it; restore catalog/, or run `fedmatch site remove-dataset {digest}`"
-        run_count = len(select_dataset_runs(records, {digest}))
-        statuses.append(
-            DatasetStatus(digest, None, digest, None, None, "unregistered", run_count, None, problem, False)
-        )
+    if list_stored_directories(layout).keys() - {status.digest for status in statuses}:
+        for digest, problem in _describe_unregistered_datasets(layout).items():
+            run_count = len(select_dataset_runs(records, {digest}))
+            statuses.append(
+                DatasetStatus(digest, None, digest, None, None, "unregistered", run_count, None, problem, False)
+            )
     return statuses
 
 
