@@ -8,6 +8,7 @@ from typing import Annotated
 import typer
 
 from fedmatch.pki.identity import CA_FILE, CERTIFICATE_FILE, CRL_FILE, ROLES
+from fedmatch.storage.files import register_node_owner
 
 app = typer.Typer(
     help="Create, sign, install, renew and revoke the certificates that identify nodes.", no_args_is_help=True
@@ -36,6 +37,7 @@ def request_certificate(node_directory: _NodeDirectory, name: _Name, role: _Role
     from fedmatch.pki.authority import create_signing_request
     from fedmatch.pki.certificates import compute_key_fingerprint, read_signing_request
 
+    register_node_owner(node_directory)
     request_path = create_signing_request(node_directory, name, role)
     print(f"Send {request_path} to the operator of the CA.")
     print(f"Node key fingerprint: {compute_key_fingerprint(read_signing_request(request_path))}")
@@ -72,6 +74,7 @@ def install_certificate(
     from fedmatch.pki.authority import install_bundle
     from fedmatch.pki.signatures import read_identity
 
+    register_node_owner(node_directory)
     install_bundle(node_directory, bundle_path)
     print(f"Installed the certificate of {read_identity(node_directory)}.")
     _print_ca_fingerprint(node_directory)
@@ -103,6 +106,7 @@ def install_revocation_list(
     """Verify and install a revocation list. A running node disconnects the revoked peers within seconds."""
     from fedmatch.pki.authority import install_crl
 
+    register_node_owner(directory)
     install_crl(directory, crl_path)
     print(f"Installed the revocation list in {directory}.")
 

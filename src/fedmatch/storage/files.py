@@ -16,6 +16,22 @@ LOCK_FILE_NAME = "service.lock"
 _LOCK_TIMEOUT_SECONDS = 10.0
 """A killed process keeps its lock until its last thread has exited, which takes seconds on a busy machine."""
 _READ_BYTES = 64 << 10
+_NODE_USER_IDS: set[int] = set()
+"""The owners of the node directories that this process has opened as root."""
+
+
+def register_node_owner(node_directory: Path) -> None:
+    """Call it before writing a node's files. Its service could not read those that belong to root."""
+    with suppress(OSError):
+        if os.geteuid() == 0 and (user_id := node_directory.stat().st_uid):
+            _NODE_USER_IDS.add(user_id)
+
+
+def inherit_owner(path: Path) -> None:
+    """Give the new file or directory `path` the owner of its parent, if that user is in `_NODE_USER_IDS`."""
+    with suppress(OSError):  # The file system or the container forbids it.
+        if _NODE_USER_IDS and (parent := path.parent.stat()).st_uid in _NODE_USER_IDS:
+            os.chown(path, parent.st_uid, parent.st_gid, follow_symlinks=False)
 
 
 @contextmanager
@@ -23,6 +39,8 @@ def open_descriptor(path: Path, flags: int = os.O_RDONLY, mode: int = 0o600) -> 
     """A file object makes three more system calls, and after each one its thread may have to wait for the GIL."""
     descriptor = os.open(path, flags, mode)
     try:
+        if flags & os.O_CREAT:
+            inherit_owner(path)
         yield descriptor
     finally:
         os.close(descriptor)
@@ -44,6 +62,7 @@ def create_directory(directory: Path) -> None:
     if not directory.is_dir():
         create_directory(directory.parent)
         directory.mkdir(mode=0o700, exist_ok=True)
+        inherit_owner(directory)
         sync_path(directory.parent)
 
 
@@ -52,6 +71,7 @@ def _rename_on_success(path: Path) -> Iterator[Path]:
     temporary_path = path.with_name(f".{path.name}.{uuid.uuid4().hex}.tmp")
     try:
         yield temporary_path
+        inherit_owner(temporary_path)
         sync_path(temporary_path)
         temporary_path.replace(path)
     except BaseException:
@@ -124,6 +144,7 @@ def _lock_until_exit(descriptor: int, directory: Path) -> None:
 def lock_directory(directory: Path) -> None:
     """Hold the node's lock file until this process exits, and write the process id into it."""
     descriptor = os.open(directory / LOCK_FILE_NAME, os.O_WRONLY | os.O_CREAT, 0o600)
+    inherit_owner(directory / LOCK_FILE_NAME)
     _lock_until_exit(descriptor, directory)
     with suppress(OSError):  # The lock does not depend on the process id, and a node must start on a full disk.
         os.pwrite(descriptor, f"{os.getpid():<10}\n".encode(), 0)  # With a fixed width, later starts need no new block.

@@ -17,7 +17,7 @@ from fedmatch.errors import InputError, UnavailableError
 from fedmatch.protocol.messages import PAGE_RECORD_COUNT, Catalog, Cursor, Page, WithdrawalKey
 from fedmatch.protocol.records import RunRecord, merge_records
 from fedmatch.storage.continuity import invalidate_stamp
-from fedmatch.storage.files import create_directory, sync_path
+from fedmatch.storage.files import create_directory, inherit_owner, sync_path
 from fedmatch.storage.ledger_format import (
     FORMAT_VERSION,
     VERSION_SETTING,
@@ -95,6 +95,7 @@ class Ledger:
         if is_first_open and self._path.exists():
             verify_write_version(self._path)
         self._database = database = sqlite3.connect(self._path, check_same_thread=False)
+        inherit_owner(self._path)  # SQLite gives its other files the same owner.
         database.text_factory = bytes.decode  # Raises UnicodeDecodeError, where the default raises OperationalError.
         version = read_format_version(database)
         if version and is_first_open:

@@ -8,7 +8,7 @@ import msgspec
 
 from fedmatch.errors import InputError
 from fedmatch.pki.identity import validate_name
-from fedmatch.storage.files import write_file
+from fedmatch.storage.files import register_node_owner, write_file
 
 CONFIG_FILE = "node.toml"
 
@@ -66,7 +66,8 @@ class NodeConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 def load_node_config(directory: Path) -> NodeConfig:
-    """Read and validate the configuration of the node in `directory`."""
+    """Read and validate the configuration of the node in `directory`, and register its owner."""
+    register_node_owner(directory)
     path = directory / CONFIG_FILE
     try:
         return msgspec.toml.decode(path.read_bytes(), type=NodeConfig)

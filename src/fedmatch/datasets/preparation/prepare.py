@@ -57,7 +57,7 @@ from fedmatch.numerics.derived import SourceArrays, derive_arrays
 from fedmatch.numerics.linear_algebra import multiply_matrices
 from fedmatch.numerics.structure import Structure
 from fedmatch.protocol.spec import Side
-from fedmatch.storage.files import create_directory, sync_path
+from fedmatch.storage.files import create_directory, inherit_owner, sync_path
 
 _MAX_PANEL_SIZE = 256
 """From the components of up to this many features, single features can be solved for, so they are pooled as well."""
@@ -91,6 +91,7 @@ def prepare_dataset(
     ) as source:
         create_directory(output_directory.parent)
         directory = Path(tempfile.mkdtemp(".tmp", f".{output_directory.name}.", output_directory.parent))
+        inherit_owner(directory)
         try:
             linkable_indices = _get_linkable_indices(source, options, linkable_features)
             workers = Workers(thread_count, report_progress)

@@ -21,7 +21,7 @@ from fedmatch.protocol.prefixes import expand_run_id
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.records import list_site_run_ids
 from fedmatch.site.storage.segments import create_audit_store, encode_line
-from fedmatch.storage.files import create_directory, sync_path
+from fedmatch.storage.files import create_directory, inherit_owner, sync_path
 
 _MAX_SEGMENT_BYTES = 16 << 20
 _TIME_FORMAT = "%Y%m%dT%H%M%S%f"
@@ -110,6 +110,7 @@ class AuditLog:
         for path in paths:
             create_directory(path.parent)
             path.touch(mode=0o600)
+            inherit_owner(path)
             sync_path(path.parent)
         return paths
 

@@ -21,7 +21,7 @@ from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.mirror import MirroredStore
 from fedmatch.site.storage.scratch import create_scratch_directory
 from fedmatch.site.storage.tombstones import list_withdrawals
-from fedmatch.storage.files import copy_file, create_directory, lock_file, sync_path, write_file
+from fedmatch.storage.files import copy_file, create_directory, inherit_owner, lock_file, sync_path, write_file
 
 _LOGGER = logging.getLogger(__name__)
 
@@ -158,6 +158,7 @@ def stage_dataset(layout: SiteLayout, directory: Path) -> Iterator[Callable[[str
         create_directory(mirror_copy := scratch_directory / "dataset")
         for path in directory.iterdir():
             path.chmod(0o600)
+            inherit_owner(path)
             copy_file(path, mirror_copy / path.name)
         yield install_copies
 

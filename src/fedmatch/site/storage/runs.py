@@ -18,7 +18,7 @@ from fedmatch.site.storage.content import encode_content, read_content, write_co
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.mirror import create_content_store
 from fedmatch.site.storage.releases import create_release_store
-from fedmatch.storage.files import create_directory, delete_path, sync_path
+from fedmatch.storage.files import create_directory, delete_path, inherit_owner, sync_path
 
 _LOGGER = logging.getLogger(__name__)
 
@@ -201,7 +201,8 @@ class RunStorage:
 
     def _request_recovery(self, run_id: str) -> None:
         create_directory(self._replay_directory)
-        (self._replay_directory / run_id).touch()
+        (path := self._replay_directory / run_id).touch()
+        inherit_owner(path)
 
     def request_replay(self, run_id: str) -> None:
         """Tell the serving process that neither copy of the run's result is usable."""

@@ -9,7 +9,7 @@ from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.storage.files import create_directory, delete_path, lock_file, replace_file, sync_path
+from fedmatch.storage.files import create_directory, delete_path, inherit_owner, lock_file, replace_file, sync_path
 
 SCRATCH_PREFIX = "preparing-"
 _OWNER_LOCK = "owner.lock"
@@ -46,6 +46,7 @@ def create_scratch_directory(layout: SiteLayout, root: Path | None = None) -> It
     with ExitStack() as stack:
         with lock_file(layout.directory / _LISTING_LOCK):
             (directory := root / f"{SCRATCH_PREFIX}{uuid.uuid4().hex}").mkdir(mode=0o700)
+            inherit_owner(directory)
             stack.callback(shutil.rmtree, directory, ignore_errors=True)
             stack.enter_context(lock_file(directory / _OWNER_LOCK))
         yield directory

@@ -29,7 +29,7 @@ def record_mount_points(node_directory: Path, directories: Iterable[Path]) -> No
     with suppress(OSError):  # A full disk must not keep the site from starting.
         if not mount_points:
             path.unlink(missing_ok=True)
-        elif read_content(path, _Volumes) != volumes:  # A check by another user must not change the file's owner.
+        elif read_content(path, _Volumes) != volumes:
             write_content(path, volumes)
 
 
