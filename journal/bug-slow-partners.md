@@ -10,3 +10,5 @@
 - **Tests.** `tests/site/daemon/test_slow_partners.py` and `tests/server/test_slow_sites.py`.
 - **Cost.** A site with about 100 busy partners holds up to 1.5 GiB between steps instead of 384 MiB, and a server with
   only slow runs drives up to 192 instead of 48. Beyond that, memory takes precedence and runs wait.
+- **Open.** `test_run_opens_while_stalled_runs_hold_the_memory_limit` is an `xfail`. Enough stalled runs reach any memory limit,
+  so only preemption would pass it.

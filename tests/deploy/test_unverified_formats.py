@@ -1,5 +1,7 @@
 """Release 0.2.0 wrote backups without a list of their members, and audit entries without a checksum."""
 
+import fnmatch
+import json
 import zipfile
 
 import pytest
@@ -16,17 +18,29 @@ def archive(tmp_path):
     return extract_archive(tmp_path / "archive", "0.2.0")
 
 
-def test_backup_of_format_1_without_a_registration_is_reported(archive, tmp_path):
+def restore_without_member(archive, tmp_path, pattern):
+    """Omit every copy of the first file that matches `pattern`."""
     with (
         zipfile.ZipFile(archive.directory / "expected" / "backup-rna.zip") as source,
         zipfile.ZipFile(tmp_path / "incomplete.zip", "w") as target,
     ):
-        members = source.namelist()
-        members.remove("node/catalog/cells.json")
-        for member in members:
-            target.writestr(member, source.read(member))
+        omitted_path = fnmatch.filter(source.namelist(), pattern)[0].partition("/")[2]
+        manifest = json.loads(source.read("backup.json"))
+        manifest["mirrored_paths"] = [path for path in manifest["mirrored_paths"] if path != omitted_path]
+        target.writestr("backup.json", json.dumps(manifest))
+        for member in source.namelist():
+            if member.partition("/")[2] not in ("", omitted_path):
+                target.writestr(member, source.read(member))
+    restore_backup(tmp_path / "incomplete.zip", tmp_path / "restored")
+
+
+UNNOTICED = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no other member refers to the file")
+
+
+@pytest.mark.parametrize("pattern", ["node/catalog/cells.json", pytest.param("data/audit/*", marks=UNNOTICED)])
+def test_backup_of_format_1_without_a_file_is_reported(archive, tmp_path, pattern):
     with pytest.raises(InputError, match="damaged"):
-        restore_backup(tmp_path / "incomplete.zip", tmp_path / "restored")
+        restore_without_member(archive, tmp_path, pattern)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="an audit entry without crc32 cannot be verified")
