@@ -7,6 +7,10 @@
   does, and `site confirm-withdrawals` ends that state.
 - **Fix.** A node directory gets a random id when it first serves, in a stamp that no copy has. The site stores it at the servers
   as a numbered key. The commands first read the keys of a majority, and send nothing unless the newest has their id.
+- **Gaps of that fix,** found by a second independent test. A process added one key only, so an old machine that ran for 3 s stayed
+  the newest; the site now adds another, with a backoff. A site of 0.3.0 has no key, so a confirmed copy passed; one that has never
+  served now sends nothing. A refused removal reached the site through a shared mirror; with a mirror outside the node directory,
+  the commands now ask before they write. If no server answers, they still write.
 - **Rejected.** An id for each process would also tell volume snapshots apart, but a restart loop would exhaust the limit of keys.
 - **Test.** `tests/simulator/cluster/test_replaced_directories.py`.
 - **Cost.** One more request for each command, and one key for each restore or move.

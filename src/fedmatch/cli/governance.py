@@ -204,11 +204,12 @@ def execute_run_removal(
     directory: NodeDirectory,
 ) -> None:
     """Delete this site's results of runs and the releases it received, for good. The audit log stays."""
-    from fedmatch.site.governance.confirmation import publish_removals
+    from fedmatch.site.governance.confirmation import check_mirror_allows_removals, publish_removals
     from fedmatch.site.storage.layout import load_layout
 
+    check_mirror_allows_removals(layout := load_layout(directory))
     remove_site_runs(run_ids, directory)
-    publish_removals(load_layout(directory), run_ids)
+    publish_removals(layout, run_ids)
 
 
 def remove_site_runs(run_ids: list[str], directory: Path) -> None:
@@ -228,11 +229,12 @@ def execute_dataset_removal(
     directory: NodeDirectory,
 ) -> None:
     """Delete a prepared dataset that no run refers to. Its source file stays."""
-    from fedmatch.site.governance.confirmation import publish_removals
+    from fedmatch.site.governance.confirmation import check_mirror_allows_removals, publish_removals
     from fedmatch.site.storage.layout import load_layout
 
+    check_mirror_allows_removals(layout := load_layout(directory))
     remove_site_dataset(name, directory)
-    publish_removals(load_layout(directory))
+    publish_removals(layout)
 
 
 def remove_site_dataset(name: str, directory: Path) -> None:

@@ -1,22 +1,27 @@
 """Removals in directories that have the identity of a site, but are not the one that has served last."""
 
+import asyncio
+import time
 from contextlib import nullcontext
 
 import pytest
 
+from fedmatch.cli.governance import execute_dataset_removal, execute_run_removal
 from fedmatch.errors import UnavailableError
-from fedmatch.site.governance.confirmation import publish_removals
+from fedmatch.protocol.messages import Withdrawals
+from fedmatch.site.governance.confirmation import _publish_keys, publish_removals
+from fedmatch.site.governance.restriction_keys import Kind, Restriction
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.tombstones import read_removed_runs
 from fedmatch.storage.continuity import write_stamp
-from tests.simulator.cluster.scenario import simulate_scenario
-from tests.simulator.cluster.test_catch_up import SERVERS
+from tests.simulator.cluster.scenario import STEP_SECONDS, simulate_scenario
+from tests.simulator.cluster.test_catch_up import SERVERS, edit_config
 from tests.simulator.cluster.test_restrictions import SITE, get_layout, mark_as_restored
 
 
 async def assert_only_the_serving_directory_removes(scenario, run_id, other_layout):
     for layout, is_serving in ((other_layout, False), (get_layout(scenario), True)):
-        with nullcontext() if is_serving else pytest.raises(UnavailableError, match="another directory has served"):
+        with nullcontext() if is_serving else pytest.raises(UnavailableError, match="not stored at the servers"):
             await scenario.consortium.start_steward(SITE, publish_removals, layout, [run_id])
         await scenario.restart_nodes(SITE)
         assert (run_id in read_removed_runs(get_layout(scenario))) == is_serving
@@ -87,3 +92,35 @@ def test_original_directory_removes_nothing_from_a_copy_that_has_not_served_yet(
         assert run_id not in read_removed_runs(get_layout(scenario))
 
     simulate_scenario(execute_schedule)
+
+
+def test_serving_directory_removes_again_after_another_has_served_briefly():
+    async def execute_schedule(scenario):
+        run_id, layout = await scenario.submit_runs(), get_layout(scenario)
+        for _ in range(2):
+            key = Restriction(Kind.DIRECTORY, "a", int(1e6 * time.time())).encode_key()
+            message = Withdrawals(frozenset(), restrictions=frozenset([key]))
+            assert await scenario.consortium.start_steward(SITE, _publish_keys, layout, message)
+            with scenario.separate_nodes([SITE], SERVERS):  # The other process replaces the connections.
+                await asyncio.sleep(STEP_SECONDS)
+            await asyncio.sleep(2 * STEP_SECONDS)
+            await scenario.consortium.start_steward(SITE, publish_removals, layout, [run_id])
+
+    simulate_scenario(execute_schedule)
+
+
+def test_other_directory_writes_no_removal_to_the_mirror_of_the_site():
+    async def execute_schedule(scenario):
+        consortium = scenario.consortium
+        edit_config(scenario, SITE, mirror_directory=str(consortium.directory / "external-mirror"))
+        await scenario.restart_nodes(SITE)
+        run_id = await scenario.submit_runs()
+        directory = (await scenario.take_snapshots(SITE))[SITE]
+        for command, argument in ((execute_run_removal, [run_id]), (execute_dataset_removal, "blood")):
+            with pytest.raises(UnavailableError, match="nothing was removed"):
+                await consortium.start_steward(SITE, command, argument, directory)
+        assert run_id not in read_removed_runs(get_layout(scenario))
+        await consortium.start_steward(SITE, execute_run_removal, [run_id], get_layout(scenario).directory)
+        assert run_id in read_removed_runs(get_layout(scenario))
+
+    simulate_scenario(execute_schedule, 1)

@@ -118,3 +118,27 @@ def test_server_with_an_empty_disk_lists_the_run_of_a_retired_site():
         assert await list_as_colleague(scenario) == [run_id]
 
     simulate_scenario(execute_schedule, 1)
+
+
+@pytest.mark.parametrize("event", ["restart", "grant"])
+def test_removal_of_a_researcher_counts_on_a_full_disk_after_another_event(event):
+    async def list_researchers(*researchers):
+        _Site._restrict_catalog.return_value = replace(_Site._restrict_catalog(), researchers=researchers)
+        await asyncio.sleep(STEP_SECONDS)
+
+    async def execute_schedule(scenario):
+        def append_entry(egress, kind, data, content, server, recipient):
+            if server not in audited_servers:
+                raise OSError(errno.ENOSPC, "No space left on device")
+
+        await scenario.submit_runs()
+        audited_servers = ["server-1"] * (event == "grant")
+        await list_researchers(*["colleague"] * (event == "restart"))
+        with patch.object(Egress, "_append_entry", append_entry):
+            await (list_researchers("colleague") if event == "grant" else scenario.restart_nodes(*SITES))
+            audited_servers.clear()
+            await list_researchers()
+            with pytest.raises(UnavailableError):
+                await list_as_colleague(scenario)
+
+    simulate_scenario(execute_schedule)

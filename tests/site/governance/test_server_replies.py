@@ -14,7 +14,7 @@ from fedmatch.site.governance.confirmation import publish_removals
 from fedmatch.site.governance.staleness import check_site_is_current
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.records import read_site_record
-from fedmatch.storage.continuity import invalidate_stamp
+from fedmatch.storage.continuity import invalidate_stamp, write_stamp
 from fedmatch.transport.servers import ServerPool
 from tests.archives.archive import extract_archive
 
@@ -73,5 +73,13 @@ def test_server_that_ignores_a_removal_does_not_confirm_it(cluster):
 def test_restored_copy_sends_no_removal(cluster):
     invalidate_stamp(cluster.layout.directory)
     cluster.create_reply = lambda *_: pytest.fail("the removal was sent")
+    with pytest.raises(UnavailableError, match="restored or copied"):
+        publish_removals(cluster.layout, [cluster.run_id])
+
+
+def test_confirmed_copy_sends_no_removal_while_the_servers_know_no_directory(cluster):
+    for directory in (cluster.layout.directory, cluster.layout.data_directory):
+        write_stamp(directory)
+    cluster.create_reply = lambda _, request: pytest.fail("the removal was sent") if request.restrictions else request
     with pytest.raises(UnavailableError, match="restored or copied"):
         publish_removals(cluster.layout, [cluster.run_id])

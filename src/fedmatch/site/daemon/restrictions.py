@@ -34,6 +34,7 @@ from fedmatch.site.storage.tombstones import DatasetRemoval, RegistrationKey, wr
 from fedmatch.storage.files import write_file
 
 _LOGGER = logging.getLogger(__name__)
+_MAX_BACKOFF_SECONDS = 600.0
 OUTDATED_POLICY_MESSAGE = (
     "the servers hold an edit that the policy lacks, so the site publishes and sends nothing; repeat the edit, or see "
     "`fedmatch site confirm-withdrawals`"
@@ -95,6 +96,7 @@ class RestrictionTracker:
         self._stored_policy = self._policy
         self._directory: Restriction | None = None
         """The key with which this process has replaced another node directory."""
+        self._next_registration_time, self._backoff_seconds = 0.0, 1.0
         self.local_keys: frozenset[WithdrawalKey] = frozenset()
         """Without the removals of runs: a serving site replicates those as notices."""
         self.superseded_datasets: frozenset[tuple[str, str]] = frozenset()
@@ -137,13 +139,16 @@ class RestrictionTracker:
         self.local_keys = frozenset(restriction.encode_key() for restriction in restrictions)
 
     def _register_directory(self) -> None:
-        """Add at most one key for a directory id, because two processes would otherwise add keys without end."""
+        """The backoff limits the keys of two processes that keep replacing each other."""
         with suppress(OSError):  # The next pass tries again.
             ensure_directory_id(self._layout)
-        subject, newest = read_directory_subject(self._layout), sort_directories(self._reported)[-1:]
-        if subject and all(item.subject != subject for item in (*newest, self._directory) if item):
+        subject, now = read_directory_subject(self._layout), time.monotonic()
+        newest = sort_directories(filter(None, (*self._reported, self._directory)))[-1:]
+        if subject and now >= self._next_registration_time and all(item.subject != subject for item in newest):
             number = max([int(1e6 * time.time()), *(item.number + 1 for item in newest)])
             self._directory = Restriction(Kind.DIRECTORY, subject, number)
+            self._next_registration_time = now + self._backoff_seconds
+            self._backoff_seconds = min(2 * self._backoff_seconds, _MAX_BACKOFF_SECONDS)
 
     def _list_reported(self, kind: Kind) -> list[Restriction]:
         return [restriction for restriction in self._reported if restriction.kind == kind]

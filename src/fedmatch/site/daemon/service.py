@@ -54,8 +54,8 @@ class _Site:
         self._layout = layout
         self._is_changed, self._are_files_changed = asyncio.Event(), asyncio.Event()
         self._written_replay_failures: dict[str, messages.Rejected] | None = None
-        self._published_catalog: messages.Catalog | None = None
-        """The last one that this process has sent to all connected servers, with version 0."""
+        self._has_unpublished_change = False
+        """Whether the catalog has changed since the start, or since all connected servers were last sent it."""
         self._loop = asyncio.get_running_loop()
         thread_count = layout.config.thread_count or get_default_thread_count()
         site = read_identity(layout.directory).name
@@ -150,6 +150,8 @@ class _Site:
             may_publish = self._catch_up.may_publish_catalog()
             current = self._restrict_catalog(await self._call_disk(self._host.registry.get_catalog))
             max_version = max(catalog.version, self._catch_up.max_catalog_version, 1)
+            if catalog.version and replace(current, version=catalog.version) != catalog:
+                self._has_unpublished_change = True
             if replace(current, version=max_version) != catalog:
                 catalog = replace(current, version=max(max_version + 1, int(1000 * time.time())))
             for link in links:
@@ -157,7 +159,7 @@ class _Site:
                     await self._publish_catalog(link, catalog)
                 link.is_catalog_pending = False
             if links and all(link.sent_catalog is catalog for link in links):
-                self._published_catalog = replace(catalog, version=0)
+                self._has_unpublished_change = False
             self._is_changed.set()
             try:
                 await self._call_disk(self._exchange_replay_files)
@@ -197,7 +199,7 @@ class _Site:
             message = await self._call_disk(self._host.egress.authorize_message, catalog, link.connection.peer.name)
         except OSError as error:
             _LOGGER.error("cannot publish the catalog, because the audit log is not writable: %s", error)
-            link.is_catalog_outdated = self._published_catalog not in (None, replace(catalog, version=0))
+            link.is_catalog_outdated = self._has_unpublished_change
         else:
             link.sent_catalog, link.is_catalog_outdated = catalog, False
             link.connection.notify(message)

@@ -1,8 +1,9 @@
 """Stores a site's withdrawals and removals at its servers, so that they survive the loss of all its directories."""
 
 from collections.abc import Iterable
+from contextlib import suppress
 
-from fedmatch.errors import UnavailableError
+from fedmatch.errors import InputError, UnavailableError
 from fedmatch.pki.signatures import read_identity
 from fedmatch.protocol import messages
 from fedmatch.protocol.placement import get_site_key
@@ -22,7 +23,10 @@ from fedmatch.site.storage.catalog import list_removed_keys
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.restores import has_regained_tombstones, is_restored
 from fedmatch.site.storage.tombstones import list_withdrawals
+from fedmatch.storage.continuity import has_valid_stamp
 from fedmatch.transport.servers import ServerPool
+
+_LOCAL_REMOVAL = "the removal is in effect in this directory, but is not stored at the servers"
 
 
 def read_withdrawal_keys(layout: SiteLayout) -> frozenset[messages.WithdrawalKey]:
@@ -37,22 +41,30 @@ def publish_withdrawals(layout: SiteLayout) -> bool:
 def publish_removals(layout: SiteLayout, run_ids: Iterable[str] = ()) -> None:
     """Store the removals of `run_ids` and of all datasets at a write quorum, or raise `UnavailableError`."""
     # A copy of a serving site must not remove that site's data.
-    if layout.config.servers and is_restored(layout) and not has_regained_tombstones(layout):
+    is_confirmed_copy = has_valid_stamp(layout.directory) and read_directory_subject(layout) is None
+    if layout.config.servers and (is_confirmed_copy or (is_restored(layout) and not has_regained_tombstones(layout))):
         raise UnavailableError(
-            "the removal is in effect in this directory, but is not stored at the servers, because the directory was "
-            "restored or copied and has not caught up; if it is to be the site, run `fedmatch site serve`, then repeat"
+            f"{_LOCAL_REMOVAL}, because the directory was restored or copied and has not caught up; "
+            "if it is to be the site, run `fedmatch site serve`, then repeat"
         )
     removals = [create_dataset_restriction(Kind.DATASET_REMOVAL, key) for key in list_removed_keys(layout)]
     removals += [Restriction(Kind.RUN_REMOVAL, run_id) for run_id in run_ids]
     message = messages.Withdrawals(frozenset(), restrictions=frozenset(removal.encode_key() for removal in removals))
-    if layout.config.servers and not (_confirm_directory(layout) and _publish_keys(layout, message)):
+    if layout.config.servers and not (_confirm_directory(layout, _LOCAL_REMOVAL) and _publish_keys(layout, message)):
         raise UnavailableError(
             "the removal is in effect at this site, but too few servers answered to confirm it, so restoring an older "
             "backup without the mirror would undo it; repeat this command when the servers answer"
         )
 
 
-def _confirm_directory(layout: SiteLayout) -> bool:
+def check_mirror_allows_removals(layout: SiteLayout) -> None:
+    """Raise `UnavailableError` if a tombstone in the mirror could apply to another directory that is the site."""
+    if layout.config.servers and not layout.mirror_directory.resolve().is_relative_to(layout.directory.resolve()):
+        with suppress(InputError, OSError):  # A missing key or certificate must not prevent the deletion.
+            _confirm_directory(layout, f"nothing was removed; the mirror {layout.mirror_directory} may be in use")
+
+
+def _confirm_directory(layout: SiteLayout, consequence: str) -> bool:
     """Return whether a quorum has answered. Raise `UnavailableError` if another directory has served last."""
     servers, key = ServerPool(layout.directory), get_site_key(read_identity(layout.directory).name)
     request = messages.Withdrawals(frozenset())
@@ -60,8 +72,8 @@ def _confirm_directory(layout: SiteLayout) -> bool:
     directories = sort_directories(decode_key(item) for reply in replies.values() for item in reply.restrictions)
     if directories and directories[-1].subject != read_directory_subject(layout):
         raise UnavailableError(
-            "the removal is in effect in this directory, but is not stored at the servers, because another directory "
-            "has served as this site last; if this one is to be the site, restart `fedmatch site serve`, then repeat"
+            f"{consequence}, because another directory has served as this site last; "
+            "if this one is to be the site, restart `fedmatch site serve`, then repeat"
         )
     return all(has_majority(replies.keys(), group) for group in servers.members.placement.get_groups(key))
 
