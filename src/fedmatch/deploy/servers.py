@@ -67,8 +67,14 @@ def list_absent_sites(directory: Path) -> list[str]:
         overviews, _ = pool.broadcast_request(pool.names, api.GetOverview(), api.Overview)
         sites = [site for overview in overviews.values() for site in overview.sites]
         names = {site.name for site in sites} - {site.name for site in sites if site.is_connected}
-        if not names or time.monotonic() >= deadline:
+        is_expired = time.monotonic() >= deadline
+        if overviews and (is_expired or not names):
             return sorted(names)
+        if is_expired:
+            raise UnavailableError(
+                "the change is complete, but no server has said which sites are connected; keep the removed servers "
+                "running until every site has connected to a current one"
+            )
         time.sleep(_POLL_SECONDS)
 
 

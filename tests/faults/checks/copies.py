@@ -1,12 +1,16 @@
 """A request is confirmed with a quorum of copies, and no change of servers leaves it with fewer."""
 
 import itertools
+import math
 
-from tests.faults.history import CLOCK_TOLERANCE_SECONDS, LEDGER_LOSS, TERMINAL_STATES
+from tests.faults.history import CLOCK_TOLERANCE_SECONDS, LEDGER_LOSS, RECOVERY_SECONDS, TERMINAL_STATES
 
 QUORUM_COPY_COUNT = 3
 MEMBERSHIP_EXCHANGE_SECONDS = 5.0
 """How long a site and a server may take to connect and to pass on a membership."""
+CONNECTED_EXCHANGE_SECONDS = 2.0
+"""The same, if they are already connected."""
+_NOT_A_REMOVAL = "^(?!(removed|replaced)-server)"
 
 
 def _list_confirmed_requests(history):
@@ -68,6 +72,29 @@ def check_sites_learn_memberships_from_their_servers(history):
             servers = sorted(set(event["servers"]).intersection(membership["servers"]))
             if servers and membership["version"] > event["version"] and history.was_undisturbed(event["site"], *period):
                 yield f"{event['site']} had no fault, but did not get membership {membership['version']} from {servers}"
+        for process in history.list_processes("server"):
+            if process.node in event["servers"] and _could_pass_on_membership(history, process, event):
+                yield f"{event['site']} did not get a newer membership from {process.node} while neither had a fault"
+        start_time = min((m["time"] for m in history.memberships if m["version"] > event["version"]), default=0)
+        commands = (e for e in history.list_events("injector", "command") if start_time < e["time"] < event["time"])
+        outputs = (e["text"] for e in commands if (e["name"], e["code"]) == ("change-servers", 0))
+        if not any(event["site"] in history.list_named_nodes(text) for text in outputs):
+            yield f"{event['site']} needed a copy of servers.toml, but no `change-servers` had named it"
+
+
+def _could_pass_on_membership(history, process, copy_event):
+    """Whether the server `process`, leaving or not, held a newer membership while it and the site had no fault."""
+    memberships = (event for event in process.events if event["event"] == "membership")
+    times = [event["time"] for event in memberships if event["version"] > copy_event["version"]]
+    if not times:
+        return False
+    end_time = min(process.events[-1]["time"], copy_event["time"])
+    for time in range(math.ceil(min(times) + CONNECTED_EXCHANGE_SECONDS), math.ceil(end_time)):
+        start_time = time - MEMBERSHIP_EXCHANGE_SECONDS
+        faults = history.list_faults(process.node, start_time - RECOVERY_SECONDS, time, _NOT_A_REMOVAL)
+        if not faults and history.was_undisturbed(copy_event["site"], start_time, time):
+            return True
+    return False
 
 
 def check_only_holders_store_a_run(history):

@@ -319,3 +319,14 @@ def test_run_is_planned_from_a_server_that_returns_during_its_removal():
             assert Client(consortium.directory)._place_request(request, "server-2") == request
 
     simulate_scenario(execute_schedule, 2)
+
+
+def test_no_site_counts_as_connected_if_no_server_answers():
+    async def execute_schedule(scenario):
+        scenario.kill_nodes("server-1")
+        with pytest.raises(UnavailableError, match="which sites are connected"):
+            await scenario.consortium.start_researcher(
+                "operator", servers.list_absent_sites, scenario.consortium.directory
+            )
+
+    simulate_scenario(execute_schedule, 1)
