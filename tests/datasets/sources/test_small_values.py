@@ -1,5 +1,7 @@
 """Linear values in the range of logarithms, and files that hold both scales."""
 
+from contextlib import suppress
+
 import numpy as np
 import pytest
 
@@ -99,3 +101,31 @@ def test_rounded_logarithms_with_an_integer_maximum_are_accepted(tmp_path):
     values = np.log1p(NORMALIZED / 100).round(1).clip(max=1.9)
     values[:5] = 2 * np.eye(5, values.shape[1])
     assert infer_matrix_scale(tmp_path, values) == "log"
+
+
+@pytest.mark.parametrize("decimal_count", [1, 2, 3])
+def test_rounding_steps_of_logarithms_are_not_count_units(tmp_path, decimal_count):
+    values = np.log1p(np.random.default_rng(0).lognormal(-1, 3, (400, 200)))
+    assert infer_matrix_scale(tmp_path, values.round(decimal_count)) == "log"
+
+
+@pytest.mark.parametrize("values", [NORMALIZED / 1e3, np.log1p(NORMALIZED / 1e3)])
+def test_single_counts_rounded_to_one_step_are_ambiguous(tmp_path, values):
+    with pytest.raises(AmbiguousScaleError, match="do not show whether"):
+        infer_matrix_scale(tmp_path, values.round(1))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a homogeneous population has a short tail on any scale")
+@pytest.mark.parametrize("is_standardized", [False, True])
+def test_small_linear_events_of_one_cell_type_are_no_logarithms(tmp_path, is_standardized):
+    events = np.random.default_rng(0).lognormal(6, 0.1, (2000, 6)) @ SPILLOVER
+    path = write_events(tmp_path, standardize_columns(events) if is_standardized else 10 * events / events.max())
+    with open_files([path]) as source, suppress(AmbiguousScaleError):
+        assert infer_value_scale(source) == "intensities"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no gene has a count of 1 that shows a cell's unit")
+def test_small_linear_values_of_few_abundant_genes_are_no_logarithms(tmp_path):
+    counts = np.random.default_rng(0).poisson(20, (400, 200))
+    with suppress(AmbiguousScaleError):
+        assert infer_matrix_scale(tmp_path, 100 * counts[:, :15] / counts.sum(axis=1, keepdims=True)) == "intensities"

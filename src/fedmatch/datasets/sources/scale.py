@@ -55,6 +55,8 @@ _MIN_GROUP_SIZE = 20
 _MIN_EXCEEDING_CELL_COUNT = 3
 _MAX_MULTIPLE_ERROR = 0.05
 _AMBIGUOUS_MULTIPLE_SHARES = (0.5, 0.9)
+_MIN_SINGLE_COUNT_SHARE = 0.25
+"""The share of ones among nonzero counts."""
 
 
 class AmbiguousScaleError(InputError):
@@ -197,7 +199,12 @@ def _measure_multiple_share(blocks: list[Any]) -> float:
     first, second = np.array(levels, np.float64).T
     multiples = np.maximum(np.rint(second / first), 2)
     tolerances = np.minimum(np.abs(np.expm1(second) / np.expm1(first) - multiples), _MAX_MULTIPLE_ERROR)
-    return float(np.mean((np.abs(second / first - multiples) < tolerances) & (first % 1 != 0)))
+    share = float(np.mean((np.abs(second / first - multiples) < tolerances) & (first % 1 != 0)))
+    if np.median(first) > first.min():
+        return share
+    # A unit that most cells have in common may be a rounding step, so it is never decisive.
+    is_frequent = np.mean(_get_nonzero_values(blocks) == first.min()) >= _MIN_SINGLE_COUNT_SHARE
+    return min(share, _AMBIGUOUS_MULTIPLE_SHARES[1]) if is_frequent else 0
 
 
 class _Estimate(NamedTuple):
