@@ -298,3 +298,25 @@ def test_zarr_store_with_an_incomplete_var_is_refused(tmp_path, key, removes_col
         min(file for file in (path / "var" / key).rglob("[0-9]*") if file.is_file()).unlink()
     with pytest.raises(InputError, match="as after an interrupted copy"):
         read_contents(path, "rna")
+
+
+def write_antibody_zarr(directory, other_names):
+    """Write a store whose feature types lack their chunk of codes, which are all zero without `other_names`."""
+    names, path = [*MARKERS, "IgG1_isotype"], directory / "cells.zarr"
+    data = create_anndata(draw_intensities([*names, *other_names]))
+    codes = [0] * len(names) + [1] * len(other_names)
+    data.var["feature_types"] = pd.Categorical.from_codes(codes, ["Antibody Capture", "Gene Expression"])
+    data.write_zarr(path)
+    if other_names:
+        min(file for file in (path / "var/feature_types/codes").rglob("[0-9]*") if file.is_file()).unlink()
+    return path
+
+
+def test_zarr_store_of_antibodies_may_have_an_unused_feature_type(tmp_path):
+    assert read_contents(write_antibody_zarr(tmp_path, []), "protein")["features"] == [*MARKERS, "IgG1_isotype"]
+
+
+@pytest.mark.parametrize("name", ["MS4A1", "NKG7", "ENSG00000156738"])
+def test_zarr_store_that_lost_the_type_of_one_gene_is_refused(tmp_path, name):
+    with pytest.raises(InputError, match="as after an interrupted copy"):
+        read_contents(write_antibody_zarr(tmp_path, [name]), "protein")

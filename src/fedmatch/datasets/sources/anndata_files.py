@@ -36,6 +36,7 @@ from fedmatch.datasets.sources.zarr_chunks import (
 from fedmatch.errors import InputError
 from fedmatch.links.channels import find_marker
 from fedmatch.links.table import is_ensembl_id, is_gene_symbol
+from fedmatch.links.tags import is_isotype_control
 
 _SYMBOL_COLUMNS = (
     *("gene_symbols", "gene_symbol", "feature_name", "gene_names", "gene_name", "hgnc_symbol", "symbol"),
@@ -149,6 +150,13 @@ class _LoadedFrame(_Frame):
         """A frame in memory has no chunks."""
 
 
+def _is_antibody_name(name: str) -> bool:
+    """Whether `name` is an isotype control, or a known marker that is not spelled as its gene (MS4A1 for CD20)."""
+    if (marker := find_marker(name)) is None:
+        return is_isotype_control(name)
+    return name == marker.name or not (name.isupper() and is_gene_symbol(name))
+
+
 def _get_shape(element: Any) -> tuple[int, ...]:
     attributes = element.attrs
     return tuple(
@@ -211,11 +219,14 @@ class AnnDataFile(MatrixFile):
 
     def _read_strings(self, variables: _Frame, name: str | None = None) -> list[str]:
         values = variables.read_column(name)
-        if (
-            name and self._checks_chunks and values.dtype.kind not in "biuf"
-        ):  # Numbers give no feature a name or a type.
-            variables.check_chunks(self.path, name)
-        return ["" if pd.isna(value) else _decode_text(value) for value in values]
+        strings = ["" if pd.isna(value) else _decode_text(value) for value in values]
+        # Numbers give no feature a name or a type.
+        if name and self._checks_chunks and values.dtype.kind not in "biuf":
+            # Zarr writes no codes if only the first category is used. The names can confirm such feature types.
+            has_protein_types = all(get_feature_side(value) == "protein" for value in strings)
+            if not (has_protein_types and all(map(_is_antibody_name, self._read_strings(variables)))):
+                variables.check_chunks(self.path, name)
+        return strings
 
     def _select_object(self, layer: str | None) -> str | None:
         """Select a modality or a table of a container, and return the rest of `layer`."""
