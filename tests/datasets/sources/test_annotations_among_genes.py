@@ -83,3 +83,27 @@ def test_clinical_score_of_shuffled_cells_is_an_annotation(tmp_path):
     table = pd.DataFrame(COUNTS, columns=GENES).assign(LDHA=np.tile([0, 2, 1, 3], 100))
     with open_files([write_table(tmp_path, table)], "rna") as source:
         assert list(source.feature_names) == GENES
+
+
+@pytest.mark.parametrize("decimal_count", [2, 6])
+@pytest.mark.parametrize("levels", [[1.5, 3.2], [0, 3.2], [8.5, 6.1, 3.2, 1.5], [1.5, 3.2, 8.5, 2.2, 6.1]])
+def test_clinical_column_among_logarithms_is_an_annotation_in_any_order(tmp_path, levels, decimal_count):
+    table = LOGARITHMS.round(decimal_count).assign(LDHA=np.repeat(levels, 400 // len(levels)))
+    with open_files([write_table(tmp_path, table)], "rna") as source:
+        assert list(source.feature_names) == GENES
+
+
+@pytest.mark.parametrize("rank", [0, 20, 100])
+@pytest.mark.parametrize("table", [LOGARITHMS.round(1), pd.DataFrame(np.log1p(COUNTS), columns=GENES)])
+def test_logarithmic_gene_by_which_the_cells_are_sorted_is_kept(tmp_path, table, rank):
+    table = table.iloc[:, :128]
+    table = table.sort_values(table.sum().sort_values(ascending=False).index[rank])
+    with open_files([write_table(tmp_path, table)], "rna") as source:
+        assert list(source.feature_names) == GENES[:128]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="cells that are sorted by a gene's counts look the same")
+def test_ascending_clinical_score_among_counts_is_an_annotation(tmp_path):
+    table = pd.DataFrame(COUNTS, columns=GENES).assign(LDHA=np.repeat([0, 1, 2, 3], 100))
+    with open_files([write_table(tmp_path, table)], "rna") as source:
+        assert list(source.feature_names) == GENES

@@ -25,6 +25,8 @@ _MIN_FRACTION_SHARE = 0.8
 """Rounding to one decimal leaves 0.9 of the nonzero values fractional."""
 _MIN_INTEGER_COUNT = 10
 _MIN_CELLS_PER_LEVEL = 20
+_MAX_LEVEL_COUNT_RATIO = 4
+"""The factor by which a gene may have fewer distinct values than the median of those in at most as many cells."""
 _MIN_AFFIX_SHARE = 0.1
 _APPENDED_WORD = re.compile(r"[._]([A-Za-z]{5,})(?![A-Za-z\d])")
 _ENSEMBL_ID = re.compile(r"[\W_]*ENS[A-Z]*G\d{11}(\.\d+)?[\W_]*")
@@ -96,12 +98,19 @@ def _find_score_columns(indices: list[int], sample_columns: Callable[[list[int]]
     return [outer[position] for position in np.flatnonzero(is_signed | is_fractional)]
 
 
-def _has_constant_runs(values: Array) -> bool:
-    """Whether the positive `values` lie in long runs, which sorting the cells by them does not explain."""
+def _has_constant_runs(values: Array, genes: Array) -> bool:
+    """Whether the positive `values`, a column of `genes`, lie in long runs that sorting by them does not explain."""
     steps = np.diff(values)
     steps = steps[steps != 0]
+    run_count, positive_count = len(steps) + 1, np.count_nonzero(values > 0)
+    if positive_count < _MIN_CELLS_PER_LEVEL * run_count:
+        return False
     is_sorted = 3 * max(np.count_nonzero(steps > 0), np.count_nonzero(steps < 0)) > 2 * len(steps)
-    return bool(np.count_nonzero(values > 0) >= _MIN_CELLS_PER_LEVEL * (len(steps) + 1) and not is_sorted)
+    # The levels of a few samples can ascend by chance, but sorting does not reduce the number of a gene's values.
+    positive_counts = np.count_nonzero(genes > 0, axis=0)
+    references = genes.T[(positive_counts >= _MIN_CELLS_PER_LEVEL) & (positive_counts <= positive_count)]
+    level_count = np.median([len(np.unique(column)) for column in references])
+    return bool(not is_sorted or level_count > _MAX_LEVEL_COUNT_RATIO * run_count)
 
 
 def _has_isolated_levels(values: Array) -> bool:
@@ -126,7 +135,7 @@ def _find_sample_level_columns(indices: list[int], sample_columns: Callable[[lis
     return [
         index
         for index, column in zip(outer, values.T, strict=True)
-        if _has_constant_runs(column) or (has_counts and _has_isolated_levels(column))
+        if _has_constant_runs(column, values) or (has_counts and _has_isolated_levels(column))
     ]
 
 
