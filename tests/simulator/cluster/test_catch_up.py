@@ -136,6 +136,19 @@ def test_list_with_retired_sites_needs_no_absent_server(retired_sites):
     simulate_scenario(execute_schedule)
 
 
+@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="every write needs a site")
+def test_run_of_two_retired_sites_can_be_removed():
+    async def execute_schedule(scenario):
+        run_id = await scenario.submit_runs()
+        scenario.kill_nodes(*SITES[:2])
+        for server in SERVERS:
+            edit_config(scenario, server, retired_sites=SITES[:2])
+        await scenario.restart_nodes(*SERVERS)
+        await scenario.call_client("remove_run", run_id)
+
+    simulate_scenario(execute_schedule)
+
+
 def test_list_is_answered_while_runs_of_a_restarted_site_end():
     async def execute_schedule(scenario):
         def list_continuously():

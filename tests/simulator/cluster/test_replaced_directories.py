@@ -2,15 +2,18 @@
 
 import asyncio
 import time
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
+from unittest.mock import patch
 
 import pytest
 
 from fedmatch.cli.governance import execute_dataset_removal, execute_run_removal
 from fedmatch.errors import UnavailableError
-from fedmatch.protocol.messages import Withdrawals
+from fedmatch.protocol.messages import WithdrawalKey, Withdrawals
+from fedmatch.site.governance import confirmation
 from fedmatch.site.governance.confirmation import _publish_keys, publish_removals
 from fedmatch.site.governance.restriction_keys import Kind, Restriction
+from fedmatch.site.governance.staleness import check_site_is_current
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.tombstones import read_removed_runs
 from fedmatch.storage.continuity import write_stamp
@@ -94,6 +97,18 @@ def test_original_directory_removes_nothing_from_a_copy_that_has_not_served_yet(
     simulate_scenario(execute_schedule)
 
 
+@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="a withdrawal applies to the site wherever it runs")
+def test_withdrawal_in_a_copy_leaves_the_site_unchanged():
+    async def execute_schedule(scenario):
+        copy = load_layout((await scenario.take_snapshots(SITE))[SITE])
+        keys = frozenset({WithdrawalKey("a" * 64, "b" * 64)})
+        with patch.object(confirmation, "read_withdrawal_keys", return_value=keys):
+            await scenario.consortium.start_steward(SITE, confirmation.publish_withdrawals, copy)
+        await scenario.consortium.start_steward(SITE, check_site_is_current, get_layout(scenario))
+
+    simulate_scenario(execute_schedule)
+
+
 def test_serving_directory_removes_again_after_another_has_served_briefly():
     async def execute_schedule(scenario):
         run_id, layout = await scenario.submit_runs(), get_layout(scenario)
@@ -124,3 +139,18 @@ def test_other_directory_writes_no_removal_to_the_mirror_of_the_site():
         assert run_id in read_removed_runs(get_layout(scenario))
 
     simulate_scenario(execute_schedule, 1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the servers know which directory has served last")
+def test_other_directory_without_servers_writes_no_removal_to_the_mirror_of_the_site():
+    async def execute_schedule(scenario):
+        edit_config(scenario, SITE, mirror_directory=str(scenario.consortium.directory / "external-mirror"))
+        await scenario.restart_nodes(SITE)
+        run_id = await scenario.submit_runs()
+        directory = (await scenario.take_snapshots(SITE))[SITE]
+        scenario.kill_nodes(*SERVERS)
+        with suppress(UnavailableError):
+            await scenario.consortium.start_steward(SITE, execute_run_removal, [run_id], directory)
+        assert run_id not in read_removed_runs(get_layout(scenario))
+
+    simulate_scenario(execute_schedule)

@@ -1,0 +1,19 @@
+# What the fixes of 0.4.0 cost in the burst
+
+`benchmarks.burst --seed 212 232` ran alternately on fcf24d9 (0.3.0) and dfbca00, on an otherwise idle virtual machine with 32
+cores. Its host was busy during the first two repeats, as the time that the virtual cores waited shows.
+
+| Repeat | Release | Wait for the host, s | p95 of the two seeds, s | One run, s | CPU per run, core-s | A site's restart, s |
+|---|---|---|---|---|---|---|
+| 1 | 0.3.0 | 525 | 8.65, 10.53 | 1.42 | 3.57 | 4.05 |
+| 1 | 0.4.0 | 485 | 9.29, 11.66 | 1.53 | 3.55 | 5.30 |
+| 2 | 0.3.0 | 232 | 7.45, 7.29 | 1.38 | 3.29 | 4.26 |
+| 2 | 0.4.0 | 30 | 6.37, 6.96 | 1.14 | 2.85 | 3.12 |
+| 3 | 0.3.0 | 0 | 4.21, 4.80 | 0.91 | 2.52 | 2.79 |
+| 3 | 0.4.0 | 0 | 5.15, 6.77 | 0.95 | 2.55 | 3.24 |
+
+No run had a violation. Both releases uploaded 2.2 MB per site and run, and the largest site needed 1.1 GB or slightly more.
+
+The medians would show a gain, but only because the host became idle. Repeats 1 and 3 had equal conditions for both
+releases: the p95 rose by 7% to 11% on the busy host, and by 22% to 41% on the idle one, at equal CPU time. The likely cause
+is the two further flushes per round and site that mirror each commit; that was not measured alone. Nothing was tuned.
