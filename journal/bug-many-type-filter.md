@@ -45,3 +45,37 @@ once more, in round 8.
 
 **Left.** A region without a close subtype or an inseparable type still matches more of it than 0.3.0 did, which also left much of a plain region
 unmatched. An expected failure in the same file shows it.
+
+## Filters on donors and strips
+
+**Found by** an independent test of this fix. A filter on 31 of the 61 donors of `mibi_dcis` matches 70% of the partner's epithelium, and one on the
+left third of `mibi_breast` about half of its tumour. Both matched all of it before the fix, and no more than now with 0.3.0.
+
+**Cause.** Three conditions take these filters for one that omits a type.
+
+| Filter | Failing condition |
+|---|---|
+| The donors | The epithelium is displaced by up to 0.15, and some of its populations have 0.07 to 0.22 of the dataset's rate |
+| The strip | The tumour's distinct cells have 0.73 to 0.76 of the rate of its other cells |
+| The half of `teaseq` with the highest antibody totals | The T cells are displaced by up to 0.16 |
+
+With nine or four donors in the dataset, the rate ratio is about 0.1, as for cell types. Each of the three rules then matches 55% of the partner on average.
+
+**Open.** I compared relaxed rules on 5,808 filters, on 28 pairs of datasets or samples. The first two columns count the filters that match under 90% of the
+cells with a selected counterpart. The others count those that match over 10 points more of the omitted cells than the rule of 0.3.0.
+
+| Rule | Donors of 61 (112 filters) | Strips and quadrants (224) | Types (3,072) | A region or donors without a type (1,846) |
+|---|---|---|---|---|
+| 0.3.0 | 53 | 178 | 0 | 0 |
+| Before the fix | 2 | 17 | 33 | 711 |
+| The fix (kept) | 24 | 46 | 3 | 319 |
+| No limit on the displacement | 17 | 43 | 106 | 358 |
+| A limit of 0.7 for the distinct cells | 23 | 37 | 3 | 391 |
+| With a rate ratio of 0.6 and a lineage rate of 0.75, no limit on the displacement or the population's rate | 12 | 38 | 3 | 349 |
+| The same, and none for the distinct cells | 10 | 34 | 3 | 381 |
+
+The last two repair the donors' case, but the first of them already matches 99% of the partner's naive CD8 T cells under a region that omits them, up from 3%.
+Nothing shows such wrong matches, whereas the status reports unmatched cells, so I left the rule alone. Conditions on the dataset's median displacement,
+on the spread of the rates, on a similar enriched population or on wider lineages had the same trade-off.
+
+The tests on a strip and on half of the donors in `tests/method/test_filters.py` are expected failures.

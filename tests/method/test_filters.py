@@ -138,6 +138,27 @@ def test_a_quadrant_of_a_section_leaves_the_partner_matched(tissues, spleen):
     assert get_matched_share(run, "rna", rna.labels == "B") > 0.9
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the strip's tumour cells are the less distinct ones")
+def test_a_strip_of_each_image_leaves_the_partner_matched(tissues, breast):
+    protein, rna = breast
+    positions = protein.dataset.read_coordinates()[protein.dataset.cell_order, 0]
+    run = match_tissues(
+        protein, rna, tissues.read_links("mibi_breast"), protein=positions < np.quantile(positions, 0.33)
+    )
+    assert get_matched_share(run, "rna", rna.labels == "Tumour") > 0.9
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="differences between donors resemble an omitted type")
+@pytest.mark.parametrize(("fixture_name", "name"), [("carcinoma", "mibi_dcis"), ("breast", "mibi_breast")])
+def test_a_filter_on_half_of_the_donors_leaves_the_partner_matched(request, tissues, fixture_name, name):
+    protein, rna = request.getfixturevalue(fixture_name)
+    donors = tissues.read_donors(name, "protein")[protein.dataset.cell_order]
+    generator = np.random.default_rng(0)
+    _, order = (generator.permutation(np.unique(donors)) for _ in range(2))
+    run = match_tissues(protein, rna, tissues.read_links(name), protein=np.isin(donors, order[len(order) // 2 :]))
+    assert get_matched_share(run, "rna", find_cells(rna, "Epithelial", "Tumour")) > 0.9
+
+
 def test_a_quadrant_without_its_t_cells_leaves_those_of_the_partner_unmatched(tissues, breast):
     protein, rna = breast
     region = find_quadrant(protein, [False, False]) & (protein.labels != "T/NK")

@@ -36,6 +36,9 @@ class Tissues:
     def read_links(self, name):
         return read_links(self._data_directory / name / "links.csv")
 
+    def read_donors(self, name, side):
+        return anndata.read_h5ad(self._data_directory / name / f"{side}.h5ad").obs["donor"].to_numpy(str)
+
     def prepare_tissue(self, name, side, lineages=None, edit_cells=lambda cells: cells, site_secret=None):
         """With a `site_secret`, the dataset has a floor of 3 donors."""
         directory, output_directory = self._data_directory / name, self._tmp_path_factory.mktemp(name)
