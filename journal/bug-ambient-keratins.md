@@ -18,3 +18,15 @@ and plasma cells do detect few genes.
 It is no longer inconclusive, and has its own test: the tumour stays unmatched, as with the right declaration.
 
 **Cost.** Preparation reads an RNA source once more if it has a dim epithelial population.
+
+## The barcodes then disabled the lineage check
+
+**Found by** an independent test of this fix. An undeclared run of a whole image with the lymphocytes and unlabelled cells of CID4535 succeeded with a warning,
+and 59% to 97% of the protein cells got a wrong lineage. It was refused before the fix.
+
+**Cause.** Without their keratins, the ambient populations are unknown. They had a third of the meta-cells, and above 30% no call of an RNA dataset is used.
+
+**Fix.** They no longer count towards that limit, which is meant for tables that do not describe the cells. Of 34 runs on parts of this RNA, the two
+wrong ones are now refused. With `epithelial` wrongly declared, one with 16% wrong is refused, and one that was refused has 2% wrong. No other outcome changes.
+
+**Test.** `test_many_ambient_barcodes_do_not_disable_the_lineage_check` in the same file.

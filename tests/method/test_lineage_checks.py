@@ -62,6 +62,7 @@ def test_a_declared_lineage_that_only_ambient_barcodes_show_stays_unmatched(tiss
     protein = tissues.prepare_tissue("mibi_dcis", "protein", TUMOUR, lambda cells: cells[::3])
     rna = tissues.prepare_tissue("mibi_dcis", "rna", TUMOUR, lambda cells: remove_epithelium(cells[::2]))
     run = match_tissues(protein, rna)
+    assert run.reports[-1].failure is None
     assert "epithelial" not in read_overlap(run.reports[0].metrics).common_lineages
     assert (compute_result(run, "protein")["pair"][protein.labels == "Epithelial"] >= 0).mean() < 0.06
 
@@ -251,6 +252,16 @@ def test_immune_cells_with_ambient_keratins_leave_the_tumour_of_the_partner_unma
     run = match_tissues(protein, tissues.prepare_tissue("mibi_dcis", "rna", lineages, select_immune_cells))
     assert run.reports[-1].failure is None
     assert (compute_result(run, "protein")["pair"][protein.labels == "Tumour"] >= 0).mean() < 0.1
+
+
+def test_many_ambient_barcodes_do_not_disable_the_lineage_check(tissues):
+    def select_lymphocytes(cells):
+        cells = cells[cells.obs["donor"] == "CID4535"]
+        return cells[cells.obs["label"].isin(["CD4 T", "CD8 T", "NK cells", "B", "Plasmablasts", "unlabelled"])]
+
+    protein = tissues.prepare_tissue("mibi_dcis", "protein", None, lambda cells: cells[::5])
+    rna = tissues.prepare_tissue("mibi_dcis", "rna", None, select_lymphocytes)
+    assert "of the protein meta-cells have no lineage" in str(match_tissues(protein, rna).reports[0].failure)
 
 
 def test_plasmacytoid_dendritic_cells_are_no_b_lineage(tissues):

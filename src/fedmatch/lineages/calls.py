@@ -65,10 +65,13 @@ def _find_confirmed_lineages(ratios: Array, is_called: Array, evidence: Evidence
     )
 
 
-def call_populations(evidence: Evidence, side: Side, declared: tuple[str, ...], shared_sizes: Array) -> PopulationCalls:
+def call_populations(
+    evidence: Evidence, side: Side, declared: tuple[str, ...], shared_sizes: Array, is_ambient: Array | bool = False
+) -> PopulationCalls:
     """Choose among the `declared` lineages or, without any, the detected ones.
 
     `shared_sizes` has the number of meta-cells of each shared population; the local populations follow them.
+    A population with `is_ambient` has nearly empty barcodes, so it is no evidence that the tables miss the cells.
     """
     shared, is_candidate = slice(len(shared_sizes)), np.empty(evidence.ratios.shape, bool)
     is_present = unpack_masks(encode_lineages(declared)) if declared else evidence.is_detected
@@ -80,7 +83,8 @@ def call_populations(evidence: Evidence, side: Side, declared: tuple[str, ...], 
     is_likely, is_permitted = ratios >= LIKELY_FACTOR * best, ratios >= _PERMITTED_FACTOR * best
 
     unknown_share = shared_sizes[is_unknown[shared, 0]].sum() / shared_sizes.sum()
-    is_callable = bool(unknown_share <= _MAX_UNKNOWN_SHARES[side])
+    is_unexplained = is_unknown[:, 0] & np.logical_not(is_ambient)
+    is_callable = bool(shared_sizes[is_unexplained[shared]].sum() / shared_sizes.sum() <= _MAX_UNKNOWN_SHARES[side])
     is_called = (is_likely & ~is_unknown)[shared]
     is_confirmed = _find_confirmed_lineages(ratios[shared], is_called, evidence, side, shared_sizes)
     is_unconfirmed, is_covered = np.zeros((2, len(LINEAGES)), bool)

@@ -104,8 +104,8 @@ def compute_gene_evidence(program_means: Sequence[Array], shared_count: int, dis
 
 def remove_ambient_keratins(
     program_means: Sequence[Array], shared_sizes: Array, count_genes: Callable[[], Array]
-) -> Sequence[Array]:
-    """Return `program_means` without the dim epithelial program of populations of nearly empty barcodes.
+) -> tuple[list[Array], Array]:
+    """Return `program_means` without the dim epithelial program of nearly empty barcodes, and their populations' mask.
 
     Size normalisation makes their few ambient transcripts look like expression. `count_genes` reads the source, and
     returns the mean number of detected genes in the cells of each population.
@@ -114,13 +114,13 @@ def remove_ambient_keratins(
     ratios = compute_gene_evidence(program_means, shared.stop).ratios[:, LINEAGES.index("epithelial")]
     is_dim, reference_sizes = (ratios > 1) & (ratios < _MAX_AMBIENT_RATIO), shared_sizes * (ratios[shared] <= 1)
     if not (is_dim.any() and reference_sizes.any()):
-        return program_means
+        return list(program_means), np.zeros_like(is_dim)
     counts = count_genes()
     is_ambient = is_dim & (counts < _MAX_AMBIENT_GENE_SHARE * np.median(np.repeat(counts[shared], reference_sizes)))
     return [
         means * ~is_ambient[:, None] if program.lineage == "epithelial" else means
         for program, means in zip(GENE_PROGRAMS, program_means, strict=True)
-    ]
+    ], is_ambient
 
 
 def _subtract_backgrounds(levels: Array, shared_count: int) -> Array:

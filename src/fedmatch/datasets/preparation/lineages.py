@@ -93,7 +93,7 @@ def call_lineages(
     """Return the dataset's lineages and the arrays that it stores."""
     structure, declared, arrays = inputs.structure, normalize_lineages(options.lineages or ()), {}
     means, sizes = structure.average_populations(inputs.values.T), np.bincount(structure.populations)
-    shared_count = structure.shared_population_count
+    shared_count, is_ambient = structure.shared_population_count, np.zeros(len(sizes), bool)
     if options.side == "rna":
         programs = _find_program_features(source.feature_names)
         has_levels = inputs.value_scale != "scaled" or not inputs.uses_first_rules
@@ -102,7 +102,7 @@ def call_lineages(
         program_means = [means[:, np.isin(inputs.feature_indices, program) & has_levels] for program in programs]
         if not inputs.uses_first_rules:
             count_genes = partial(_count_detected_genes, source, inputs, workers)
-            program_means = list(remove_ambient_keratins(program_means, sizes[:shared_count], count_genes))
+            program_means, is_ambient = remove_ambient_keratins(program_means, sizes[:shared_count], count_genes)
         evidence = undeclared_evidence = compute_gene_evidence(program_means, shared_count, not inputs.uses_first_rules)
         granule_features = [
             source.feature_names.index(gene) for gene in find_primary_granule_genes(source.feature_names)
@@ -120,7 +120,7 @@ def call_lineages(
         if declared or (_SOLID_TISSUE_LINEAGES.intersection(detected) and not inputs.uses_first_rules):
             masks = _call_source_rows(source, normalization, panel, declared or detected, workers)
             arrays["cell_lineage_masks"] = masks[inputs.cell_order]
-    calls = call_populations(evidence, options.side, declared, sizes[:shared_count])
+    calls = call_populations(evidence, options.side, declared, sizes[:shared_count], is_ambient)
     lineages = calls.dataset
     if inputs.uses_first_rules:
         lineages = replace(lineages, unconfirmed=(), covered=())
