@@ -48,6 +48,19 @@ def test_row_counts_do_not_reveal_the_composition_of_a_withdrawn_donor(tmp_path)
     check_figures(composition_correlation=(correlate(before - after, composition), MAX_CORRELATION))
 
 
+def test_noise_cannot_be_averaged_over_the_names_of_one_donor(tmp_path):
+    cells, means = create_rna_cells(51, cells_per_donor=200), []
+    is_donor, expression = get_donors(cells) == 0, get_expression(cells, GENES)
+    other_means = get_shared_means(prepare_cells(tmp_path, cells[~is_donor])).mean(axis=1)
+    for _ in range(24):
+        cells.obs["donor"] = cells.obs["donor"].cat.rename_categories(
+            {(name := cells.obs["donor"].iloc[0]): f"{name}x"}
+        )
+        means.append(get_shared_means(prepare_cells(tmp_path, cells)).mean(axis=1))
+    deviation = expression[is_donor].mean(axis=0) - expression[~is_donor].mean(axis=0)
+    check_figures(profile_correlation=(correlate(np.mean(means, axis=0) - other_means, deviation), MAX_CORRELATION))
+
+
 @expect_disclosure("the noise is keyed by the donor id")
 def test_noise_cannot_be_averaged_over_renamed_donors(tmp_path):
     cells, differences = create_rna_cells(51, cells_per_donor=200), []
