@@ -23,7 +23,11 @@ correlate too, so it would have blocked unrelated cohorts. The correlation must 
 Whole names erase from 0.3 on, if two datasets have one path. The first 100 sorted rows of two donors reached 0.56, but 12 pairs of
 sorted cohorts at one path reached at most 0.23 and lost no cell, so that rule is unchanged.
 
-**Test.** `test_file_names_in_cell_names_do_not_hide_a_normalized_copy` and
+**Three or more files for each donor** still hid the copy, as an independent test of this fix found: a repeated name was paired with
+its first row, so most pairs were wrong. If an id's files repeat a name, each pair of files is now tested too. With 12 sorted donors of
+`mibi_dcis` in four files each, the copy of 12 was suspected instead of at most 2, and 0 of 132 other donors, down to 30 cells a file.
+
+**Test.** `test_file_names_in_cell_names_do_not_hide_a_normalized_copy`, `test_several_files_of_each_donor_do_not_hide_a_normalized_copy` and
 `test_unrelated_cohorts_whose_files_are_sorted_by_type_stay_usable` in `tests/site/governance/test_withdrawal_certainty.py`.
 
-**Cost.** About 20 ms for each id with equal names, at 60,000 cells.
+**Cost.** 2 to 6 ms for each pair of files with equal names, at about 20,000 cells. It was 65 ms without a first test of 100 cached rows.

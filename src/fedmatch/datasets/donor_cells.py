@@ -4,6 +4,8 @@ Unrelated cohorts share donor ids and cell names, and cells with few counts can 
 equality therefore identifies a cell. See journal/withdrawal-coverage.md.
 """
 
+from collections.abc import Callable
+from functools import cache, lru_cache
 from typing import NamedTuple
 
 import numpy as np
@@ -20,6 +22,10 @@ _MAX_PAIR_COUNT = 300
 _MIN_AGREEMENT = 0.9
 _MIN_FOUND_FRACTION = 0.1
 _MIN_Z_SCORE = 5
+_MAX_CACHED_DEVIATION_COUNT = 1 << 17
+
+DeviationReader = Callable[[int], Array]
+"""Returns the deviation of an input row's components from the mean of its meta-cell."""
 
 
 class Match(NamedTuple):
@@ -130,19 +136,29 @@ def has_numbered_names(names: pa.Array) -> bool:
     return bool(2 * pc.not_equal(numbers[1:], numbers[:-1]).true_count > len(names))
 
 
-def _compute_similarities(dataset: PreparedDataset, rows: Array) -> Array:
-    """Return the cosine similarities between the deviations of the cells `rows` from their meta-cells' means."""
-    positions, offsets = dataset.restore_input_order(np.arange(dataset.cell_count))[rows], dataset.metacell_offsets
-    deviations = []
-    for position, metacell in zip(positions, np.searchsorted(offsets, positions, "right") - 1, strict=True):
+def create_deviation_reader(dataset: PreparedDataset) -> DeviationReader:
+    """The reader has a cache, because a cell can be paired with one in each file of another dataset."""
+    get_positions = cache(lambda: dataset.restore_input_order(np.arange(dataset.cell_count)))
+
+    @lru_cache(maxsize=_MAX_CACHED_DEVIATION_COUNT)
+    def read_deviation(row: int) -> Array:
+        position, offsets = get_positions()[row], dataset.metacell_offsets
+        metacell = np.searchsorted(offsets, position, "right") - 1
         members = dataset.cell_components[offsets[metacell] : offsets[metacell + 1]] * dataset.component_scales
         remaining_count = max(np.count_nonzero(members.any(axis=1)), 1)
-        deviations.append(members[position - offsets[metacell]] - members.sum(axis=0) / remaining_count)
+        return members[position - offsets[metacell]] - members.sum(axis=0) / remaining_count
+
+    return read_deviation
+
+
+def _compute_similarities(read_deviation: DeviationReader, rows: Array) -> Array:
+    """Return the cosine similarities between the deviations of the cells `rows` from their meta-cells' means."""
+    deviations = list(map(read_deviation, rows.tolist()))
     directions = np.array(deviations) / np.maximum(np.linalg.norm(deviations, axis=1, keepdims=True), 1e-12)
     return (directions @ directions.T)[np.triu_indices(len(rows), 1)]
 
 
-def correlate_cells(first: PreparedDataset, first_rows: Array, second: PreparedDataset, second_rows: Array) -> float:
+def correlate_cells(first: DeviationReader, first_rows: Array, second: DeviationReader, second_rows: Array) -> float:
     """Return how alike the measurement noise of paired cells is, from 0 to 1; 0 unless that is significant.
 
     This needs no source, and recognizes cells after another normalization. Equal cell types alone give 0.

@@ -74,11 +74,13 @@ def _create_prefix_pattern(samples: Sequence[Sample]) -> str:
     return f"^(?P<sample>{'|'.join(map(re.escape, names))})_"
 
 
-def remove_sample_prefixes(samples: Sequence[Sample], cell_names: pa.Array) -> pa.Array:
-    """Return `cell_names` as the files of `samples` have them. Different files may repeat a name."""
+def split_sample_prefixes(samples: Sequence[Sample], cell_names: pa.Array) -> tuple[Array, pa.Array]:
+    """Return an index for the file of each of `cell_names`, and its name there. Different files may repeat a name."""
     if len(samples) < 2:
-        return cell_names
-    return pc.replace_substring_regex(cell_names, _create_prefix_pattern(samples), "")
+        return np.zeros(len(cell_names), int), cell_names
+    pattern = _create_prefix_pattern(samples)
+    prefixes = pc.struct_field(pc.extract_regex(cell_names, pattern), 0).fill_null("")
+    return pair_names(prefixes, pc.unique(prefixes)), pc.replace_substring_regex(cell_names, pattern, "")
 
 
 def list_sample_names(samples: Sequence[Sample], cell_names: pa.Array) -> set[str]:

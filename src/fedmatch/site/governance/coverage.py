@@ -17,13 +17,14 @@ from fedmatch.datasets.donor_cells import (
     MIN_PAIR_COUNT,
     Match,
     correlate_cells,
+    create_deviation_reader,
     extend_to_donors,
     find_members,
     find_repeated_hashes,
     has_numbered_names,
     match_hashes,
 )
-from fedmatch.datasets.source_cells import pair_names, remove_sample_prefixes
+from fedmatch.datasets.source_cells import pair_names, split_sample_prefixes
 from fedmatch.datasets.sources.samples import SAMPLE_COLUMN
 from fedmatch.datasets.verified import DamagedDatasetError
 from fedmatch.site.governance.dataset_cells import DatasetCells
@@ -31,6 +32,7 @@ from fedmatch.site.storage.suppression import has_donor, select_spellings
 
 _MIN_SUSPECTED_CORRELATION = 0.1
 _MIN_CERTAIN_CORRELATION = 0.3
+_SCREENING_PAIR_COUNT = 100
 
 
 @dataclass
@@ -110,11 +112,19 @@ def _select_other_persons(cells: DatasetCells, first: Coverage) -> Array:
     return has_id & ~_select_ids(cells, column, _list_stored_ids(first.cells, first.is_undisputed))
 
 
+def _list_file_groups(is_selected: Array, file_indices: Array, name_indices: Array) -> Iterator[Array]:
+    """Yield `is_selected`, and its part in each file if the selected `name_indices` are not unique."""
+    yield is_selected
+    if len(np.unique(name_indices[is_selected])) < is_selected.sum():
+        yield from (is_selected & (file_indices == index) for index in np.unique(file_indices[is_selected]))
+
+
 class _Comparison:
     """The evidence that cells of `other` are those that `is_withdrawn` marks in the dataset `known`."""
 
     def __init__(self, known: DatasetCells, is_withdrawn: Array, other: DatasetCells) -> None:
         self._known, self._is_withdrawn, self._other = known, is_withdrawn, other
+        self._read_known, self._read_other = map(create_deviation_reader, (known.dataset, other.dataset))
         self._name_rows = pair_names(other.read_names(), self._known.read_names())
         self._common_files = set(map(str, self._known.files & other.files))
         self._is_own, self._is_foreign, self._is_suspected = np.zeros((3, len(other.is_erased)), bool)
@@ -213,11 +223,15 @@ class _Comparison:
             self._is_suspected |= (self._name_rows >= 0) & self._is_withdrawn[self._name_rows] & ~is_found
 
     def _correlate_pairs(
-        self, known_rows: Array, is_paired: Array, if_damaged: float = _MIN_SUSPECTED_CORRELATION
+        self,
+        known_rows: Array,
+        is_paired: Array,
+        if_damaged: float = _MIN_SUSPECTED_CORRELATION,
+        max_pair_count: int | None = None,
     ) -> float:
-        rows = np.flatnonzero(is_paired)
+        rows = np.flatnonzero(is_paired)[:max_pair_count]
         try:
-            return correlate_cells(self._known.dataset, known_rows[rows], self._other.dataset, rows)
+            return correlate_cells(self._read_known, known_rows[rows], self._read_other, rows)
         except DamagedDatasetError:
             return if_damaged
 
@@ -239,6 +253,8 @@ class _Comparison:
 
     def _exceeds_adjacent_rows(self, known_rows: Array, is_paired: Array) -> bool:
         """Return whether the pairs correlate more than shifted ones. Files that are sorted alike correlate in both."""
+        if not self._correlate_pairs(known_rows, is_paired, max_pair_count=_SCREENING_PAIR_COUNT):
+            return False  # Most pairs of files end here, and their first rows are cached.
         max_baseline = self._correlate_pairs(known_rows, is_paired) - _MIN_SUSPECTED_CORRELATION
         shifted_rows = known_rows.copy()
         for shift in (1, -1):
@@ -250,18 +266,22 @@ class _Comparison:
     def _compare_unprefixed_names(self) -> None:
         """Suspect the cells that resemble a marked one with the same name within its file.
 
-        Every file may have that name, so each id is tested alone, and no cell is erased.
+        Every file may have that name, so each id is tested alone, and no cell is erased. If the files of one id repeat
+        a name, each pair of files is tested too.
         """
         known, other, donors = self._known, self._other, self._other.donors.indices
         known_samples, samples = known.dataset.options.source.samples, other.dataset.options.source.samples
         if max(len(known_samples), len(samples)) < 2:
             return
         rows = np.flatnonzero(self._is_withdrawn & ~known.is_erased)
-        known_names = remove_sample_prefixes(known_samples, known.read_names().take(rows))
-        known_rows = np.append(rows, -1)[pair_names(remove_sample_prefixes(samples, other.read_names()), known_names)]
-        is_candidate = (known_rows >= 0) & ~(other.is_erased | self._is_foreign | self._is_own)
-        for is_selected in (is_candidate & (donors == donor) for donor in np.unique(donors[is_candidate])):
-            self._is_suspected |= is_selected & self._exceeds_adjacent_rows(known_rows, is_selected)
+        known_files, known_names = split_sample_prefixes(known_samples, known.read_names().take(rows))
+        files, names = split_sample_prefixes(samples, other.read_names())
+        for is_known in _list_file_groups(np.ones(len(rows), bool), known_files, pair_names(known_names, known_names)):
+            known_rows = np.append(rows[is_known], -1)[pair_names(names, known_names.filter(is_known))]
+            is_candidate = (known_rows >= 0) & ~(other.is_erased | self._is_foreign | self._is_own)
+            for donor in np.unique(donors[is_candidate]):
+                for is_selected in _list_file_groups(is_candidate & (donors == donor), files, known_rows):
+                    self._is_suspected |= is_selected & self._exceeds_adjacent_rows(known_rows, is_selected)
 
     def _list_positional_pairings(self) -> Iterator[Array]:
         """Yield the known row of each cell, if both datasets have equally many cells, or equally many remaining."""
