@@ -41,15 +41,11 @@ def withdraw_site_donor(
     """Stop all use of a donor's cells, delete them for good, and prepare the dataset's successor without them."""
     from fedmatch.site.governance.confirmation import publish_withdrawals
     from fedmatch.site.governance.erasure import complete_erasures
-    from fedmatch.site.governance.withdrawal import resume_withdrawals, withdraw_donor
-    from fedmatch.site.storage.catalog import find_registration
-    from fedmatch.site.storage.datasets import list_stored_directories
+    from fedmatch.site.governance.withdrawal import resume_withdrawals, withdraw_or_decide
     from fedmatch.site.storage.layout import load_layout
 
     layout = load_layout(directory)
-    for name in set(absent_names or ()) - list_stored_directories(layout).keys():
-        find_registration(layout, name)
-    scope = withdraw_donor(layout, find_registration(layout, dataset_name), donor, donor_column, absent_names or ())
+    scope = withdraw_or_decide(layout, dataset_name, donor, donor_column, absent_names or ())
     with suppress(FedmatchError):  # A killed command may have left another request.
         resume_withdrawals(layout)
     try:

@@ -7,12 +7,13 @@ import numpy as np
 import pytest
 
 from fedmatch.datasets.sources.base import Exclusion, Sample, SourceOptions
-from fedmatch.errors import InputError
+from fedmatch.errors import InputError, NotFoundError
 from fedmatch.site.governance.erasure import complete_erasures
 from fedmatch.site.governance.removal import remove_dataset
 from fedmatch.site.governance.withdrawal import repeat_withdrawal
 from fedmatch.site.storage.catalog import list_registrations
 from fedmatch.site.storage.datasets import list_stored_directories
+from fedmatch.site.storage.deferred_searches import list_undecided_searches
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.tombstones import list_withdrawals
 from tests.site.governance.cohorts import (
@@ -125,11 +126,11 @@ def test_undecided_cells_cannot_be_prepared_under_another_name(site, cohort, fir
     site.prepare_cells("copy", normalized[::-1, first_feature_index:], value_scale="log")
 
 
-def prepare_donor_files(site, name, cells, has_row_numbers, **options):
+def prepare_donor_files(site, name, cells, has_row_numbers, files_per_donor=1, **options):
     samples = []
-    for person in range(PERSON_COUNT):
-        file_cells = cells[get_persons(cells) == person]
-        path = site.write_source(f"{name}{person}", rename_cells(file_cells) if has_row_numbers else file_cells)
+    for person, index in np.ndindex(PERSON_COUNT, files_per_donor):
+        file_cells = cells[get_persons(cells) == person][index::files_per_donor]
+        path = site.write_source(f"{name}{person}-{index}", rename_cells(file_cells) if has_row_numbers else file_cells)
         samples.append(Sample(path.name, path.stem, {}))
     site.prepare_source(name, site.directory, source=SourceOptions(samples=tuple(samples)), **options)
 
@@ -149,6 +150,19 @@ def test_file_names_in_cell_names_do_not_hide_a_normalized_copy(site, cohort, sp
     site.withdraw_donor("copy", "S1")
     assert site.count_cells("copy") == [190, 0, 190, 190, 190, 190] and site.is_usable("copy")
     assert site.count_cells("other", 0) == [190] * PERSON_COUNT and site.is_usable("other")
+
+
+@pytest.mark.parametrize("donor_column", ["donor", None])
+def test_several_files_of_each_donor_do_not_hide_a_normalized_copy(site, cohort, donor_column):
+    prepare_donor_files(site, "raw", cohort, True, 4)
+    for name, cells in (("copy", cohort), ("other", create_cohort(1))):
+        cells = rename_donors(normalize_cells(cells[:-60]))
+        prepare_donor_files(site, name, cells, True, 4, value_scale="log", donor_column=donor_column)
+    with pytest.raises(InputError, match="dataset copy is not used"):
+        site.withdraw_donor("raw", "P1")
+    (search,) = list_undecided_searches(site.layout)
+    assert search.suspected_rows == tuple(range(190, 380))
+    assert site.count_cells("copy") == site.count_cells("other", 0) == [190] * PERSON_COUNT
 
 
 def create_sorted_cohort(seed):
@@ -173,15 +187,65 @@ def undecided_site(site, cohort):
     return site
 
 
-def test_undecided_dataset_is_removed_only_after_the_decision(undecided_site):
-    site = undecided_site
-    with pytest.raises(InputError, match="has to be decided first"):
-        remove_dataset(site.layout, "copy")
-    site.withdraw_donor("copy", "S1")
-    remove_dataset(site.layout, "copy")
+def remove_datasets(site, *names):
+    for name in names:
+        remove_dataset(site.layout, name)
     complete_erasures(site.layout)
+
+
+def test_source_of_a_decided_and_removed_dataset_is_prepared_without_the_donor(undecided_site):
+    site = undecided_site
+    site.withdraw_donor("copy", "S1")
+    remove_datasets(site, "copy")
     site.prepare_source("again", site.directory / "copy.h5ad", value_scale="log", min_metacell_size=11)
     assert site.count_cells("again") == REMAINING_COUNTS
+
+
+@pytest.mark.parametrize("donor_column", ["donor", None])
+def test_suspected_cells_of_a_removed_dataset_are_not_used(site, cohort, donor_column):
+    copy, options = rename_donors(normalize_cells(cohort)), {"value_scale": "log", "donor_column": donor_column}
+    site.prepare_cells("raw", cohort)
+    digest = site.prepare_cells("copy", copy, **options).info.digest
+    with pytest.raises(InputError, match="dataset copy is not used"):
+        site.withdraw_donor("raw", "P1")
+    remove_datasets(site, "copy")
+    assert digest not in list_stored_directories(site.layout)
+    for cells in (copy[::-1], copy[:600, ::-1], copy[:, 1:]):
+        with pytest.raises(InputError, match=r"has cells of dataset copy.*--absent-from copy"):
+            site.prepare_cells("again", cells, **options)
+    site.prepare_cells("again", copy[get_persons(copy) != 1], **options)
+    site.prepare_cells("identical", copy, **options)
+    assert site.is_usable("again") and site.is_blocked("identical")
+
+
+@pytest.mark.parametrize("removed_names", [["copy"], ["copy", "raw"]])
+def test_absence_from_a_removed_dataset_can_be_stated(undecided_site, removed_names):
+    site = undecided_site
+    remove_datasets(site, *removed_names)
+    for _ in range(2):
+        site.withdraw_donor("raw", "P1", absent_names=["copy"])
+    site.prepare_source("again", site.directory / "copy.h5ad", value_scale="log", min_metacell_size=11)
+    assert site.count_cells("again") == [200] * PERSON_COUNT and site.is_usable("again")
+
+
+def test_absence_can_be_stated_after_the_removal_of_the_withdrawn_version(undecided_site):
+    site = undecided_site
+    remove_datasets(site, site.get_digest("raw", 0))
+    for name, donor, absent_name in (("raw", "P9", "copy"), ("unknown", "P1", "copy"), ("raw", "P1", "raw")):
+        with pytest.raises(NotFoundError):
+            site.withdraw_donor(name, donor, absent_names=[absent_name])
+    assert site.is_blocked("copy")
+    site.withdraw_donor("raw", "P1", absent_names=["copy"])
+    assert site.count_cells("copy") == [200] * PERSON_COUNT and site.is_usable("copy")
+
+
+def test_decision_erases_nobody_from_a_later_dataset_with_the_removed_name(undecided_site):
+    site, other = undecided_site, rename_cells(create_cohort(1))
+    remove_datasets(site, "raw")
+    other.obs["patient"] = other.obs.pop("donor")
+    site.prepare_source("raw", site.write_source("other", other), donor_column=None)
+    site.withdraw_donor("raw", "P1", donor_column="patient", absent_names=["copy"])
+    assert site.count_cells("raw") == [200] * PERSON_COUNT and site.is_usable("raw") and site.is_usable("copy")
 
 
 @pytest.mark.parametrize("damaged_name", ["raw", "copy"])

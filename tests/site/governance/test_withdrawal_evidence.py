@@ -190,15 +190,14 @@ def test_sample_column_of_the_files_is_not_taken_for_their_names(site, cohort, n
     assert site.count_cells("both") == REMAINING_COUNTS
 
 
-def test_dataset_is_kept_until_its_withdrawal_is_decided(site, cohort):
+def test_withdrawal_is_decided_after_the_removal_of_its_dataset(site, cohort):
     site.prepare_source("pilot", site.write_source("export", cohort))
     site.prepare_source("blood", site.write_source("export", rename_cells(create_cohort(1)[:, 1:])))
     with pytest.raises(InputError, match="--absent-from blood"):
         site.withdraw_donor("pilot", "P1")
-    with pytest.raises(InputError, match="--absent-from blood"):
-        remove_dataset(site.layout, "pilot")
-    site.withdraw_donor("pilot", "P1", absent_names=["blood"])
     remove_dataset(site.layout, "pilot")
+    assert site.is_blocked("blood")
+    site.withdraw_donor("pilot", "P1", absent_names=["blood"])
     assert site.is_usable("blood")
 
 

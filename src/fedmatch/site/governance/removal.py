@@ -1,9 +1,8 @@
 """The steward's listing and removal of runs and datasets. A removal writes tombstones; `erasure.py` deletes files."""
 
 from collections.abc import Collection, Sequence
-from contextlib import ExitStack
 
-from fedmatch.errors import FedmatchError, InputError, NotFoundError
+from fedmatch.errors import InputError, NotFoundError
 from fedmatch.protocol.records import RunRecord
 from fedmatch.protocol.spec import SIDES
 from fedmatch.site.storage.catalog import (
@@ -12,14 +11,12 @@ from fedmatch.site.storage.catalog import (
     list_registrations,
 )
 from fedmatch.site.storage.datasets import list_stored_directories, lock_datasets
-from fedmatch.site.storage.deferred_searches import list_undecided_searches
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.records import list_site_records, list_site_run_ids
 from fedmatch.site.storage.runs import RunStorage
 from fedmatch.site.storage.tombstones import (
     DatasetRemoval,
     RegistrationKey,
-    UndecidedSearch,
     read_removed_runs,
     read_tombstones,
     write_run_tombstone,
@@ -65,19 +62,6 @@ def _select_keys(layout: SiteLayout, name: str) -> list[RegistrationKey]:
     return [find_registration(layout, name).key]
 
 
-def _can_decide(layout: SiteLayout, search: UndecidedSearch) -> bool:
-    """Return whether a repetition of the withdrawal can read both of its datasets."""
-    from fedmatch.site.governance.dataset_cells import DatasetCells  # The readers take a second to import.
-
-    try:
-        with ExitStack() as resources:
-            for digest in (search.digest, find_registration(layout, search.requested_dataset).info.digest):
-                DatasetCells(layout, digest, (), "", resources)
-    except FedmatchError:
-        return False
-    return True
-
-
 def remove_dataset(layout: SiteLayout, name: str) -> None:
     """Write the tombstone of the dataset with the name or digest `name`."""
     with lock_datasets(layout):
@@ -89,13 +73,5 @@ def remove_dataset(layout: SiteLayout, name: str) -> None:
                 f"{len(records)} run(s) refer to dataset {name}; remove them first with `fedmatch site remove-run`: "
                 + " ".join(record.run_id for record in records[:_MAX_REPORTED_RUNS])
             )
-        for search in list_undecided_searches(layout):
-            is_requested = keys and search.requested_dataset == name and search.digest in kept_digests
-            # Without the undecided dataset, a later preparation could not recognize the cells in doubt.
-            if is_requested or (search.digest in removed_digests and _can_decide(layout, search)):
-                raise InputError(
-                    f"a withdrawal from dataset {search.requested_dataset} has to be decided first: "
-                    + search.describe_remedy()
-                )
         if keys:
             write_tombstone(layout, DatasetRemoval(tuple(keys)))

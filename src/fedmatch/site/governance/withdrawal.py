@@ -18,11 +18,18 @@ from fedmatch.errors import FedmatchError, InputError, NotFoundError, Unavailabl
 from fedmatch.protocol.versions import compute_digest
 from fedmatch.site.governance.erasure import complete_erasures
 from fedmatch.site.governance.withdrawal_request import WithdrawalRequest, WithdrawalScope
-from fedmatch.site.storage.catalog import Registration, list_all_registrations
-from fedmatch.site.storage.datasets import lock_withdrawals
-from fedmatch.site.storage.deferred_searches import list_due_searches, list_request_paths
+from fedmatch.site.storage.catalog import Registration, find_registration, list_all_registrations
+from fedmatch.site.storage.datasets import list_stored_directories, lock_withdrawals
+from fedmatch.site.storage.deferred_searches import list_due_searches, list_request_paths, list_undecided_searches
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.site.storage.tombstones import DeferredSearch, list_withdrawals, write_tombstone
+from fedmatch.site.storage.suppression import select_spellings
+from fedmatch.site.storage.tombstones import (
+    DeferredSearch,
+    UndecidedSearch,
+    list_withdrawals,
+    read_tombstones,
+    write_tombstone,
+)
 from fedmatch.storage.files import create_directory, delete_path, write_file
 
 _LOGGER = logging.getLogger(__name__)
@@ -85,6 +92,44 @@ def withdraw_donor(
     write_file(path, content)
     with lock_withdrawals(layout):
         return _execute_request(layout, path, request, absent_names, was_searched=was_searched)
+
+
+def _is_withdrawn_version_removed(layout: SiteLayout, name: str, donor: str) -> bool:
+    digests = {item.info.digest for item in list_all_registrations(layout) if item.info.name == name}
+    if digests and list_request_paths(layout):  # A killed command may not have written its tombstones.
+        return False
+    return not any(item.digest in digests and select_spellings([donor], item.ids) for item in list_withdrawals(layout))
+
+
+def withdraw_or_decide(
+    layout: SiteLayout, name: str, donor: str, donor_column: str | None, absent_names: Collection[str]
+) -> WithdrawalScope:
+    """Like `withdraw_donor`, but `absent_names` also apply after the removal of those datasets or of dataset `name`."""
+    searches = [
+        item
+        for item in read_tombstones(layout, UndecidedSearch).values()
+        if item.requested_dataset == name and select_spellings([donor], [item.donor])
+    ]
+    decisions = {item.create_decision() for item in searches if item.dataset_name in absent_names}
+    for absent_name in set(absent_names) - {
+        *list_stored_directories(layout),
+        *(item.dataset_name for item in searches),
+    }:
+        find_registration(layout, absent_name)
+    if decisions and _is_withdrawn_version_removed(layout, name, donor):
+        scope = WithdrawalScope()  # A later dataset `name` may give the id to another person.
+        scope.notes.append(
+            f"No version of dataset {name} has this withdrawal any longer, so only --absent-from was recorded. "
+            "Omit that option to start a new withdrawal."
+        )
+    else:
+        scope = withdraw_donor(layout, find_registration(layout, name), donor, donor_column, absent_names)
+    for decision in decisions:
+        write_tombstone(layout, decision)
+        scope.decided_digests.append(decision.digest)
+    candidates = [*searches, *scope.undecided_searches]
+    scope.undecided_searches = [item for item in list_undecided_searches(layout) if item in candidates]
+    return scope
 
 
 def _log_scope(scope: WithdrawalScope) -> None:

@@ -4,7 +4,6 @@ from collections.abc import Collection, Iterator
 from contextlib import ExitStack
 
 import numpy as np
-from msgspec.structs import replace
 
 from fedmatch.arrays import Array
 from fedmatch.datasets.donor_cells import get_exclusive_hashes
@@ -173,11 +172,14 @@ class WithdrawalSearch:
             reason = coverage.lost_source or "some of its cells resemble the donor's"
             first_rows = rows[np.unique(cells.donors.indices[rows], return_index=True)[1]]  # One for each id.
             sampled_rows = np.union1d(rows[:: -(-len(rows) // _MAX_SUSPECTED_ROW_COUNT)], first_rows)
-            sample = () if is_absent else tuple(sampled_rows.tolist())
-            fields = request.donor, request.dataset_name, cells.name, cells.digest, reason, sample
-            write_tombstone(self._layout, UndecidedSearch(*fields))
+            hashes = cells.compute_hashes(cells.feature_names)
+            hashes = (cells.stored_hashes if hashes is None else hashes)[sampled_rows]
+            arrays = Withdrawal.compress_arrays(sampled_rows, hashes, rows[:0], cells.feature_names)
+            fields = request.donor, request.dataset_name, cells.name, cells.digest, reason
+            search = UndecidedSearch(*fields, tuple(sampled_rows.tolist()), arrays)
+            write_tombstone(self._layout, search.create_decision() if is_absent else search)
         elif is_decided and len(earlier_searches) == 1 and earlier_searches[0].suspected_rows:
-            self._decisions.append(replace(earlier_searches[0], suspected_rows=()))
+            self._decisions.append(earlier_searches[0].create_decision())
         elif not (earlier_searches or coverage.is_withdrawn.any()) and coverage.lost_source:
             self._scope.notes.append(
                 f"Dataset {cells.name} shows no sign of the donor, but its values were not compared, because "

@@ -13,11 +13,11 @@ from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.errors import FedmatchError, InputError
 from fedmatch.site.governance.dataset_cells import DatasetCells
 from fedmatch.site.storage.catalog import list_all_registrations
-from fedmatch.site.storage.datasets import list_stored_directories
+from fedmatch.site.storage.datasets import list_stored_directories, read_withdrawn_rows
 from fedmatch.site.storage.deferred_searches import list_undecided_searches
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.suppression import hash_dataset_cells
-from fedmatch.site.storage.tombstones import Withdrawal
+from fedmatch.site.storage.tombstones import UndecidedSearch, Withdrawal
 
 
 def _find_rows_by_hashes(
@@ -69,21 +69,33 @@ def _open_cells(layout: SiteLayout, resources: ExitStack, digest: str) -> Datase
     return DatasetCells(layout, digest, registrations, "", resources)
 
 
+def _create_suspected_withdrawal(layout: SiteLayout, search: UndecidedSearch) -> Withdrawal:
+    """Return the tombstone that the remaining `search.suspected_rows` would have."""
+    create_withdrawal = partial(Withdrawal, search.donor, (), "", search.dataset_name, search.digest, "")
+    sample = create_withdrawal(search.compressed_arrays)
+    is_remaining = ~np.isin(sample.rows, read_withdrawn_rows(layout, search.digest))
+    rows, hashes = sample.rows[is_remaining], np.setdiff1d(sample.cell_hashes[is_remaining], np.zeros(1, np.uint64))
+    return create_withdrawal(Withdrawal.compress_arrays(rows, hashes, rows[:0], sample.feature_names))
+
+
 def check_no_suspected_cells(layout: SiteLayout, dataset: PreparedDataset) -> None:
-    """Raise `InputError` if the new `dataset` has cells for which another dataset is undecided."""
-    if dataset.digest in list_stored_directories(layout):  # The withdrawal has searched it.
+    """Raise `InputError` if the new `dataset` has cells for which another dataset, even a removed one, is undecided."""
+    searches, stored_digests = list_undecided_searches(layout, includes_unstored=True), list_stored_directories(layout)
+    if dataset.digest in {*stored_digests, *(search.digest for search in searches)}:  # The withdrawal has searched it.
         return
     hash_cells = cache(partial(hash_dataset_cells, dataset))
     with ExitStack() as resources:
         open_cells = lru_cache(maxsize=1)(partial(_open_cells, layout, resources))
-        for search in list_undecided_searches(layout):
-            cells = open_cells(search.digest)
-            rows = np.setdiff1d(search.suspected_rows, np.flatnonzero(cells.is_erased))
-            hashes = np.setdiff1d(cells.stored_hashes[rows], np.zeros(1, np.uint64))
-            arrays = Withdrawal.compress_arrays(rows, hashes, rows[:0], cells.dataset.feature_names)
-            withdrawal = Withdrawal(search.donor, (), cells.donor_column, cells.name, cells.digest, "", arrays)
-            if len(_find_withdrawn_rows(dataset, withdrawal, hash_cells, open_cells)):
-                raise InputError(f"the source has cells of dataset {cells.name}, and {search.describe_remedy()}")
+        for search in searches:
+            if len(_find_withdrawn_rows(dataset, _create_suspected_withdrawal(layout, search), hash_cells, open_cells)):
+                remedy = (
+                    search.describe_remedy()
+                    if search.digest in stored_digests
+                    else f"that dataset, which is no longer stored, may have held a withdrawn donor: {search.reason}. "
+                    "Delete that person's cells from the source. If it has none, state that by repeating "
+                    f"`{search.format_command()}`"
+                )
+                raise InputError(f"the source has cells of dataset {search.dataset_name}, and {remedy}")
 
 
 def check_no_withdrawn_cells(layout: SiteLayout, dataset: PreparedDataset, withdrawals: Sequence[Withdrawal]) -> None:

@@ -36,7 +36,9 @@ def list_due_searches(layout: SiteLayout) -> list[DeferredSearch]:
     ]
 
 
-def list_undecided_searches(layout: SiteLayout, digest: str | None = None) -> list[UndecidedSearch]:
+def list_undecided_searches(
+    layout: SiteLayout, digest: str | None = None, *, includes_unstored: bool = False
+) -> list[UndecidedSearch]:
     """Return those of the dataset `digest`, or of any, that no decision or withdrawal of the suspected cells ended."""
     searches = [item for item in read_tombstones(layout, UndecidedSearch).values() if digest in (None, item.digest)]
     decided_keys = {search.key for search in searches if not search.suspected_rows}
@@ -44,7 +46,7 @@ def list_undecided_searches(layout: SiteLayout, digest: str | None = None) -> li
         search
         for search in searches
         if search.key not in decided_keys
-        and search.digest in list_stored_directories(layout)
+        and (includes_unstored or search.digest in list_stored_directories(layout))
         and not np.isin(search.suspected_rows, read_withdrawn_rows(layout, search.digest)).all()
     ]
 

@@ -124,17 +124,25 @@ class UndecidedSearch(Tombstone, frozen=True):
     reason: str
     suspected_rows: tuple[int, ...]
     """A sample of the input rows in doubt. A tombstone with the same `key` and no rows records the decision."""
+    compressed_arrays: bytes = b""
+    """As in `Withdrawal`, with a hash for each of `suspected_rows`. They identify the cells after a removal."""
 
     @property
     def key(self) -> tuple[str, str, str]:
         return self.donor, self.requested_dataset, self.digest
 
-    def describe_remedy(self) -> str:
+    def create_decision(self) -> "UndecidedSearch":
+        return msgspec.structs.replace(self, suspected_rows=(), compressed_arrays=b"")
+
+    def format_command(self) -> str:
         options = "--dataset", self.requested_dataset, "--donor", self.donor, "--absent-from", self.dataset_name
+        return f"fedmatch site withdraw {shlex.join(options)}"
+
+    def describe_remedy(self) -> str:
         return (
             f"dataset {self.dataset_name} is not used, because it may hold a withdrawn donor: {self.reason}. If it "
             "does, withdraw that person from it too. Once it does not, state that by repeating "
-            f"`fedmatch site withdraw {shlex.join(options)}`"
+            f"`{self.format_command()}`"
         )
 
 
