@@ -1,7 +1,6 @@
 """One run from files to files, for a custodian who holds both datasets."""
 
 from collections.abc import Callable, Mapping
-from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
 from typing import Literal
@@ -21,7 +20,7 @@ from fedmatch.site.storage.catalog import PrepareOptions, ReportProgress
 from fedmatch.site.storage.datasets import open_dataset
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.storage.files import create_directory, is_any_of, write_file
-from fedmatch.storage.temporary import create_temporary_directory, replace_private_file
+from fedmatch.storage.temporary import create_temporary_directory, replace_private_files
 from fedmatch.transport.config import NodeConfig
 
 _POLL_SECONDS = 0.25
@@ -98,12 +97,12 @@ def match_files(
     return plan, status, {side: (registrations[side].value_scale, lineage_counts[side]) for side in SIDES}
 
 
-def _get_output_path(output_directory: Path, side: Side) -> Path:
-    return output_directory / f"{side}.h5ad"
+def _list_output_paths(output_directory: Path) -> list[Path]:
+    return [*(output_directory / f"{side}.h5ad" for side in SIDES), output_directory / "run.json"]
 
 
 def _is_earlier_output(path: Path) -> bool:
-    """An AnnData that `annotate` has extended is the user's, and has a matrix."""
+    """A file with further elements is the user's. anndata adds groups such as `obsp` whenever it saves one."""
     import h5py
 
     try:
@@ -112,9 +111,10 @@ def _is_earlier_output(path: Path) -> bool:
         with h5py.File(path) as file:
             return (
                 "uns/match/run_id" in file
-                and "X" not in file
-                and "raw/X" not in file
-                and not len(file.get("layers", ()))
+                and set(file) == {"obs", "obsm", "uns", "var"}
+                and set(file["uns"]) == {"match"}
+                and set(file["obsm"]) <= {"X_match", "spatial", "match_imputed"}
+                and all(name == "_index" or name.startswith("match_") for name in file["obs"])
             )
     except (OSError, msgspec.DecodeError):
         return False
@@ -123,7 +123,7 @@ def _is_earlier_output(path: Path) -> bool:
 def _check_output_directory(output_directory: Path, paths: Mapping[Side, Path]) -> None:
     if output_directory.exists() and not output_directory.is_dir():
         raise InputError(f"the output {output_directory} is not a directory")
-    for path in (*(_get_output_path(output_directory, side) for side in SIDES), output_directory / "run.json"):
+    for path in _list_output_paths(output_directory):
         if is_any_of(path, paths.values()) or (path.exists() and not _is_earlier_output(path)):
             raise InputError(f"the output would overwrite {path}; choose another output directory")
 
@@ -135,11 +135,10 @@ def _export_results(
     from fedmatch.site.export import open_fields
 
     create_directory(output_directory.absolute())
-    with ExitStack() as outputs:  # Neither file is replaced before both are written.
-        for side in SIDES:
-            path = outputs.enter_context(replace_private_file(_get_output_path(output_directory, side)))
+    with replace_private_files(_list_output_paths(output_directory)) as (*result_paths, status_path):
+        for side, path in zip(SIDES, result_paths, strict=True):
             with open_fields(get_node_directory(cluster.directory, side), status.run_id) as fields:
                 write_result(fields, path, path.suffix)
                 if warning := fields.description.get("filter_warning"):
                     report_warning(warning)
-    write_file(output_directory / "run.json", msgspec.json.format(msgspec.json.encode(status)), b"\n", mode=0o666)
+        write_file(status_path, msgspec.json.format(msgspec.json.encode(status)), b"\n", mode=0o666)

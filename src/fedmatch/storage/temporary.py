@@ -12,11 +12,11 @@ import sys
 import tempfile
 import time
 import uuid
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
-from fedmatch.storage.files import lock_file, open_descriptor, sync_path
+from fedmatch.storage.files import delete_path, lock_file, open_descriptor, sync_path
 
 _NAME_FORMAT = ".fedmatch-{}.tmp"
 _LOCK_NAME = "owner.lock"
@@ -54,15 +54,41 @@ def create_temporary_directory(parent: Path | None = None) -> Iterator[Path]:
         yield directory / "content"
 
 
+def _move_files(directory: Path, targets: Sequence[Path]) -> None:
+    """Move the files that are still in `directory`. At no time does an old target exist beside a new one."""
+    pending_targets = [path for path in targets if (directory / path.name).exists()]
+    for path in reversed(pending_targets[1:]):
+        delete_path(path)
+    for path in pending_targets:
+        (directory / path.name).replace(path)
+    sync_path(targets[0].parent)
+
+
+@contextmanager
+def replace_private_files(paths: Sequence[Path]) -> Iterator[list[Path]]:
+    """Yield an empty file of mode 0600 for each of `paths`, which share a directory; replace them after the block.
+
+    A kill leaves no temporary file. It can leave the last of `paths` missing, but no mix of old and new files.
+    """
+    with create_temporary_directory(paths[0].parent) as directory:
+        temporary_paths = [directory / path.name for path in paths]
+        for path in temporary_paths:
+            path.touch(mode=0o600)
+        yield temporary_paths
+        for path in temporary_paths:
+            sync_path(path)
+        try:
+            _move_files(directory, paths)
+        except (KeyboardInterrupt, SystemExit):
+            _move_files(directory, paths)
+            raise
+
+
 @contextmanager
 def replace_private_file(path: Path) -> Iterator[Path]:
     """Like `replace_file`, but a kill leaves no temporary file."""
-    with create_temporary_directory(path.parent) as directory:
-        (temporary_path := directory / path.name).touch(mode=0o600)
+    with replace_private_files([path]) as (temporary_path,):
         yield temporary_path
-        sync_path(temporary_path)
-        temporary_path.replace(path)
-        sync_path(path.parent)
 
 
 def _watch_directory(directory: Path) -> None:
