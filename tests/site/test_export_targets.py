@@ -48,3 +48,16 @@ def test_csv_export_prints_the_notice_of_a_withdrawal(tmp_path):
     archive = extract_archive(tmp_path, "0.3.0")
     warnings = export_result(archive.get_node_directory("protein"), archive.run_ids["withdrawn"], tmp_path / "a.csv")
     assert any("withdr" in warning for warning in warnings)
+
+
+def test_csv_export_replaces_only_an_export_or_an_empty_file(tmp_path):
+    archive, path = extract_archive(tmp_path, "0.3.0"), tmp_path / "sheet.csv"
+    arguments = archive.get_node_directory("protein"), archive.run_ids["released"], path
+    path.write_text(sheet := "file,donor\n0.csv,a\n")
+    with pytest.raises(InputError, match="not an export"):
+        export_result(*arguments)
+    assert path.read_text() == sheet
+    path.write_text("")
+    for _ in range(2):
+        export_result(*arguments)
+    assert "match_pair" in pd.read_csv(path)

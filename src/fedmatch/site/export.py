@@ -66,6 +66,12 @@ def _check_sources_are_kept(layout: SiteLayout, output_path: Path) -> None:
         source, options = registration.source, registration.options.source
         if isinstance(source, str) and is_any_of(output_path, list_source_files(Path(source), options)):
             raise InputError(f"the output would overwrite the source of dataset {registration.info.name}")
+    if output_path.suffix.lower() == ".csv" and output_path.stat().st_size:
+        with output_path.open("rb") as file:  # No registration has the path of its sample sheet, panel or links.
+            if b"match_pair" not in file.readline():
+                raise InputError(
+                    f"the output would overwrite {output_path}, which is not an export; choose another output"
+                )
 
 
 def export_result(
