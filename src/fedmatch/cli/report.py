@@ -14,6 +14,7 @@ from fedmatch.client import Client
 from fedmatch.errors import FedmatchError, InputError
 from fedmatch.report.summary import RunSummary, fetch_summary, summarize_run
 from fedmatch.storage.files import write_file
+from fedmatch.storage.temporary import replace_private_file
 
 if TYPE_CHECKING:
     import pandas as pd
@@ -62,7 +63,8 @@ def write_report(
         run, cell_summary, maps = update_populations(run, cells), summarize_cells(cells), draw_maps(cells)
     output_path = output_path or Path(f"report-{run.run_id}.html")
     mode = 0o666 if site_directory is None else 0o600
-    write_file(output_path, render_report(run, cell_summary, maps).encode(), mode=mode)
+    with replace_private_file(output_path) as temporary_path:
+        write_file(temporary_path, render_report(run, cell_summary, maps).encode(), mode=mode)
     print_warning(run.warning)
     if as_json:
         print_json(msgspec.structs.asdict(run) | {"cells": cell_summary, "output": str(output_path)})

@@ -24,6 +24,7 @@ from fedmatch.site.governance.audit import list_audited_erasures, write_erasure_
 from fedmatch.site.governance.removal import list_runs, select_dataset_runs
 from fedmatch.site.storage.catalog import (
     Registration,
+    create_catalog_store,
     delete_registration,
     list_all_registrations,
     list_registrations,
@@ -57,7 +58,7 @@ from fedmatch.site.storage.tombstones import (
     read_tombstones,
     replicate_tombstones,
 )
-from fedmatch.storage.files import delete_path
+from fedmatch.storage.files import delete_path, lock_file
 
 _SHARING_RECORD_NAME = re.compile(r"\.?(protein|rna)-[0-9a-f]{64}")
 
@@ -114,6 +115,14 @@ def _delete_sharing_records(layout: SiteLayout) -> None:
                 delete_path(path)
         with suppress(OSError):  # It is absent, or holds files of another program.
             (root / "sharing").rmdir()
+
+
+def _delete_temporary_registrations(layout: SiteLayout) -> None:
+    """A killed write leaves a file with the sample sheet. A running one holds the store's lock."""
+    store = create_catalog_store(layout)
+    for path in (path for root in store.roots for path in root.glob(".*.json.*.tmp")):
+        with suppress(BlockingIOError), lock_file(store.lock_path, is_blocking=False):
+            delete_path(path)
 
 
 def redact_result(layout: SiteLayout, record: RunRecord) -> None:
@@ -253,6 +262,7 @@ def complete_erasures(layout: SiteLayout) -> None:
         _delete_removed_runs,
         _delete_removed_datasets,
         _delete_sharing_records,
+        _delete_temporary_registrations,
         remove_scratch_directories,
         replicate_tombstones,
         _audit_erasures,
