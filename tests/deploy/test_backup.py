@@ -8,6 +8,7 @@ import zipfile
 from contextlib import closing
 from pathlib import Path
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -18,10 +19,12 @@ from fedmatch.errors import InputError, UnavailableError
 from fedmatch.site.export import load_result
 from fedmatch.site.governance.audit import read_audit_entries
 from fedmatch.site.storage.layout import load_layout
+from fedmatch.site.storage.stores import repair_site_files
 from fedmatch.storage.ledger import Ledger
 from fedmatch.transport.config import load_node_config, write_node_config
 from tests.archives.exports import assert_same_export
 from tests.site.governance.crash_states import collect_crash_states
+from tests.site.sites import create_site, prepare_counts
 from tests.system.commands import run_command
 
 
@@ -225,3 +228,12 @@ def test_ledger_is_streamed(archive, tmp_path):
         tracemalloc.stop()
     restore_backup(tmp_path / "server.zip", tmp_path / "restored")
     assert edit_ledger(tmp_path / "restored", "SELECT * FROM runs") == edit_ledger(directory, "SELECT * FROM runs")
+
+
+def test_restore_copies_what_only_the_surviving_mirror_holds(tmp_path):
+    layout, counts = create_site(tmp_path), np.random.default_rng(0).poisson(5, (600, 30))
+    prepare_counts(layout, "first", counts, None)
+    write_backup(layout.directory, tmp_path / "site.zip")
+    prepare_counts(layout, "second", counts[::-1], None)
+    restore_backup(tmp_path / "site.zip", tmp_path / "restored", mirror_directory=layout.mirror_directory)
+    assert list(repair_site_files(load_layout(tmp_path / "restored"))) == []

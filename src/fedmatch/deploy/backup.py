@@ -29,7 +29,7 @@ from fedmatch.deploy.backup_format import (
 )
 from fedmatch.deploy.backup_losses import list_new_losses, repair_node
 from fedmatch.deploy.lost_results import list_incomplete_runs, list_unregistered_digests
-from fedmatch.errors import InputError, UnavailableError, is_transient_error
+from fedmatch.errors import FedmatchError, InputError, UnavailableError, is_transient_error
 from fedmatch.pki.identity import Identity, Role
 from fedmatch.pki.signatures import read_identity
 from fedmatch.protocol.versions import compute_digest
@@ -40,6 +40,7 @@ from fedmatch.site.storage.records import list_site_records, list_site_run_ids
 from fedmatch.site.storage.runs import RunStorage
 from fedmatch.site.storage.scratch import SCRATCH_PREFIX, replace_output_file
 from fedmatch.site.storage.secret import create_secret_store
+from fedmatch.site.storage.stores import repair_site_files
 from fedmatch.site.storage.tombstones import DIRECTORY_NAMES
 from fedmatch.storage.continuity import invalidate_stamp
 from fedmatch.storage.files import LOCK_FILE_NAME, create_directory, replace_file, sync_path, write_file
@@ -279,6 +280,9 @@ def restore_backup(
     # A surviving mirror has the records of later runs, whose registrations an intact backup lacks.
     if manifest.format_version == 1 and manifest.role == "site" and not (layout.mirror_directory / "records").exists():
         _check_restored_runs(layout, backup_path)
+    if manifest.role == "site":  # A surviving mirror has the only copy of whatever followed the backup.
+        with suppress(FedmatchError, OSError):  # The serving site repeats the repair, and `check` reports its error.
+            list(repair_site_files(layout))
     return manifest
 
 
