@@ -10,6 +10,7 @@ from fedmatch.errors import InputError, PolicyError, UnavailableError
 from fedmatch.protocol.spec import SIDES
 from fedmatch.site.export import load_result
 from fedmatch.site.governance.policy import load_policy, write_policy
+from fedmatch.site.governance.restriction_keys import Kind, create_dataset_restriction
 from fedmatch.site.storage.catalog import list_registrations
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.restores import is_restored
@@ -35,8 +36,8 @@ def layout(cluster):
     return load_layout(cluster.nodes["rna"].directory)
 
 
-def prepare_dataset(cluster, side, lineages):
-    source, directory = cluster.directory.parent / "sources" / f"{side}.h5ad", cluster.nodes[side].directory
+def prepare_dataset(cluster, side, lineages, source=None):
+    source, directory = source or cluster.directory.parent / "sources" / f"{side}.h5ad", cluster.nodes[side].directory
     options = "--side", side, "--name", "cells", "--donor-column", "donor", "--lineages", lineages, "--threads", 2
     run_command("site", "prepare", source, "--directory", directory, *options)
 
@@ -108,6 +109,22 @@ def test_restored_site_with_its_own_mirror_needs_no_steward_after_a_restart_of_i
     (layout.directory / "node.toml").write_bytes(config)
     cluster.start_processes()
     assert complete_run(cluster).state == "succeeded"
+
+
+def test_restored_site_releases_nothing_from_a_replaced_source(cluster, layout, tmp_path):
+    run_id = complete_run(cluster).run_id
+    key = create_dataset_restriction(Kind.SUPERSESSION, list_registrations(layout)[0].key).encode_key()
+    write_backup(layout.directory, tmp_path / "site.zip")
+    source = shutil.copy(list_registrations(layout)[0].source, tmp_path / "corrected.h5ad")
+    prepare_dataset(cluster, "rna", "T,NK,B,myeloid", source)
+    wait_until(lambda: any(cluster.nodes["server-1"].directory.glob(f"restrictions/rna/0*{key.token}")))
+    restore_site(cluster, tmp_path / "site.zip")
+    wait_until(lambda: (site := get_site(cluster)).is_connected and not (site.datasets or site.catch_up_reason))
+    with pytest.raises(UnavailableError, match="superseded after the site's backup"):
+        cluster.client.transfer_labels(run_id, "label")
+    prepare_dataset(cluster, "rna", "T,NK,B,myeloid")
+    cluster.start_processes()
+    assert cluster.client.transfer_labels(run_id, "label").state == "delivered"
 
 
 def test_change_of_permissions_does_not_make_a_serving_site_a_copy(layout):

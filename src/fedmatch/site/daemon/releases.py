@@ -4,6 +4,7 @@ import asyncio
 import logging
 import threading
 from collections import OrderedDict
+from collections.abc import Callable
 from functools import partial
 
 import msgspec
@@ -30,8 +31,15 @@ _MAX_KEY_COUNT = 1024
 
 
 class ReleaseHandler:
-    def __init__(self, layout: SiteLayout, host: SiteHost, jobs: JobQueues) -> None:
+    def __init__(
+        self,
+        layout: SiteLayout,
+        host: SiteHost,
+        jobs: JobQueues,
+        get_superseded_datasets: Callable[[], frozenset[tuple[str, str]]] = frozenset,
+    ) -> None:
         self._layout, self._host, self._jobs = layout, host, jobs
+        self._get_superseded_datasets = get_superseded_datasets
         self._private_keys: OrderedDict[ReleaseRequest, X25519PrivateKey] = OrderedDict()
         """Each decrypts one delivery, so a server cannot replace labels by replaying those from before an edit."""
         self._write_lock = threading.Lock()
@@ -91,6 +99,10 @@ class ReleaseHandler:
         verify_recipient_key(self._layout.directory, signed_key, self._get_partner(record), request.digest)
         registry = self._host.registry
         info, rules = registry.find_registration(record.request).info, registry.get_rules(record.request)
+        if (info.name, info.digest) in self._get_superseded_datasets():  # Its source may have outdated annotations.
+            raise UnavailableError(
+                f"dataset {info.name} was superseded after the site's backup; its steward has to prepare it again"
+            )
         return ReleaseJob(info.name, info.digest, request, rules.min_metacell_donors), record
 
     async def _send_release(self, signed_release: Signed, signed_key: Signed, server: str) -> messages.SiteToServer:

@@ -75,7 +75,9 @@ class _Site:
         )
         self._scrubber = Scrubber(list_stores(layout, ledger), self._host.handle_lost_file)
         self._scrubber.restore_missing_copies()
-        self._releases = ReleaseHandler(layout, self._host, jobs)
+        self._releases = ReleaseHandler(
+            layout, self._host, jobs, lambda: self._catch_up.restrictions.superseded_datasets
+        )
         self._queue = RunQueue(self._host, thread_count)
         self._servers: ServerLinks = ServerLinks(
             layout,

@@ -66,7 +66,10 @@ def _find_obstacle(layout: SiteLayout, registration: Registration, policy: Polic
     if list_withdrawals(layout, info.digest):
         return f"a donor has been withdrawn and it has no successor yet; repeat `fedmatch site withdraw`, or {command}"
     if is_marked_superseded(layout, registration.key):
-        return f"it was superseded after the site's backup; repeat the last `fedmatch site prepare`, or {command}"
+        return (
+            "it was superseded after the site's backup, so its source or options are outdated; repeat the last "
+            f"`fedmatch site prepare`. To keep the outdated ones, {command}"
+        )
     dataset = open_dataset(layout, info.digest)
     if registration.format_version < FORMAT_VERSION:
         return f"it has format version {registration.format_version}, which serves only its finished runs; {command}"

@@ -57,8 +57,10 @@ def sort_directories(restrictions: Iterable[Restriction]) -> list[Restriction]:
 
 def read_dataset_restrictions(layout: SiteLayout) -> set[Restriction]:
     withdrawn_digests = {withdrawal.digest for withdrawal in list_withdrawals(layout)}  # They have their own keys.
-    predecessors = (version.key for item in list_registrations(layout) for version in item.predecessors)
-    superseded = (key for key in predecessors if key.digest not in withdrawn_digests)
+    superseded: list[RegistrationKey] = []
+    for registration in list_registrations(layout):
+        superseded += (item.key for item in registration.predecessors if item.info.digest not in withdrawn_digests)
+        superseded += (key for item in registration.list_versions() for key in item.list_keys() if key != item.key)
     return {create_dataset_restriction(Kind.SUPERSESSION, key) for key in superseded} | {
         create_dataset_restriction(Kind.DATASET_REMOVAL, key) for key in list_removed_keys(layout)
     }

@@ -68,6 +68,10 @@ class Registration(msgspec.Struct, frozen=True):
         return RegistrationKey(self.info.name, self.info.digest, self.registered_at)
 
     @property
+    def first_registered_at(self) -> float:
+        return (*self.earlier_times, self.registered_at)[0]
+
+    @property
     def is_reproducible(self) -> bool:
         """Whether this release can prepare the same dataset from the source."""
         return self.format_version == FORMAT_VERSION
@@ -193,7 +197,7 @@ def list_registrations(layout: SiteLayout) -> list[Registration]:
         if (registration := _read_registration(store, file_name)) and registration.key not in removed_keys:
             predecessors = tuple(item for item in registration.predecessors if item.key not in removed_keys)
             registrations.append(replace(registration, predecessors=predecessors))
-    return sorted(registrations, key=lambda registration: registration.registered_at)
+    return sorted(registrations, key=lambda registration: registration.first_registered_at)
 
 
 def list_all_registrations(layout: SiteLayout) -> list[Registration]:
@@ -225,7 +229,7 @@ def find_run_registration(
         raise NotFoundError(f"no {side} dataset has digest {digest}")
     if not (versions := [item for item in versions if not request.dataset_names or item.info.name == name]):
         raise NotFoundError(f"no {side} dataset has the name {name} and digest {digest}")
-    return min(versions, key=lambda item: (not is_published(item.info.name), item.registered_at))
+    return min(versions, key=lambda item: (not is_published(item.info.name), item.first_registered_at))
 
 
 def describe_dataset(name: str, dataset: PreparedDataset) -> DatasetInfo:
@@ -342,7 +346,9 @@ def _link_registration(layout: SiteLayout, new: Registration, dataset: PreparedD
     keys = [key for item in current.list_versions() if item.info.digest == new.info.digest for key in item.list_keys()]
     new = replace(new, earlier_times=tuple(key.registered_at for key in keys))
     if current.info.digest == new.info.digest:
-        if not is_marked_superseded(layout, current.key):
+        # Another source can have other annotations, so a backup of `current` must be recognizable by its key.
+        has_equal_source = (current.source, current.options.source) == (new.source, new.options.source)
+        if has_equal_source and not is_marked_superseded(layout, current.key):
             new = replace(new, registered_at=current.registered_at, earlier_times=current.earlier_times)
         return replace(new, predecessors=current.predecessors)
     if searches := list_undecided_searches(layout, current.info.digest):
@@ -439,8 +445,9 @@ def register_dataset(
             ):
                 if list_withdrawals(layout) != withdrawals:
                     continue  # A withdrawal has ended meanwhile.
-                if predecessor_digest:
-                    find_registration(layout, name)  # The steward may have removed it meanwhile.
+                # `find_registration` raises if the steward has removed the dataset meanwhile.
+                if predecessor_digest and is_marked_superseded(layout, find_registration(layout, name).key):
+                    raise InputError(f"the source or the options of dataset {name} changed after the site's backup")
                 registration = Registration(info, source, dataset.options, dataset.value_scale, time.time())
                 registration = replace(registration, interpretation=dataset.interpretation)
                 try:
