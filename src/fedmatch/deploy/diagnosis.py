@@ -1,7 +1,9 @@
 """Checks a node's configuration, certificate, policy and route to each server."""
 
+import os
 import time
 from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
 from datetime import UTC, datetime
 from functools import partial
@@ -38,6 +40,9 @@ from fedmatch.transport.proxy import select_proxy
 
 _TIMEOUT_SECONDS = 5.0
 _POLL_SECONDS = 0.2
+_DISK_TIMEOUT_SECONDS = 30.0
+_PROBE_BYTES = 64 << 10
+"""A full disk still accepts an empty file, and some file systems store a small one in its inode."""
 
 
 class Finding(msgspec.Struct, frozen=True):
@@ -110,12 +115,38 @@ def _check_policy_copies(directory: Path) -> Iterator[Finding]:
         return
 
 
+def _write_probe_file(directory: Path) -> None:
+    with TemporaryFile(dir=directory) as file:
+        file.write(os.urandom(_PROBE_BYTES))
+        file.flush()
+        os.fsync(file.fileno())
+
+
+def _check_writable(directory: Path) -> None:
+    executor = ThreadPoolExecutor(1)
+    probe = executor.submit(_write_probe_file, directory)
+    executor.shutdown(wait=False)
+    if wait([probe], _DISK_TIMEOUT_SECONDS).not_done:
+        raise UnavailableError(f"the disk of {directory} has not responded for {_DISK_TIMEOUT_SECONDS:.0f} s")
+    try:
+        probe.result()
+    except OSError as error:
+        raise UnavailableError(f"cannot write to {directory}: {error.strerror}") from error
+
+
+def _check_server_storage(directory: Path, config: NodeConfig) -> str:
+    """The node directory holds the withdrawals. The first start creates the data directory."""
+    for path in filter(Path.exists, (directory, directory / config.data_directory)):
+        _check_writable(path)
+    return "writable"
+
+
 def _check_storage(directory: Path) -> str:
     layout = load_layout(directory)
     directories = layout.data_directory, layout.mirror_directory
     for path in directories:
         create_directory(path)
-        TemporaryFile(dir=path).close()
+        _check_writable(path)
     check_mirror_owner(layout, read_identity(directory).name)
     layout.record_mount_points()
     return "writable"
@@ -225,6 +256,8 @@ def diagnose_node(directory: Path, awaited_sites: Sequence[str], timeout_seconds
         yield from _check_datasets(directory)
         yield _run_check("copies", partial(_check_copies, directory))
         yield _run_check("results", partial(_check_results, directory))
+    if role == "server":
+        yield _run_check("storage", partial(_check_server_storage, directory, config))
     if role != "server" and not config.servers:
         yield Finding("servers", False, "node.toml lists none")
     for server in MembershipStore(directory, config).addresses.values():
