@@ -257,6 +257,7 @@ class Overview(msgspec.Struct, frozen=True):
     server: str
     sites: tuple[SiteInfo, ...]
     shards: tuple[ShardInfo, ...]
+    is_ledger_available: bool = True
 
 
 class CopyRecords(Message, frozen=True):

@@ -34,7 +34,8 @@ class Site(msgspec.Struct, frozen=True):
 
 class Server(msgspec.Struct, frozen=True):
     name: str
-    state: Literal["online", "offline"]
+    state: Literal["online", "failed", "offline"]
+    """A failed server answers, but cannot write its ledger."""
     site_count: int | None = None
     shard_count: int | None = None
 
@@ -111,7 +112,12 @@ def merge_overviews(server_names: Sequence[str], overviews: Sequence[Overview]) 
     for overview in overviews:
         connected_sites = [site.name for site in overview.sites if site.is_connected]
         connection_counts.update(connected_sites)
-        servers[overview.server] = Server(overview.server, "online", len(connected_sites), len(overview.shards))
+        servers[overview.server] = Server(
+            overview.server,
+            "online" if overview.is_ledger_available else "failed",
+            len(connected_sites),
+            len(overview.shards),
+        )
         for shard in overview.shards:
             if shard.name not in shards or shard.is_busy or (shard.is_home and shards[shard.name].state == "idle"):
                 shards[shard.name] = Shard(shard.name, "busy" if shard.is_busy else "idle", overview.server)

@@ -30,6 +30,7 @@ from fedmatch.server.visibility import (
     is_status_visible,
     list_visible_datasets,
 )
+from fedmatch.storage.ledger import LedgerError
 from fedmatch.storage.replication import RecordVerifier
 from fedmatch.transport.endpoints import get_request_identity
 
@@ -86,7 +87,10 @@ class ResearcherApi:
             await asyncio.sleep(0)
 
         async def create_reply() -> api.Reply:
-            reply = await self._dispatch_request(researcher.name, message := _DECODER.decode(body))
+            try:
+                reply = await self._dispatch_request(researcher.name, message := _DECODER.decode(body))
+            except LedgerError as error:
+                raise UnavailableError(f"server {self._scheduler.name}: {error}") from error
             if isinstance(reply, api.StatusReply) and api.SERVERS_PARAMETER not in request.query:
                 return _omit_insufficient_sites(reply, is_write=isinstance(message, api.SubmitRun | api.CommandRun))
             return reply
@@ -139,6 +143,7 @@ class ResearcherApi:
                     self._scheduler.name,
                     tuple(self._get_site(researcher, name) for name in sorted(self._list_active_sites())),
                     tuple(api.ShardInfo(shard.address.name, shard.is_busy, shard.is_home) for shard in shards),
+                    is_ledger_available=self._runs.describe_ledger_fault() is None,
                 )
 
     def _get_status(self, exchange: Exchange) -> api.StatusReply:

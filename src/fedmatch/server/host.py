@@ -51,7 +51,8 @@ class DriverHost:
         except StopIteration:
             return
         except RejectionError as error:
-            self._run.is_open_blocking |= error.kind == "busy"
+            if error.kind == "busy":  # A site that has opened the run is busy for another reason than its capacity.
+                self._run.is_open_blocking = len(self._opened) < len(self._connections)
             close = create_close_message(self._run.record, error)
             raise
         finally:
@@ -85,6 +86,7 @@ class DriverHost:
             if isinstance(reply, messages.Opened):
                 self._opened[self._connections[side].peer.name] = reply
                 if len(self._opened) == len(self._connections):
+                    self._run.queue_reason = None
                     self._check_quorum(self._opened)
 
     def _call_site(self, side: Side, request: messages.RunMessage) -> asyncio.Future[messages.RunReply]:

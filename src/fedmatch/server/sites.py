@@ -43,6 +43,8 @@ class SiteLink:
     sent_status: messages.ServerStatus | None = None
     has_catalog: bool = False
     """A restored site reports its status before it may publish its catalog."""
+    withdrawal_error: str | None = None
+    """Why this server could not store the site's withdrawals. A site sends its first status only after that."""
 
 
 class SiteRegistry:
@@ -294,11 +296,23 @@ class SiteRegistry:
             case messages.Membership():
                 return await self._members.adopt_membership(message)
             case messages.Withdrawals():
-                with suppress(LedgerError):
-                    return await self.merge_withdrawals(site, message)
+                return await self._exchange_withdrawals(link, message)
             case _:
                 link.connection.close(f"{type(message).__name__} is not a request", logging.WARNING)
         return None
+
+    async def _exchange_withdrawals(self, link: SiteLink, message: messages.Withdrawals) -> messages.Withdrawals | None:
+        """Return None if they cannot be stored. The site then repeats its request."""
+        site = link.connection.peer.name
+        try:
+            reply = await self.merge_withdrawals(site, message)
+        except LedgerError as error:
+            if link.withdrawal_error is None:
+                _LOGGER.error("cannot exchange withdrawals with site %s: %s", site, error)
+            link.withdrawal_error = str(error)
+            return None
+        link.withdrawal_error = None
+        return reply
 
     async def _merge_record(self, link: SiteLink, record: RunRecord) -> None:
         run = self._runs.active.get(record.run_id)

@@ -70,6 +70,8 @@ def _list_site_delays(record: RunRecord, scheduler: Scheduler) -> list[_Delay]:
         if status is None:
             seconds = sites.get_absence_seconds(site)
             reason = f"site {site} has been unreachable for {seconds:.0f} s"
+            if (link := sites.links.get(site)) and link.withdrawal_error:
+                reason = f"site {site} waits for server {scheduler.name}: {link.withdrawal_error}"
             delays.append(_Delay(reason, seconds >= scheduler.deadline_seconds, site))
         elif conflict := scheduler.members.describe_conflict(site):
             delays.append(_Delay(conflict, True, site))

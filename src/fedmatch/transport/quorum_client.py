@@ -275,8 +275,17 @@ class QuorumClient(ServerPool):
 
     @_repeat_for_new_servers
     def read_record(self, run_id: str) -> RunRecord:
-        servers = self.read_statuses(api.GetStatus(run_id, allow_partial=True), run_id)
-        records = [self.post_request(server, api.GetRecord(run_id), RunRecord) for server in servers]
+        replies = self.read_statuses(api.GetStatus(run_id, allow_partial=True), run_id)
+        records, has_refusal = list[RunRecord](), False
+        for server in list(replies):
+            try:
+                records.append(self.post_request(server, api.GetRecord(run_id), RunRecord))
+            except PolicyError:  # As in `read_statuses`, only a server that both sites reach overrules it.
+                if replies.pop(server).is_current or not any(reply.is_current for reply in replies.values()):
+                    raise
+                has_refusal = True
+        if has_refusal and not self._has_read_quorum(replies):
+            raise self._create_quorum_error(run_id, replies, [])
         return functools.reduce(merge_records, records)
 
     @_repeat_for_new_servers

@@ -90,7 +90,7 @@ function prioritizeStates(items, states) {
 
 function sortNodes(nodes) {
   const nodesByName = [...nodes].sort((first, second) => compareNames(first.name, second.name));
-  return prioritizeStates(nodesByName, ["offline", "partial"]);
+  return prioritizeStates(nodesByName, ["offline", "failed", "partial"]);
 }
 
 function countStates(items, ...states) {
