@@ -34,6 +34,8 @@ from fedmatch.transport.membership import read_server_names
 MANIFEST_NAME = "cluster.json"
 LOG_NAME = "service.log"
 _READY_TIMEOUT_SECONDS = 600.0
+_MAX_POLL_SECONDS = 30.0
+"""A longer poll means that the job was suspended, which does not count towards the timeout."""
 _WARNING_INTERVAL_SECONDS = 60.0
 _STOP_TIMEOUT_SECONDS = 5.0
 _LOG_TAIL_LINE_COUNT = 20
@@ -155,10 +157,12 @@ class LocalCluster:
 
     def wait_until_ready(self) -> None:
         """Wait until every shard is attached and every site has caught up and published its data on every server."""
-        client, start_time, warning_count = Client(self.directory), time.monotonic(), 0
+        client, poll_time, seconds, warning_count = Client(self.directory), time.monotonic(), 0.0, 0
         while pending := ", ".join(sorted(self._list_pending_nodes(client))):
             self.check_processes()
-            if (seconds := time.monotonic() - start_time) > _READY_TIMEOUT_SECONDS:
+            previous_time, poll_time = poll_time, time.monotonic()
+            seconds += min(poll_time - previous_time, _MAX_POLL_SECONDS)
+            if seconds > _READY_TIMEOUT_SECONDS:
                 self._report_log_tails()
                 raise UnavailableError(f"not ready after {_READY_TIMEOUT_SECONDS:.0f} s: {pending}")
             if seconds > (warning_count + 1) * _WARNING_INTERVAL_SECONDS:

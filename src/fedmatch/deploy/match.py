@@ -1,9 +1,11 @@
 """One run from files to files, for a custodian who holds both datasets."""
 
+import time
 from collections.abc import Callable, Mapping
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
-from typing import Literal
+from typing import Literal, ParamSpec, TypeVar
 
 import msgspec
 
@@ -12,7 +14,7 @@ from fedmatch.datasets.composition import LineageCount
 from fedmatch.deploy.inputs import check_declarations, check_names, register_inputs
 from fedmatch.deploy.local import LocalCluster
 from fedmatch.deploy.nodes import get_node_directory, write_open_policy
-from fedmatch.errors import InputError, RunError
+from fedmatch.errors import InputError, RunError, UnavailableError
 from fedmatch.links.resolve import read_links
 from fedmatch.protocol.api import RunStatus
 from fedmatch.protocol.spec import SIDES, CellFilter, Side
@@ -24,6 +26,11 @@ from fedmatch.storage.temporary import create_temporary_directory, replace_priva
 from fedmatch.transport.config import NodeConfig
 
 _POLL_SECONDS = 0.25
+_RETRY_SECONDS = 0.5
+_RETRY_COUNT = 30
+"""The nodes reconnect after a suspension of the job. This is not a timeout, because the clock advances during one."""
+_Parameters = ParamSpec("_Parameters")
+_Result = TypeVar("_Result")
 
 
 def match_files(
@@ -69,8 +76,11 @@ def match_files(
             cluster.start_processes()
             cluster.wait_until_ready()
             client = Client(cluster.directory)
-            plan = client.plan_run(
-                *SIDES,
+            plan = _call_with_retries(
+                cluster,
+                client.plan_run,
+                "protein",
+                "rna",
                 links=requested,
                 seed=seed,
                 sample_size=sample_size,
@@ -78,18 +88,21 @@ def match_files(
                 protein_where=protein_where,
                 rna_where=rna_where,
             )
-            status = client.submit_plan(plan)
-            while not status.is_terminal and status.state != "paused":
-                status = client.wait_for_run(plan.run_id, timeout_seconds=_POLL_SECONDS)
+            status = _call_with_retries(cluster, client.submit_plan, plan)
+            while not status.is_terminal:
+                status = _call_with_retries(cluster, _poll_run, client, plan.run_id)
                 report_progress("Matching", 1.0 if status.is_terminal else status.rounds / (status.rounds + 4))
                 cluster.check_processes()
             if status.state != "succeeded":
                 raise RunError(f"the run is {status.state}: {status.reason}")
             for side, label_column in label_senders:
                 on_progress = partial(report_progress, f"{side}: Transferring labels")
-                client.transfer_labels(plan.run_id, label_column, sender=side, on_progress=on_progress)
+                _call_with_retries(
+                    cluster, client.transfer_labels, plan.run_id, label_column, sender=side, on_progress=on_progress
+                )
             if imputed_genes:
-                client.impute_genes(plan.run_id, imputed_genes, on_progress=partial(report_progress, "Imputing genes"))
+                on_progress = partial(report_progress, "Imputing genes")
+                _call_with_retries(cluster, client.impute_genes, plan.run_id, imputed_genes, on_progress=on_progress)
         finally:
             cluster.stop_processes()
         _check_output_directory(output_directory, paths)  # A file may have appeared during the run.
@@ -99,6 +112,28 @@ def match_files(
 
 def _list_output_paths(output_directory: Path) -> list[Path]:
     return [*(output_directory / f"{side}.h5ad" for side in SIDES), output_directory / "run.json"]
+
+
+def _poll_run(client: Client, run_id: str) -> RunStatus:
+    status = client.wait_for_run(run_id, timeout_seconds=_POLL_SECONDS)
+    if status.state == "paused":
+        raise RunError(f"the run is paused: {status.reason}")
+    return status
+
+
+def _call_with_retries(
+    cluster: LocalCluster,
+    request: Callable[_Parameters, _Result],
+    *arguments: _Parameters.args,
+    **options: _Parameters.kwargs,
+) -> _Result:
+    """Repeat the idempotent `request` while a node is unavailable or the run is paused, unless a node has exited."""
+    for _ in range(_RETRY_COUNT):
+        with suppress(UnavailableError, RunError):
+            return request(*arguments, **options)
+        cluster.check_processes()
+        time.sleep(_RETRY_SECONDS)
+    return request(*arguments, **options)
 
 
 def _is_earlier_output(path: Path) -> bool:

@@ -81,9 +81,11 @@ def test_error_and_dashboard_name_a_server_that_cannot_write_its_ledger():
         async def get_server_state():
             return merge_overviews(SERVERS[:1], await scenario.call_client("get_overviews")).servers[0].state
 
-        with fail_ledger_of("server-1"):
-            with pytest.raises(UnavailableError, match="server server-1: the ledger is unavailable"):
-                await scenario.call_client("get_status", scenario.consortium.create_plan("run", SITE, 2).run_id)
+        with (
+            fail_ledger_of("server-1"),
+            pytest.raises(UnavailableError, match="server server-1: the ledger is unavailable"),
+        ):
+            await scenario.call_client("get_status", scenario.consortium.create_plan("run", SITE, 2).run_id)
         with patch.object(Ledger, "store_records", side_effect=LedgerError("the disk is full")):
             await scenario.submit_runs()
             assert await get_server_state() == "failed"
