@@ -109,7 +109,7 @@ class RunSummary(msgspec.Struct, frozen=True):
     """With `common_lineages`, as in `RunStatus`."""
     unmatched_populations: tuple[str, ...]
     has_unmatched_selection: bool
-    """Whether over a tenth of the meta-cells that a filter selects have no counterpart."""
+    """Whether some selected meta-cells have no counterpart: over a tenth, with those that lack a common lineage."""
 
 
 def fetch_summary(client: Client, run_id: str) -> RunSummary:
@@ -165,10 +165,7 @@ def summarize_run(record: RunRecord, status: RunStatus | None = None, removed_si
         lineages=_list_lineages(overlap) if overlap else [],
         common_lineages=overlap.common_lineages if overlap and overlap.is_declared else None,
         unmatched_populations=describe_unmatched_populations(request.spec, reports),
-        has_unmatched_selection=any(
-            request.spec.get_filter(side) and sum(shares) > _MAX_UNMATCHED_SHARE
-            for side, shares in read_unmatched_shares(reports).items()
-        ),
+        has_unmatched_selection=_has_unmatched_selection(request.spec, reports, overlap),
         unmatched_lineages=tuple(overlap.describe_exclusions()) if overlap else (),
     )
 
@@ -220,11 +217,23 @@ def _list_populations(spec: Spec, final_report: RoundReport | None, side: Side) 
     return sorted(populations, key=lambda population: population.support)
 
 
+def _get_excluded_shares(overlap: Overlap | None, side: Side) -> dict[str, float]:
+    return overlap.sites[side].unshared if overlap and overlap.is_declared else {}
+
+
+def _has_unmatched_selection(spec: Spec, reports: list[RoundReport], overlap: Overlap | None) -> bool:
+    return any(
+        sum(shares) + sum(_get_excluded_shares(overlap, side).values()) > _MAX_UNMATCHED_SHARE
+        for side, shares in read_unmatched_shares(reports).items()
+        if spec.get_filter(side) and any(shares)
+    )
+
+
 def _list_coverage(report: RoundReport, overlap: Overlap | None) -> list[MetacellCoverage]:
     """`report` counts only the meta-cells of common lineages, so the others are added from their shares."""
     rows = []
     for side, count in zip(SIDES, map(int, report.metrics.get("metacell_counts", ())), strict=False):
-        excluded_shares = overlap.sites[side].unshared if overlap and overlap.is_declared else {}
+        excluded_shares = _get_excluded_shares(overlap, side)
         included_share = max(1 - sum(excluded_shares.values()), _MAX_METRIC_ERROR)
         total = round(count / included_share)
         is_exact = total * len(excluded_shares) * _MAX_METRIC_ERROR < 0.5 * included_share
