@@ -264,6 +264,20 @@ def test_many_ambient_barcodes_do_not_disable_the_lineage_check(tissues):
     assert "of the protein meta-cells have no lineage" in str(match_tissues(protein, rna).reports[0].failure)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the meta-cells without a detected counterpart are under the limit"
+)
+def test_undeclared_tumour_is_not_matched_with_rna_that_lacks_it(tissues):
+    def select_cells(cells):
+        return cells[::4][~cells.obs["label"][::4].isin(EPITHELIAL_LABELS)]
+
+    protein = tissues.prepare_tissue("mibi_breast", "protein", None, lambda cells: cells[::5])
+    rna = tissues.prepare_tissue("mibi_dcis", "rna", None, select_cells)
+    run = match_tissues(protein, rna)
+    is_tumour = protein.labels == "Tumour"
+    assert run.reports[-1].failure or (compute_result(run, "protein")["pair"][is_tumour] >= 0).mean() < 0.2
+
+
 def test_plasmacytoid_dendritic_cells_are_no_b_lineage(tissues):
     def select_cells(cells):
         is_t_cell = cells.obs["label"] == "CD8 T"

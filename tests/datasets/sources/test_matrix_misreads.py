@@ -316,6 +316,11 @@ def test_zarr_store_of_antibodies_may_have_an_unused_feature_type(tmp_path):
     assert read_contents(write_antibody_zarr(tmp_path, []), "protein")["features"] == [*MARKERS, "IgG1_isotype"]
 
 
+@pytest.mark.xfail(strict=True, raises=InputError, reason="an omitted chunk of zeros looks like a lost one")
+def test_zarr_store_with_an_unknown_antibody_may_have_an_unused_feature_type(tmp_path):
+    assert "Clone7" in read_contents(write_antibody_zarr(tmp_path, ["Clone7"]), "protein")["features"]
+
+
 @pytest.mark.parametrize("name", ["MS4A1", "NKG7", "ENSG00000156738"])
 def test_zarr_store_that_lost_the_type_of_one_gene_is_refused(tmp_path, name):
     with pytest.raises(InputError, match="as after an interrupted copy"):
