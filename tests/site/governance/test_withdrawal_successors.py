@@ -27,7 +27,7 @@ def test_changed_source_gives_no_successor(site, change, capsys):
         "more cells": anndata.concat([cohort, other]),
         "fewer cells": cohort[get_persons(cohort) != 2],
         "more features": create_cohort(),
-        "other ids": rename_donors(cohort, ["P1", "P0", "P2", "P3", "P4", "P5"]),
+        "other ids": rename_donors(cohort[get_persons(cohort) != 0], ["P1", "P0", "P2", "P3", "P4", "P5"]),
     }
     site.write_source("blood", sources[change])
     site.withdraw_donor("blood", "P1")

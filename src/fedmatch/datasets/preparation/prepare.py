@@ -128,11 +128,13 @@ def verify_source(
     *,
     thread_count: int = 1,
     report_progress: Callable[[str, float], None] | None = None,
+    ignores_names: bool = False,
 ) -> None:
     """Raise InputError unless `source` has the feature names, cell names and values that `dataset` was made from."""
     workers = Workers(thread_count, report_progress)
+    read_names = dataset.read_cell_names if ignores_names else source.read_cell_names
     if source.cell_count != dataset.cell_count or not hmac.compare_digest(
-        scan_source(source, source.read_cell_names(), dataset.value_scale, workers).source_hash,
+        scan_source(source, read_names(), dataset.value_scale, workers).source_hash,
         dataset.source_hash,
     ):
         raise InputError(f"the source differs from the content that dataset {dataset.digest} was prepared from")

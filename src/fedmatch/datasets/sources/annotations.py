@@ -17,6 +17,12 @@ _FLOAT = re.compile(r"-?\d+(\.\d+|(\.\d+)?e[-+]\d\d?)")
 _BOOLEANS = {"true": "True", "false": "False"}
 
 
+class AbsentExclusionError(InputError):
+    """No cell has the values of `exclusion`."""
+
+    exclusion: Exclusion
+
+
 def encode_text(values: pa.Array) -> pd.Categorical:
     series = pa.chunked_array([values]).dictionary_encode().to_pandas()
     return series.array.reorder_categories(series.cat.categories.sort_values())
@@ -75,7 +81,9 @@ def find_categories(column: pd.Categorical, value: str, *, ignores_case: bool) -
     return [code for code, item in enumerate(column.categories) if normalize(_normalize_number(item)) == expected]
 
 
-def find_excluded_codes(column: pd.Categorical, exclusion: Exclusion, is_legacy: bool) -> list[int]:
+def find_excluded_codes(
+    column: pd.Categorical, exclusion: Exclusion, is_legacy: bool, *, allows_absent: bool
+) -> list[int]:
     """Return the codes of `exclusion.values`. Letter case is ignored only if no category has the given one."""
     codes, unknown_values = [], []
     for value in exclusion.values:
@@ -83,12 +91,14 @@ def find_excluded_codes(column: pd.Categorical, exclusion: Exclusion, is_legacy:
         matches = matches or find_categories(column, value, ignores_case=True)
         if not matches and value.casefold() in ("nan", "<na>") and column.isna().any():
             matches = [-1]
-        if not matches and not exclusion.is_withdrawal:
+        if not matches and not (allows_absent or exclusion.is_withdrawal):
             unknown_values.append(value)
         codes += matches
     if unknown_values:
-        raise InputError(
+        error = AbsentExclusionError(
             f"--exclude: column {exclusion.column!r} has no value {list_names(unknown_values)}; "
             f"its values are {list_names(column.categories.tolist())}"
         )
+        error.exclusion = Exclusion(exclusion.column, tuple(unknown_values))
+        raise error
     return codes

@@ -331,7 +331,8 @@ class FileSource(CellSource):
     def _match_exclusion(self, exclusion: Exclusion) -> Array:
         # An exclusion has always matched every spelling of its values, so `check_legacy_spellings` does not apply.
         column = self._join_column_parts(self._read_column_parts(exclusion.column))
-        codes = find_excluded_codes(column, exclusion, self._is_legacy)
+        # Excluded rows may have been deleted since the preparation. The hashes of a rereading show any other change.
+        codes = find_excluded_codes(column, exclusion, self._is_legacy, allows_absent=self._stored is not None)
         for value in exclusion.values:
             if kept_codes := sorted(set(find_categories(column, value, ignores_case=True)) - set(codes)):
                 kept_values = list_names(column.categories[kept_codes])

@@ -6,6 +6,7 @@ A step takes `lock_datasets` only if it has work to do, because a backup holds t
 """
 
 import re
+from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from functools import partial
@@ -14,6 +15,7 @@ from pathlib import Path
 import numpy as np
 from msgspec.structs import replace
 
+from fedmatch.datasets.options import PrepareOptions
 from fedmatch.datasets.prepared import write_edited_manifest
 from fedmatch.datasets.redaction import write_redacted_dataset
 from fedmatch.datasets.verified import DamagedDatasetError, VerifiedDataset
@@ -49,7 +51,7 @@ from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.records import read_site_record
 from fedmatch.site.storage.runs import RunStorage
 from fedmatch.site.storage.scratch import create_scratch_directory, remove_scratch_directories
-from fedmatch.site.storage.suppression import erase_annotations
+from fedmatch.site.storage.suppression import erase_annotations, find_sample_withdrawal, is_excluded_sample
 from fedmatch.site.storage.tombstones import (
     DatasetRemoval,
     Withdrawal,
@@ -205,22 +207,43 @@ def _redact_dataset(layout: SiteLayout, digest: str) -> None:
             delete_path(directory)
 
 
+def _find_excluded_paths(layout: SiteLayout) -> dict[str, set[str]]:
+    """Return by digest the `Sample.path` of each excluded file that a withdrawal has emptied in some dataset."""
+    versions, paths = list_all_registrations(layout), defaultdict[str, set[str]](set)
+    excluded_files = defaultdict(list)
+    for version in versions:
+        for sample in version.options.source.samples:
+            if sample.annotations and is_excluded_sample(sample, version.options.source):
+                excluded_files[Path(str(version.source), sample.path)].append((version.info.digest, sample.path))
+    for version in versions if excluded_files else ():
+        withdrawals = list_withdrawals(layout, version.info.digest)
+        for sample in version.options.source.samples:
+            if find_sample_withdrawal(sample, withdrawals):
+                for digest, path in excluded_files[Path(str(version.source), sample.path)]:
+                    paths[digest].add(path)
+    return paths
+
+
 def _list_annotation_edits(layout: SiteLayout) -> Iterator[Callable[[], None]]:
     """Yield the rewrite of each registration and manifest that has a withdrawn donor's row of a sample sheet."""
 
+    def edit_options(options: PrepareOptions, digest: str) -> PrepareOptions:
+        return erase_annotations(options, list_withdrawals(layout, digest), excluded_paths.get(digest, ()))
+
     def edit_version(version: Registration) -> Registration:
-        options = erase_annotations(version.options, list_withdrawals(layout, version.info.digest))
+        options = edit_options(version.options, version.info.digest)
         return replace(version, options=options, predecessors=tuple(map(edit_version, version.predecessors)))
 
     digests = _list_withdrawn_digests(layout)
+    excluded_paths = _find_excluded_paths(layout) if digests else {}
     for registration in list_registrations(layout) if digests else ():
         if (edited := edit_version(registration)) != registration:
             yield partial(write_registration, layout, edited)
-    for digest in digests:
+    for digest in sorted({*digests, *excluded_paths}):
         for directory in get_dataset_directories(layout, digest):
             with suppress(InputError):  # A repair copies the other manifest.
                 dataset = VerifiedDataset(directory, [directory]).create_view()
-                if (options := erase_annotations(dataset.options, list_withdrawals(layout, digest))) != dataset.options:
+                if (options := edit_options(dataset.options, digest)) != dataset.options:
                     yield partial(write_edited_manifest, dataset, directory, options)
 
 

@@ -70,6 +70,8 @@ def withdraw_donor(
     donor: str,
     donor_column: str | None = None,
     absent_names: Collection[str] = (),
+    *,
+    is_repetition: bool = False,
 ) -> WithdrawalScope:
     """Write the tombstones of `donor`. A repetition writes those that are missing.
 
@@ -83,7 +85,7 @@ def withdraw_donor(
         )
     if (donor_column := registration.options.donor_column or donor_column) is None:
         raise InputError(f"dataset {name} was prepared without donors; name the source's column with --donor-column")
-    request = WithdrawalRequest(name, donor, donor_column, registration.info.digest)
+    request = WithdrawalRequest(name, donor, donor_column, registration.info.digest, is_repetition)
     path = layout.pending_withdrawal_directory / compute_digest(content := msgspec.json.encode(request))
     was_searched = not list_request_paths(layout) and any(
         (item.requested_dataset, item.donor) == (name, donor) for item in list_withdrawals(layout, request.digest)
@@ -215,4 +217,5 @@ def _repeat_token(layout: SiteLayout, digest: str, token: str, *, accepts_indire
         )
     # As in the command, the newest version defines the person. It may correct the donors of an earlier one.
     newest = [item for item in list_all_registrations(layout) if item.info.name == registrations[0].info.name][-1]
-    _log_scope(withdraw_donor(layout, newest, donor, newest.options.donor_column or cells.donor_column))
+    donor_column = newest.options.donor_column or cells.donor_column
+    _log_scope(withdraw_donor(layout, newest, donor, donor_column, is_repetition=True))

@@ -12,6 +12,8 @@ class WithdrawalRequest(NamedTuple):
     donor_column: str
     digest: str = ""
     """The version of the dataset in which `donor` is looked up first. Release 0.3.0 stored none."""
+    is_repetition: bool = False
+    """Whether the site has carried it out before, and has lost its tombstones."""
 
 
 @dataclass

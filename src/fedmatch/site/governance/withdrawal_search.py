@@ -10,6 +10,7 @@ from fedmatch.datasets.donor_cells import get_exclusive_hashes
 from fedmatch.datasets.source_cells import list_sample_names
 from fedmatch.errors import FedmatchError, InputError, NotFoundError
 from fedmatch.protocol.versions import compute_digest
+from fedmatch.site.governance.corrected_donors import find_corrected_rows, is_correction_prepared
 from fedmatch.site.governance.coverage import Coverage, CoverageSearch
 from fedmatch.site.governance.dataset_cells import DatasetCells
 from fedmatch.site.governance.withdrawal_request import WithdrawalRequest, WithdrawalScope
@@ -193,6 +194,24 @@ class WithdrawalSearch:
         if is_absent:
             self._scope.decided_digests.append(cells.digest)
 
+    def _check_donor_column(self, search: CoverageSearch, is_repetition: bool) -> None:
+        """Raise `InputError` if the id has two meanings, unless the steward has chosen one by naming its dataset."""
+        cells, donor = search.coverages[self._request.digest].cells, self._request.donor
+        if not len(rows := find_corrected_rows(cells, donor)):
+            return
+        conflict = (
+            f"{cells.name} and the present column {cells.donor_column!r} of its source disagree on whether "
+            f"{len(rows):,} cells are those of {donor!r}"
+        )
+        datasets = (item.cells for item in search.coverages.values())
+        if not (is_repetition or is_correction_prepared(cells, rows, donor, datasets)):
+            raise InputError(
+                f"nothing was withdrawn, because dataset {conflict}. If the source is right, prepare it under another "
+                f"name and pass that as --dataset, which also covers {cells.name}. Otherwise restore the source or "
+                "move it away, and repeat this command"
+            )
+        self._scope.notes.append(f"Dataset {conflict}. The dataset's ids were used.")
+
     def write_tombstones(self, absent_names: Collection[str] = (), *, is_deferred: bool = False) -> WithdrawalScope:
         """`absent_names` are the datasets that, by the steward's decision, have no cell of the donor left."""
         layout, request, scope, search = self._layout, self._request, self._scope, self._search_datasets(is_deferred)
@@ -206,6 +225,8 @@ class WithdrawalSearch:
             raise NotFoundError(
                 f"dataset {request.dataset_name} has no cell whose column {request.donor_column!r} is {request.donor!r}"
             )
+        if not is_deferred:
+            self._check_donor_column(search, request.is_repetition or bool(withdrawn_digests))
         withdrawals = [item for key in search.found_digests for item in self._create_withdrawals(search.coverages[key])]
         for coverage in search.coverages.values():
             self._store_doubt(coverage, absent_names)

@@ -38,6 +38,7 @@ from fedmatch.site.storage.suppression import (
     check_successor,
     exclude_withdrawn_donors,
     have_equal_options,
+    is_excluded_sample,
     restrict_interpretation,
 )
 from fedmatch.site.storage.tombstones import DatasetRemoval, RegistrationKey, list_withdrawals, read_tombstones
@@ -80,9 +81,10 @@ class Registration(msgspec.Struct, frozen=True):
         return [replace(self.key, registered_at=time) for time in (*self.earlier_times, self.registered_at)]
 
     def drop_deleted_samples(self) -> "Registration":
-        """Return it without the missing files, if they may be those of withdrawn donors. The source's hash decides."""
+        """Return it without the missing files, if they may be withdrawn or excluded. The source's hash decides."""
         has_withdrawal = any(item.is_withdrawal for item in self.options.source.exclusions)
-        return self.select_existing_samples() if has_withdrawal else self
+        has_exclusion = any(is_excluded_sample(item, self.options.source) for item in self.options.source.samples)
+        return self.select_existing_samples() if has_withdrawal or has_exclusion else self
 
     def select_existing_samples(self) -> "Registration":
         options, interpretation = self.options.source, self.interpretation

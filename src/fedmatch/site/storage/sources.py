@@ -40,10 +40,20 @@ def get_source_thread_count() -> int:
     return min(count_cores(), _MAX_THREAD_COUNT)
 
 
-def _verify_source(dataset: PreparedDataset, source: CellSource, report_progress: ReportProgress | None) -> None:
+def _verify_source(
+    dataset: PreparedDataset, source: CellSource, report_progress: ReportProgress | None, is_redacted: bool
+) -> None:
     from fedmatch.datasets.preparation.prepare import verify_source
 
-    verify_source(dataset, source, thread_count=get_source_thread_count(), report_progress=report_progress)
+    # Deleting a withdrawn donor's rows changes row numbers, and the suffixes and prefixes of repeated names.
+    ignores_names = any(item.is_withdrawal for item in dataset.options.source.exclusions)
+    verify_source(
+        dataset,
+        source,
+        thread_count=get_source_thread_count(),
+        report_progress=report_progress,
+        ignores_names=ignores_names and not is_redacted,
+    )
 
 
 def _open_as_registered(
@@ -62,7 +72,7 @@ def _open_as_registered(
     with ExitStack() as stack:
         source = stack.enter_context(open_source(path, dataset.side, registration.options.source, stored=stored))
         if not is_verified(layout, dataset.digest, state, registration.interpretation):
-            _verify_source(dataset, source, report_progress)
+            _verify_source(dataset, source, report_progress, bool(list_withdrawals(layout, dataset.digest)))
             mark_verified(layout, dataset.digest, state, registration.interpretation)
         stack.pop_all()
     return source

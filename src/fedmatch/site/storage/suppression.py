@@ -3,7 +3,7 @@
 The readers take a second to import, so each function imports them when it needs them.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -39,22 +39,41 @@ def has_donor(sample: Sample, column: str, ids: Iterable[str], *, uses_name: boo
     return bool(select_spellings(ids, [annotations.get(column, "")]))
 
 
-def erase_annotations(options: PrepareOptions, withdrawals: Sequence[Withdrawal]) -> PrepareOptions:
+def _get_sample_value(sample: Sample, column: str) -> str | None:
+    from fedmatch.datasets.sources.samples import SAMPLE_COLUMN
+
+    return ({SAMPLE_COLUMN: sample.name} | sample.annotations).get(column)
+
+
+def is_excluded_sample(sample: Sample, options: SourceOptions) -> bool:
+    return any(_get_sample_value(sample, item.column) in item.values for item in options.exclusions)
+
+
+def find_sample_withdrawal(sample: Sample, withdrawals: Sequence[Withdrawal]) -> Withdrawal | None:
+    """Return the one of a dataset's `withdrawals` that has emptied its file `sample`."""
+    for item in withdrawals:
+        has_id = has_donor(sample, item.donor_column, item.dataset_ids, uses_name=not item.requested_dataset)
+        if has_id or sample.name in item.sample_names:
+            return item
+    return None
+
+
+def erase_annotations(
+    options: PrepareOptions, withdrawals: Sequence[Withdrawal], excluded_paths: Collection[str]
+) -> PrepareOptions:
     """Return the `options` of a dataset without the annotations of the files that its `withdrawals` have emptied.
 
+    `excluded_paths` are further files of withdrawn donors, which the dataset excludes.
     The id stays, and so does a value that an exclusion lists, because the source is reread with these options.
     """
 
     def erase_sample(sample: Sample) -> Sample:
-        for item in withdrawals if sample.annotations else ():
-            has_id = has_donor(sample, item.donor_column, item.dataset_ids, uses_name=not item.requested_dataset)
-            if has_id or sample.name in item.sample_names:
-                exclusions = options.source.exclusions
-                columns = {item.donor_column, *(e.column for e in exclusions if has_donor(sample, e.column, e.values))}
-                return replace(
-                    sample, annotations={key: text * (key in columns) for key, text in sample.annotations.items()}
-                )
-        return sample
+        withdrawal = find_sample_withdrawal(sample, withdrawals) if sample.annotations else None
+        if withdrawal is None and sample.path not in excluded_paths:
+            return sample
+        columns = {item.column for item in options.source.exclusions if has_donor(sample, item.column, item.values)}
+        columns.add(withdrawal.donor_column if withdrawal else options.donor_column or "")
+        return replace(sample, annotations={key: text * (key in columns) for key, text in sample.annotations.items()})
 
     return replace(options, source=replace(options.source, samples=tuple(map(erase_sample, options.source.samples))))
 
@@ -106,6 +125,16 @@ def _exclude_ids(
     return source_options
 
 
+def _remove_excluded_values(options: SourceOptions, absent: Exclusion) -> SourceOptions:
+    exclusions = (
+        replace(item, values=tuple(value for value in item.values if value not in absent.values))
+        if item.column == absent.column
+        else item
+        for item in options.exclusions
+    )
+    return replace(options, exclusions=tuple(item for item in exclusions if item.values))
+
+
 def exclude_withdrawn_donors(
     path: Path,
     options: PrepareOptions,
@@ -118,6 +147,8 @@ def exclude_withdrawn_donors(
     An id counts in the donor column of `options`, and in the column from which it was withdrawn. The successor of
     `predecessor_digest` lacks only the donors of that dataset, in which any other withdrawn id is somebody else's.
     """
+    from fedmatch.datasets.sources.annotations import AbsentExclusionError
+
     ids_by_column: dict[str, set[str]] = {}
     for item in withdrawals:
         if predecessor_digest == item.digest:
@@ -132,7 +163,17 @@ def exclude_withdrawn_donors(
         options = replace(options, source=existing)
     if not ids_by_column:
         return options
-    return replace(options, source=_exclude_ids(path, options, ids_by_column, interpretation))
+    dropped_samples = [
+        sample for sample in options.source.samples if any(has_donor(sample, *item) for item in ids_by_column.items())
+    ]
+    while True:
+        try:
+            return replace(options, source=_exclude_ids(path, options, ids_by_column, interpretation))
+        except AbsentExclusionError as error:  # It is no misspelling if a predecessor or a dropped file had the value.
+            known_values = {_get_sample_value(sample, error.exclusion.column) for sample in dropped_samples}
+            if not (predecessor_digest or known_values.issuperset(error.exclusion.values)):
+                raise
+            options = replace(options, source=_remove_excluded_values(options.source, error.exclusion))
 
 
 def hash_dataset_cells(dataset: PreparedDataset, feature_names: tuple[str, ...]) -> Array:

@@ -1,0 +1,59 @@
+"""Withdrawals after the donor column of a dataset's source was edited."""
+
+import pytest
+
+from fedmatch.deploy.backup import restore_backup, write_backup
+from fedmatch.errors import InputError
+from fedmatch.site.governance.erasure import complete_erasures
+from fedmatch.site.governance.withdrawal import repeat_withdrawal
+from fedmatch.site.storage.layout import load_layout
+from fedmatch.site.storage.tombstones import list_withdrawals
+from tests.site.governance.cohorts import REMAINING_COUNTS, rename_donors
+
+SWAPPED_IDS = ["P1", "P0", "P2", "P3", "P4", "P5"]
+
+
+@pytest.mark.parametrize("first_ids", [["P1", "P0"], ["P1", "P1"]])
+def test_corrected_id_is_refused_until_a_dataset_has_the_correction(site, cohort, first_ids):
+    site.prepare_cells("blood", cohort)
+    path = site.write_source("blood", rename_donors(cohort, ids := first_ids + SWAPPED_IDS[2:]))
+    with pytest.raises(InputError, match="nothing was withdrawn"):
+        site.withdraw_donor("blood", "P1")
+    assert site.count_cells("blood") == [200] * 6
+    site.prepare_source("corrected", path)
+    site.withdraw_donor("corrected", "P1")
+    assert site.count_cells("blood", 0) == site.count_cells("corrected") == [200 * (item != "P1") for item in ids]
+
+
+def test_id_that_has_lost_cells_to_a_new_id_is_refused(site, cohort):
+    path = site.prepare_cells("blood", cohort).source
+    site.prepare_source("coarse", path, min_metacell_size=11)
+    site.prepare_source("no-donors", path, donor_column=None)
+    corrected = cohort.copy()
+    corrected.obs.loc[cohort.obs_names[1:300:6], "donor"] = "P9"
+    site.write_source("blood", corrected)
+    with pytest.raises(InputError, match="50 cells"):
+        site.withdraw_donor("blood", "P1")
+
+
+@pytest.mark.parametrize("ids", ["S0 S1 S2 S3 S4 S5", "p00 p01 p02 p03 p04 p05", "P2 P1 P0 P3 P3 P5"])
+def test_edit_that_leaves_the_id_unambiguous_is_accepted(site, cohort, ids):
+    site.prepare_cells("blood", cohort)
+    site.write_source("blood", rename_donors(cohort, ids.split()))
+    site.withdraw_donor("blood", "P1")
+    assert site.count_cells("blood", 0) == REMAINING_COUNTS
+
+
+def test_later_correction_does_not_prevent_a_repetition(site, cohort, tmp_path, capsys):
+    site.prepare_cells("blood", cohort)
+    write_backup(site.layout.directory, tmp_path / "backup.zip")
+    site.withdraw_donor("blood", "P1")
+    (withdrawal,) = list_withdrawals(site.layout)
+    site.write_source("blood", rename_donors(cohort, SWAPPED_IDS))
+    restore_backup(tmp_path / "backup.zip", tmp_path / "restored")
+    site.layout = load_layout(tmp_path / "restored")
+    repeat_withdrawal(site.layout, withdrawal.digest, withdrawal.token)
+    complete_erasures(site.layout)
+    assert site.count_cells("blood") == REMAINING_COUNTS
+    site.withdraw_donor("blood", "P1")
+    assert "disagree" in capsys.readouterr().out

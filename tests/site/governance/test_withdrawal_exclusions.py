@@ -1,0 +1,80 @@
+"""Exclusions and cell names that depend on a withdrawn donor's rows or files."""
+
+import pytest
+from msgspec.structs import replace
+
+from fedmatch.datasets.sources.base import Exclusion, SourceOptions
+from fedmatch.errors import InputError
+from fedmatch.site.storage.catalog import find_registration
+from fedmatch.site.storage.datasets import open_dataset
+from fedmatch.site.storage.sources import open_verified_source
+from tests.site.governance.cohorts import get_persons
+
+
+def read_source_column(site, name, column):
+    dataset = open_dataset(site.layout, site.get_digest(name))
+    with open_verified_source(site.layout, find_registration(site.layout, name), dataset) as source:
+        return list(source.read_column(column))
+
+
+def prepare_subset(site, cohort, *images):
+    """Prepare `all` from a file for each person, and `subset` without `images`."""
+    whole = site.prepare_files("all", cohort, lambda person: {"image": f"I{person}", "note": f"diagnosis-{person}"})
+    options = replace(whole.options.source, exclusions=(Exclusion("image", images),))
+    site.prepare_source("subset", site.directory, source=options)
+
+
+def test_source_of_a_successor_is_read_after_a_deletion_has_renumbered_its_rows(site, cohort):
+    table, path = cohort.to_df().assign(donor=cohort.obs["donor"]), site.directory / "cells.csv"
+    table.to_csv(path, index=False)
+    site.prepare_source("blood", path, source=SourceOptions(keep_features=tuple(cohort.var_names)))
+    site.withdraw_donor("blood", "P1")
+    (remaining := table[table["donor"] != "P1"]).to_csv(path, index=False)
+    assert read_source_column(site, "blood", "donor") == list(remaining["donor"])
+    remaining[::-1].to_csv(path, index=False)
+    with pytest.raises(InputError, match="differs"):
+        read_source_column(site, "blood", "donor")
+
+
+@pytest.mark.parametrize("is_deleted_first", [False, True])
+def test_excluded_value_may_be_deleted_with_the_rows_of_the_donor(site, cohort, is_deleted_first):
+    cohort.obs["image"] = [f"I{row % 12}" for row in range(len(cohort))]
+    site.prepare_cells("blood", cohort, source=SourceOptions(exclusions=(Exclusion("image", ("I1", "I2")),)))
+    if is_deleted_first:
+        site.write_source("blood", cohort[get_persons(cohort) != 1])
+    site.withdraw_donor("blood", "P1")
+    site.write_source("blood", cohort[get_persons(cohort) != 1])
+    assert site.is_usable("blood") and len(read_source_column(site, "blood", "donor")) == 900
+
+
+def test_exclusion_may_name_a_file_of_the_withdrawn_donor(site, cohort):
+    whole = site.prepare_files("all", cohort, lambda person: {"image": f"I{person}", "patient": f"P{person}"})
+    options = replace(whole.options.source, exclusions=(Exclusion("image", ("I1", "I2")),))
+    site.prepare_source("subset", site.directory, source=options, donor_column="patient")
+    site.prepare_source("patients", site.directory, source=whole.options.source, donor_column="patient")
+    site.withdraw_donor("patients", "P1")
+    site.prepare_source("again", site.directory, source=options, donor_column="patient")
+    assert site.count_cells("again") == [200, 0, 0, 200, 200, 200]
+    misspelled = replace(options, exclusions=(Exclusion("image", ("I1", "J2")),))
+    with pytest.raises(InputError, match=r"has no value .*'J2'"):
+        site.prepare_source("misspelled", site.directory, source=misspelled, donor_column="patient")
+
+
+def test_dataset_that_excludes_the_file_of_the_donor_loses_its_row_of_the_sample_sheet(site, cohort):
+    prepare_subset(site, cohort, "I1", "I2")
+    site.withdraw_donor("all", "P1")
+    paths = [path for path in site.layout.directory.rglob("*") if path.is_file()]
+    assert not [path for path in paths if b"diagnosis-1" in path.read_bytes()]
+    samples = find_registration(site.layout, "subset").options.source.samples
+    assert [item.annotations["note"] for item in samples] == [f"diagnosis-{index}" * (index != 1) for index in range(6)]
+    assert site.is_usable("subset") and len(read_source_column(site, "subset", "note")) == 800
+
+
+def test_dataset_does_not_need_a_file_that_it_excludes(site, cohort):
+    prepare_subset(site, cohort, "I1")
+    expected = read_source_column(site, "subset", "note")
+    (site.directory / "file1.h5ad").unlink()
+    assert read_source_column(site, "subset", "note") == expected
+    (site.directory / "file2.h5ad").unlink()
+    with pytest.raises(InputError):
+        read_source_column(site, "subset", "note")
