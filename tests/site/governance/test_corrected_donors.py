@@ -2,6 +2,7 @@
 
 import pytest
 
+from fedmatch.datasets.sources.base import Exclusion, SourceOptions
 from fedmatch.deploy.backup import restore_backup, write_backup
 from fedmatch.errors import InputError
 from fedmatch.site.governance.erasure import complete_erasures
@@ -57,3 +58,11 @@ def test_later_correction_does_not_prevent_a_repetition(site, cohort, tmp_path, 
     assert site.count_cells("blood") == REMAINING_COUNTS
     site.withdraw_donor("blood", "P1")
     assert "disagree" in capsys.readouterr().out
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the excluded rows of the source are not compared")
+def test_swap_with_an_excluded_donor_is_refused(site, cohort):
+    site.prepare_cells("blood", cohort, source=SourceOptions(exclusions=(Exclusion("donor", ("P0",)),)))
+    site.write_source("blood", rename_donors(cohort, SWAPPED_IDS))
+    with pytest.raises(InputError, match="nothing was withdrawn"):
+        site.withdraw_donor("blood", "P1")
