@@ -93,3 +93,16 @@ def test_error_and_dashboard_name_a_server_that_cannot_write_its_ledger():
         assert await get_server_state() == "online"
 
     simulate_scenario(execute_schedule, 1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a site connects only once it has opened its storage")
+def test_site_that_starts_on_a_full_disk_reports_the_cause():
+    async def execute_schedule(scenario):
+        await scenario.submit_runs()
+        with patch.object(_Site, "__init__", side_effect=LedgerError("database or disk is full")):
+            await scenario.restart_nodes(SITE)
+            run_id = await scenario.submit_runs()
+            reason = (await scenario.call_client("get_status", run_id)).reason
+        assert "disk is full" in reason
+
+    simulate_scenario(execute_schedule)

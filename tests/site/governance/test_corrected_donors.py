@@ -66,3 +66,11 @@ def test_swap_with_an_excluded_donor_is_refused(site, cohort):
     site.write_source("blood", rename_donors(cohort, SWAPPED_IDS))
     with pytest.raises(InputError, match="nothing was withdrawn"):
         site.withdraw_donor("blood", "P1")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the named dataset defines the person")
+def test_dataset_with_the_earlier_ids_is_refused_after_the_correction(site, cohort):
+    site.prepare_cells("blood", cohort)
+    site.prepare_source("corrected", site.write_source("blood", rename_donors(cohort, SWAPPED_IDS)))
+    with pytest.raises(InputError, match="nothing was withdrawn"):
+        site.withdraw_donor("blood", "P1")

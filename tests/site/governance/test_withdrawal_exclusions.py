@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from fedmatch.cli.governance import execute_dataset_removal
 from fedmatch.datasets.sources.base import Exclusion, SourceOptions
 from fedmatch.errors import InputError
 from fedmatch.site.storage.catalog import find_registration
@@ -78,3 +79,11 @@ def test_dataset_does_not_need_a_file_that_it_excludes(site, cohort):
     (site.directory / "file2.h5ad").unlink()
     with pytest.raises(InputError):
         read_source_column(site, "subset", "note")
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="a withdrawal starts from a dataset's cells")
+def test_donor_whom_every_dataset_excludes_loses_the_row_of_the_sample_sheet(site, cohort):
+    prepare_subset(site, cohort, "I1")
+    execute_dataset_removal("all", site.layout.directory)
+    site.withdraw_donor("subset", "P1")
+    assert not find_registration(site.layout, "subset").options.source.samples[1].annotations["note"]
