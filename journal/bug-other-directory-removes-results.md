@@ -10,10 +10,18 @@
 - **Gaps of that fix,** found by a second independent test. A process added one key only, so an old machine that ran for 3 s stayed
   the newest; the site now adds another, with a backoff. A site of 0.3.0 has no key, so a confirmed copy passed; one that has never
   served now sends nothing. A refused removal reached the site through a shared mirror; with a mirror outside the node directory,
-  the commands now ask before they write. If no server answers, they still write.
+  the commands now ask before they write.
+- **Further gaps,** found by a third independent test.
+  - The old machine stayed the newest for the rest of the backoff, up to 600 s. The site now skips the backoff after 4 s without
+    a new connection, because a second process redials within 2 s.
+  - If no server answered, the commands wrote to a shared mirror. The site now keeps its id in an external mirror, in
+    `.directory-id`. That decides only without a quorum, because a full mirror may hold an outdated id.
+  - A `chown -R` invalidated the id, so a stopped site removed nothing. The file also has the id's inode, which a copy does not
+    keep. Inodes can coincide across disks, so a match permits the deletion, but sends nothing to the servers.
 - **Rejected.** An id for each process would also tell volume snapshots apart, but a restart loop would exhaust the limit of keys.
 - **Test.** `tests/simulator/cluster/test_replaced_directories.py`.
 - **Cost.** One more request for each command, and one key for each restore or move.
-- **Open.** Before the new machine has served, a removal on the old one cannot be told from a removal after a backup, which a
+- **Open.** For about 5 s after the old machine has stopped, it may still be the newest.
+  Before the new machine has served, a removal on the old one cannot be told from a removal after a backup, which a
   restore must repeat. Neither can one on the original of a volume snapshot. A withdrawal in a copy still applies to the site, as
   in 0.3.0: it is a fact about a person, and a restored site's steward has to be able to store one before the start.

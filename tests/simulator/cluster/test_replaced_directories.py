@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from contextlib import nullcontext, suppress
+from contextlib import nullcontext
 from unittest.mock import patch
 
 import pytest
@@ -64,13 +64,14 @@ def test_replaced_directory_removes_nothing_from_its_successor(event):
     simulate_scenario(execute_schedule)
 
 
+def count_keys(scenario):
+    return len(list(scenario.consortium.get_data_directory("server-1").parent.glob(f"restrictions/{SITE}/*")))
+
+
 def test_original_directory_removes_again_once_it_has_served_after_its_copy():
     async def execute_schedule(scenario):
-        def count_keys():
-            return len(list(scenario.consortium.get_data_directory("server-1").parent.glob(f"restrictions/{SITE}/*")))
-
         run_id, directory = await scenario.submit_runs(), get_layout(scenario).directory
-        other_directory, key_count = (await scenario.take_snapshots(SITE))[SITE], count_keys()
+        other_directory, key_count = (await scenario.take_snapshots(SITE))[SITE], count_keys(scenario)
         for _ in range(2):
             scenario.kill_nodes(SITE)
             temporary_directory = directory.rename(directory.with_name("old"))
@@ -78,7 +79,7 @@ def test_original_directory_removes_again_once_it_has_served_after_its_copy():
             temporary_directory.rename(other_directory)
             await scenario.restart_nodes(SITE)
         await scenario.restart_nodes(SITE)
-        assert count_keys() == key_count + 2  # A restart of one directory adds none.
+        assert count_keys(scenario) == key_count + 2  # A restart of one directory adds none.
         await assert_only_the_serving_directory_removes(scenario, run_id, load_layout(other_directory))
 
     simulate_scenario(execute_schedule)
@@ -109,27 +110,56 @@ def test_withdrawal_in_a_copy_leaves_the_site_unchanged():
     simulate_scenario(execute_schedule)
 
 
+async def register_other_directory(scenario):
+    key = Restriction(Kind.DIRECTORY, "a", int(1e6 * time.time())).encode_key()
+    message = Withdrawals(frozenset(), restrictions=frozenset([key]))
+    assert await scenario.consortium.start_steward(SITE, _publish_keys, get_layout(scenario), message)
+    for connection in list(scenario.consortium.processes[SITE].connections):
+        connection.close("replaced by a new connection")
+
+
 def test_serving_directory_removes_again_after_another_has_served_briefly():
     async def execute_schedule(scenario):
         run_id, layout = await scenario.submit_runs(), get_layout(scenario)
-        for _ in range(2):
-            key = Restriction(Kind.DIRECTORY, "a", int(1e6 * time.time())).encode_key()
-            message = Withdrawals(frozenset(), restrictions=frozenset([key]))
-            assert await scenario.consortium.start_steward(SITE, _publish_keys, layout, message)
-            with scenario.separate_nodes([SITE], SERVERS):  # The other process replaces the connections.
-                await asyncio.sleep(STEP_SECONDS)
-            await asyncio.sleep(2 * STEP_SECONDS)
+        for _ in range(8):  # The backoff grows beyond the duration of an iteration.
+            await register_other_directory(scenario)
+            await asyncio.sleep(STEP_SECONDS)
             await scenario.consortium.start_steward(SITE, publish_removals, layout, [run_id])
 
     simulate_scenario(execute_schedule)
 
 
+def test_directory_adds_few_keys_while_another_keeps_replacing_it():
+    async def execute_schedule(scenario):
+        key_count = count_keys(scenario)
+        for _ in range(20):
+            await register_other_directory(scenario)
+            await asyncio.sleep(2.5)
+        assert 1 <= count_keys(scenario) - key_count - 20 <= 6
+
+    simulate_scenario(execute_schedule, 1)
+
+
+@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="the other process might still be serving")
+def test_serving_directory_is_the_newest_as_soon_as_it_has_reconnected():
+    async def execute_schedule(scenario):
+        for _ in range(8):
+            await register_other_directory(scenario)
+            await asyncio.sleep(3)
+            await scenario.consortium.start_steward(SITE, publish_removals, get_layout(scenario))
+
+    simulate_scenario(execute_schedule)
+
+
+async def submit_run_with_external_mirror(scenario):
+    edit_config(scenario, SITE, mirror_directory=str(scenario.consortium.directory / "external-mirror"))
+    await scenario.restart_nodes(SITE)
+    return await scenario.submit_runs()
+
+
 def test_other_directory_writes_no_removal_to_the_mirror_of_the_site():
     async def execute_schedule(scenario):
-        consortium = scenario.consortium
-        edit_config(scenario, SITE, mirror_directory=str(consortium.directory / "external-mirror"))
-        await scenario.restart_nodes(SITE)
-        run_id = await scenario.submit_runs()
+        consortium, run_id = scenario.consortium, await submit_run_with_external_mirror(scenario)
         directory = (await scenario.take_snapshots(SITE))[SITE]
         for command, argument in ((execute_run_removal, [run_id]), (execute_dataset_removal, "blood")):
             with pytest.raises(UnavailableError, match="nothing was removed"):
@@ -141,16 +171,27 @@ def test_other_directory_writes_no_removal_to_the_mirror_of_the_site():
     simulate_scenario(execute_schedule, 1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the servers know which directory has served last")
 def test_other_directory_without_servers_writes_no_removal_to_the_mirror_of_the_site():
     async def execute_schedule(scenario):
-        edit_config(scenario, SITE, mirror_directory=str(scenario.consortium.directory / "external-mirror"))
-        await scenario.restart_nodes(SITE)
-        run_id = await scenario.submit_runs()
-        directory = (await scenario.take_snapshots(SITE))[SITE]
+        run_id = await submit_run_with_external_mirror(scenario)
+        other_directory = (await scenario.take_snapshots(SITE))[SITE]
         scenario.kill_nodes(*SERVERS)
-        with suppress(UnavailableError):
-            await scenario.consortium.start_steward(SITE, execute_run_removal, [run_id], directory)
-        assert run_id not in read_removed_runs(get_layout(scenario))
+        for directory, is_serving in ((other_directory, False), (get_layout(scenario).directory, True)):
+            with pytest.raises(UnavailableError, match="too few servers" if is_serving else "nothing was removed"):
+                await scenario.consortium.start_steward(SITE, execute_run_removal, [run_id], directory)
+            assert (run_id in read_removed_runs(get_layout(scenario))) == is_serving
 
     simulate_scenario(execute_schedule)
+
+
+def test_stopped_site_with_external_mirror_removes_after_a_change_of_owner():
+    async def execute_schedule(scenario):
+        run_id, layout = await submit_run_with_external_mirror(scenario), get_layout(scenario)
+        scenario.kill_nodes(SITE)
+        for path in layout.directory.rglob(".caught-up"):  # As after `chown -R`, no stamp matches its anchor.
+            path.write_bytes(b"1 0\n")
+        with pytest.raises(UnavailableError, match="the removal is in effect"):
+            await scenario.consortium.start_steward(SITE, execute_run_removal, [run_id], layout.directory)
+        assert run_id in read_removed_runs(layout)
+
+    simulate_scenario(execute_schedule, 1)

@@ -19,6 +19,8 @@ from fedmatch.storage.continuity import delete_anchor, has_valid_stamp, is_copy,
 from fedmatch.storage.ledger import Ledger
 from fedmatch.transport.membership import MembershipStore
 
+_STABLE_CONNECTION_SECONDS = 4.0
+"""Twice the longest delay after which a second process of the site redials, which replaces this one's connections."""
 _WAIT_SECONDS = 10.0
 """For this long after a server has connected, a run that waits for the catch-up is queued rather than paused."""
 _REMEDY = "`fedmatch site confirm-withdrawals`"
@@ -253,6 +255,8 @@ class CatchUp:
         is_decided = self.has_withdrawals or self._members.membership.version
         if is_decided and self._stored_servers != self._members.placement.servers:
             self._offer_moved_records(Placement(self._members.placement.servers, self._stored_servers))
+        if time.monotonic() - self._connect_time > _STABLE_CONNECTION_SECONDS:
+            self.restrictions.skip_backoff()
         self.restrictions.follow_files(is_caught_up=self.has_withdrawals, is_confirmed=is_confirmed)
         return previous != (self.restrictions.local_keys, self.has_withdrawals, self._is_stamped, self._stored_servers)
 

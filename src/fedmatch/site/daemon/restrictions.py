@@ -10,7 +10,7 @@ from typing import Literal
 
 import msgspec
 
-from fedmatch.errors import PolicyError, is_transient_error
+from fedmatch.errors import FedmatchError, PolicyError, is_transient_error
 from fedmatch.protocol.messages import WithdrawalKey
 from fedmatch.protocol.records import RUN_ID_LENGTH
 from fedmatch.protocol.versions import compute_digest
@@ -28,7 +28,7 @@ from fedmatch.site.governance.restriction_keys import (
 )
 from fedmatch.site.storage.catalog import list_all_registrations, list_registrations
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.site.storage.restores import ensure_directory_id
+from fedmatch.site.storage.restores import ensure_directory_id, record_mirror_user
 from fedmatch.site.storage.supersessions import mark_superseded
 from fedmatch.site.storage.tombstones import DatasetRemoval, RegistrationKey, write_run_tombstone, write_tombstone
 from fedmatch.storage.files import write_file
@@ -117,6 +117,13 @@ class RestrictionTracker:
         """`is_confirmed` says that the steward has just accepted the present policy."""
         with self._lock:
             self._apply_restrictions(is_caught_up=is_caught_up, is_confirmed=is_confirmed)
+        if is_caught_up:
+            with suppress(FedmatchError, OSError):  # The next pass tries again.
+                record_mirror_user(self._layout)
+
+    def skip_backoff(self) -> None:
+        """Let the next pass replace the key of another directory, whose process no longer serves."""
+        self._next_registration_time = 0.0
 
     def _apply_restrictions(self, *, is_caught_up: bool, is_confirmed: bool = False) -> None:
         with suppress(PolicyError):  # The next pass reads it again.

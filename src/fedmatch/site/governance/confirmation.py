@@ -14,19 +14,30 @@ from fedmatch.site.governance.egress import Egress
 from fedmatch.site.governance.restriction_keys import (
     Kind,
     Restriction,
+    compute_directory_subject,
     create_dataset_restriction,
     decode_key,
-    read_directory_subject,
     sort_directories,
 )
 from fedmatch.site.storage.catalog import list_removed_keys
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.site.storage.restores import has_regained_tombstones, is_restored
+from fedmatch.site.storage.restores import (
+    has_external_mirror,
+    has_regained_tombstones,
+    is_restored,
+    read_directory_id,
+    read_mirror_user_id,
+    recover_directory_id,
+)
 from fedmatch.site.storage.tombstones import list_withdrawals
 from fedmatch.storage.continuity import has_valid_stamp
 from fedmatch.transport.servers import ServerPool
 
 _LOCAL_REMOVAL = "the removal is in effect in this directory, but is not stored at the servers"
+_OTHER_DIRECTORY = (
+    "because another directory has served as this site last; "
+    "if this one is to be the site, restart `fedmatch site serve`, then repeat"
+)
 
 
 def read_withdrawal_keys(layout: SiteLayout) -> frozenset[messages.WithdrawalKey]:
@@ -40,8 +51,9 @@ def publish_withdrawals(layout: SiteLayout) -> bool:
 
 def publish_removals(layout: SiteLayout, run_ids: Iterable[str] = ()) -> None:
     """Store the removals of `run_ids` and of all datasets at a write quorum, or raise `UnavailableError`."""
+    directory_id = read_directory_id(layout)
     # A copy of a serving site must not remove that site's data.
-    is_confirmed_copy = has_valid_stamp(layout.directory) and read_directory_subject(layout) is None
+    is_confirmed_copy = has_valid_stamp(layout.directory) and directory_id is None
     if layout.config.servers and (is_confirmed_copy or (is_restored(layout) and not has_regained_tombstones(layout))):
         raise UnavailableError(
             f"{_LOCAL_REMOVAL}, because the directory was restored or copied and has not caught up; "
@@ -50,7 +62,9 @@ def publish_removals(layout: SiteLayout, run_ids: Iterable[str] = ()) -> None:
     removals = [create_dataset_restriction(Kind.DATASET_REMOVAL, key) for key in list_removed_keys(layout)]
     removals += [Restriction(Kind.RUN_REMOVAL, run_id) for run_id in run_ids]
     message = messages.Withdrawals(frozenset(), restrictions=frozenset(removal.encode_key() for removal in removals))
-    if layout.config.servers and not (_confirm_directory(layout, _LOCAL_REMOVAL) and _publish_keys(layout, message)):
+    if layout.config.servers and not (
+        _confirm_directory(layout, directory_id, _LOCAL_REMOVAL) and _publish_keys(layout, message)
+    ):
         raise UnavailableError(
             "the removal is in effect at this site, but too few servers answered to confirm it, so restoring an older "
             "backup without the mirror would undo it; repeat this command when the servers answer"
@@ -59,22 +73,25 @@ def publish_removals(layout: SiteLayout, run_ids: Iterable[str] = ()) -> None:
 
 def check_mirror_allows_removals(layout: SiteLayout) -> None:
     """Raise `UnavailableError` if a tombstone in the mirror could apply to another directory that is the site."""
-    if layout.config.servers and not layout.mirror_directory.resolve().is_relative_to(layout.directory.resolve()):
-        with suppress(InputError, OSError):  # A missing key or certificate must not prevent the deletion.
-            _confirm_directory(layout, f"nothing was removed; the mirror {layout.mirror_directory} may be in use")
+    if not (layout.config.servers and has_external_mirror(layout)):
+        return
+    directory_id = read_directory_id(layout) or recover_directory_id(layout)
+    consequence = f"nothing was removed; the mirror {layout.mirror_directory} may be in use"
+    with suppress(InputError, OSError):  # A missing key or certificate must not prevent the deletion.
+        if _confirm_directory(layout, directory_id, consequence):
+            return  # The id in a full mirror may be outdated.
+    if read_mirror_user_id(layout) not in (None, directory_id):
+        raise UnavailableError(f"{consequence}, {_OTHER_DIRECTORY}")
 
 
-def _confirm_directory(layout: SiteLayout, consequence: str) -> bool:
+def _confirm_directory(layout: SiteLayout, directory_id: bytes | None, consequence: str) -> bool:
     """Return whether a quorum has answered. Raise `UnavailableError` if another directory has served last."""
     servers, key = ServerPool(layout.directory), get_site_key(read_identity(layout.directory).name)
     request = messages.Withdrawals(frozenset())
     replies = servers.broadcast_to_holders(key, request, messages.Withdrawals, messages.WITHDRAWALS_PATH)
     directories = sort_directories(decode_key(item) for reply in replies.values() for item in reply.restrictions)
-    if directories and directories[-1].subject != read_directory_subject(layout):
-        raise UnavailableError(
-            f"{consequence}, because another directory has served as this site last; "
-            "if this one is to be the site, restart `fedmatch site serve`, then repeat"
-        )
+    if directories and directories[-1].subject != compute_directory_subject(directory_id):
+        raise UnavailableError(f"{consequence}, {_OTHER_DIRECTORY}")
     return all(has_majority(replies.keys(), group) for group in servers.members.placement.get_groups(key))
 
 

@@ -46,7 +46,10 @@ def create_dataset_restriction(kind: Kind, dataset: RegistrationKey) -> Restrict
 
 
 def read_directory_subject(layout: SiteLayout) -> str | None:
-    directory_id = read_directory_id(layout)
+    return compute_directory_subject(read_directory_id(layout))
+
+
+def compute_directory_subject(directory_id: bytes | None) -> str | None:
     return None if directory_id is None else compute_digest(directory_id)[:SUBJECT_LENGTH]
 
 

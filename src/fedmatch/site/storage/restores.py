@@ -5,13 +5,23 @@ from contextlib import suppress
 from pathlib import Path
 
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.storage.continuity import delete_anchor, has_anchor, has_valid_stamp, is_copy, read_anchor_id, write_stamp
-from fedmatch.storage.files import create_directory
+from fedmatch.storage.continuity import (
+    delete_anchor,
+    has_anchor,
+    has_valid_stamp,
+    is_copy,
+    read_anchor_id,
+    read_anchor_inode,
+    write_stamp,
+)
+from fedmatch.storage.files import create_directory, write_file
 
 _NODE_STAMP_DIRECTORY = ".continuity"
 """It holds the stamp that stands for the node directory, whose own is the steward's confirmation."""
 _TOMBSTONE_STAMP_DIRECTORY = f"{_NODE_STAMP_DIRECTORY}/tombstones"
 _ID_STAMP_DIRECTORY = f"{_NODE_STAMP_DIRECTORY}/id"
+_MIRROR_USER_FILE = ".directory-id"
+"""In an external mirror: the id of the node directory that has served with it last, and the inode of that id."""
 
 
 def _holds_for_any(predicate: Callable[[Path], bool], *directories: Path) -> bool:
@@ -55,6 +65,41 @@ def ensure_directory_id(layout: SiteLayout) -> None:
     if read_directory_id(layout) is None:
         create_directory(directory := layout.directory / _ID_STAMP_DIRECTORY)
         write_stamp(directory)
+
+
+def has_external_mirror(layout: SiteLayout) -> bool:
+    return not layout.mirror_directory.resolve().is_relative_to(layout.directory.resolve())
+
+
+def _read_id_with_inode(layout: SiteLayout) -> bytes:
+    directory = layout.directory / _ID_STAMP_DIRECTORY
+    return b"%b %d" % (read_anchor_id(directory), read_anchor_inode(directory))
+
+
+def _read_mirror_user(layout: SiteLayout) -> bytes:
+    with suppress(OSError):
+        return (layout.mirror_directory / _MIRROR_USER_FILE).read_bytes()
+    return b""
+
+
+def record_mirror_user(layout: SiteLayout) -> None:
+    if not has_external_mirror(layout) or (content := _read_id_with_inode(layout)) == _read_mirror_user(layout):
+        return
+    if any(layout.mirror_directory.iterdir()):  # A file in an empty mount point would hide that its volume is missing.
+        write_file(layout.mirror_directory / _MIRROR_USER_FILE, content)
+
+
+def read_mirror_user_id(layout: SiteLayout) -> bytes | None:
+    """Return the id of the node directory that has served with the mirror last, or None if that is unknown."""
+    return _read_mirror_user(layout).partition(b" ")[0] or None
+
+
+def recover_directory_id(layout: SiteLayout) -> bytes | None:
+    """Return the id if the mirror has its inode. A `chown -R` invalidates the stamp, but unlike a copy keeps that."""
+    with suppress(OSError):
+        if (content := _read_id_with_inode(layout)) == _read_mirror_user(layout):
+            return content.partition(b" ")[0]
+    return None
 
 
 def may_lack_tombstones(layout: SiteLayout) -> bool:
