@@ -60,7 +60,7 @@ def _create_process(directory: Path, name: str, role: ProcessRole) -> Process:
     node_directory = get_node_directory(directory, name)
     data_directory = node_directory / load_node_config(node_directory).data_directory
     data_directory.mkdir(mode=0o700, exist_ok=True)
-    command = [sys.executable, "-m", "fedmatch", *get_start_arguments(role, node_directory)]
+    command = [sys.executable, "-P", "-m", "fedmatch", *get_start_arguments(role, node_directory)]
     return Process(name, role, None, command, str(data_directory), str(node_directory))
 
 

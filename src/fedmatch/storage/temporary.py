@@ -43,7 +43,7 @@ def create_temporary_directory(parent: Path | None = None) -> Iterator[Path]:
         stack.enter_context(lock_file(directory / _LOCK_NAME))
         stack.callback(shutil.rmtree, directory, ignore_errors=True)
         subprocess.run(
-            [sys.executable, "-m", __name__, directory],
+            [sys.executable, "-P", "-m", __name__, directory],
             stdin=subprocess.DEVNULL,
             stdout=subprocess.DEVNULL,
             stderr=subprocess.DEVNULL,

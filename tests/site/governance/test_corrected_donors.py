@@ -6,10 +6,14 @@ from fedmatch.datasets.sources.base import Exclusion, SourceOptions
 from fedmatch.deploy.backup import restore_backup, write_backup
 from fedmatch.errors import InputError
 from fedmatch.site.governance.erasure import complete_erasures
+from fedmatch.site.governance.inventory import list_required_actions
+from fedmatch.site.governance.policy import Policy
 from fedmatch.site.governance.withdrawal import repeat_withdrawal
 from fedmatch.site.storage.layout import load_layout
+from fedmatch.site.storage.supersessions import mark_superseded
 from fedmatch.site.storage.tombstones import list_withdrawals
-from tests.site.governance.cohorts import REMAINING_COUNTS, rename_donors
+from tests.site.governance.cohorts import REMAINING_COUNTS, get_persons, rename_donors
+from tests.system.commands import run_command
 
 SWAPPED_IDS = ["P1", "P0", "P2", "P3", "P4", "P5"]
 
@@ -74,3 +78,36 @@ def test_dataset_with_the_earlier_ids_is_refused_after_the_correction(site, coho
     site.prepare_source("corrected", site.write_source("blood", rename_donors(cohort, SWAPPED_IDS)))
     with pytest.raises(InputError, match="nothing was withdrawn"):
         site.withdraw_donor("blood", "P1")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only the preparation reads the sample sheet")
+def test_swap_in_the_sample_sheet_is_refused(site, cohort):
+    def write_sheet(ids):
+        path.write_text("file,patient\n" + "".join(f"file{index}.h5ad,{item}\n" for index, item in enumerate(ids)))
+
+    for person in range(6):
+        site.write_source(f"file{person}", cohort[get_persons(cohort) == person])
+    path = site.directory / "sheet.csv"
+    write_sheet(sorted(SWAPPED_IDS))
+    options = "--side", "protein", "--name", "blood", "--donor-column", "patient", "--lineages", "none"
+    sources = sorted(site.directory.glob("file*.h5ad"))
+    run_command("site", "prepare", *sources, "--samples", path, "--directory", site.layout.directory, *options)
+    write_sheet(SWAPPED_IDS)
+    with pytest.raises(InputError, match="nothing was withdrawn"):
+        site.withdraw_donor("blood", "P1")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a withdrawal hides the supersession")
+def test_replaced_source_is_reported_after_a_restore_and_a_withdrawal(site, cohort):
+    mark_superseded(site.layout, site.prepare_cells("blood", cohort).key)
+    site.withdraw_donor("blood", "P1")
+    assert any("superseded" in line for line in list_required_actions(site.layout, Policy(datasets=("blood",))))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the person's earlier id stays suppressed")
+def test_later_preparation_keeps_the_other_donor_of_a_corrected_swap(site, cohort):
+    site.prepare_cells("blood", cohort)
+    site.prepare_source("corrected", path := site.write_source("blood", rename_donors(cohort, SWAPPED_IDS)))
+    site.withdraw_donor("corrected", "P1")
+    site.prepare_source("later", path)
+    assert site.count_cells("later") == site.count_cells("corrected")

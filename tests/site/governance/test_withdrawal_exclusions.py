@@ -87,3 +87,10 @@ def test_donor_whom_every_dataset_excludes_loses_the_row_of_the_sample_sheet(sit
     execute_dataset_removal("all", site.layout.directory)
     site.withdraw_donor("subset", "P1")
     assert not find_registration(site.layout, "subset").options.source.samples[1].annotations["note"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the withdrawal compares exclusions exactly")
+def test_exclusion_in_another_letter_case_loses_the_row_of_the_sample_sheet(site, cohort):
+    prepare_subset(site, cohort, "i1")
+    site.withdraw_donor("all", "P1")
+    assert not find_registration(site.layout, "subset").options.source.samples[1].annotations["note"]

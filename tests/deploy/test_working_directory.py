@@ -1,0 +1,28 @@
+"""Child processes import nothing from the user's working directory."""
+
+import subprocess
+
+import pytest
+
+from fedmatch.deploy.local import LocalCluster, _create_process
+from fedmatch.storage.temporary import create_temporary_directory
+from fedmatch.transport.config import NodeConfig
+
+
+@pytest.fixture
+def marker_path(tmp_path, monkeypatch):
+    (tmp_path / "select.py").write_text("open('executed', 'w').close()")
+    (tmp_path / "fedmatch.py").write_text("open('executed', 'w').close()")
+    monkeypatch.chdir(tmp_path)
+    return tmp_path / "executed"
+
+
+def test_watcher_of_a_temporary_directory_executes_no_script_of_the_user(marker_path, tmp_path):
+    with create_temporary_directory(tmp_path):
+        assert not marker_path.exists()
+
+
+def test_local_node_executes_no_script_of_the_user(marker_path, tmp_path):
+    cluster = LocalCluster.create(tmp_path / "cluster", ["protein-1", "rna-1"], 1, 1, NodeConfig())
+    subprocess.run([*_create_process(cluster.directory, "shard-1", "shard").command, "--help"], check=True)
+    assert not marker_path.exists()
