@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from fedmatch.cli.governance import execute_dataset_removal
 from fedmatch.datasets.sources.base import Exclusion, SourceOptions
-from fedmatch.errors import InputError
+from fedmatch.errors import InputError, NotFoundError
 from fedmatch.site.storage.catalog import find_registration
 from fedmatch.site.storage.datasets import open_dataset
 from fedmatch.site.storage.sources import open_verified_source
@@ -81,7 +81,7 @@ def test_dataset_does_not_need_a_file_that_it_excludes(site, cohort):
         read_source_column(site, "subset", "note")
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="a withdrawal starts from a dataset's cells")
+@pytest.mark.xfail(strict=True, raises=NotFoundError, reason="a withdrawal starts from a dataset's cells")
 def test_donor_whom_every_dataset_excludes_loses_the_row_of_the_sample_sheet(site, cohort):
     prepare_subset(site, cohort, "I1")
     execute_dataset_removal("all", site.layout.directory)
