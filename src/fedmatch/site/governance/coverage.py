@@ -276,9 +276,12 @@ class _Comparison:
         rows = np.flatnonzero(self._is_withdrawn & ~known.is_erased)
         known_files, known_names = split_sample_prefixes(known_samples, known.read_names().take(rows))
         files, names = split_sample_prefixes(samples, other.read_names())
+        # Repeated values never make a cell foreign, but together with its full name they identify it.
+        is_identified = (self._name_rows >= 0) & (other.stored_hashes == known.stored_hashes[self._name_rows])
+        is_identified &= ~self._is_withdrawn[self._name_rows] & self._is_foreign.any()
         for is_known in _list_file_groups(np.ones(len(rows), bool), known_files, pair_names(known_names, known_names)):
             known_rows = np.append(rows[is_known], -1)[pair_names(names, known_names.filter(is_known))]
-            is_candidate = (known_rows >= 0) & ~(other.is_erased | self._is_foreign | self._is_own)
+            is_candidate = (known_rows >= 0) & ~(other.is_erased | self._is_foreign | self._is_own | is_identified)
             for donor in np.unique(donors[is_candidate]):
                 for is_selected in _list_file_groups(is_candidate & (donors == donor), files, known_rows):
                     self._is_suspected |= is_selected & self._exceeds_adjacent_rows(known_rows, is_selected)
