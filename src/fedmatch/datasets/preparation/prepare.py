@@ -12,6 +12,7 @@ from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
+import pyarrow.compute as pc
 from scipy.sparse import csr_array
 
 from fedmatch.arrays import Array
@@ -132,9 +133,12 @@ def verify_source(
 ) -> None:
     """Raise InputError unless `source` has the feature names, cell names and values that `dataset` was made from."""
     workers = Workers(thread_count, report_progress)
-    read_names = dataset.read_cell_names if ignores_names else source.read_cell_names
+    names = source.read_cell_names()
+    # A deletion creates other names. The same names in another order mean that rows have moved without their values.
+    if ignores_names and pc.is_in(names, value_set=dataset.read_cell_names()).false_count:
+        names = dataset.read_cell_names()
     if source.cell_count != dataset.cell_count or not hmac.compare_digest(
-        scan_source(source, read_names(), dataset.value_scale, workers).source_hash,
+        scan_source(source, names, dataset.value_scale, workers).source_hash,
         dataset.source_hash,
     ):
         raise InputError(f"the source differs from the content that dataset {dataset.digest} was prepared from")

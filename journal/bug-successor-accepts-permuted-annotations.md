@@ -1,0 +1,12 @@
+# A successor accepted a source whose annotations were reordered without the values
+
+**Found by** an independent reading of [an earlier fix](bug-deleted-donor-rows-break-successor.md).
+
+**Symptom.** After `obs` was sorted without `X`, the source passed its verification, so cells got other cells' labels.
+
+**Cause.** A successor ignored all cell names, because deleting the donor's rows can renumber them.
+
+**Fix.** Names are ignored only if the source has one that the dataset lacks. Rows that are both renamed and reordered still
+cannot be told from edited labels.
+
+**Test.** `test_source_of_a_successor_is_refused_if_its_names_have_moved_without_their_values`.
