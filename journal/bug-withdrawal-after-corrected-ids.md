@@ -18,4 +18,5 @@ tombstone, so later preparations leave it out, and say so.
 **Test.** `tests/site/governance/test_corrected_donors.py`.
 
 An independent test of the fix found two cases that still erase by the earlier ids: a swap in the sample sheet, which only the
-preparation reads, and a corrected source that already has a second dataset. Both have an xfail in `test_corrected_donors.py`.
+preparation reads, and a corrected source that already has a second dataset. [A second fix](bug-undetected-donor-swaps.md) covers those and the
+two cases above.

@@ -127,6 +127,7 @@ def prepare_file(
             options,
             thread_count=thread_count or count_cores(),
             report_progress=report_progress,
+            sheet_path=str(sheet_path.absolute()) if sheet_path else None,
         )
     info = registration.info
     for exclusion in registration.options.source.exclusions:

@@ -69,7 +69,7 @@ def withdraw_site_donor(
         problems.append(
             f"the donor may remain in {len(scope.unsearched_digests)} dataset(s) that could not be searched"
         )
-    problems += dict.fromkeys(search.describe_remedy() for search in scope.undecided_searches)
+    problems += dict.fromkeys(search.describe_remedy(layout) for search in scope.undecided_searches)
     if problems:
         raise error_type("\n".join(problems))
 
@@ -143,6 +143,7 @@ def _prepare_successor(layout: "SiteLayout", registration: "Registration") -> "R
             thread_count=count_cores(),
             report_progress=report_progress,
             predecessor_digest=registration.info.digest,
+            sheet_path=registration.sheet_path,
         )
         try:
             return register()

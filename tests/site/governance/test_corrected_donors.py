@@ -64,15 +64,15 @@ def test_later_correction_does_not_prevent_a_repetition(site, cohort, tmp_path, 
     assert "disagree" in capsys.readouterr().out
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the excluded rows of the source are not compared")
-def test_swap_with_an_excluded_donor_is_refused(site, cohort):
-    site.prepare_cells("blood", cohort, source=SourceOptions(exclusions=(Exclusion("donor", ("P0",)),)))
+@pytest.mark.parametrize("column", ["donor", "arm"])
+def test_swap_with_an_excluded_donor_is_refused(site, cohort, column):
+    cohort.obs["arm"] = cohort.obs["donor"]
+    site.prepare_cells("blood", cohort, source=SourceOptions(exclusions=(Exclusion(column, ("P0",)),)))
     site.write_source("blood", rename_donors(cohort, SWAPPED_IDS))
     with pytest.raises(InputError, match="nothing was withdrawn"):
         site.withdraw_donor("blood", "P1")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the named dataset defines the person")
 def test_dataset_with_the_earlier_ids_is_refused_after_the_correction(site, cohort):
     site.prepare_cells("blood", cohort)
     site.prepare_source("corrected", site.write_source("blood", rename_donors(cohort, SWAPPED_IDS)))
@@ -80,8 +80,7 @@ def test_dataset_with_the_earlier_ids_is_refused_after_the_correction(site, coho
         site.withdraw_donor("blood", "P1")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only the preparation reads the sample sheet")
-def test_swap_in_the_sample_sheet_is_refused(site, cohort):
+def test_swap_in_the_sample_sheet_is_refused(site, cohort, capsys):
     def write_sheet(ids):
         path.write_text("file,patient\n" + "".join(f"file{index}.h5ad,{item}\n" for index, item in enumerate(ids)))
 
@@ -95,6 +94,25 @@ def test_swap_in_the_sample_sheet_is_refused(site, cohort):
     write_sheet(SWAPPED_IDS)
     with pytest.raises(InputError, match="nothing was withdrawn"):
         site.withdraw_donor("blood", "P1")
+    site.withdraw_donor("blood", "P5")
+    write_sheet(SWAPPED_IDS[:5])
+    with pytest.raises(InputError, match="nothing was withdrawn"):
+        site.withdraw_donor("blood", "P1")
+    assert site.count_cells("blood") == [200] * 5 + [0]
+    path.unlink()
+    site.withdraw_donor("blood", "P1")
+    assert "could not be checked for corrected donor ids" in capsys.readouterr().out
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_earlier_id_is_refused_after_the_withdrawal_from_the_corrected_dataset(site, cohort, is_deleted):
+    site.prepare_cells("blood", cohort)
+    site.prepare_source("corrected", site.write_source("blood", corrected := rename_donors(cohort, SWAPPED_IDS)))
+    site.withdraw_donor("corrected", "P1")
+    if is_deleted:
+        site.write_source("blood", corrected[corrected.obs["donor"] != "P1"])
+    with pytest.raises(InputError, match="nothing was withdrawn"):
+        site.withdraw_donor("blood", "P1")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a withdrawal hides the supersession")
@@ -104,10 +122,19 @@ def test_replaced_source_is_reported_after_a_restore_and_a_withdrawal(site, coho
     assert any("superseded" in line for line in list_required_actions(site.layout, Policy(datasets=("blood",))))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the person's earlier id stays suppressed")
 def test_later_preparation_keeps_the_other_donor_of_a_corrected_swap(site, cohort):
     site.prepare_cells("blood", cohort)
     site.prepare_source("corrected", path := site.write_source("blood", rename_donors(cohort, SWAPPED_IDS)))
     site.withdraw_donor("corrected", "P1")
     site.prepare_source("later", path)
     assert site.count_cells("later") == site.count_cells("corrected")
+    with pytest.raises(InputError, match="who was withdrawn"):
+        site.prepare_cells("uncorrected", cohort)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the ids of another file count as pseudonyms")
+def test_swap_that_is_corrected_in_a_copy_is_refused(site, cohort):
+    site.prepare_cells("blood", cohort)
+    site.prepare_cells("corrected", rename_donors(cohort, SWAPPED_IDS))
+    with pytest.raises(InputError, match="nothing was withdrawn"):
+        site.withdraw_donor("blood", "P1")

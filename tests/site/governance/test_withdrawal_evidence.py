@@ -1,5 +1,7 @@
 """Shared control files, pools and row numbers as cell names, which prove less about a cell than they seem to."""
 
+import shlex
+
 import anndata
 import numpy as np
 import pandas as pd
@@ -19,6 +21,7 @@ from tests.site.governance.cohorts import (
     rename_cells,
     rename_donors,
 )
+from tests.system.commands import run_command
 
 POOL_IDS = ["A", "B", "B", "C", "D", "E"]
 
@@ -199,6 +202,29 @@ def test_withdrawal_is_decided_after_the_removal_of_its_dataset(site, cohort):
     assert site.is_blocked("blood")
     site.withdraw_donor("pilot", "P1", absent_names=["blood"])
     assert site.is_usable("blood")
+
+
+def test_printed_command_decides_the_search(site, cohort):
+    site.prepare_cells("pilot", cohort[:, :-1], donor_column=None)
+    path = site.write_source("blood", rename_cells(create_cohort(1)[:, 1:]))
+    site.prepare_source("blood", path)
+    path.unlink()
+    with pytest.raises(InputError, match="--absent-from blood") as error:
+        site.withdraw_donor("pilot", "P1", donor_column="donor")
+    run_command(*shlex.split(str(error.value).split("`")[-2])[1:])
+    assert site.is_usable("blood")
+
+
+def test_repeated_cells_in_numbered_files_leave_an_earlier_version_decided(site, cohort):
+    samples, control = [], create_cohort(1)[:40]
+    for index in range(12):
+        cells = rename_cells(anndata.concat([control, cohort[index::12]], index_unique="-"))
+        path = site.write_source(f"file{index}", cells)
+        samples.append(Sample(path.name, path.stem, {"donor": f"P{index % 6}"}))
+    site.prepare_source("blood", site.directory, source=SourceOptions(samples=tuple(samples)))
+    site.withdraw_donor("blood", "P1")
+    site.withdraw_donor("blood", "P2")
+    assert site.is_usable("blood") and not site.is_blocked("blood", 0)
 
 
 def test_id_of_another_column_than_the_donor_column_is_refused(site, cohort):

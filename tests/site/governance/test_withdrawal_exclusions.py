@@ -37,6 +37,16 @@ def test_source_of_a_successor_is_read_after_a_deletion_has_renumbered_its_rows(
         read_source_column(site, "blood", "donor")
 
 
+def test_source_of_a_successor_is_refused_if_its_names_have_moved_without_their_values(site, cohort):
+    site.prepare_cells("blood", cohort)
+    site.withdraw_donor("blood", "P1")
+    remaining = cohort[get_persons(cohort) != 1].copy()
+    remaining.obs = remaining.obs[::-1]
+    site.write_source("blood", remaining)
+    with pytest.raises(InputError, match="differs"):
+        read_source_column(site, "blood", "donor")
+
+
 @pytest.mark.parametrize("is_deleted_first", [False, True])
 def test_excluded_value_may_be_deleted_with_the_rows_of_the_donor(site, cohort, is_deleted_first):
     cohort.obs["image"] = [f"I{row % 12}" for row in range(len(cohort))]
@@ -89,7 +99,6 @@ def test_donor_whom_every_dataset_excludes_loses_the_row_of_the_sample_sheet(sit
     assert not find_registration(site.layout, "subset").options.source.samples[1].annotations["note"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the withdrawal compares exclusions exactly")
 def test_exclusion_in_another_letter_case_loses_the_row_of_the_sample_sheet(site, cohort):
     prepare_subset(site, cohort, "i1")
     site.withdraw_donor("all", "P1")

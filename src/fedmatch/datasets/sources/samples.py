@@ -53,7 +53,7 @@ def _parse_file_name(pattern: str, path: Path) -> dict[str, str]:
 
 
 def _read_sample_sheet(sheet_path: Path, paths: Sequence[Path]) -> dict[Path, dict[str, str]]:
-    """Return the annotations of each of `paths`, or of every file in the sheet if there are no `paths`."""
+    """Return the annotations of the listed `paths`, or of every file in the sheet if there are no `paths`."""
     rows: dict[Path, dict[str, str]] = {}
     for line_number, record in read_records(sheet_path, (_FILE_COLUMN,)):
         name = record.pop(next(key for key in record if key.lower() == _FILE_COLUMN)).replace("\\", "/")
@@ -67,9 +67,15 @@ def _read_sample_sheet(sheet_path: Path, paths: Sequence[Path]) -> dict[Path, di
             raise InputError(f"{sheet_path}, line {line_number}: {name!r} is listed twice or denotes several files")
         for path in matches:
             rows[path] = {key: "" if value in MISSING_VALUES else value for key, value in record.items()}
-    if missing := [path for path in paths if path not in rows]:
-        raise InputError(f"{sheet_path} has no row for {missing[0]} ({len(missing)} files are missing in all)")
     return rows
+
+
+def read_sheet_column(sheet_path: Path, paths: Sequence[Path], column: str) -> tuple[dict[Path, str], set[str]]:
+    """Return the value in `column` of each of `paths` that the sheet lists, and the values of all its rows."""
+    if not sheet_path.is_file():  # Reading a pipe again would block.
+        raise InputError(f"the sample sheet {sheet_path} is missing or not a regular file")
+    values = {path: row[column] for path, row in _read_sample_sheet(sheet_path, paths).items() if column in row}
+    return values, {record.get(column, "") for _, record in read_records(sheet_path, (_FILE_COLUMN,))}
 
 
 def collect_samples(
@@ -81,6 +87,8 @@ def collect_samples(
     # Symbolic links keep their own names. Sorting makes the dataset independent of the shell's locale.
     paths = sorted(Path(os.path.abspath(path)) for path in paths)  # noqa: PTH100
     annotations = _read_sample_sheet(sheet_path, paths) if sheet_path else {path: {} for path in paths}
+    if missing := [path for path in paths if path not in annotations]:
+        raise InputError(f"{sheet_path} has no row for {missing[0]} ({len(missing)} files are missing in all)")
     paths = paths or sorted(annotations)
     if not paths:
         raise InputError("no file was given; pass FILE, or --samples with a sheet that lists the files")

@@ -10,7 +10,7 @@ from fedmatch.datasets.donor_cells import get_exclusive_hashes
 from fedmatch.datasets.source_cells import list_sample_names
 from fedmatch.errors import FedmatchError, InputError, NotFoundError
 from fedmatch.protocol.versions import compute_digest
-from fedmatch.site.governance.corrected_donors import find_corrected_rows, is_correction_prepared
+from fedmatch.site.governance.corrected_donors import SourceDonors
 from fedmatch.site.governance.coverage import Coverage, CoverageSearch
 from fedmatch.site.governance.dataset_cells import DatasetCells
 from fedmatch.site.governance.withdrawal_request import WithdrawalRequest, WithdrawalScope
@@ -134,6 +134,8 @@ class WithdrawalSearch:
             donors.tokens if stores_donors else (),
             request.dataset_name,
             tuple(sample_names),
+            donor not in ("", request.donor)
+            and SourceDonors(self._layout, cells).is_reassigned(donor, coverage.is_withdrawn),
         )
 
     def _create_withdrawals(self, coverage: Coverage) -> Iterator[Withdrawal]:
@@ -177,7 +179,11 @@ class WithdrawalSearch:
             hashes = (cells.stored_hashes if hashes is None else hashes)[sampled_rows]
             arrays = Withdrawal.compress_arrays(sampled_rows, hashes, rows[:0], cells.feature_names)
             fields = request.donor, request.dataset_name, cells.name, cells.digest, reason
-            search = UndecidedSearch(*fields, tuple(sampled_rows.tolist()), arrays)
+            stores_donors = any(
+                item.options.donor_column for item in self._registrations if item.info.digest == request.digest
+            )
+            donor_column = "" if stores_donors else request.donor_column
+            search = UndecidedSearch(*fields, tuple(sampled_rows.tolist()), arrays, donor_column)
             write_tombstone(self._layout, search.create_decision() if is_absent else search)
         elif is_decided and len(earlier_searches) == 1 and earlier_searches[0].suspected_rows:
             self._decisions.append(earlier_searches[0].create_decision())
@@ -195,20 +201,22 @@ class WithdrawalSearch:
             self._scope.decided_digests.append(cells.digest)
 
     def _check_donor_column(self, search: CoverageSearch, is_repetition: bool) -> None:
-        """Raise `InputError` if the id has two meanings, unless the steward has chosen one by naming its dataset."""
+        """Raise `InputError` if the id has two meanings, unless the withdrawal `is_repetition`."""
         cells, donor = search.coverages[self._request.digest].cells, self._request.donor
-        if not len(rows := find_corrected_rows(cells, donor)):
+        source_donors = SourceDonors(self._layout, cells)
+        for error in source_donors.errors:
+            self._scope.notes.append(f"Dataset {cells.name} could not be checked for corrected donor ids: {error}.")
+        if not len(rows := source_donors.find_corrected_rows(donor)):
             return
         conflict = (
-            f"{cells.name} and the present column {cells.donor_column!r} of its source disagree on whether "
-            f"{len(rows):,} cells are those of {donor!r}"
+            f"{cells.name} and the present column {cells.donor_column!r} of its source or sample sheet disagree on "
+            f"whether {len(rows):,} cells are those of {donor!r}"
         )
-        datasets = (item.cells for item in search.coverages.values())
-        if not (is_repetition or is_correction_prepared(cells, rows, donor, datasets)):
+        if not is_repetition:
             raise InputError(
-                f"nothing was withdrawn, because dataset {conflict}. If the source is right, prepare it under another "
-                f"name and pass that as --dataset, which also covers {cells.name}. Otherwise restore the source or "
-                "move it away, and repeat this command"
+                f"nothing was withdrawn, because dataset {conflict}. If that column is right, pass a dataset that was "
+                f"prepared with it, under another name, as --dataset, which also covers {cells.name}. Otherwise "
+                "restore the edited file or move it away, and repeat this command"
             )
         self._scope.notes.append(f"Dataset {conflict}. The dataset's ids were used.")
 

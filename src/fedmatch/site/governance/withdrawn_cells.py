@@ -89,11 +89,11 @@ def check_no_suspected_cells(layout: SiteLayout, dataset: PreparedDataset) -> No
         for search in searches:
             if len(_find_withdrawn_rows(dataset, _create_suspected_withdrawal(layout, search), hash_cells, open_cells)):
                 remedy = (
-                    search.describe_remedy()
+                    search.describe_remedy(layout)
                     if search.digest in stored_digests
                     else f"that dataset, which is no longer stored, may have held a withdrawn donor: {search.reason}. "
                     "Delete that person's cells from the source. If it has none, state that by repeating "
-                    f"`{search.format_command()}`"
+                    f"`{search.format_command(layout)}`"
                 )
                 raise InputError(f"the source has cells of dataset {search.dataset_name}, and {remedy}")
 

@@ -63,6 +63,8 @@ class Registration(msgspec.Struct, frozen=True):
     """How `source` was read. None in a predecessor with a withdrawal, and if a release up to 0.3.0 wrote the file."""
     earlier_times: tuple[float, ...] = ()
     """The `registered_at` of the earlier registrations of this name and digest, which a backup may hold."""
+    sheet_path: str | None = None
+    """The absolute path of the sample sheet, which a withdrawal checks for corrected ids. Release 0.3.0 stored none."""
 
     @property
     def key(self) -> RegistrationKey:
@@ -354,7 +356,7 @@ def _link_registration(layout: SiteLayout, new: Registration, dataset: PreparedD
             new = replace(new, registered_at=current.registered_at, earlier_times=current.earlier_times)
         return replace(new, predecessors=current.predecessors)
     if searches := list_undecided_searches(layout, current.info.digest):
-        raise InputError(searches[0].describe_remedy())
+        raise InputError(searches[0].describe_remedy(layout))
     is_replaceable = _is_outdated(layout, current, new.options) or _corrects_lineages(layout, current, new, dataset)
     if current.info.side == new.info.side and is_replaceable:
         predecessors = (item for item in current.list_versions() if item.info.digest != new.info.digest)
@@ -399,6 +401,7 @@ def register_dataset(
     report_progress: ReportProgress | None = None,
     predecessor_digest: str | None = None,
     interpretation: Interpretation | None = None,
+    sheet_path: str | None = None,
 ) -> Registration:
     """Prepare `source` and register it as `name`. A serving site publishes it once the policy lists that name.
 
@@ -451,7 +454,7 @@ def register_dataset(
                 if predecessor_digest and is_marked_superseded(layout, find_registration(layout, name).key):
                     raise InputError(f"the source or the options of dataset {name} changed after the site's backup")
                 registration = Registration(info, source, dataset.options, dataset.value_scale, time.time())
-                registration = replace(registration, interpretation=dataset.interpretation)
+                registration = replace(registration, interpretation=dataset.interpretation, sheet_path=sheet_path)
                 try:
                     registration = _link_registration(layout, registration, dataset)
                 except InputError:

@@ -60,4 +60,4 @@ def describe_incomplete_search(layout: SiteLayout, digest: str) -> str | None:
         return "a withdrawal has not yet searched every dataset; wait for `fedmatch site withdraw`, or repeat it"
     if any(search.digest == digest for search in list_due_searches(layout)):
         return describe_incomplete_withdrawal(digest)
-    return next((search.describe_remedy() for search in list_undecided_searches(layout, digest)), None)
+    return next((search.describe_remedy(layout) for search in list_undecided_searches(layout, digest)), None)

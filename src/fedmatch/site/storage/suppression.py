@@ -46,7 +46,12 @@ def _get_sample_value(sample: Sample, column: str) -> str | None:
 
 
 def is_excluded_sample(sample: Sample, options: SourceOptions) -> bool:
-    return any(_get_sample_value(sample, item.column) in item.values for item in options.exclusions)
+    """Return whether an exclusion lists a value of `sample`, in any spelling that `--exclude` may accept."""
+    return any(
+        has_donor(sample, item.column, item.values, uses_name=True)
+        or (sample.annotations.get(item.column) == "" and select_spellings(item.values, ("nan", "<NA>")))
+        for item in options.exclusions
+    )
 
 
 def find_sample_withdrawal(sample: Sample, withdrawals: Sequence[Withdrawal]) -> Withdrawal | None:
@@ -155,7 +160,7 @@ def exclude_withdrawn_donors(
             ids_by_column.setdefault(options.donor_column or item.donor_column, set()).update(item.dataset_ids)
         elif predecessor_digest is None:
             for column in (item.donor_column, options.donor_column or item.donor_column):
-                ids_by_column.setdefault(column, set()).update(item.ids)
+                ids_by_column.setdefault(column, set()).update(item.suppressed_ids)
     existing_samples = tuple(sample for sample in options.source.samples if (path / sample.path).exists())
     if predecessor_digest and existing_samples:  # `check_successor` notices if another donor's file is missing.
         existing = replace(options.source, samples=existing_samples)

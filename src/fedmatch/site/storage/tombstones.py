@@ -61,6 +61,8 @@ class Withdrawal(Tombstone, frozen=True):
     """The dataset that the steward named. Release 0.3.0 stored none."""
     sample_names: tuple[str, ...] = ()
     """The files of the source of which no cell remains."""
+    has_reassigned_aliases: bool = False
+    """Whether the dataset's source had given `aliases` to somebody else, whom later preparations must keep."""
 
     @property
     def dataset_ids(self) -> tuple[str, ...]:
@@ -70,6 +72,10 @@ class Withdrawal(Tombstone, frozen=True):
     @property
     def ids(self) -> tuple[str, ...]:
         return (self.donor, *self.aliases)
+
+    @property
+    def suppressed_ids(self) -> tuple[str, ...]:
+        return (self.donor,) if self.has_reassigned_aliases else self.ids
 
     @staticmethod
     def compress_arrays(rows: Array, cell_hashes: Array, row_donors: Array, feature_names: tuple[str, ...]) -> bytes:
@@ -126,6 +132,8 @@ class UndecidedSearch(Tombstone, frozen=True):
     """A sample of the input rows in doubt. A tombstone with the same `key` and no rows records the decision."""
     compressed_arrays: bytes = b""
     """As in `Withdrawal`, with a hash for each of `suspected_rows`. They identify the cells after a removal."""
+    donor_column: str = ""
+    """The `--donor-column` that `requested_dataset` needs, if it was prepared without one."""
 
     @property
     def key(self) -> tuple[str, str, str]:
@@ -134,15 +142,17 @@ class UndecidedSearch(Tombstone, frozen=True):
     def create_decision(self) -> "UndecidedSearch":
         return msgspec.structs.replace(self, suspected_rows=(), compressed_arrays=b"")
 
-    def format_command(self) -> str:
-        options = "--dataset", self.requested_dataset, "--donor", self.donor, "--absent-from", self.dataset_name
+    def format_command(self, layout: SiteLayout) -> str:
+        options = ["--directory", str(layout.directory.absolute()), "--dataset", self.requested_dataset]
+        options += ["--donor-column", self.donor_column] if self.donor_column else []
+        options += ["--donor", self.donor, "--absent-from", self.dataset_name]
         return f"fedmatch site withdraw {shlex.join(options)}"
 
-    def describe_remedy(self) -> str:
+    def describe_remedy(self, layout: SiteLayout) -> str:
         return (
             f"dataset {self.dataset_name} is not used, because it may hold a withdrawn donor: {self.reason}. If it "
             "does, withdraw that person from it too. Once it does not, state that by repeating "
-            f"`{self.format_command()}`"
+            f"`{self.format_command(layout)}`"
         )
 
 
