@@ -2,9 +2,9 @@ PYTHON ?= python3
 BIN := .venv/bin
 INSTALLED := .venv/.installed
 WARMED := .venv/.warmed
-# Tests start their own multi-process clusters, so more than 8 workers only add contention.
+# Tests start their own multi-process clusters, so more than 12 workers only add contention.
 TEST_WORKERS ?= $(shell nproc 2>/dev/null || echo auto)
-MAX_TEST_WORKERS ?= 8
+MAX_TEST_WORKERS ?= 12
 
 .PHONY: setup test lint demo bench bench-scale accuracy faults rolling-upgrade portability lock
 

@@ -17,3 +17,17 @@ No run had a violation. Both releases uploaded 2.2 MB per site and run, and the 
 The medians would show a gain, but only because the host became idle. Repeats 1 and 3 had equal conditions for both
 releases: the p95 rose by 7% to 11% on the busy host, and by 22% to 41% on the idle one, at equal CPU time. The likely cause
 is the two further flushes per round and site that mirror each commit; that was not measured alone. Nothing was tuned.
+
+## On an idle host
+
+The comparison was repeated with 7b30032 and `--min-cells 600000 --max-cells 600000`. No repeat waited more than 4 s for the
+host, and no run had a violation.
+
+| Repeat | Release | p95 of the two seeds, s | One run, s | CPU per run, core-s | A site's restart, s |
+|---|---|---|---|---|---|
+| 1 | 0.3.0 | 4.07, 4.68 | 0.93 | 2.29 | 2.74 |
+| 1 | 0.4.0 | 5.31, 6.93 | 0.96 | 2.34 | 3.09 |
+| 2 | 0.3.0 | 4.09, 4.86 | 0.96 | 2.24 | 2.91 |
+| 2 | 0.4.0 | 4.99, 6.56 | 0.94 | 2.27 | 2.81 |
+| 3 | 0.3.0 | 4.07, 4.87 | 0.86 | 2.19 | 2.79 |
+| 3 | 0.4.0 | 4.95, 6.66 | 0.88 | 2.20 | 2.98 |
