@@ -91,10 +91,24 @@ def test_preparation_finds_logarithms_between_the_sampled_blocks(tmp_path, monke
         prepare_dataset(*write_matrices(tmp_path, values), tmp_path / "dataset", PrepareOptions("rna"), thread_count=1)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only integers tell the linear cells apart")
-def test_fractional_linear_values_and_logarithms_in_one_file_are_refused(tmp_path):
+@pytest.mark.parametrize("row_count", [30, 200, 370])
+@pytest.mark.parametrize("logarithms", [np.log1p(NORMALIZED), np.log2(1 + 100 * NORMALIZED).round(3), np.log1p(COUNTS)])
+def test_fractional_linear_values_and_logarithms_in_one_file_are_refused(tmp_path, logarithms, row_count):
+    with pytest.raises(AmbiguousScaleError, match="have logarithms, and the others linear values"):
+        infer_matrix_scale(tmp_path, np.vstack([NORMALIZED[:row_count], logarithms[row_count:]]))
+
+
+@pytest.mark.parametrize("decimal_count", [1, 6])
+@pytest.mark.parametrize("unit", [0.001, 0.37, np.log(2)])
+def test_linear_sample_with_small_values_is_accepted_among_linear_ones(tmp_path, unit, decimal_count):
+    values = np.vstack([NORMALIZED[:200], unit * COUNTS[200:].clip(max=25)])
+    assert infer_matrix_scale(tmp_path, values.round(decimal_count)) == "intensities"
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="logarithms of markers resemble dim cells")
+def test_fractional_intensities_and_logarithms_in_one_file_are_refused(tmp_path):
     with pytest.raises(AmbiguousScaleError):
-        infer_matrix_scale(tmp_path, np.vstack([NORMALIZED[:200], np.log1p(NORMALIZED[200:])]))
+        infer_matrix_scale(tmp_path, np.vstack([INTENSITIES, np.arcsinh(INTENSITIES / 5)]), "protein")
 
 
 def test_rounded_logarithms_with_an_integer_maximum_are_accepted(tmp_path):

@@ -54,6 +54,8 @@ _MIN_GROUP_SIZE = 20
 """The fewest cells whose values are evidence of a scale."""
 _MIN_EXCEEDING_CELL_COUNT = 3
 _MAX_MULTIPLE_ERROR = 0.05
+_MAX_COUNT_RATIO_ERROR = 0.01
+_LOG_BASES = (2, np.e, 10)
 _AMBIGUOUS_MULTIPLE_SHARES = (0.5, 0.9)
 _MIN_SINGLE_COUNT_SHARE = 0.25
 """The share of ones among nonzero counts."""
@@ -187,16 +189,33 @@ def _have_equal_totals(blocks: list[Any]) -> bool:
     return len(totals) >= _MIN_TAIL_CELL_COUNT // 2 and bool(np.allclose(totals, totals[0], rtol=1e-3))
 
 
+def _find_lowest_levels(blocks: list[Any]) -> Array:
+    """Return the two smallest distinct positive values, as [2, cell], of the cells that have two."""
+    rows = (row for block in blocks for row in densify(block))
+    levels = [values for row in rows if len(values := np.unique(row[row > 0])[:2]) == 2]
+    return np.array(levels, np.float64).reshape(-1, 2).T
+
+
+def _are_count_logarithms(blocks: list[Any]) -> bool:
+    """Whether the two smallest values of most cells are log(1 + x) and log(1 + 2 x), as for counts of 1 and 2."""
+    first, second = _find_lowest_levels(blocks)
+    if len(first) < _MIN_GROUP_SIZE:
+        return False
+    factors = np.log(_LOG_BASES)[:, None]
+    errors = np.abs(np.expm1(factors * second) / np.expm1(factors * first) - 2)
+    # Small linear values nearly fit too, but have the ratio 2 themselves.
+    is_logarithm = (errors < _MAX_COUNT_RATIO_ERROR) & (second / first < 2 - _MAX_MULTIPLE_ERROR)
+    return bool(is_logarithm.mean(axis=1).max() > 0.5)
+
+
 def _measure_multiple_share(blocks: list[Any]) -> float:
     """Return the share of cells whose second smallest value is a multiple of the smallest, as in rescaled counts.
 
     Small logarithms are nearly multiples too, but their exponentials are closer.
     """
-    rows = (row for block in blocks for row in densify(block))
-    levels = [values for row in rows if len(values := np.unique(row[row > 0])[:2]) == 2]
-    if len(levels) < _MIN_GROUP_SIZE:
+    first, second = _find_lowest_levels(blocks)
+    if len(first) < _MIN_GROUP_SIZE:
         return 0
-    first, second = np.array(levels, np.float64).T
     multiples = np.maximum(np.rint(second / first), 2)
     tolerances = np.minimum(np.abs(np.expm1(second) / np.expm1(first) - multiples), _MAX_MULTIPLE_ERROR)
     share = float(np.mean((np.abs(second / first - multiples) < tolerances) & (first % 1 != 0)))
@@ -248,22 +267,32 @@ def may_be_logarithms(events: Array, stated_scale: ValueScale | None) -> bool:
     return scale in ("log", "scaled") or not is_decisive
 
 
+def _sample_rows(cells: csr_array, rows: Array) -> list[Any]:
+    return [cells[rows[:: 1 + len(rows) * cells.shape[1] // _MAX_SAMPLE_ENTRIES]]]
+
+
+def _create_mixed_scale_error(is_logarithm: Array, other_scale: str, side: Side) -> AmbiguousScaleError:
+    return AmbiguousScaleError(
+        f"the cells seem to have different value scales: {np.mean(is_logarithm):.1%} have logarithms, and the "
+        f"others {other_scale}. Save all samples on one scale; if they have one, {_ADVICE.format(side=side)}"
+    )
+
+
 def check_cell_scales(cells: csr_array, side: Side) -> None:
-    """Raise AmbiguousScaleError if some of `cells` hold counts and others logarithms, as concatenated samples can."""
+    """Raise AmbiguousScaleError if some of `cells` are linear and others logarithms, as concatenated samples can be."""
     rows = np.flatnonzero(np.diff(cells.indptr))
     maxima = np.maximum.reduceat(cells.data, cells.indptr[rows])
     is_fractional = np.logical_or.reduceat(cells.data != np.rint(cells.data), cells.indptr[rows])
     if np.count_nonzero(is_fractional) < _MIN_GROUP_SIZE:
         return
     # A cell's logarithms can all be integers, after rounding or to base 2, but then hardly exceed those of others.
-    if np.count_nonzero(maxima > maxima[is_fractional].max() + 1) < _MIN_EXCEEDING_CELL_COUNT:
-        return
-    step = 1 + np.count_nonzero(is_fractional) * cells.shape[1] // _MAX_SAMPLE_ENTRIES
-    if _estimate_scale([cells[rows[is_fractional][::step]]], side, None).scale in ("log", "scaled"):
-        raise AmbiguousScaleError(
-            f"the cells seem to have different value scales: {np.mean(is_fractional):.1%} have logarithms, and the "
-            f"others counts. Save all samples on one scale; if they have one, {_ADVICE.format(side=side)}"
-        )
+    has_counts = np.count_nonzero(maxima > maxima[is_fractional].max() + 1) >= _MIN_EXCEEDING_CELL_COUNT
+    if has_counts and _estimate_scale(_sample_rows(cells, rows[is_fractional]), side, None).scale in ("log", "scaled"):
+        raise _create_mixed_scale_error(is_fractional, "counts", side)
+    is_small = maxima <= _MAX_LOG_VALUE
+    has_linear_genes = side == "rna" and np.count_nonzero(maxima > _MAX_LOG_VALUE) >= _MIN_EXCEEDING_CELL_COUNT
+    if has_linear_genes and _are_count_logarithms(_sample_rows(cells, rows[is_small])):
+        raise _create_mixed_scale_error(is_small, "linear values", side)
 
 
 def _check_file_scales(source: CellSource, files: Mapping[str, range]) -> None:
