@@ -18,6 +18,11 @@
     `.directory-id`. That decides only without a quorum, because a full mirror may hold an outdated id.
   - A `chown -R` invalidated the id, so a stopped site removed nothing. The file also has the id's inode, which a copy does not
     keep. Inodes can coincide across disks, so a match permits the deletion, but sends nothing to the servers.
+- **Two more,** found by a fourth independent test. Each deleted both copies of a result at the site.
+  - After `restore --mirror OLD/mirror`, the commands in `OLD` skipped the guard, because the mirror is internal there. It now
+    applies to every mirror with `.directory-id`. The new directory writes that file once it has caught up.
+  - A `cp -al` copy keeps the inode. An id with a second link no longer counts. The link also invalidates the original's stamp,
+    so the original has to serve again before it removes anything.
 - **Rejected.** An id for each process would also tell volume snapshots apart, but a restart loop would exhaust the limit of keys.
 - **Test.** `tests/simulator/cluster/test_replaced_directories.py`.
 - **Cost.** One more request for each command, and one key for each restore or move.

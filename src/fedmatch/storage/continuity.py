@@ -24,6 +24,10 @@ def read_anchor_inode(directory: Path) -> int:
     return (directory / _ANCHOR_NAME).stat().st_ino
 
 
+def count_anchor_links(directory: Path) -> int:
+    return (directory / _ANCHOR_NAME).stat().st_nlink
+
+
 def read_anchor_id(directory: Path) -> bytes:
     """Return the random content that each stamping gives the anchor."""
     return (directory / _ANCHOR_NAME).read_bytes()

@@ -1,6 +1,8 @@
 """Removals in directories that have the identity of a site, but are not the one that has served last."""
 
 import asyncio
+import os
+import shutil
 import time
 from contextlib import nullcontext
 from unittest.mock import patch
@@ -191,6 +193,35 @@ def test_stopped_site_with_external_mirror_removes_after_a_change_of_owner():
         for path in layout.directory.rglob(".caught-up"):  # As after `chown -R`, no stamp matches its anchor.
             path.write_bytes(b"1 0\n")
         with pytest.raises(UnavailableError, match="the removal is in effect"):
+            await scenario.consortium.start_steward(SITE, execute_run_removal, [run_id], layout.directory)
+        assert run_id in read_removed_runs(layout)
+
+    simulate_scenario(execute_schedule, 1)
+
+
+def test_hard_link_copy_writes_no_removal_to_the_mirror_of_the_site():
+    async def execute_schedule(scenario):
+        run_id, layout = await submit_run_with_external_mirror(scenario), get_layout(scenario)
+        scenario.kill_nodes(SITE)
+        directory = shutil.copytree(layout.directory, layout.directory.with_name("copy"), copy_function=os.link)
+        with pytest.raises(UnavailableError, match="nothing was removed"):
+            await scenario.consortium.start_steward(SITE, execute_run_removal, [run_id], directory)
+        assert run_id not in read_removed_runs(layout)
+
+    simulate_scenario(execute_schedule, 1)
+
+
+def test_directory_writes_no_removal_to_its_internal_mirror_until_it_has_served_with_it_last():
+    async def execute_schedule(scenario):
+        run_id, layout = await scenario.submit_runs(), get_layout(scenario)
+        scenario.kill_nodes(SITE, "server-1")
+        (layout.mirror_directory / ".directory-id").write_bytes(b"other 1")
+        with pytest.raises(UnavailableError, match="nothing was removed"):
+            await scenario.consortium.start_steward(SITE, execute_run_removal, [run_id], layout.directory)
+        assert run_id not in read_removed_runs(layout)
+        await scenario.restart_nodes("server-1", SITE)
+        scenario.kill_nodes("server-1")
+        with pytest.raises(UnavailableError, match="too few servers"):
             await scenario.consortium.start_steward(SITE, execute_run_removal, [run_id], layout.directory)
         assert run_id in read_removed_runs(layout)
 

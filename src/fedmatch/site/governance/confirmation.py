@@ -22,9 +22,9 @@ from fedmatch.site.governance.restriction_keys import (
 from fedmatch.site.storage.catalog import list_removed_keys
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.restores import (
-    has_external_mirror,
     has_regained_tombstones,
     is_restored,
+    may_share_mirror,
     read_directory_id,
     read_mirror_user_id,
     recover_directory_id,
@@ -73,7 +73,7 @@ def publish_removals(layout: SiteLayout, run_ids: Iterable[str] = ()) -> None:
 
 def check_mirror_allows_removals(layout: SiteLayout) -> None:
     """Raise `UnavailableError` if a tombstone in the mirror could apply to another directory that is the site."""
-    if not (layout.config.servers and has_external_mirror(layout)):
+    if not (layout.config.servers and may_share_mirror(layout)):
         return
     directory_id = read_directory_id(layout) or recover_directory_id(layout)
     consequence = f"nothing was removed; the mirror {layout.mirror_directory} may be in use"

@@ -6,6 +6,7 @@ from pathlib import Path
 
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.storage.continuity import (
+    count_anchor_links,
     delete_anchor,
     has_anchor,
     has_valid_stamp,
@@ -67,8 +68,10 @@ def ensure_directory_id(layout: SiteLayout) -> None:
         write_stamp(directory)
 
 
-def has_external_mirror(layout: SiteLayout) -> bool:
-    return not layout.mirror_directory.resolve().is_relative_to(layout.directory.resolve())
+def may_share_mirror(layout: SiteLayout) -> bool:
+    """Return whether the mirror is outside this node directory, or has been the external mirror of any."""
+    is_internal = layout.mirror_directory.resolve().is_relative_to(layout.directory.resolve())
+    return not is_internal or bool(_read_mirror_user(layout))
 
 
 def _read_id_with_inode(layout: SiteLayout) -> bytes:
@@ -83,7 +86,7 @@ def _read_mirror_user(layout: SiteLayout) -> bytes:
 
 
 def record_mirror_user(layout: SiteLayout) -> None:
-    if not has_external_mirror(layout) or (content := _read_id_with_inode(layout)) == _read_mirror_user(layout):
+    if not may_share_mirror(layout) or (content := _read_id_with_inode(layout)) == _read_mirror_user(layout):
         return
     if any(layout.mirror_directory.iterdir()):  # A file in an empty mount point would hide that its volume is missing.
         write_file(layout.mirror_directory / _MIRROR_USER_FILE, content)
@@ -97,7 +100,8 @@ def read_mirror_user_id(layout: SiteLayout) -> bytes | None:
 def recover_directory_id(layout: SiteLayout) -> bytes | None:
     """Return the id if the mirror has its inode. A `chown -R` invalidates the stamp, but unlike a copy keeps that."""
     with suppress(OSError):
-        if (content := _read_id_with_inode(layout)) == _read_mirror_user(layout):
+        has_hard_link_copy = count_anchor_links(layout.directory / _ID_STAMP_DIRECTORY) > 1
+        if not has_hard_link_copy and (content := _read_id_with_inode(layout)) == _read_mirror_user(layout):
             return content.partition(b" ")[0]
     return None
 
