@@ -131,3 +131,30 @@ disks. No ledger held the runs afterwards. The protein site's mirror still held 
 
 **This is open.** The check was not changed and the seed was not repeated. The proposed fix stores the settled record
 beside the result in the mirror, and merges it into the ledger at start. It must not undo a removal or a withdrawal.
+
+## Five excused histories
+
+An independent review built five histories that the checks accepted. Each is now a violation, with a test in
+`test_loss_records.py` or `test_membership_copies.py`.
+
+| History | Rule now |
+|---|---|
+| A copy stays damaged for 1,000 s, and the other is then lost | Damage is no excuse after 60 s without a fault of the site |
+| The last copy vanishes during a kill | The fault must be one that destroys files |
+| A result vanishes while datasets are corrupted | That fault excuses no result or release |
+| A leaving server never adopts the membership | Without a fault, it has to hold it after 5 s |
+| A pause of 0.1 s excuses 15 s | A paused site gets no time to start |
+
+## Seed 307
+
+At 7b30032, 2,346 runs under 460 faults took 24 minutes and gave three violations, all in `burst`. None is fixed, and no check
+was relaxed for them.
+
+- **A cancelled run was `queued` again,** and then cancelled a second time. Only the three servers and the protein site had
+  the outcome, and overlapping faults emptied or reverted all four within seconds. That is a known limit.
+- **A site waited for its steward.** It was restored with its mirror, and lost data and mirror 8 s later, amid faults of all three
+  servers. That equals a restore without the mirror, but the check looks only for that kind of fault.
+- **A site waited although two servers seemed able to vouch.** All three had restarted within 8 s of its restore. One got the
+  site's last page 0.2 s before a SIGSTOP of 10 s. A server counts a page only after it has stored its records, and the link had
+  closed by then; the check counts its receipt. This cause is inferred from the record and the code, and was not reproduced.
+  Counting `has_withdrawals` at the receipt might avoid the wait, and is untried.

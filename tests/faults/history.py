@@ -14,6 +14,8 @@ RECOVERY_SECONDS = 10.0
 """How long after a fault its target may still be starting or catching up."""
 LOSS_WINDOW_SECONDS = 30.0
 """Disk losses that are further apart leave time to copy a record, because nodes pull at this interval."""
+REPAIR_TIMEOUT_SECONDS = 60.0
+"""How long a site without a fault may take to repair a damaged copy."""
 LEDGER_LOSS = re.compile("^(old-disk|restored-disk|empty-disk|corrupt-files$|truncated-files)")
 _LOSS_OF_BOTH_COPIES = re.compile("disk-and-mirror|corrupt-files|corrupt-dataset|truncated-files")
 """The faults that can destroy both copies of a site's file."""
@@ -187,25 +189,39 @@ class History:
 
         A loss before any fault that can destroy both copies is the product's own, and is omitted. So is the loss of a
         single copy, unless an earlier fault has destroyed the other copy of that file, or this one replaces both disks.
+        The earlier fault counts only until the repair is due.
         """
         events = self.list_events("injector", "loss") + self.list_events("injector", "intact-files")
         events = [event for event in events if event["site"] == site and event["start_time"] < time]
-        lost_versions, damaged_names = {}, set()
+        lost_versions, damage_times = {}, {}
         for event in sorted(events, key=lambda e: e["time" if e["event"] == "loss" else "start_time"]):
             versions = event["versions"]
             if event["event"] == "intact-files":
                 lost_versions = {name: lost for name, lost in lost_versions.items() if versions.get(name, -1) < lost}
-                damaged_names -= versions.keys()
+                damage_times = {name: damage_times[name] for name in damage_times.keys() - versions.keys()}
                 continue
             faults = self.list_faults(site, -math.inf, event["time"], _LOSS_OF_BOTH_COPIES)
             period = site, event["start_time"], event["time"]
             for name, version in versions.items():
                 kind_pattern = "disk-and-mirror" if name in event["single_copy_names"] else _LOSS_OF_BOTH_COPIES
-                if (faults and name in damaged_names) or self.list_faults(*period, kind_pattern):
+                if faults and name in damage_times and not self._was_repair_due(site, damage_times[name], period[1]):
+                    kind_pattern = _LOSS_OF_ONE_COPY
+                kinds = {fault["kind"] for fault in self.list_faults(*period, kind_pattern)}
+                if name.partition("/")[0] in self.plans:
+                    kinds.discard("corrupt-dataset-while-serving")
+                if kinds:
                     lost_versions[name] = max(version, lost_versions.get(name, version))
             if self.list_faults(*period, _LOSS_OF_ONE_COPY):
-                damaged_names.update(event["damaged_names"])
+                damage_times |= dict.fromkeys(event["damaged_names"], event["time"])
         return set(lost_versions)
+
+    def _was_repair_due(self, site, start_time, end_time):
+        """Whether `site` had no fault for `REPAIR_TIMEOUT_SECONDS` of the period."""
+        for fault in sorted(self.list_faults(site, start_time, end_time), key=lambda fault: fault["start_time"]):
+            if fault["start_time"] - start_time > REPAIR_TIMEOUT_SECONDS:
+                return True
+            start_time = max(start_time, fault["end_time"])
+        return end_time - start_time > REPAIR_TIMEOUT_SECONDS
 
     def was_lost_with_all_copies(self, run_id):
         """Whether a server and a site had stored the run, and all holders lost all their copies together."""

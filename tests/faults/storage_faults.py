@@ -5,9 +5,8 @@ from dataclasses import replace
 
 from tests.faults import disks
 from tests.faults.collector import collect_audit_log
+from tests.faults.history import REPAIR_TIMEOUT_SECONDS
 from tests.faults.node_faults import replace_disks
-
-_REPAIR_TIMEOUT_SECONDS = 60.0
 
 
 def restore_backup(fault, backup_path):
@@ -28,7 +27,7 @@ def back_up_and_restore(fault):
 
 
 def _wait_for_repair(fault, contents):
-    deadline = time.monotonic() + _REPAIR_TIMEOUT_SECONDS
+    deadline = time.monotonic() + REPAIR_TIMEOUT_SECONDS
     while (names := disks.list_unrepaired_files(fault.node, contents)) and time.monotonic() < deadline:
         time.sleep(0.5)
     fault.writer.write_event("repair", site=fault.node.name, file_count=len(contents), unrepaired_files=names)

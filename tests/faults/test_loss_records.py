@@ -124,6 +124,9 @@ BACKUP = {"event": "command", "name": "backup", "code": 1}
         ([create_loss("corrupt-files"), KILL_WITH_SINGLE_COPY, create_loss("empty-disk", RUN_ID)], LOST_RESULT, 1),
         ([LAST_COPY_LOSS], LOST_RESULT, 1),
         ([SINGLE_COPY_LOSS, LAST_COPY_LOSS], LOST_RESULT, 0),
+        ([SINGLE_COPY_LOSS, create_loss("kill", RUN_ID, single_copy_names=[RUN_ID])], LOST_RESULT, 1),
+        ([create_loss("corrupt-dataset-while-serving", RUN_ID)], LOST_RESULT, 1),
+        ([create_loss("corrupt-dataset-while-serving", RELEASE_NAME)], INCOMPLETE_RUN, 1),
         ([create_loss("empty-disk-and-mirror", RUN_ID, single_copy_names=[RUN_ID])], LOST_RESULT, 0),
         ([create_loss("corrupt-dataset-while-serving", DIGEST)], f"datasets/{DIGEST}/manifest.json", 0),
     ],
@@ -131,6 +134,13 @@ BACKUP = {"event": "command", "name": "backup", "code": 1}
 def test_backup_may_lack_only_what_a_fault_has_left_lost(steps, loss, violation_count):
     history = create_history(*steps, BACKUP | {"losses": [loss], "text": format_backup_error(loss)})
     assert len(list(storage.check_backups_are_written_and_restored(history))) == violation_count
+
+
+@pytest.mark.parametrize("is_site_down", [False, True])
+def test_damaged_copy_excuses_a_loss_only_until_its_repair_is_due(is_site_down):
+    outage = {"event": "fault", "kind": "kill", "end_time": 50 if is_site_down else 2}
+    history = create_history(SINGLE_COPY_LOSS, outage, delay_events(LAST_COPY_LOSS))
+    assert history.list_lost_names("rna") == ({RUN_ID} if is_site_down else set())
 
 
 @pytest.mark.parametrize("text", ["error: [Errno 5] Input/output error\n", format_backup_error("its secret"), ""])

@@ -83,16 +83,26 @@ def check_sites_learn_memberships_from_their_servers(history):
 
 
 def _could_pass_on_membership(history, process, copy_event):
-    """Whether the server `process`, leaving or not, held a newer membership while it and the site had no fault."""
+    """Whether the server `process`, leaving or not, held a newer membership while it and the site had no fault.
+
+    A server that had no fault when the next membership was sent has to hold that.
+    """
     memberships = (event for event in process.events if event["event"] == "membership")
     times = [event["time"] for event in memberships if event["version"] > copy_event["version"]]
+    next_time = min((m["time"] for m in history.memberships if m["version"] > copy_event["version"]), default=None)
+    if next_time is not None:
+        due_time = next_time + MEMBERSHIP_EXCHANGE_SECONDS
+        if not history.list_faults(process.node, next_time - RECOVERY_SECONDS, due_time, _NOT_A_REMOVAL):
+            times.append(due_time)
     if not times:
         return False
     end_time = min(process.events[-1]["time"], copy_event["time"])
     for time in range(math.ceil(min(times) + CONNECTED_EXCHANGE_SECONDS), math.ceil(end_time)):
         start_time = time - MEMBERSHIP_EXCHANGE_SECONDS
         faults = history.list_faults(process.node, start_time - RECOVERY_SECONDS, time, _NOT_A_REMOVAL)
-        if not faults and history.was_undisturbed(copy_event["site"], start_time, time):
+        site_faults = history.list_faults(copy_event["site"], start_time - RECOVERY_SECONDS, time)
+        has_resumed = all(fault["kind"] == "stop" and fault["end_time"] < start_time for fault in site_faults)
+        if not faults and (has_resumed or history.was_undisturbed(copy_event["site"], start_time, time)):
             return True
     return False
 
