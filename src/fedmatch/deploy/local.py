@@ -56,12 +56,15 @@ class _Manifest(msgspec.Struct):
     format_version: Literal[1] = 1
 
 
+def _build_command(role: ProcessRole, node_directory: Path) -> list[str]:
+    return [sys.executable, "-P", "-m", "fedmatch", *get_start_arguments(role, node_directory)]
+
+
 def _create_process(directory: Path, name: str, role: ProcessRole) -> Process:
     node_directory = get_node_directory(directory, name)
     data_directory = node_directory / load_node_config(node_directory).data_directory
     data_directory.mkdir(mode=0o700, exist_ok=True)
-    command = [sys.executable, "-P", "-m", "fedmatch", *get_start_arguments(role, node_directory)]
-    return Process(name, role, None, command, str(data_directory), str(node_directory))
+    return Process(name, role, None, _build_command(role, node_directory), str(data_directory), str(node_directory))
 
 
 class LocalCluster:
@@ -75,6 +78,8 @@ class LocalCluster:
             raise InputError(f"{directory} is not a local cluster: {error}") from error
         self.processes = {process.name: process for process in manifest.processes}
         for name, process in self.processes.items():
+            # The stored command is that of the installation that wrote the manifest.
+            process.command = _build_command(process.role, Path(process.node_directory))
             # The manifest of a copied or moved cluster has the paths of the original.
             if not is_any_of(get_node_directory(self.directory, name), [Path(process.node_directory)]):
                 self.processes[name] = _create_process(self.directory, name, process.role)
