@@ -23,6 +23,9 @@
     applies to every mirror with `.directory-id`. The new directory writes that file once it has caught up.
   - A `cp -al` copy keeps the inode. An id with a second link no longer counts. The link also invalidates the original's stamp,
     so the original has to serve again before it removes anything.
+- **An incomplete remedy,** found by the same test. Without servers, a site that is restored onto its mirror cannot catch up, so
+  the advised restart did not end the refusal. The error now names the confirmation that does. Writing the id at the start would
+  let a test restore that serves without servers take over the site's mirror.
 - **Rejected.** An id for each process would also tell volume snapshots apart, but a restart loop would exhaust the limit of keys.
 - **Test.** `tests/simulator/cluster/test_replaced_directories.py`.
 - **Cost.** One more request for each command, and one key for each restore or move.

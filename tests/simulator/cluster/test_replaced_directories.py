@@ -4,7 +4,7 @@ import asyncio
 import os
 import shutil
 import time
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 from unittest.mock import patch
 
 import pytest
@@ -222,6 +222,37 @@ def test_directory_writes_no_removal_to_its_internal_mirror_until_it_has_served_
         await scenario.restart_nodes("server-1", SITE)
         scenario.kill_nodes("server-1")
         with pytest.raises(UnavailableError, match="too few servers"):
+            await scenario.consortium.start_steward(SITE, execute_run_removal, [run_id], layout.directory)
+        assert run_id in read_removed_runs(layout)
+
+    simulate_scenario(execute_schedule, 1)
+
+
+def test_refusal_without_servers_names_the_confirmation_that_ends_it():
+    async def execute_schedule(scenario):
+        run_id, layout = await submit_run_with_external_mirror(scenario), get_layout(scenario)
+        scenario.kill_nodes(SITE, "server-1")
+        shutil.rmtree(layout.directory / ".continuity")
+        mark_as_restored(scenario)
+        await scenario.restart_nodes(SITE)
+        with pytest.raises(UnavailableError, match=r"nothing was removed.*confirm-withdrawals` while it serves"):
+            await scenario.consortium.start_steward(SITE, execute_run_removal, [run_id], layout.directory)
+        write_stamp(layout.directory)  # As `site confirm-withdrawals --yes` does.
+        await asyncio.sleep(STEP_SECONDS)
+        with pytest.raises(UnavailableError, match="the removal is in effect"):
+            await scenario.consortium.start_steward(SITE, execute_run_removal, [run_id], layout.directory)
+        assert run_id in read_removed_runs(layout)
+
+    simulate_scenario(execute_schedule, 1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the original has the same inodes as its hard-link copy")
+def test_stopped_site_removes_after_a_hard_link_copy():
+    async def execute_schedule(scenario):
+        run_id, layout = await submit_run_with_external_mirror(scenario), get_layout(scenario)
+        scenario.kill_nodes(SITE)
+        shutil.copytree(layout.directory, layout.directory.with_name("copy"), copy_function=os.link)
+        with suppress(UnavailableError):
             await scenario.consortium.start_steward(SITE, execute_run_removal, [run_id], layout.directory)
         assert run_id in read_removed_runs(layout)
 

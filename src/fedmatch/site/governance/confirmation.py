@@ -81,7 +81,10 @@ def check_mirror_allows_removals(layout: SiteLayout) -> None:
         if _confirm_directory(layout, directory_id, consequence):
             return  # The id in a full mirror may be outdated.
     if read_mirror_user_id(layout) not in (None, directory_id):
-        raise UnavailableError(f"{consequence}, {_OTHER_DIRECTORY}")
+        raise UnavailableError(
+            f"{consequence}, {_OTHER_DIRECTORY}; if too few servers still answer, "
+            "first run `fedmatch site confirm-withdrawals` while it serves"
+        )
 
 
 def _confirm_directory(layout: SiteLayout, directory_id: bytes | None, consequence: str) -> bool:
