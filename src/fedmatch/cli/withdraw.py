@@ -80,14 +80,21 @@ def confirm_site_withdrawals(
 ) -> None:
     """List the withdrawn donors. With --yes, let the site send data by its present policy without a catch-up."""
     from fedmatch.site.storage.layout import load_layout
-    from fedmatch.site.storage.tombstones import list_withdrawals
+    from fedmatch.site.storage.tombstones import find_requested_dataset, list_withdrawals
     from fedmatch.storage.continuity import write_stamp
 
     layout = load_layout(directory)
     withdrawals = list_withdrawals(layout)
-    print(f"This site knows of {len(withdrawals)} withdrawal(s).")
+    dates: dict[str, str] = {}
     for item in withdrawals:
-        print(f"  {item.time:%Y-%m-%d}  donor {item.donor!r}  dataset {item.dataset_name} ({item.digest[:12]})")
+        if name := find_requested_dataset(item, withdrawals):
+            dataset = f"dataset {name}"
+        else:
+            dataset = f"unknown dataset (it covered {item.dataset_name}, where this id may be another person's)"
+        dates.setdefault(f"donor {item.donor!r}  {dataset}", f"{item.time:%Y-%m-%d}")
+    print(f"This site knows of {len(dates)} withdrawal(s).")
+    for description, date in dates.items():
+        print(f"  {date}  {description}")
     print(f"A confirmation also accepts the policy in {layout.policy_path}; repeat any edit that followed its backup.")
     if not is_confirmed:
         print("Repeat `fedmatch site withdraw` for each donor who is missing, and then this command with --yes.")

@@ -17,7 +17,7 @@ from fedmatch.site.storage.datasets import list_stored_directories, read_withdra
 from fedmatch.site.storage.deferred_searches import list_undecided_searches
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.suppression import hash_dataset_cells
-from fedmatch.site.storage.tombstones import UndecidedSearch, Withdrawal
+from fedmatch.site.storage.tombstones import UndecidedSearch, Withdrawal, find_requested_dataset
 
 
 def _find_rows_by_hashes(
@@ -109,9 +109,12 @@ def check_no_withdrawn_cells(layout: SiteLayout, dataset: PreparedDataset, withd
         open_cells = lru_cache(maxsize=1)(partial(_open_cells, layout, resources))
         for withdrawal in sorted(distinct, key=lambda item: item.digest):
             if len(rows := _find_withdrawn_rows(dataset, withdrawal, hash_cells, open_cells)):
+                if name := find_requested_dataset(withdrawal, withdrawals):
+                    donor = f"donor {withdrawal.donor!r}, who was withdrawn from dataset {name}"
+                else:
+                    donor = f"a withdrawn donor in dataset {withdrawal.dataset_name}"
                 raise InputError(
                     f"{len(rows):,} cells of the source, such as {dataset.read_cell_names()[rows[0]].as_py()!r}, are "
-                    f"those of donor {withdrawal.donor!r}, who was withdrawn from dataset "
-                    f"{withdrawal.requested_dataset or withdrawal.dataset_name}; delete all of that person's cells "
+                    f"those of {donor}; delete all of that person's cells "
                     "from the source, or leave them out with --exclude"
                 )

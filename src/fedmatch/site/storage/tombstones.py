@@ -8,6 +8,7 @@ file named after the run, so that it can be written to a full disk. The others a
 import shlex
 import shutil
 import zlib
+from collections.abc import Sequence
 from contextlib import suppress
 from datetime import UTC, datetime
 from functools import lru_cache
@@ -232,6 +233,20 @@ def read_tombstones(layout: SiteLayout, kind: type[_Tombstone]) -> dict[str, _To
 def list_withdrawals(layout: SiteLayout, digest: str | None = None) -> list[Withdrawal]:
     """Return the withdrawals from the dataset `digest`, or from any, oldest first."""
     return [item for item in read_tombstones(layout, Withdrawal).values() if digest in (None, item.digest)]
+
+
+def find_requested_dataset(withdrawal: Withdrawal, withdrawals: Sequence[Withdrawal]) -> str | None:
+    """Return the dataset in which the steward named `withdrawal.donor`, or None if the site's `withdrawals` lack it.
+
+    Release 0.3.0 stored no `requested_dataset`, but wrote that dataset's tombstone first. After its deferred search,
+    the field names the searched dataset, in which the id may be another person's.
+    """
+    candidates = [item for item in withdrawals if withdrawal.donor in item.ids]
+    if not withdrawal.requested_dataset:
+        candidates = [min(candidates, key=lambda item: item.time)]
+    name = withdrawal.requested_dataset or withdrawal.dataset_name
+    has_id = any(item.dataset_name == name and withdrawal.donor in item.dataset_ids for item in candidates)
+    return name if has_id else None
 
 
 def replicate_tombstones(layout: SiteLayout) -> None:
