@@ -1,5 +1,6 @@
 """An export replaces no file of a source, and omits no notice."""
 
+import anndata
 import numpy as np
 import pandas as pd
 import pytest
@@ -61,3 +62,24 @@ def test_csv_export_replaces_only_an_export_or_an_empty_file(tmp_path):
     for _ in range(2):
         export_result(*arguments)
     assert "match_pair" in pd.read_csv(path)
+
+
+@pytest.mark.parametrize("element", ["csv", "parquet", "obs", "obsm", "uns"])
+def test_export_keeps_an_earlier_export_with_added_fields(tmp_path, element):
+    archive = extract_archive(tmp_path, "0.3.0")
+    path = tmp_path / f"result.{element if element in ('csv', 'parquet') else 'h5ad'}"
+    arguments = archive.get_node_directory("protein"), archive.run_ids["released"], path
+    for _ in range(2):
+        export_result(*arguments)
+    if element == "csv":
+        pd.read_csv(path).assign(reviewed=1).to_csv(path, index=False)
+    elif element == "parquet":
+        pd.read_parquet(path).assign(reviewed=1).to_parquet(path)
+    else:
+        cells = anndata.read_h5ad(path)
+        getattr(cells, element)["reviewed"] = cells.obs["match_score"].to_numpy()
+        cells.write_h5ad(path)
+    content = path.read_bytes()
+    with pytest.raises(InputError, match="reviewed"):
+        export_result(*arguments)
+    assert path.read_bytes() == content

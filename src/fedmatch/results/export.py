@@ -3,7 +3,9 @@
 A file is written in parts, so the imputed values are never all in memory.
 """
 
+import csv
 import os
+import re
 import tempfile
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -28,6 +30,10 @@ from fedmatch.results.fields import ResultFields
 from fedmatch.storage.hdf5 import write_hdf5_file
 
 _FORMULA_PATTERN = r"^(\s*[=+\-@]|[\t\r])"
+_EXPORTED_FIELD_PATTERN = re.compile(
+    r"|cell|x|y|imputed_.*|__index_level_0__|(obsm?/)?(match_.*|X_match)|obsm/spatial|uns/match|(obs|var)/_index", re.S
+)
+"""It includes the names under which pandas saves an index."""
 _NO_FEATURES = pd.DataFrame(index=pd.Index([], dtype=object))
 _WARNING = "inconclusive quality check"
 _NAMES_PER_WRITE = 2**16
@@ -170,6 +176,35 @@ def check_output_path(output_path: Path) -> None:
         raise InputError(f"the output {output_path} must end in one of {', '.join(_WRITERS)}")
     if output_path.is_dir() or not output_path.parent.is_dir():
         raise InputError(f"the output {output_path} must be a file in an existing directory")
+
+
+def _read_field_names(path: Path) -> list[str]:
+    if path.suffix.lower() == ".parquet":
+        return list(pyarrow.parquet.read_schema(path).names)
+    if path.suffix.lower() == ".csv":
+        with path.open(encoding="utf-8-sig", errors="replace", newline="") as text:
+            return next(csv.reader(text), [])
+    names = []
+    with h5py.File(path, "r", locking=False) as file:
+        for name, node in file.items():
+            if isinstance(node, h5py.Group):
+                names += [f"{name}/{child}" for child in node]
+            elif node.size:
+                names.append(name)
+    return names
+
+
+def check_no_added_fields(output_path: Path) -> None:
+    """Raise `InputError` if the file at `output_path` has a column or an element that no export has."""
+    try:
+        names = _read_field_names(output_path)
+    except (OSError, pa.ArrowInvalid, csv.Error):  # It is missing, empty or corrupt.
+        return
+    if added_names := [name for name in names if not _EXPORTED_FIELD_PATTERN.fullmatch(name)]:
+        raise InputError(
+            f"the output would overwrite {output_path}, whose field {added_names[0]!r} is not part of an export; "
+            "choose another output, or delete that file"
+        )
 
 
 def write_result(result: ResultFields, path: Path, suffix: str) -> None:

@@ -8,7 +8,7 @@ import anndata
 
 from fedmatch.errors import InputError
 from fedmatch.protocol.spec import PARTNER_SIDES
-from fedmatch.results.export import build_anndata, check_output_path, write_result
+from fedmatch.results.export import build_anndata, check_no_added_fields, check_output_path, write_result
 from fedmatch.results.fields import ResultFields
 from fedmatch.site.governance.staleness import check_site_is_current
 from fedmatch.site.storage.catalog import list_all_registrations
@@ -86,6 +86,7 @@ def export_result(
     check_output_path(output_path)
     layout = load_readable_layout(directory)
     _check_sources_are_kept(layout, output_path)
+    check_no_added_fields(output_path)
     with (
         open_fields(directory, run_id, label_column, accept_lost_releases) as fields,
         replace_output_file(layout, output_path) as temporary_path,

@@ -1,0 +1,8 @@
+# An export replaced an earlier one to which the user had added columns
+
+- **Found by** an independent review of the outputs.
+- **Symptom.** `site export` exited with 0, and the added columns were lost.
+- **Cause.** Any CSV file with `match_pair`, and any h5ad or Parquet file other than a source, counted as replaceable.
+- **Fix.** A file with a column or an element that no export has is refused.
+- **Test.** `test_export_keeps_an_earlier_export_with_added_fields` in `tests/site/test_export_targets.py`.
+- **Limit.** Edited values, and added fields that are named like exported ones, are not detected.
