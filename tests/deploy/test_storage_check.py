@@ -1,10 +1,16 @@
 """The storage finding of `fedmatch check`."""
 
+import os
 import resource
+import shutil
+import subprocess
+import sys
 import threading
+from types import SimpleNamespace
 
 import pytest
 
+from fedmatch.cli.node import create_node
 from fedmatch.deploy import diagnosis
 from fedmatch.deploy.local import LocalCluster
 from fedmatch.deploy.nodes import get_node_directory
@@ -41,3 +47,27 @@ def test_blocked_disk_fails(directory, monkeypatch):
     is_unblocked.set()
     assert not finding.is_ok
     assert "has not responded" in finding.detail
+
+
+def test_check_exits_while_its_probe_is_blocked(directory):
+    script = (
+        "import pathlib, sys, threading\n"
+        "from fedmatch.deploy import diagnosis\n"
+        "diagnosis._DISK_TIMEOUT_SECONDS = 0\n"
+        "diagnosis._write_probe_file = diagnosis._check_copies = lambda _: threading.Event().wait()\n"
+        "print(list(diagnosis.diagnose_node(pathlib.Path(sys.argv[1]), (), 0))[-1].detail)"
+    )
+    output = subprocess.check_output([sys.executable, "-c", script, directory], text=True, timeout=30)
+    assert f"the disk of {directory}" in output
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can change a file's owner")
+def test_mirror_that_root_recreates_belongs_to_the_owner_of_the_node(tmp_path, monkeypatch):
+    monkeypatch.setattr("fedmatch.storage.files._NODE_USER_IDS", set())
+    node_directory, mirror = tmp_path / "site", tmp_path / "disk/fedmatch/mirror"
+    create_node("site", node_directory, "north", ["hub=https://localhost:1"], mirror)
+    shutil.rmtree(mirror.parent)
+    os.chown(node_directory, 1234, 1234)
+    monkeypatch.setattr(diagnosis, "read_identity", lambda _: SimpleNamespace(name="north"))
+    diagnosis._check_storage(node_directory)
+    assert [path.stat().st_uid for path in (mirror, *mirror.parents[:2])] == [1234, 1234, 0]

@@ -1,9 +1,10 @@
 """Checks a node's configuration, certificate, policy and route to each server."""
 
 import os
+import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor, wait
+from concurrent.futures import Future, wait
 from contextlib import suppress
 from datetime import UTC, datetime
 from functools import partial
@@ -51,6 +52,10 @@ class Finding(msgspec.Struct, frozen=True):
     detail: str
     is_warning: bool = False
     """The node works, but a single fault would lose data."""
+
+
+class _BlockedDiskError(Exception):
+    """It ends the diagnosis, because the later checks would block on the same disk."""
 
 
 def _run_check(subject: str, check: Callable[[], str]) -> Finding:
@@ -123,11 +128,18 @@ def _write_probe_file(directory: Path) -> None:
 
 
 def _check_writable(directory: Path) -> None:
-    executor = ThreadPoolExecutor(1)
-    probe = executor.submit(_write_probe_file, directory)
-    executor.shutdown(wait=False)
+    probe: Future[None] = Future()
+
+    def run_probe() -> None:
+        try:
+            _write_probe_file(directory)
+            probe.set_result(None)
+        except OSError as error:
+            probe.set_exception(error)
+
+    threading.Thread(target=run_probe, daemon=True).start()  # An executor's thread would be joined at exit.
     if wait([probe], _DISK_TIMEOUT_SECONDS).not_done:
-        raise UnavailableError(f"the disk of {directory} has not responded for {_DISK_TIMEOUT_SECONDS:.0f} s")
+        raise _BlockedDiskError(f"the disk of {directory} has not responded for {_DISK_TIMEOUT_SECONDS:.0f} s")
     try:
         probe.result()
     except OSError as error:
@@ -145,7 +157,7 @@ def _check_storage(directory: Path) -> str:
     layout = load_layout(directory)
     directories = layout.data_directory, layout.mirror_directory
     for path in directories:
-        create_directory(path)
+        create_directory(path, owner_path=directory)
         _check_writable(path)
     check_mirror_owner(layout, read_identity(directory).name)
     layout.record_mount_points()
@@ -239,6 +251,13 @@ def _wait_for_sites(directory: Path, sites: Sequence[str], timeout_seconds: floa
 
 def diagnose_node(directory: Path, awaited_sites: Sequence[str], timeout_seconds: float) -> Iterator[Finding]:
     """Yield the result of each check that the earlier ones make possible."""
+    try:
+        yield from _run_checks(directory, awaited_sites, timeout_seconds)
+    except _BlockedDiskError as error:
+        yield Finding("storage", False, str(error))
+
+
+def _run_checks(directory: Path, awaited_sites: Sequence[str], timeout_seconds: float) -> Iterator[Finding]:
     config = load_node_config(directory)
     yield (certificate := _run_check("certificate", partial(_check_certificate, directory)))
     if not certificate.is_ok:

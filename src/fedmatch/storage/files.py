@@ -27,11 +27,11 @@ def register_node_owner(node_directory: Path) -> None:
             _NODE_USER_IDS.add(user_id)
 
 
-def inherit_owner(path: Path) -> None:
-    """Give the new file or directory `path` the owner of its parent, if that user is in `_NODE_USER_IDS`."""
+def inherit_owner(path: Path, owner_path: Path | None = None) -> None:
+    """Give the new `path` the owner of `owner_path` or else of its parent, if that user is in `_NODE_USER_IDS`."""
     with suppress(OSError):  # The file system or the container forbids it.
-        if _NODE_USER_IDS and (parent := path.parent.stat()).st_uid in _NODE_USER_IDS:
-            os.chown(path, parent.st_uid, parent.st_gid, follow_symlinks=False)
+        if _NODE_USER_IDS and (owner := (owner_path or path.parent).stat()).st_uid in _NODE_USER_IDS:
+            os.chown(path, owner.st_uid, owner.st_gid, follow_symlinks=False)
 
 
 @contextmanager
@@ -57,12 +57,12 @@ def sync_path(path: Path) -> None:
         os.fsync(descriptor)
 
 
-def create_directory(directory: Path) -> None:
+def create_directory(directory: Path, owner_path: Path | None = None) -> None:
     """Create `directory` and its missing parents durably, accessible to the owner only."""
     if not directory.is_dir():
-        create_directory(directory.parent)
+        create_directory(directory.parent, owner_path)
         directory.mkdir(mode=0o700, exist_ok=True)
-        inherit_owner(directory)
+        inherit_owner(directory, owner_path)
         sync_path(directory.parent)
 
 

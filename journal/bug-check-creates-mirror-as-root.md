@@ -1,0 +1,7 @@
+# Root's `check` recreated a missing mirror with root as its owner
+
+- **Found by** an independent test of commands run as root.
+- **Symptom.** Below a parent that root owns, the new mirror belonged to root, with mode 0700.
+- **Cause.** A new directory got only the owner of its parent.
+- **Fix.** `check` gives the directories that it creates the owner of the node directory.
+- **Test.** `test_mirror_that_root_recreates_belongs_to_the_owner_of_the_node` in `tests/deploy/test_storage_check.py`.
