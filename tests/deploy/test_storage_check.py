@@ -71,3 +71,12 @@ def test_mirror_that_root_recreates_belongs_to_the_owner_of_the_node(tmp_path, m
     monkeypatch.setattr(diagnosis, "read_identity", lambda _: SimpleNamespace(name="north"))
     diagnosis._check_storage(node_directory)
     assert [path.stat().st_uid for path in (mirror, *mirror.parents[:2])] == [1234, 1234, 0]
+
+
+@pytest.mark.parametrize("final_count", [0, 1])
+def test_only_an_erasure_that_stays_incomplete_is_reported(tmp_path, monkeypatch, final_count):
+    cluster = LocalCluster.create(tmp_path / "cluster", ["north"], 1, 1, NodeConfig())
+    directory = get_node_directory(cluster.directory, "north")
+    counts = iter([1])
+    monkeypatch.setattr(diagnosis, "count_pending_erasures", lambda _: next(counts, final_count))
+    assert [finding.subject for finding in diagnosis._check_datasets(directory)] == ["erasures"] * final_count

@@ -30,7 +30,7 @@ from fedmatch.site.governance.inventory import list_dataset_statuses
 from fedmatch.site.governance.policy import Policy, load_policy
 from fedmatch.site.governance.removal import list_runs
 from fedmatch.site.storage.catalog import list_registrations
-from fedmatch.site.storage.layout import load_layout
+from fedmatch.site.storage.layout import SiteLayout, load_layout
 from fedmatch.site.storage.ownership import check_mirror_owner
 from fedmatch.site.storage.stores import repair_stored_files
 from fedmatch.storage.files import create_directory
@@ -41,6 +41,7 @@ from fedmatch.transport.proxy import select_proxy
 
 _TIMEOUT_SECONDS = 5.0
 _POLL_SECONDS = 0.2
+_ERASURE_TIMEOUT_SECONDS = 5.0
 _DISK_TIMEOUT_SECONDS = 30.0
 _PROBE_BYTES = 64 << 10
 """A full disk still accepts an empty file, and some file systems store a small one in its inode."""
@@ -175,6 +176,14 @@ def _check_mirror_location(directory: Path) -> Iterator[Finding]:
         yield Finding("mirror", True, detail, is_warning=True)
 
 
+def _wait_for_erasures(layout: SiteLayout) -> int:
+    """Return the number of erasures that are still pending after a concurrent removal has had time to end."""
+    deadline = time.monotonic() + _ERASURE_TIMEOUT_SECONDS
+    while (count := count_pending_erasures(layout)) and time.monotonic() < deadline:
+        time.sleep(0.1)
+    return count
+
+
 def _check_datasets(directory: Path) -> Iterator[Finding]:
     """Read every stored dataset completely. The steward has to act on each finding that is not ok."""
     layout = load_layout(directory)
@@ -187,7 +196,7 @@ def _check_datasets(directory: Path) -> Iterator[Finding]:
             subject = f"dataset {status.name}" + (f" {status.digest[:12]}" if status.state == "superseded" else "")
             is_ok = status.is_intact and not (status.problem and status.state in ("published", "withdrawn"))
             yield Finding(subject, is_ok, status.problem or f"{status.state}; both copies are intact")
-        if count := count_pending_erasures(layout):
+        if count := _wait_for_erasures(layout):
             detail = f"{count} removal(s) or withdrawal(s) are incomplete; start the site, or read its log"
             yield Finding("erasures", False, detail)
     except (FedmatchError, OSError) as error:
