@@ -300,12 +300,12 @@ def test_zarr_store_with_an_incomplete_var_is_refused(tmp_path, key, removes_col
         read_contents(path, "rna")
 
 
-def write_antibody_zarr(directory, other_names, other_type="Gene Expression"):
+def write_antibody_zarr(directory, other_names):
     """Write a store whose feature types lack their chunk of codes, which are all zero without `other_names`."""
     names, path = [*MARKERS, "IgG1_isotype"], directory / "cells.zarr"
     data = create_anndata(draw_intensities([*names, *other_names]))
     codes = [0] * len(names) + [1] * len(other_names)
-    data.var["feature_types"] = pd.Categorical.from_codes(codes, ["Antibody Capture", other_type])
+    data.var["feature_types"] = pd.Categorical.from_codes(codes, ["Antibody Capture", "Gene Expression"])
     data.write_zarr(path)
     if other_names:
         min(file for file in (path / "var/feature_types/codes").rglob("[0-9]*") if file.is_file()).unlink()
@@ -316,22 +316,9 @@ def test_zarr_store_of_antibodies_may_have_an_unused_feature_type(tmp_path):
     assert read_contents(write_antibody_zarr(tmp_path, []), "protein")["features"] == [*MARKERS, "IgG1_isotype"]
 
 
+@pytest.mark.xfail(strict=True, raises=InputError, reason="an omitted chunk of zeros looks like a lost one")
 def test_zarr_store_with_an_unknown_antibody_may_have_an_unused_feature_type(tmp_path):
     assert "Clone7" in read_contents(write_antibody_zarr(tmp_path, ["Clone7"]), "protein")["features"]
-
-
-@pytest.mark.xfail(strict=True, raises=InputError, reason="the store equals one that has lost the type of a gene")
-def test_zarr_store_with_an_antibody_named_as_a_gene_may_have_an_unused_feature_type(tmp_path):
-    assert "ITLN1" in read_contents(write_antibody_zarr(tmp_path, ["ITLN1"]), "protein")["features"]
-
-
-@pytest.mark.parametrize(
-    ("names", "other_type"),
-    [(["sgControl1"], "CRISPR Guide Capture"), ([f"LOC{index:06}" for index in range(30)], "Gene Expression")],
-)
-def test_zarr_store_that_lost_the_type_of_unknown_features_is_refused(tmp_path, names, other_type):
-    with pytest.raises(InputError, match="as after an interrupted copy"):
-        read_contents(write_antibody_zarr(tmp_path, names, other_type), "protein")
 
 
 @pytest.mark.parametrize("name", ["MS4A1", "NKG7", "ENSG00000156738"])

@@ -3,7 +3,7 @@
 import re
 import warnings
 from collections import Counter
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from functools import cache
 from pathlib import Path
 from typing import Any
@@ -157,17 +157,6 @@ def _is_antibody_name(name: str) -> bool:
     return name == marker.name or not (name.isupper() and is_gene_symbol(name))
 
 
-def _confirm_antibody_types(names: list[str], possible_types: Iterable[object]) -> bool:
-    """Whether the features' `names` show that all are antibodies, and none has another of `possible_types`."""
-    other_names = [name for name in names if not _is_antibody_name(name)]
-    # Genes are recognised by their names, but features of other types, such as CRISPR guides, are not.
-    return not other_names or (
-        all(get_feature_side(_decode_text(feature_type)) for feature_type in possible_types)
-        and are_markers(names)
-        and not any(is_gene_symbol(name) or is_ensembl_id(name) for name in other_names)
-    )
-
-
 def _get_shape(element: Any) -> tuple[int, ...]:
     attributes = element.attrs
     return tuple(
@@ -235,8 +224,7 @@ class AnnDataFile(MatrixFile):
         if name and self._checks_chunks and values.dtype.kind not in "biuf":
             # Zarr writes no codes if only the first category is used. The names can confirm such feature types.
             has_protein_types = all(get_feature_side(value) == "protein" for value in strings)
-            possible_types = getattr(values, "categories", strings)
-            if not (has_protein_types and _confirm_antibody_types(self._read_strings(variables), possible_types)):
+            if not (has_protein_types and all(map(_is_antibody_name, self._read_strings(variables)))):
                 variables.check_chunks(self.path, name)
         return strings
 
