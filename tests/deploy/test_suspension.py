@@ -25,6 +25,8 @@ def test_match_continues_after_a_timeout_of_each_request_and_a_pause(tmp_path, m
             if name in pending_faults:
                 pending_faults.remove(name)
                 raise UnavailableError("timed out")
+            if name == "submit_plan":  # The run may have ended before the retry, and then nothing would be polled.
+                return replace(result, state="queued")
             if name == "wait_for_run" and "pause" in pending_faults:
                 pending_faults.remove("pause")
                 return replace(result, state="paused", reason="site rna has been unreachable for 130 s")

@@ -3,6 +3,7 @@
 import sqlite3
 import time
 from contextlib import ExitStack, closing
+from operator import attrgetter
 
 import numpy as np
 import pytest
@@ -99,10 +100,12 @@ def test_slow_site_does_not_take_all_capacity_of_its_partner(cluster, reference)
 
 
 def test_absent_site_does_not_block_the_replay_of_other_runs(cluster, reference):
-    sites = ("protein-2", "rna-1")
-    other_run_ids = [submit_run(cluster, OTHER_SITES) for _ in range(17)]
-    # The run id that sorts last is the one that a bounded list of lost results would omit.
-    plan = wait_until(lambda: (plan := cluster.client.plan_run(*sites)).run_id > max(other_run_ids) and plan)
+    # The run id that sorts last is the one that a bounded list of lost results would omit. Ids are random, so the
+    # 17 lowest of 60 are compared with the highest of 60; those are out of order with a probability below 1e-18.
+    plan = max((cluster.client.plan_run("protein-2", "rna-1") for _ in range(60)), key=attrgetter("run_id"))
+    other_plans = sorted((cluster.client.plan_run(*OTHER_SITES) for _ in range(60)), key=attrgetter("run_id"))[:17]
+    other_run_ids = [cluster.client.submit_plan(other_plan).run_id for other_plan in other_plans]
+    assert plan.run_id > max(other_run_ids)
     cluster.client.submit_plan(plan)
     assert {cluster.wait_for_end(run_id).state for run_id in (*other_run_ids, plan.run_id)} == {"succeeded"}
     expected_export, site = describe_result(cluster, "protein-2", plan.run_id), cluster.nodes["protein-2"]
