@@ -72,3 +72,23 @@ def test_earlier_fields_are_dropped_without_their_list_in_uns(result_path):
     data = anndata.AnnData(obs=pd.DataFrame({name: [1] for name in columns}, index=["b"]))
     fedmatch.annotate(data, result_path)
     assert data.obs.columns.tolist() == ["match_label_curated", "match_pair"]
+
+
+@pytest.mark.parametrize("entry", ["yes", 3, ["a"], pd.DataFrame({"own": [7]})], ids=["str", "int", "list", "frame"])
+def test_own_match_entry_in_uns_is_refused_and_kept(result_path, entry):
+    data = anndata.AnnData(obs=pd.DataFrame(index=["b"]))
+    data.uns["match"] = entry
+    with pytest.raises(InputError, match=rf"data.uns\['match'\] is of type {type(entry).__name__}.*rename"):
+        fedmatch.annotate(data, result_path)
+    with pytest.raises(InputError, match=r"rna.uns\['match'\] is of type"):
+        fedmatch.match(anndata.AnnData(np.eye(3)), data)
+    assert data.uns["match"] is entry
+    assert data.obs.columns.empty
+
+
+def test_file_with_its_own_match_entry_is_no_export(tmp_path):
+    data = create_result(["a"])
+    data.uns["match"] = "yes"
+    data.write_h5ad(tmp_path / "cells.h5ad")
+    with pytest.raises(InputError, match="is not an output"):
+        fedmatch.annotate(create_result(["a"]), tmp_path / "cells.h5ad")

@@ -1,5 +1,6 @@
 """Copies a result into the user's own AnnData."""
 
+from collections.abc import Mapping
 from pathlib import Path
 
 import anndata
@@ -21,7 +22,7 @@ def read_export(path: Path) -> anndata.AnnData:
         result = anndata.read_h5ad(path)
     except OSError as error:
         raise convert_read_error(error, f"cannot read {path} as an h5ad file: {error}") from error
-    if "match" not in result.uns or "X_match" not in result.obsm:
+    if not isinstance(result.uns.get("match"), Mapping) or "X_match" not in result.obsm:
         raise InputError(f"{path} is not an output of `fedmatch match` or `fedmatch site export`")
     return result
 
@@ -32,6 +33,11 @@ def check_target(data: anndata.AnnData, name: str = "data") -> None:
         raise InputError(f"{name} is a view of a backed AnnData, which cannot be annotated; pass {name}.to_memory()")
     if not data.obs_names.astype(str).is_unique:
         raise InputError(f"{name} has repeated cell names; call obs_names_make_unique() before taking a subset")
+    if not isinstance(entry := data.uns.get("match", {}), Mapping):
+        raise InputError(
+            f"{name}.uns['match'] is of type {type(entry).__name__}, and the result would replace it; "
+            "rename or delete that entry"
+        )
 
 
 def _fill_labels(labels: pd.Categorical, missing_label: str) -> pd.Categorical:
