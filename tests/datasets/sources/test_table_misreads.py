@@ -162,3 +162,23 @@ def test_panel_draft_names_a_column_with_surrounding_spaces(tmp_path):
 def test_genes_with_a_genome_suffix_are_linkable(template):
     genes = list(map(template.format, ["CD3E", "HLA-DRA", "MS4A1", "A1BG"]))
     assert select_linkable_genes(genes, ()) == genes[:3]
+
+
+IMPUTED_NAMES = ["imputed_CD3E", "imputed_CD8A", "imputed_FCGR3A"]
+
+
+@pytest.mark.parametrize("markers", [MARKERS, ["m_1", "m_2", "m_3"]])
+@pytest.mark.parametrize("index", [0, 2, 6])
+def test_imputed_columns_of_an_export_are_no_markers(tmp_path, markers, index):
+    values = draw_intensities([*markers[:index], *IMPUTED_NAMES, *markers[index:]])
+    values.loc[3, IMPUTED_NAMES] = np.nan  # An unmatched cell.
+    for path in (write_table(tmp_path, values), write_h5ad(tmp_path, create_anndata(values))):
+        assert read_contents(path, "protein")["features"] == markers
+
+
+def test_imputed_columns_alone_are_read_only_as_genes_or_on_request(tmp_path):
+    path = write_table(tmp_path, draw_intensities(IMPUTED_NAMES))
+    with pytest.raises(InputError, match=r"imputed, not measured.*--keep-feature 'imputed_\*'"):
+        read_contents(path, "protein")
+    assert read_contents(path, "protein", keep_features=("imputed_*",))["features"] == IMPUTED_NAMES
+    assert read_contents(path, "rna")["features"] == IMPUTED_NAMES

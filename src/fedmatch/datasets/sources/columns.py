@@ -35,6 +35,7 @@ AXES: tuple[Role, Role] = ("x", "y")
 KEPT_REASON = "kept on request"
 PANEL_REASON = "panel file"
 _DROPPED_REASON = "dropped on request"
+IMPUTED_REASON = "imputed, not measured"
 _MAX_CODE_COUNT = 20
 """The number of distinct numbers that a text column may have without being a measurement with placeholders."""
 MAX_USUAL_PANEL_SIZE = 400
@@ -266,6 +267,9 @@ def classify_columns(
     for index, column in enumerate(columns):
         if not _is_numeric(column):
             assigned[index] = Assignment("annotation", column.name, "text")
+        elif side == "protein" and column.name.startswith("imputed_") and not column.feature_type:
+            # An export has a column imputed_GENE for each gene that the partner has released.
+            assigned[index] = Assignment("ignore", column.name, IMPUTED_REASON)
         elif column_sides and column_sides[index] != side:
             is_annotation = not column.feature_type and is_annotation_among_genes(column.name)
             feature_type = column.feature_type or _FEATURE_TYPES[column_sides[index] or side][0]

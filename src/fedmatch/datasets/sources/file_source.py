@@ -51,7 +51,13 @@ from fedmatch.datasets.sources.checks import (
     compute_row_totals,
     is_object_column,
 )
-from fedmatch.datasets.sources.columns import AXES, KEPT_REASON, classify_columns, describe_unused_markers
+from fedmatch.datasets.sources.columns import (
+    AXES,
+    IMPUTED_REASON,
+    KEPT_REASON,
+    classify_columns,
+    describe_unused_markers,
+)
 from fedmatch.datasets.sources.compensation import APPLIED, DECISION_KEY, TRANSFORMED, check_decisions
 from fedmatch.datasets.sources.file_states import FileStates
 from fedmatch.datasets.sources.hdf5_pool import Hdf5Pool
@@ -270,6 +276,8 @@ class FileSource(CellSource):
         for header in self._headers:
             if not header.get_keys("feature"):
                 message = f"cannot read {header.path}: the matrix is empty: it has no marker or gene columns"
+                if any(item.reason == IMPUTED_REASON for item in header.assignments):
+                    message += f", except those that are {IMPUTED_REASON}; --keep-feature 'imputed_*' reads them"
                 raise PanelRequiredError(message, self.describe_columns())
         names = [name for name in self._get_column_names("annotation", "id", *AXES) if name]
         for part in self._parts:
