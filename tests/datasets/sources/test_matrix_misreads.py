@@ -15,6 +15,7 @@ from scipy.sparse import csr_matrix
 from fedmatch.datasets.inspection import read_source_names
 from fedmatch.datasets.options import PrepareOptions
 from fedmatch.datasets.sources.base import Exclusion
+from fedmatch.datasets.sources.zarr_chunks import MissingChunkError
 from fedmatch.errors import InputError
 from fedmatch.links.table import get_linkable_genes
 from tests.datasets.sources.reading import open_files, read_contents
@@ -205,6 +206,22 @@ def test_zarr_column_may_omit_a_chunk_only_within_a_run(tmp_path):
         write_chunked_donors(path, codes)[0].unlink()
         with open_files([path], "rna") as source, pytest.raises(InputError, match="lacks the chunk obs/donor/codes"):
             source.read_column("donor")
+
+
+@pytest.mark.xfail(strict=True, raises=MissingChunkError, reason="an omitted chunk of zeros looks like a lost one")
+def test_first_donor_may_end_at_a_chunk_boundary_of_a_zarr_column(tmp_path):
+    path, codes = tmp_path / "cells.zarr", [0] * 100 + [1] * 300
+    assert len(write_chunked_donors(path, codes)) == 3
+    with open_files([path], "rna") as source:
+        assert source.read_column("donor").codes.tolist() == codes
+
+
+def test_zarr_column_that_lost_the_chunk_with_its_first_donor_is_refused(tmp_path):
+    """Its files equal those of the previous test, in which 40 more cells belong to the first donor."""
+    path = tmp_path / "cells.zarr"
+    write_chunked_donors(path, [0] * 60 + [1] * 340)[0].unlink()
+    with open_files([path], "rna") as source, pytest.raises(InputError, match="lacks the chunk obs/donor/codes"):
+        source.read_column("donor")
 
 
 @pytest.mark.parametrize("key", ["obsm/spatial", "obsm/protein/CD4", "obs/donor", "obs/label/categories"])
