@@ -83,10 +83,14 @@ def split_sample_prefixes(samples: Sequence[Sample], cell_names: pa.Array) -> tu
     return pair_names(prefixes, pc.unique(prefixes)), pc.replace_substring_regex(cell_names, pattern, "")
 
 
+def find_sample_indices(samples: Sequence[Sample], cell_names: pa.Array) -> Array:
+    """Return the index into `samples` of the file of each of `cell_names`, or -1."""
+    if len(samples) < 2:
+        return np.full(len(cell_names), len(samples) - 1)
+    prefixes = pc.struct_field(pc.extract_regex(cell_names, _create_prefix_pattern(samples)), 0)
+    return np.asarray(pc.index_in(prefixes, pa.array([sample.name for sample in samples], prefixes.type)).fill_null(-1))
+
+
 def list_sample_names(samples: Sequence[Sample], cell_names: pa.Array) -> set[str]:
     """Return the names of the `samples` with one of `cell_names`, which start with them if there are several."""
-    names = [sample.name for sample in samples]
-    if len(names) < 2 or len(cell_names) == 0:
-        return set(names if len(cell_names) else ())
-    matches = pc.extract_regex(cell_names, _create_prefix_pattern(samples))
-    return set(pc.unique(pc.struct_field(matches, 0)).drop_null().to_pylist())
+    return {samples[index].name for index in np.unique(find_sample_indices(samples, cell_names)) if index >= 0}

@@ -15,6 +15,7 @@ from fedmatch.site.storage.tombstones import list_withdrawals
 from tests.site.governance.cohorts import REMAINING_COUNTS, get_persons, rename_donors
 from tests.system.commands import run_command
 
+ORIGINAL_IDS = ["P0", "P1", "P2", "P3", "P4", "P5"]
 SWAPPED_IDS = ["P1", "P0", "P2", "P3", "P4", "P5"]
 
 
@@ -80,28 +81,76 @@ def test_dataset_with_the_earlier_ids_is_refused_after_the_correction(site, coho
         site.withdraw_donor("blood", "P1")
 
 
-def test_swap_in_the_sample_sheet_is_refused(site, cohort, capsys):
-    def write_sheet(ids):
-        path.write_text("file,patient\n" + "".join(f"file{index}.h5ad,{item}\n" for index, item in enumerate(ids)))
+def write_sheet(site, ids, header="file,patient", file_pattern="file{}.h5ad"):
+    """`ids` has the id of each person's file, or None for no row."""
+    rows = [f"{file_pattern.format(person)},{donor}\n" for person, donor in enumerate(ids) if donor is not None]
+    (site.directory / "sheet.csv").write_text(f"{header}\n" + "".join(rows))
 
-    for person in range(6):
-        site.write_source(f"file{person}", cohort[get_persons(cohort) == person])
-    path = site.directory / "sheet.csv"
-    write_sheet(sorted(SWAPPED_IDS))
-    options = "--side", "protein", "--name", "blood", "--donor-column", "patient", "--lineages", "none"
-    sources = sorted(site.directory.glob("file*.h5ad"))
-    run_command("site", "prepare", *sources, "--samples", path, "--directory", site.layout.directory, *options)
-    write_sheet(SWAPPED_IDS)
+
+def prepare_sheet(site, name, *arguments):
+    options = "--side", "protein", "--name", name, "--donor-column", "patient", "--lineages", "none"
+    arguments += "--samples", site.directory / "sheet.csv", "--directory", site.layout.directory
+    run_command("site", "prepare", *arguments, *options)
+
+
+def write_files(site, cohort, prefix="file"):
+    return [site.write_source(f"{prefix}{person}", cohort[get_persons(cohort) == person]) for person in range(6)]
+
+
+def test_swap_in_the_sample_sheet_is_refused(site, cohort, capsys):
+    write_sheet(site, ORIGINAL_IDS)
+    prepare_sheet(site, "blood", *write_files(site, cohort))
+    write_sheet(site, SWAPPED_IDS)
     with pytest.raises(InputError, match="nothing was withdrawn"):
         site.withdraw_donor("blood", "P1")
     site.withdraw_donor("blood", "P5")
-    write_sheet(SWAPPED_IDS[:5])
+    write_sheet(site, SWAPPED_IDS[:5])
     with pytest.raises(InputError, match="nothing was withdrawn"):
         site.withdraw_donor("blood", "P1")
     assert site.count_cells("blood") == [200] * 5 + [0]
-    path.unlink()
+    (site.directory / "sheet.csv").unlink()
     site.withdraw_donor("blood", "P1")
     assert "could not be checked for corrected donor ids" in capsys.readouterr().out
+
+
+@pytest.mark.parametrize("is_source_deleted", [False, True])
+def test_swap_is_refused_after_further_edits_of_the_sample_sheet(site, cohort, is_source_deleted):
+    write_sheet(site, ORIGINAL_IDS)
+    prepare_sheet(site, "blood", *(paths := write_files(site, cohort)))
+    for path in paths if is_source_deleted else ():
+        path.unlink()
+    both_edits = {"header": "file,Subject", "file_pattern": "archive/file{}.h5ad"}
+    for edits in ({"header": "file,Patient"}, {"file_pattern": "archive/file{}.h5ad"}, both_edits):
+        write_sheet(site, SWAPPED_IDS, **edits)
+        with pytest.raises(InputError, match="nothing was withdrawn"):
+            site.withdraw_donor("blood", "P1")
+    write_sheet(site, SWAPPED_IDS, header="file,patient\n,P9")  # A donor who has no file yet.
+    with pytest.raises(InputError, match="nothing was withdrawn"):
+        site.withdraw_donor("blood", "P1")
+    write_sheet(site, ORIGINAL_IDS, **both_edits)
+    site.withdraw_donor("blood", "P1")
+    assert site.count_cells("blood", 0) == REMAINING_COUNTS
+
+
+def test_file_without_an_id_in_the_sample_sheet_is_reported(site, cohort, capsys):
+    write_sheet(site, ORIGINAL_IDS)
+    prepare_sheet(site, "blood", *write_files(site, cohort))
+    write_sheet(site, ORIGINAL_IDS, file_pattern="renamed{}.h5ad")
+    site.withdraw_donor("blood", "P1")
+    assert "has no id for" in capsys.readouterr().out
+    assert site.count_cells("blood") == REMAINING_COUNTS
+
+
+def test_advice_resolves_a_swap_after_the_deletion_of_the_donors_row(site, cohort):
+    write_sheet(site, ORIGINAL_IDS)
+    prepare_sheet(site, "blood", *write_files(site, cohort))
+    write_sheet(site, [None, *SWAPPED_IDS[1:]])
+    with pytest.raises(InputError, match="restore any deleted rows"):
+        site.withdraw_donor("blood", "P1")
+    write_sheet(site, SWAPPED_IDS)
+    prepare_sheet(site, "corrected")
+    site.withdraw_donor("corrected", "P1")
+    assert site.count_cells("blood", 0) == site.count_cells("corrected") == [0] + [200] * 5
 
 
 @pytest.mark.parametrize("is_deleted", [False, True])

@@ -3,8 +3,9 @@
 import os
 import re
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
+from typing import NamedTuple
 
 from fedmatch.datasets.sources.base import Sample
 from fedmatch.delimited import MISSING_VALUES, read_records
@@ -52,30 +53,77 @@ def _parse_file_name(pattern: str, path: Path) -> dict[str, str]:
     return dict(zip(fields, shortest.groups(), strict=True))
 
 
+class _Row(NamedTuple):
+    line_number: int
+    name: str
+    path: Path
+    annotations: dict[str, str]
+
+
+def _read_rows(sheet_path: Path) -> Iterator[_Row]:
+    for line_number, record in read_records(sheet_path, (_FILE_COLUMN,)):
+        name = record.pop(next(key for key in record if key.lower() == _FILE_COLUMN)).replace("\\", "/")
+        annotations = {key: "" if value in MISSING_VALUES else value for key, value in record.items()}
+        yield _Row(line_number, name, Path(os.path.abspath(sheet_path.parent / name)), annotations)  # noqa: PTH100
+
+
+def _match_paths(row: _Row, paths: Sequence[Path]) -> list[Path]:
+    if row.path in paths or not paths:
+        return [row.path]
+    return [path for path in paths if path.as_posix().endswith(f"/{row.name}")]
+
+
 def _read_sample_sheet(sheet_path: Path, paths: Sequence[Path]) -> dict[Path, dict[str, str]]:
     """Return the annotations of the listed `paths`, or of every file in the sheet if there are no `paths`."""
     rows: dict[Path, dict[str, str]] = {}
-    for line_number, record in read_records(sheet_path, (_FILE_COLUMN,)):
-        name = record.pop(next(key for key in record if key.lower() == _FILE_COLUMN)).replace("\\", "/")
-        if name in MISSING_VALUES:
-            raise InputError(f"{sheet_path}, line {line_number}: the {_FILE_COLUMN} field is empty")
-        listed = Path(os.path.abspath(sheet_path.parent / name))  # noqa: PTH100
-        matches = [path for path in paths if path.as_posix().endswith(f"/{name}")]
-        if listed in paths or not paths:
-            matches = [listed]
+    for row in _read_rows(sheet_path):
+        location, matches = f"{sheet_path}, line {row.line_number}", _match_paths(row, paths)
+        if row.name in MISSING_VALUES:
+            raise InputError(f"{location}: the {_FILE_COLUMN} field is empty")
         if len(matches) > 1 or not rows.keys().isdisjoint(matches):
-            raise InputError(f"{sheet_path}, line {line_number}: {name!r} is listed twice or denotes several files")
-        for path in matches:
-            rows[path] = {key: "" if value in MISSING_VALUES else value for key, value in record.items()}
+            raise InputError(f"{location}: {row.name!r} is listed twice or denotes several files")
+        rows |= dict.fromkeys(matches, row.annotations)
     return rows
 
 
-def read_sheet_column(sheet_path: Path, paths: Sequence[Path], column: str) -> tuple[dict[Path, str], set[str]]:
-    """Return the value in `column` of each of `paths` that the sheet lists, and the values of all its rows."""
+def _list_id_columns(rows: Sequence[_Row], samples: Sequence[Sample], column: str) -> list[str]:
+    """Return `column`, or if it was renamed, the new columns that have at least half of the ids of `samples`."""
+    header, ids = rows[0].annotations if rows else {}, {sample.annotations.get(column) for sample in samples}
+    if column in header:
+        return [column]
+    new_columns = (name for name in header if name not in samples[0].annotations)
+    return [name for name in new_columns if 2 * len(ids & {row.annotations[name] for row in rows}) >= len(ids)]
+
+
+def _find_moved_rows(rows: Sequence[_Row], directory: Path, sample: Sample) -> list[_Row]:
+    """Return the `rows` that end with `sample.path`, and with the most parts of `directory` before it."""
+    parts = (directory / sample.path).parts
+    for part_count in range(len(parts), len(Path(sample.path).parts) - 1, -1):
+        if matches := [row for row in rows if row.path.parts[-part_count:] == parts[-part_count:]]:
+            return matches
+    return []
+
+
+def read_sheet_column(
+    sheet_path: Path, directory: Path, samples: Sequence[Sample], column: str
+) -> tuple[dict[str, str], set[str]]:
+    """Return the present value in `column` for each `Sample.path` that has one, and the values of all rows.
+
+    The sheet may have been edited since `samples` were collected. Of several values, a changed one is returned.
+    """
     if not sheet_path.is_file():  # Reading a pipe again would block.
         raise InputError(f"the sample sheet {sheet_path} is missing or not a regular file")
-    values = {path: row[column] for path, row in _read_sample_sheet(sheet_path, paths).items() if column in row}
-    return values, {record.get(column, "") for _, record in read_records(sheet_path, (_FILE_COLUMN,))}
+    rows, paths = list(_read_rows(sheet_path)), [directory / sample.path for sample in samples]
+    columns, values = _list_id_columns(rows, samples, column), {}
+    rows_by_path: dict[Path | None, list[_Row]] = {}
+    for row in rows:
+        matches = _match_paths(row, paths)
+        rows_by_path.setdefault(matches[0] if len(matches) == 1 else None, []).append(row)
+    for path, sample in zip(paths, samples, strict=True):
+        sample_rows = rows_by_path.get(path) or _find_moved_rows(rows_by_path.get(None, []), directory, sample)
+        if candidates := {row.annotations[name] for row in sample_rows for name in columns} - {""}:
+            values[sample.path] = min(candidates - {sample.annotations.get(column, "")} or candidates)
+    return values, {row.annotations[name] for row in rows for name in columns}
 
 
 def collect_samples(

@@ -214,9 +214,10 @@ class WithdrawalSearch:
         )
         if not is_repetition:
             raise InputError(
-                f"nothing was withdrawn, because dataset {conflict}. If that column is right, pass a dataset that was "
-                f"prepared with it, under another name, as --dataset, which also covers {cells.name}. Otherwise "
-                "restore the edited file or move it away, and repeat this command"
+                f"nothing was withdrawn, because dataset {conflict}. If that column is right, restore any deleted rows "
+                "and files of the donor with their right id, prepare the source under another name, and pass that as "
+                f"--dataset, which also covers {cells.name}. If the dataset's ids are right, restore the edited file "
+                "or move it away, and repeat this command"
             )
         self._scope.notes.append(f"Dataset {conflict}. The dataset's ids were used.")
 
