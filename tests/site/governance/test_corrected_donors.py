@@ -12,7 +12,7 @@ from fedmatch.site.governance.withdrawal import repeat_withdrawal
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.supersessions import mark_superseded
 from fedmatch.site.storage.tombstones import list_withdrawals
-from tests.site.governance.cohorts import REMAINING_COUNTS, get_persons, rename_donors
+from tests.site.governance.cohorts import REMAINING_COUNTS, create_cohort, get_persons, rename_donors
 from tests.system.commands import run_command
 
 ORIGINAL_IDS = ["P0", "P1", "P2", "P3", "P4", "P5"]
@@ -179,6 +179,25 @@ def test_later_preparation_keeps_the_other_donor_of_a_corrected_swap(site, cohor
     assert site.count_cells("later") == site.count_cells("corrected")
     with pytest.raises(InputError, match="who was withdrawn"):
         site.prepare_cells("uncorrected", cohort)
+
+
+@pytest.mark.parametrize("has_sheet", [False, True])
+def test_overlapping_pseudonyms_keep_the_original_id_out_of_other_sources(site, cohort, has_sheet):
+    def prepare_ids(name, ids):
+        if has_sheet:
+            write_sheet(site, ids)
+            prepare_sheet(site, name)
+        else:
+            site.prepare_source(name, site.write_source("blood", rename_donors(cohort, ids)))
+
+    write_files(site, cohort)
+    prepare_ids("blood", ORIGINAL_IDS)
+    prepare_ids("pseudonyms", pseudonyms := [*ORIGINAL_IDS[1:], "P6"])
+    site.withdraw_donor("pseudonyms", "P2")
+    site.prepare_cells("visits", create_cohort(seed=1))
+    assert site.count_cells("visits") == [200, 0, 0, 200, 200, 200]
+    prepare_ids("later", pseudonyms)
+    assert site.count_cells("later") == REMAINING_COUNTS
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the ids of another file count as pseudonyms")

@@ -103,8 +103,19 @@ class SourceDonors:
             return self._rows[:0]
         return self._rows[had_id != _select_id(indices, self._ids, donor)]
 
-    def is_reassigned(self, donor: str, is_withdrawn: Array) -> bool:
-        """Return whether the id `donor` has moved to other cells than those that `is_withdrawn` marks."""
-        is_retained = is_withdrawn[self._rows[_select_id(self._indices, self._ids, donor)]].any()
+    def is_single_swap(self) -> bool:
+        """Return whether all changes involve only two ids. More changes can be new pseudonyms."""
+        stored = self._cells.donors
+        pairs = np.unique(stored.indices[self._rows].astype(np.int64) * len(self._ids) + self._indices)
+        changes = ({stored.ids[pair // len(self._ids)], self._ids[pair % len(self._ids)]} for pair in pairs)
+        return len({donor for change in changes if len(change) > 1 for donor in change}) == 2
+
+    def list_reassigned_files(self, donor: str, is_withdrawn: Array) -> tuple[str, ...]:
+        """Return the files in which the id `donor` has moved to other cells than those that `is_withdrawn` marks."""
+        rows = self._rows[_select_id(self._indices, self._ids, donor)]
         is_used = bool(select_spellings([donor], self._used_ids))
-        return is_used and not is_retained and len(self.find_corrected_rows(donor)) > 0
+        if not is_used or is_withdrawn[rows].any() or not len(self.find_corrected_rows(donor)):
+            return ()
+        indices, paths = self._cells.read_files()
+        files = {paths[index] for index in np.unique(indices[rows]) if index >= 0}
+        return tuple(sorted(files or map(str, self._cells.files)))  # The dataset may exclude those cells.

@@ -123,6 +123,8 @@ class WithdrawalSearch:
         samples, names = dataset.options.source.samples, cells.read_names()
         remaining_names = list_sample_names(samples, names.filter(~coverage.is_withdrawn & ~cells.is_erased))
         sample_names = sorted(list_sample_names(samples, names.filter(is_selected)) - remaining_names)
+        source_donors = SourceDonors(self._layout, cells) if donor not in ("", request.donor) else None
+        reassigned_files = source_donors.list_reassigned_files(donor, coverage.is_withdrawn) if source_donors else ()
         return Withdrawal(
             request.donor,
             (donor,) if donor else (),
@@ -134,8 +136,8 @@ class WithdrawalSearch:
             donors.tokens if stores_donors else (),
             request.dataset_name,
             tuple(sample_names),
-            donor not in ("", request.donor)
-            and SourceDonors(self._layout, cells).is_reassigned(donor, coverage.is_withdrawn),
+            bool(source_donors and reassigned_files and source_donors.is_single_swap()),
+            reassigned_files,
         )
 
     def _create_withdrawals(self, coverage: Coverage) -> Iterator[Withdrawal]:

@@ -155,12 +155,13 @@ def exclude_withdrawn_donors(
     from fedmatch.datasets.sources.annotations import AbsentExclusionError
 
     ids_by_column: dict[str, set[str]] = {}
+    files = {str((path / sample.path).resolve()) for sample in options.source.samples} or {str(path.resolve())}
     for item in withdrawals:
         if predecessor_digest == item.digest:
             ids_by_column.setdefault(options.donor_column or item.donor_column, set()).update(item.dataset_ids)
         elif predecessor_digest is None:
             for column in (item.donor_column, options.donor_column or item.donor_column):
-                ids_by_column.setdefault(column, set()).update(item.suppressed_ids)
+                ids_by_column.setdefault(column, set()).update(item.list_suppressed_ids(files))
     existing_samples = tuple(sample for sample in options.source.samples if (path / sample.path).exists())
     if predecessor_digest and existing_samples:  # `check_successor` notices if another donor's file is missing.
         existing = replace(options.source, samples=existing_samples)

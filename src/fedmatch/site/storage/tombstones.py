@@ -63,7 +63,9 @@ class Withdrawal(Tombstone, frozen=True):
     sample_names: tuple[str, ...] = ()
     """The files of the source of which no cell remains."""
     has_reassigned_aliases: bool = False
-    """Whether the dataset's source had given `aliases` to somebody else, whom later preparations must keep."""
+    """Whether a corrected swap had given `aliases` to somebody else, whom all later preparations must keep."""
+    reassigned_files: tuple[str, ...] = ()
+    """The resolved paths of the source's files that had given `aliases` to somebody else."""
 
     @property
     def dataset_ids(self) -> tuple[str, ...]:
@@ -74,9 +76,9 @@ class Withdrawal(Tombstone, frozen=True):
     def ids(self) -> tuple[str, ...]:
         return (self.donor, *self.aliases)
 
-    @property
-    def suppressed_ids(self) -> tuple[str, ...]:
-        return (self.donor,) if self.has_reassigned_aliases else self.ids
+    def list_suppressed_ids(self, files: set[str]) -> tuple[str, ...]:
+        """Return the ids that a source of `files` loses. Without `reassigned_files`, it may have the earlier ids."""
+        return (self.donor,) if self.has_reassigned_aliases or files.intersection(self.reassigned_files) else self.ids
 
     @staticmethod
     def compress_arrays(rows: Array, cell_hashes: Array, row_donors: Array, feature_names: tuple[str, ...]) -> bytes:
