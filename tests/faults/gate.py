@@ -32,7 +32,7 @@ async def wait_while_held(path, message):
         await asyncio.sleep(0.02)
 
 
-def main():
+def install_gate():
     directory, serve = Path(sys.argv[-1]), Connection.serve
 
     async def serve_with_gate(connection, handle):
@@ -45,8 +45,8 @@ def main():
         await serve(connection, handle_with_gate)
 
     Connection.serve = serve_with_gate
-    recorder.main()
 
 
 if __name__ == "__main__":
-    main()
+    install_gate()
+    recorder.main()

@@ -4,7 +4,6 @@ The cluster has two servers and one shard, whose home is server-1.
 """
 
 import shutil
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from unittest.mock import Mock
 
@@ -25,7 +24,7 @@ SITES, SERVERS = ("protein-1", "rna-1"), ("server-1", "server-2")
 
 @pytest.fixture(scope="module")
 def shared_cluster(tmp_path_factory):
-    options = {"launcher": "process_faults", "round_deadline_seconds": 4.0}
+    options = {"launcher": "gated_process_faults", "round_deadline_seconds": 4.0}
     with RecordedCluster(tmp_path_factory.mktemp("server"), list_site_names(2), 2, 1, **options) as cluster:
         cluster.prepare_synthetic_sites(4000)
         cluster.start_processes()
@@ -131,12 +130,9 @@ def test_runs_without_a_shard_wait_and_say_what_for(cluster):
 
 def test_queued_run_names_the_site_that_it_waits_for_and_its_position(cluster):
     wait_until(lambda: all(status.is_terminal for status in cluster.client.list_runs()))
-    plans = [plan_run(cluster) for _ in range(20)]
-    with ThreadPoolExecutor(len(plans)) as executor:  # Sequential submits can be too slow to build a queue.
-        list(executor.map(cluster.client.submit_plan, plans[:-1]))
-    cluster.client.submit_plan(plans[-1])
-    run_ids = [plan.run_id for plan in plans]
-    wait_for_reason(cluster, run_ids[-1], "queued", "waiting for capacity at site protein-1, at position")
+    with cluster.nodes["rna-1"].hold_messages("reply", "Step"):  # No run ends and frees its capacity.
+        run_ids = [submit_run(cluster) for _ in range(20)]
+        wait_for_reason(cluster, run_ids[-1], "queued", "waiting for capacity at site protein-1, at position")
     for run_id in run_ids:
         cluster.client.cancel_run(run_id)
 
