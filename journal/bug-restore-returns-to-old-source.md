@@ -12,5 +12,4 @@
   `tests/site/daemon/test_superseded_registration.py`.
 - **Cost.** After such a restore, releases wait for `site prepare`, also if the source had only moved.
 
-An independent test of the fix found a gap: after a withdrawal, the supersession names the lost successor, or the withdrawal
-hides it. `test_replaced_source_is_reported_after_a_restore_and_a_withdrawal` (xfail) shows the second case.
+An independent test of the fix found [a gap after a withdrawal](bug-withdrawal-hides-supersession.md).

@@ -1,4 +1,5 @@
 import shutil
+from functools import partial
 
 import pytest
 
@@ -6,9 +7,10 @@ from fedmatch.errors import InputError
 from fedmatch.site.daemon.restrictions import RestrictionTracker
 from fedmatch.site.governance.inventory import list_required_actions
 from fedmatch.site.governance.policy import load_policy
-from fedmatch.site.governance.restriction_keys import Kind, create_dataset_restriction
+from fedmatch.site.governance.restriction_keys import Kind, create_dataset_restriction, read_dataset_restrictions
 from fedmatch.site.storage.catalog import find_registration, list_registrations, register_dataset
 from fedmatch.site.storage.supersessions import mark_superseded
+from tests.site.governance.cohorts import Site, create_cohort
 
 
 def test_dataset_that_the_servers_know_as_superseded_is_named_until_it_is_prepared_again(sites):
@@ -42,3 +44,20 @@ def test_superseded_registration_gets_no_automatic_successor(sites):
         register_dataset(
             layout, "cells", original.source, original.options, thread_count=1, predecessor_digest=original.info.digest
         )
+
+
+@pytest.mark.parametrize("change", ["source", "floor"])
+def test_withdrawn_dataset_is_superseded_only_once_its_successor_is_replaced(tmp_path, change):
+    site = Site(tmp_path)
+    prepare_source = partial(site.prepare_source, "blood", min_metacell_donors=3)
+    original = prepare_source(site.write_source("blood", create_cohort()))
+    restriction = create_dataset_restriction(Kind.SUPERSESSION, original.key)
+    site.withdraw_donor("blood", "P1")
+    site.withdraw_donor("blood", "P2")
+    prepare_source(original.source)
+    assert restriction not in read_dataset_restrictions(site.layout)
+    if change == "source":
+        prepare_source(shutil.copy(original.source, tmp_path / "corrected.h5ad"))
+    else:
+        prepare_source(original.source, min_metacell_size=original.options.min_metacell_size + 1)
+    assert restriction in read_dataset_restrictions(site.layout)

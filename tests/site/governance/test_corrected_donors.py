@@ -164,7 +164,6 @@ def test_earlier_id_is_refused_after_the_withdrawal_from_the_corrected_dataset(s
         site.withdraw_donor("blood", "P1")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a withdrawal hides the supersession")
 def test_replaced_source_is_reported_after_a_restore_and_a_withdrawal(site, cohort):
     mark_superseded(site.layout, site.prepare_cells("blood", cohort).key)
     site.withdraw_donor("blood", "P1")

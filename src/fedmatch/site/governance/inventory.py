@@ -63,13 +63,13 @@ def _find_obstacle(layout: SiteLayout, registration: Registration, policy: Polic
     info, command = registration.info, format_prepare_command(layout, registration, policy)
     if reason := describe_incomplete_search(layout, info.digest):
         return reason
-    if list_withdrawals(layout, info.digest):
-        return f"a donor has been withdrawn and it has no successor yet; repeat `fedmatch site withdraw`, or {command}"
     if is_marked_superseded(layout, registration.key):
         return (
             "it was superseded after the site's backup, so its source or options are outdated; repeat the last "
             f"`fedmatch site prepare`. To keep the outdated ones, {command}"
         )
+    if list_withdrawals(layout, info.digest):
+        return f"a donor has been withdrawn and it has no successor yet; repeat `fedmatch site withdraw`, or {command}"
     dataset = open_dataset(layout, info.digest)
     if registration.format_version < FORMAT_VERSION:
         return f"it has format version {registration.format_version}, which serves only its finished runs; {command}"

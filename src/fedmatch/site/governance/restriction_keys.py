@@ -2,11 +2,12 @@
 
 import enum
 from collections.abc import Iterable
+from itertools import pairwise
 from typing import NamedTuple
 
 from fedmatch.protocol.messages import RESTRICTION_PREFIX, WithdrawalKey
 from fedmatch.protocol.versions import compute_digest
-from fedmatch.site.storage.catalog import list_registrations, list_removed_keys
+from fedmatch.site.storage.catalog import Registration, list_registrations, list_removed_keys
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.restores import read_directory_id
 from fedmatch.site.storage.tombstones import RegistrationKey, list_withdrawals
@@ -58,12 +59,23 @@ def sort_directories(restrictions: Iterable[Restriction]) -> list[Restriction]:
     return sorted((item for item in restrictions if item.kind == Kind.DIRECTORY), key=lambda item: (item.number, item))
 
 
+def _is_rebuilt_by_withdrawals(versions: list[Registration], withdrawn_digests: set[str]) -> bool:
+    """Return whether a site restored to the first of `versions` reaches the last by repeating its withdrawals."""
+    return all(
+        earlier.info.digest in withdrawn_digests and later.source == earlier.source and not later.earlier_times
+        for earlier, later in pairwise(versions)
+    )
+
+
 def read_dataset_restrictions(layout: SiteLayout) -> set[Restriction]:
     withdrawn_digests = {withdrawal.digest for withdrawal in list_withdrawals(layout)}  # They have their own keys.
     superseded: list[RegistrationKey] = []
     for registration in list_registrations(layout):
-        superseded += (item.key for item in registration.predecessors if item.info.digest not in withdrawn_digests)
-        superseded += (key for item in registration.list_versions() for key in item.list_keys() if key != item.key)
+        versions = registration.list_versions()
+        for index, item in enumerate(registration.predecessors):
+            if not _is_rebuilt_by_withdrawals(versions[index:], withdrawn_digests):
+                superseded.append(item.key)
+        superseded += (key for item in versions for key in item.list_keys() if key != item.key)
     return {create_dataset_restriction(Kind.SUPERSESSION, key) for key in superseded} | {
         create_dataset_restriction(Kind.DATASET_REMOVAL, key) for key in list_removed_keys(layout)
     }
