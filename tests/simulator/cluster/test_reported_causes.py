@@ -1,15 +1,18 @@
 """A status or an error names the true cause and its node."""
 
 import asyncio
+import errno
+from functools import partial
 from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
 
+from fedmatch.deploy.servers import list_servers
 from fedmatch.errors import PolicyError, UnavailableError
 from fedmatch.protocol import messages
 from fedmatch.report.monitor import merge_overviews
-from fedmatch.server import sites
+from fedmatch.server import sites, withdrawals
 from fedmatch.site.daemon.service import _Site
 from fedmatch.storage.ledger import Ledger, LedgerError
 from tests.simulator.cluster.scenario import STEP_SECONDS, simulate_scenario
@@ -72,6 +75,30 @@ def test_status_and_log_name_a_server_that_cannot_store_withdrawals():
         assert logger.error.call_count == 1
         await asyncio.sleep(2 * STEP_SECONDS)
         assert (await scenario.call_client("get_status", run_id)).state == "succeeded"
+
+    simulate_scenario(execute_schedule, 1)
+
+
+def test_server_is_down_while_its_node_directory_cannot_store_a_key():
+    async def execute_schedule(scenario):
+        async def is_listed_as_up():
+            directory = scenario.consortium.directory / "second"
+            (entry,) = await scenario.consortium.start_researcher("second", list_servers, directory)
+            return entry.is_reachable
+
+        scenario.consortium.create_client("second")
+        await scenario.submit_runs()
+        assert await is_listed_as_up()
+        with patch.object(withdrawals, "write_file", side_effect=OSError(errno.ENOSPC, "No space left on device")):
+            key = messages.WithdrawalKey("a" * 64, "b" * 64)
+            with patch.object(sites, "merge_withdrawals", partial(merge_with_key, key)):
+                await scenario.restart_nodes(SITE)
+                await asyncio.sleep(STEP_SECONDS)
+                assert not await is_listed_as_up()
+        assert await is_listed_as_up()
+
+    def merge_with_key(key, directory, ledger, site, keys):
+        return withdrawals.merge_withdrawals(directory, ledger, site, keys | {key})
 
     simulate_scenario(execute_schedule, 1)
 
