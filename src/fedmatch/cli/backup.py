@@ -6,6 +6,7 @@ from typing import Annotated
 import typer
 
 from fedmatch.cli.options import NodeDirectory
+from fedmatch.cli.progress import warn_if_stalled
 from fedmatch.errors import FedmatchError
 
 BACKUP_EPILOG = "Example: fedmatch backup --directory site --output /backups/site.zip"
@@ -20,7 +21,8 @@ def back_up_node(
     from fedmatch.deploy.backup import write_backup
     from fedmatch.deploy.backup_format import format_names
 
-    manifest = write_backup(directory, output_path)
+    with warn_if_stalled(directory):
+        manifest = write_backup(directory, output_path)
     content = "private key and cell-level data, but not its source files" if manifest.role == "site" else "private key"
     print(f"Wrote {output_path}. It is not encrypted, and holds the {manifest.role}'s {content}.")
     if manifest.losses:

@@ -1,10 +1,41 @@
-"""Progress bars on standard error."""
+"""Progress bars and stall warnings on standard error."""
 
 import threading
+import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from pathlib import Path
 
+from fedmatch.cli.options import print_warning
 from fedmatch.cli.signals import exit_if_signalled
+
+_STALL_SECONDS = 30.0
+_MAX_STALL_CPU_SECONDS = 0.1
+"""Polling for a lock or a busy ledger uses some CPU time too."""
+
+
+@contextmanager
+def warn_if_stalled(directory: Path) -> Iterator[None]:
+    """Warn once if the process is idle for `_STALL_SECONDS`. A probe file would itself block on a frozen disk."""
+    has_ended = threading.Event()
+
+    def watch_cpu_time() -> None:
+        cpu_seconds = time.process_time()
+        while not has_ended.wait(_STALL_SECONDS):
+            previous_seconds, cpu_seconds = cpu_seconds, time.process_time()
+            if cpu_seconds - previous_seconds < _MAX_STALL_CPU_SECONDS:
+                print_warning(
+                    f"no progress for {_STALL_SECONDS:g} s; still waiting. The output's disk or a disk of {directory} "
+                    "may be frozen, or another command holds a lock; `fedmatch check` names a frozen disk of the node"
+                )
+                return
+
+    (watcher := threading.Thread(target=watch_cpu_time, daemon=True)).start()
+    try:
+        yield
+    finally:
+        has_ended.set()
+        watcher.join()
 
 
 @contextmanager

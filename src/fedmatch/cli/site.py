@@ -14,7 +14,7 @@ from fedmatch.cli.options import (
     RunIdArgument,
     print_warning,
 )
-from fedmatch.cli.progress import show_progress
+from fedmatch.cli.progress import show_progress, warn_if_stalled
 from fedmatch.errors import PolicyError
 from fedmatch.protocol.spec import Side
 from fedmatch.system import count_cores
@@ -177,8 +177,11 @@ def export_site_result(
     from fedmatch.site.storage.layout import load_readable_layout
     from fedmatch.site.storage.results import expand_site_run_id
 
-    run_id = expand_site_run_id(load_readable_layout(directory), run_id)
-    warnings = export_result(directory, run_id, output_path, label_column, accept_lost_releases=accept_lost_releases)
+    with warn_if_stalled(directory):
+        run_id = expand_site_run_id(load_readable_layout(directory), run_id)
+        warnings = export_result(
+            directory, run_id, output_path, label_column, accept_lost_releases=accept_lost_releases
+        )
     for warning in warnings:
         print_warning(warning)
     print(f"Wrote {output_path}.")
