@@ -82,6 +82,14 @@ def test_new_run_gets_no_stored_cells_unless_the_source_confirms_them(sites, sou
     assert open_new_run() == "refused"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a paused copy cannot be told from a truncated file")
+def test_filtered_run_waits_for_a_paused_copy_of_its_source(sites, source_path):
+    content = source_path.read_bytes()
+    with source_path.open("wb", buffering=0) as file:
+        file.write(content[: len(content) // 2])
+        assert sites.rna.open_run(sites.create_run(rna_where=FILTER)).kind == "unavailable"
+
+
 def test_filter_of_the_previous_release_still_refuses_an_edit(sites, source_path):
     cell_filter = sites.read_record("filtered").request.spec.rna_where
     edit_columns(source_path, gaps=lambda table: np.where(table["label"] == "B naive", cell_filter.values[0], "other"))
