@@ -5,7 +5,7 @@ import shutil
 import sqlite3
 import zlib
 from collections import Counter
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
 from random import Random
 
 import msgspec
@@ -317,6 +317,29 @@ def test_corrupt_cursor_skips_no_record(open_ledger, tmp_path):
     with pytest.raises(LedgerError):
         ledger.read_cursor("peer")
     assert ledger.read_cursor("peer") == Cursor()
+
+
+@pytest.mark.parametrize("is_restarted", [True, False])
+def test_old_database_under_a_newer_wal_file_skips_no_record(open_ledger, tmp_path, is_restarted):
+    source, ledger, records = open_ledger("source"), open_ledger(), [create_run(0), create_run(1)]
+    directory, copy_directory = tmp_path / "ledger", tmp_path / "copy"
+    source.store_records(records[:1])
+    pull_records(source, ledger)
+    ledger.close()
+    shutil.copytree(directory, copy_directory)
+    source.store_records(records[1:])
+    pull_records(source, ledger)
+    if is_restarted:
+        ledger.close()
+    else:
+        execute_sql(directory, "PRAGMA wal_checkpoint(TRUNCATE)")
+    ledger.store_setting("other", 1)  # The WAL file now has the page with the cursor, and none with a record.
+    shutil.copy(directory / f"{LEDGER_FILE_NAME}-wal", copy_directory)
+    restored = open_ledger("copy")
+    with suppress(LedgerError):
+        restored.list_sites()
+    pull_records(source, restored)
+    assert restored.list_unsettled_records() == records
 
 
 def test_quarantine_during_a_pull_does_not_skip_the_earlier_records(open_ledger, tmp_path):

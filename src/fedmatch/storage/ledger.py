@@ -20,6 +20,8 @@ from fedmatch.storage.continuity import invalidate_stamp
 from fedmatch.storage.files import create_directory, inherit_owner, sync_path
 from fedmatch.storage.ledger_format import (
     FORMAT_VERSION,
+    LAST_SEQUENCE,
+    SEQUENCE_SETTING,
     VERSION_SETTING,
     CorruptionError,
     decode_record,
@@ -37,7 +39,6 @@ from fedmatch.storage.mounts import check_local_directory
 LEDGER_FILE_NAME = "ledger.sqlite"
 
 _LOGGER = logging.getLogger(__name__)
-_LAST_SEQUENCE = "(SELECT coalesce(max(sequence), 0) FROM runs)"
 _CHANGES = "SELECT sequence, run_id FROM runs WHERE sequence > ?1 AND ?2 IS NULL ORDER BY sequence"
 _SITE_CHANGES = (
     "SELECT sequence, run_id FROM runs WHERE protein_site = ?2 AND sequence > ?1 UNION ALL"
@@ -110,7 +111,7 @@ class Ledger:
         if self._is_owner:
             self._epoch = uuid.uuid4().hex
             with database:
-                database.execute(f"INSERT INTO epochs (epoch, start) VALUES (?, {_LAST_SEQUENCE})", (self._epoch,))
+                database.execute(f"INSERT INTO epochs (epoch, start) VALUES (?, {LAST_SEQUENCE})", (self._epoch,))
                 _replace_setting(database, VERSION_SETTING, FORMAT_VERSION)
         return database
 
@@ -285,8 +286,10 @@ def _select_setting(database: sqlite3.Connection, name: str, value_type: type[_R
 
 
 def _replace_setting(database: sqlite3.Connection, name: str, value: object) -> None:
-    data = msgspec.msgpack.encode(value)
-    database.execute("REPLACE INTO settings VALUES (?, ?, ?)", (name, zlib.crc32(data), data))
+    (last_sequence,) = database.execute(f"SELECT {LAST_SEQUENCE}").fetchone()
+    for row_name, row_value in ((name, value), (SEQUENCE_SETTING, last_sequence)):
+        data = msgspec.msgpack.encode(row_value)
+        database.execute("REPLACE INTO settings VALUES (?, ?, ?)", (row_name, zlib.crc32(data), data))
 
 
 def _select_records(database: sqlite3.Connection, condition: str, *parameters: object) -> list[RunRecord]:

@@ -58,6 +58,9 @@ MIGRATIONS = (
 FORMAT_VERSION = len(MIGRATIONS)
 VERSION_SETTING = "format_version"
 """A second copy of the version in the header, which has no checksum. A migration deletes it."""
+SEQUENCE_SETTING = "last_sequence"
+"""The value of `LAST_SEQUENCE` at the last write of a setting, such as a cursor. Release 0.3.0 stored none."""
+LAST_SEQUENCE = "(SELECT coalesce(max(sequence), 0) FROM runs)"
 _MAX_FORMAT_VERSION = 0xFFFF
 """Any larger value is a corrupt header."""
 _DECODER = msgspec.msgpack.Decoder(RunRecord)
@@ -148,8 +151,12 @@ def verify_database(database: sqlite3.Connection, version: int) -> None:
         raise CorruptionError("the database fails its integrity check")
     for checksum, data in database.execute("SELECT checksum, record FROM runs"):
         verify_checksum(checksum, data)
-    for checksum, data in database.execute("SELECT checksum, value FROM settings") if version >= 3 else ():
+    query = f"SELECT name, checksum, value, {LAST_SEQUENCE} FROM settings"
+    for name, checksum, data, last_sequence in database.execute(query) if version >= 3 else ():
         verify_checksum(checksum, data)
+        # SQLite applies a WAL file also to an older copy of its database, and the cursors would then skip records.
+        if name == SEQUENCE_SETTING and msgspec.msgpack.decode(data) > last_sequence:
+            raise CorruptionError("the settings are newer than the run records")
 
 
 def verify_checksum(checksum: int, data: bytes) -> None:

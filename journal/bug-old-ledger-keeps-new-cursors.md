@@ -1,0 +1,16 @@
+# A node never caught up after an old copy of its data directory was copied over the present one
+
+- **Found by** an independent test of restores. Release 0.3.0 has it too.
+- **Symptom.** `run status` reported a succeeded run as unknown, and `run list` omitted it, although both sites held it and were
+  connected. Restarts did not help.
+- **Cause.** The copy had no `ledger.sqlite-wal`, because `fedmatch backup` of a stopped node checkpoints it. The present one
+  stayed, and SQLite applied it to the old database. It had only pages of `settings` and `epochs`, so the integrity check passed:
+  old records with new cursors.
+- **Fix.** Each write of a setting also stores the ledger's last sequence number, as the setting `last_sequence`. A ledger whose
+  records end before it is corrupt, and is quarantined. Servers and sites share this check.
+- **Rejected.** Comparing `epochs.start` misses a WAL file that was reset after the last start. Discarding only the cursors keeps
+  the newer epochs, with which the peers would skip the reused sequence numbers, and a site's `mirror_merged_time`.
+- **Test.** `test_old_database_under_a_newer_wal_file_skips_no_record` in `tests/storage/test_ledger.py`.
+- **Cost.** One more row in each transaction that writes a setting. A start pulls no more than before, unless the check fails.
+  The format's version is unchanged; 0.3.0 ignores the row.
+- **Limit.** A WAL file that 0.3.0 wrote has no such row. Move `ledger.sqlite*` away if a ledger was mixed with one.
