@@ -403,13 +403,19 @@ class ResearcherApi:
         if request.is_assigned or await self._runs.read_record(record.run_id):
             return self._get_confirmation(await self._store_durably(record, request.signed_request, deadline))
         self._check_capacity(researcher)
-        # A server that holds only some runs would go on misordering them after the correction of a clock.
         if not self._members.placement.is_partitioned:
             await self._wait_for_sites(record.request.sites)
-            clock_time = time.time()  # Later runs may have arrived during the wait.
-            record = replace(record, submitted_at=clock_time, logical_time=self._runs.create_logical_time(clock_time))
         with self._scheduler.balancer.assign_run(record, request.loads) as assigned:
-            return self._get_confirmation(await self._store_durably(assigned, request.signed_request, deadline))
+            exchange = await self._store_durably(assigned, request.signed_request, deadline, is_new=True)
+            return self._get_confirmation(exchange)
+
+    async def _add_logical_time(self, record: RunRecord) -> RunRecord:
+        """Call it after the wait for the sites, which can report the placement, later runs and this run itself."""
+        # A server that holds only some runs would go on misordering them after the correction of a clock.
+        if self._members.placement.is_partitioned or await self._runs.read_record(record.run_id):
+            return record
+        clock_time = time.time()
+        return replace(record, submitted_at=clock_time, logical_time=self._runs.create_logical_time(clock_time))
 
     def _check_capacity(self, researcher: str) -> None:
         if len(runs := self._runs.active.values()) < _MAX_UNFINISHED_COUNT:
@@ -483,7 +489,9 @@ class ResearcherApi:
 
         await _wait_until(lambda: all(map(has_reported, sites)) or self._is_caught_up(sites))
 
-    async def _store_durably(self, record: RunRecord, statement: Signed, deadline: float) -> Exchange:
+    async def _store_durably(
+        self, record: RunRecord, statement: Signed, deadline: float, *, is_new: bool = False
+    ) -> Exchange:
         """Store `record`, which has the researcher's new `statement`, here, and then at one or both of its sites."""
         self._verifier.verify_record(record)
         sites, epoch = record.request.sites, self._catch_up.epoch
@@ -491,7 +499,7 @@ class ResearcherApi:
         if not any(map(self._sites.get_status, sites)):
             raise UnavailableError(f"neither site {sites[0]} nor site {sites[1]} is connected to this server")
         self._verifier.check_not_revoked(statement)  # The sites' revocations precede their statuses.
-        record = await self._runs.store_record(record)
+        record = await self._runs.store_record(await self._add_logical_time(record) if is_new else record)
         exchange = await self._exchanger.exchange_record(record, self._exchanger.has_write_quorum, deadline)
         self._catch_up.check_epoch(epoch)
         if exchange.witnesses.isdisjoint(sites):

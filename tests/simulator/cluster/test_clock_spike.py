@@ -3,8 +3,10 @@ from unittest.mock import patch
 
 import pytest
 
+from fedmatch.protocol.placement import Placement
 from fedmatch.server.api import ResearcherApi
-from tests.simulator.cluster.scenario import simulate_scenario
+from tests.simulator.cluster.consortium import SITES
+from tests.simulator.cluster.scenario import STEP_SECONDS, simulate_scenario
 from tests.simulator.cluster.test_catch_up import shift_clocks
 
 
@@ -49,3 +51,24 @@ def test_newest_run_is_listed_first_after_a_spike_and_the_addition_of_a_fourth_s
         assert (await scenario.call_client("list_runs", 1))[0].run_id == run_id
 
     simulate_scenario(execute_schedule)
+
+
+def test_repeated_submit_to_a_starting_server_keeps_the_order_of_four_servers():
+    async def execute_schedule(scenario):
+        consortium = scenario.consortium
+        plan, servers = consortium.create_plan("repeated", SITES[1], 2), consortium.list_names("server")
+        scenario.kill_nodes(server := min(Placement(servers).get_holders(plan.run_id)))
+        await scenario.send_request(scenario.checker.submit_run, plan)
+        await asyncio.sleep(STEP_SECONDS)
+        run_id = await scenario.submit_runs()
+        await scenario.keep_running()
+        consortium.start_node(server)
+        await asyncio.sleep(0.1)
+        repetition = asyncio.create_task(scenario.call_client("submit_plan", plan))
+        await asyncio.sleep(1)
+        await scenario.keep_running(server, *SITES)
+        await repetition
+        await scenario.keep_running(*servers, *SITES)
+        assert (await scenario.call_client("list_runs", 1))[0].run_id == run_id
+
+    simulate_scenario(execute_schedule, 4)
