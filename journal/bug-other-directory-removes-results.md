@@ -26,6 +26,10 @@
 - **An incomplete remedy,** found by the same test. Without servers, a site that is restored onto its mirror cannot catch up, so
   the advised restart did not end the refusal. The error now names the confirmation that does. Writing the id at the start would
   let a test restore that serves without servers take over the site's mirror.
+- **The data directory,** found by an independent test under load. With `data_directory` on another disk and the mirror at its
+  default path, a removal in a `cp -a` copy wrote its tombstone to the site's data directory, and the site deleted both copies.
+  The guard and `.directory-id` now apply to each of the two directories that is or was external. The other commands erase only
+  what has a tombstone already, except `site withdraw` (below).
 - **Rejected.** An id for each process would also tell volume snapshots apart, but a restart loop would exhaust the limit of keys.
 - **Test.** `tests/simulator/cluster/test_replaced_directories.py`.
 - **Cost.** One more request for each command, and one key for each restore or move.

@@ -204,10 +204,10 @@ def execute_run_removal(
     directory: NodeDirectory,
 ) -> None:
     """Delete this site's results of runs and the releases it received, for good. The audit log stays."""
-    from fedmatch.site.governance.confirmation import check_mirror_allows_removals, publish_removals
+    from fedmatch.site.governance.confirmation import check_disks_allow_removals, publish_removals
     from fedmatch.site.storage.layout import load_layout
 
-    check_mirror_allows_removals(layout := load_layout(directory))
+    check_disks_allow_removals(layout := load_layout(directory))
     remove_site_runs(run_ids, directory)
     publish_removals(layout, run_ids)
 
@@ -229,10 +229,10 @@ def execute_dataset_removal(
     directory: NodeDirectory,
 ) -> None:
     """Delete a prepared dataset that no run refers to. Its source file stays."""
-    from fedmatch.site.governance.confirmation import check_mirror_allows_removals, publish_removals
+    from fedmatch.site.governance.confirmation import check_disks_allow_removals, publish_removals
     from fedmatch.site.storage.layout import load_layout
 
-    check_mirror_allows_removals(layout := load_layout(directory))
+    check_disks_allow_removals(layout := load_layout(directory))
     remove_site_dataset(name, directory)
     publish_removals(layout)
 

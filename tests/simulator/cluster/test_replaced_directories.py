@@ -257,3 +257,42 @@ def test_stopped_site_removes_after_a_hard_link_copy():
         assert run_id in read_removed_runs(layout)
 
     simulate_scenario(execute_schedule, 1)
+
+
+async def submit_run_with_external_data_directory(scenario):
+    scenario.kill_nodes(SITE)
+    directory = get_layout(scenario).data_directory
+    directory.symlink_to(directory.rename(scenario.consortium.directory / "external-data"))
+    edit_config(scenario, SITE, data_directory=str(directory.resolve()))
+    await scenario.restart_nodes(SITE)
+    return await scenario.submit_runs()
+
+
+@pytest.mark.parametrize("has_server", [True, False])
+def test_other_directory_writes_no_removal_to_the_data_directory_of_the_site(has_server):
+    async def execute_schedule(scenario):
+        consortium, run_id = scenario.consortium, await submit_run_with_external_data_directory(scenario)
+        directory, layout = (await scenario.take_snapshots(SITE))[SITE], get_layout(scenario)
+        scenario.kill_nodes(*[] if has_server else ["server-1"])
+        for command, argument in ((execute_run_removal, [run_id]), (execute_dataset_removal, "blood")):
+            with pytest.raises(UnavailableError, match=r"nothing was removed; .*external-data may be in use"):
+                await consortium.start_steward(SITE, command, argument, directory)
+        assert run_id not in read_removed_runs(layout)
+        with nullcontext() if has_server else pytest.raises(UnavailableError, match="too few servers"):
+            await consortium.start_steward(SITE, execute_run_removal, [run_id], layout.directory)
+        assert run_id in read_removed_runs(layout)
+
+    simulate_scenario(execute_schedule, 1)
+
+
+def test_stopped_site_with_external_data_directory_removes_after_a_change_of_owner():
+    async def execute_schedule(scenario):
+        run_id, layout = await submit_run_with_external_data_directory(scenario), get_layout(scenario)
+        scenario.kill_nodes(SITE)
+        for path in layout.directory.rglob(".caught-up"):
+            path.write_bytes(b"1 0\n")
+        with pytest.raises(UnavailableError, match="the removal is in effect"):
+            await scenario.consortium.start_steward(SITE, execute_run_removal, [run_id], layout.directory)
+        assert run_id in read_removed_runs(layout)
+
+    simulate_scenario(execute_schedule, 1)

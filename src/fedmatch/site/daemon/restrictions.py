@@ -28,7 +28,7 @@ from fedmatch.site.governance.restriction_keys import (
 )
 from fedmatch.site.storage.catalog import list_all_registrations, list_registrations
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.site.storage.restores import ensure_directory_id, record_mirror_user
+from fedmatch.site.storage.restores import ensure_directory_id, record_directory_user
 from fedmatch.site.storage.supersessions import mark_superseded
 from fedmatch.site.storage.tombstones import DatasetRemoval, RegistrationKey, write_run_tombstone, write_tombstone
 from fedmatch.storage.files import write_file
@@ -119,7 +119,7 @@ class RestrictionTracker:
             self._apply_restrictions(is_caught_up=is_caught_up, is_confirmed=is_confirmed)
         if is_caught_up:
             with suppress(FedmatchError, OSError):  # The next pass tries again.
-                record_mirror_user(self._layout)
+                record_directory_user(self._layout)
 
     def skip_backoff(self) -> None:
         """Let the next pass replace the key of another directory, whose process no longer serves."""

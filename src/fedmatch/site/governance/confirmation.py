@@ -24,9 +24,9 @@ from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.restores import (
     has_regained_tombstones,
     is_restored,
-    may_share_mirror,
+    list_shared_directories,
     read_directory_id,
-    read_mirror_user_id,
+    read_user_id,
     recover_directory_id,
 )
 from fedmatch.site.storage.tombstones import list_withdrawals
@@ -71,16 +71,16 @@ def publish_removals(layout: SiteLayout, run_ids: Iterable[str] = ()) -> None:
         )
 
 
-def check_mirror_allows_removals(layout: SiteLayout) -> None:
-    """Raise `UnavailableError` if a tombstone in the mirror could apply to another directory that is the site."""
-    if not (layout.config.servers and may_share_mirror(layout)):
+def check_disks_allow_removals(layout: SiteLayout) -> None:
+    """Raise `UnavailableError` if a tombstone in the mirror or data directory could apply to another node directory."""
+    if not (layout.config.servers and (shared_directories := list_shared_directories(layout))):
         return
     directory_id = read_directory_id(layout) or recover_directory_id(layout)
-    consequence = f"nothing was removed; the mirror {layout.mirror_directory} may be in use"
+    consequence = f"nothing was removed; {' and '.join(map(str, shared_directories))} may be in use"
     with suppress(InputError, OSError):  # A missing key or certificate must not prevent the deletion.
         if _confirm_directory(layout, directory_id, consequence):
-            return  # The id in a full mirror may be outdated.
-    if read_mirror_user_id(layout) not in (None, directory_id):
+            return  # The id on a full disk may be outdated.
+    if set(map(read_user_id, shared_directories)) - {None, directory_id}:
         raise UnavailableError(
             f"{consequence}, {_OTHER_DIRECTORY}; if too few servers still answer, "
             "first run `fedmatch site confirm-withdrawals` while it serves"

@@ -21,8 +21,8 @@ _NODE_STAMP_DIRECTORY = ".continuity"
 """It holds the stamp that stands for the node directory, whose own is the steward's confirmation."""
 _TOMBSTONE_STAMP_DIRECTORY = f"{_NODE_STAMP_DIRECTORY}/tombstones"
 _ID_STAMP_DIRECTORY = f"{_NODE_STAMP_DIRECTORY}/id"
-_MIRROR_USER_FILE = ".directory-id"
-"""In an external mirror: the id of the node directory that has served with it last, and the inode of that id."""
+_USER_FILE = ".directory-id"
+"""In an external mirror or data directory: the id of the node directory that has served with it last, and its inode."""
 
 
 def _holds_for_any(predicate: Callable[[Path], bool], *directories: Path) -> bool:
@@ -68,10 +68,13 @@ def ensure_directory_id(layout: SiteLayout) -> None:
         write_stamp(directory)
 
 
-def may_share_mirror(layout: SiteLayout) -> bool:
-    """Return whether the mirror is outside this node directory, or has been the external mirror of any."""
-    is_internal = layout.mirror_directory.resolve().is_relative_to(layout.directory.resolve())
-    return not is_internal or bool(_read_mirror_user(layout))
+def list_shared_directories(layout: SiteLayout) -> list[Path]:
+    """Return the mirror and the data directory, each if it is outside this node directory or has been outside any."""
+    return [
+        directory
+        for directory in (layout.mirror_directory, layout.data_directory)
+        if not directory.resolve().is_relative_to(layout.directory.resolve()) or _read_user(directory)
+    ]
 
 
 def _read_id_with_inode(layout: SiteLayout) -> bytes:
@@ -79,29 +82,31 @@ def _read_id_with_inode(layout: SiteLayout) -> bytes:
     return b"%b %d" % (read_anchor_id(directory), read_anchor_inode(directory))
 
 
-def _read_mirror_user(layout: SiteLayout) -> bytes:
+def _read_user(directory: Path) -> bytes:
     with suppress(OSError):
-        return (layout.mirror_directory / _MIRROR_USER_FILE).read_bytes()
+        return (directory / _USER_FILE).read_bytes()
     return b""
 
 
-def record_mirror_user(layout: SiteLayout) -> None:
-    if not may_share_mirror(layout) or (content := _read_id_with_inode(layout)) == _read_mirror_user(layout):
-        return
-    if any(layout.mirror_directory.iterdir()):  # A file in an empty mount point would hide that its volume is missing.
-        write_file(layout.mirror_directory / _MIRROR_USER_FILE, content)
+def record_directory_user(layout: SiteLayout) -> None:
+    for directory in list_shared_directories(layout):
+        with suppress(OSError):  # One full disk must not leave the other without the id.
+            # A file in an empty mount point would hide that its volume is missing.
+            if (content := _read_id_with_inode(layout)) != _read_user(directory) and any(directory.iterdir()):
+                write_file(directory / _USER_FILE, content)
 
 
-def read_mirror_user_id(layout: SiteLayout) -> bytes | None:
-    """Return the id of the node directory that has served with the mirror last, or None if that is unknown."""
-    return _read_mirror_user(layout).partition(b" ")[0] or None
+def read_user_id(directory: Path) -> bytes | None:
+    """Return the id of the node directory that has served with the shared `directory` last, or None if unknown."""
+    return _read_user(directory).partition(b" ")[0] or None
 
 
 def recover_directory_id(layout: SiteLayout) -> bytes | None:
-    """Return the id if the mirror has its inode. A `chown -R` invalidates the stamp, but unlike a copy keeps that."""
+    """Return the id if a shared directory has its inode. Unlike a copy, a `chown -R` keeps that, but not the stamp."""
     with suppress(OSError):
         has_hard_link_copy = count_anchor_links(layout.directory / _ID_STAMP_DIRECTORY) > 1
-        if not has_hard_link_copy and (content := _read_id_with_inode(layout)) == _read_mirror_user(layout):
+        content = _read_id_with_inode(layout)
+        if not has_hard_link_copy and content in map(_read_user, list_shared_directories(layout)):
             return content.partition(b" ")[0]
     return None
 
