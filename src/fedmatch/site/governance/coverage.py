@@ -130,6 +130,8 @@ class _Comparison:
         self._is_own, self._is_foreign, self._is_suspected = np.zeros((3, len(other.is_erased)), bool)
         self.has_equal_values = np.zeros_like(self._is_own)
         """Whether each cell has the values of a marked cell, perhaps by chance."""
+        self._has_known_values = np.zeros_like(self._is_own)
+        """Whether each cell has the values of any cell of `known`."""
         self.is_compared = self.is_complete = True
         self.has_lost_cells = self._has_renamed_cells = False
         self._has_common_names = np.count_nonzero(self._name_rows >= 0) >= MIN_PAIR_COUNT
@@ -142,6 +144,9 @@ class _Comparison:
         self.has_equal_values |= find_members(hashes, known_hashes[self._is_withdrawn])
         if hashes.any() and known_hashes.any() and not known_hashes[self._is_withdrawn].all():
             self.has_equal_values |= (hashes == 0) & (self._other.stored_hashes == 0)  # Empty cells.
+        self._has_known_values |= find_members(hashes, known_hashes)
+        if hashes.any() and not known_hashes.all():
+            self._has_known_values |= (hashes == 0) & (self._other.stored_hashes == 0)
         is_renamed = (self._name_rows < 0) | (hashes != known_hashes[self._name_rows])
         self._has_renamed_cells |= bool(((match.is_own | match.is_foreign) & is_renamed & ~self._other.is_erased).any())
 
@@ -325,7 +330,8 @@ class _Comparison:
             self._is_suspected |= self._is_own & is_disputed
             self._is_own &= is_equal | ~is_disputed
         if self._has_common_names:
-            self._compare_components(self._name_rows)
+            # Repeated values are never foreign. Under other names they pair by chance, and correlate by being alike.
+            self._compare_components(np.where(self._has_renamed_cells & self._has_known_values, -1, self._name_rows))
         for known_rows in self._list_positional_pairings():
             self._compare_components(known_rows)
         self._compare_unprefixed_names()
