@@ -14,6 +14,8 @@ from fedmatch.cli.node import create_node
 from fedmatch.deploy import diagnosis
 from fedmatch.deploy.local import LocalCluster
 from fedmatch.deploy.nodes import get_node_directory
+from fedmatch.site.storage.layout import load_layout
+from fedmatch.site.storage.secret import load_site_secret
 from fedmatch.transport.config import NodeConfig
 
 
@@ -80,3 +82,15 @@ def test_only_an_erasure_that_stays_incomplete_is_reported(tmp_path, monkeypatch
     counts = iter([1])
     monkeypatch.setattr(diagnosis, "count_pending_erasures", lambda _: next(counts, final_count))
     assert [finding.subject for finding in diagnosis._check_datasets(directory)] == ["erasures"] * final_count
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can change a file's owner")
+def test_any_write_of_root_to_a_missing_mirror_gives_it_the_owner_of_the_node(tmp_path, monkeypatch):
+    monkeypatch.setattr("fedmatch.storage.files._NODE_USER_IDS", set())
+    node_directory, mirror = tmp_path / "site", tmp_path / "disk/fedmatch/mirror"
+    create_node("site", node_directory, "north", ["hub=https://localhost:1"], mirror)
+    shutil.rmtree(mirror.parent)
+    os.chown(node_directory, 1234, 1234)
+    load_site_secret(load_layout(node_directory))  # The first write of `fedmatch backup`.
+    assert {path.stat().st_uid for path in (mirror.parent, mirror, *mirror.rglob("*"))} == {1234}
+    assert mirror.parents[1].stat().st_uid == 0

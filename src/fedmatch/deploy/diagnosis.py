@@ -158,7 +158,7 @@ def _check_storage(directory: Path) -> str:
     layout = load_layout(directory)
     directories = layout.data_directory, layout.mirror_directory
     for path in directories:
-        create_directory(path, owner_path=directory)
+        create_directory(path)
         _check_writable(path)
     check_mirror_owner(layout, read_identity(directory).name)
     layout.record_mount_points()

@@ -18,13 +18,16 @@ _LOCK_TIMEOUT_SECONDS = 10.0
 _READ_BYTES = 64 << 10
 _NODE_USER_IDS: set[int] = set()
 """The owners of the node directories that this process has opened as root."""
+_OWNER_PATHS: dict[Path, Path] = {}
+"""Those node directories, by their data and mirror directories, whose parents may belong to root."""
 
 
-def register_node_owner(node_directory: Path) -> None:
+def register_node_owner(node_directory: Path, storage_paths: Iterable[str] = ()) -> None:
     """Call it before writing a node's files. Its service could not read those that belong to root."""
     with suppress(OSError):
         if os.geteuid() == 0 and (user_id := node_directory.stat().st_uid):
             _NODE_USER_IDS.add(user_id)
+            _OWNER_PATHS.update((node_directory / path, node_directory) for path in storage_paths)
 
 
 def inherit_owner(path: Path, owner_path: Path | None = None) -> None:
@@ -60,6 +63,7 @@ def sync_path(path: Path) -> None:
 def create_directory(directory: Path, owner_path: Path | None = None) -> None:
     """Create `directory` and its missing parents durably, accessible to the owner only."""
     if not directory.is_dir():
+        owner_path = _OWNER_PATHS.get(directory, owner_path)
         create_directory(directory.parent, owner_path)
         directory.mkdir(mode=0o700, exist_ok=True)
         inherit_owner(directory, owner_path)

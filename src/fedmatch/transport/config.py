@@ -67,12 +67,13 @@ class NodeConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 def load_node_config(directory: Path) -> NodeConfig:
     """Read and validate the configuration of the node in `directory`, and register its owner."""
-    register_node_owner(directory)
     path = directory / CONFIG_FILE
     try:
-        return msgspec.toml.decode(path.read_bytes(), type=NodeConfig)
+        config = msgspec.toml.decode(path.read_bytes(), type=NodeConfig)
     except (OSError, ValueError, msgspec.DecodeError, InputError) as error:
         raise InputError(f"cannot load {path}: {error}") from error
+    register_node_owner(directory, filter(None, (config.data_directory, config.mirror_directory)))
+    return config
 
 
 def write_node_config(directory: Path, config: NodeConfig) -> None:
