@@ -5,7 +5,7 @@
   connected. Restarts did not help.
 - **Cause.** The copy had no `ledger.sqlite-wal`, because `fedmatch backup` of a stopped node checkpoints it. The present one
   stayed, and SQLite applied it to the old database. It had only pages of `settings` and `epochs`, so the integrity check passed:
-  old records with new cursors.
+  old records with new cursors. A file-level copy of a running node that straddles a checkpoint can have the same state.
 - **Fix.** Each write of a setting also stores the ledger's last sequence number, as the setting `last_sequence`. A ledger whose
   records end before it is corrupt, and is quarantined. Servers and sites share this check.
 - **Rejected.** Comparing `epochs.start` misses a WAL file that was reset after the last start. Discarding only the cursors keeps
