@@ -3,10 +3,13 @@ import tracemalloc
 import anndata
 import h5py
 import numpy as np
+import pandas as pd
 import pytest
 from scipy.sparse import csr_matrix
 
 from fedmatch.datasets.sources.anndata_objects import write_input
+from tests.datasets.sources.reading import read_contents
+from tests.datasets.sources.writing import MARKERS, create_anndata, draw_intensities
 
 
 @pytest.mark.parametrize("convert_matrix", [np.asarray, csr_matrix])
@@ -26,3 +29,14 @@ def test_backed_matrices_are_copied_without_loading_them(tmp_path, convert_matri
     with h5py.File(tmp_path / "copy.h5ad") as file:
         for name in ("X", "raw/X"):
             np.testing.assert_array_equal(csr_matrix(anndata.io.read_elem(file[name])).toarray(), values)
+
+
+def test_nullable_integer_coordinates_are_read_as_from_the_file(tmp_path):
+    data = create_anndata(draw_intensities(MARKERS))
+    data.obs["x"] = pd.array(np.arange(data.n_obs) * 7 % 101, "Int64")
+    data.obs["y"] = pd.array(np.arange(data.n_obs) * 5 % 89, "Int64")
+    write_input(data, tmp_path / "object.h5ad", None)
+    data.write_h5ad(tmp_path / "file.h5ad")
+    expected = read_contents(tmp_path / "file.h5ad", "protein")
+    assert expected["coordinates"] == data.obs[["x", "y"]].to_numpy(float).tolist()
+    assert read_contents(tmp_path / "object.h5ad", "protein") == expected

@@ -107,3 +107,11 @@ def test_ascending_clinical_score_among_counts_is_an_annotation(tmp_path):
     table = pd.DataFrame(COUNTS, columns=GENES).assign(LDHA=np.repeat([0, 1, 2, 3], 100))
     with open_files([write_table(tmp_path, table)], "rna") as source:
         assert list(source.feature_names) == GENES
+
+
+@pytest.mark.parametrize("name", ["...1", "X.1"])
+def test_row_numbers_of_r_are_no_gene(tmp_path, name):
+    table = pd.DataFrame(COUNTS, columns=GENES)
+    table.insert(0, name, np.arange(len(table)) + 1)
+    with open_files([write_table(tmp_path, table)], "rna") as source:
+        assert list(source.feature_names) == GENES

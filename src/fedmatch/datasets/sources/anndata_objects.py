@@ -21,7 +21,9 @@ def _convert_frame(frame: pd.DataFrame) -> pd.DataFrame:
     `AnnData.write_h5ad` would convert columns of the caller's object, and fail on dates or on mixed types.
     """
 
-    def convert_column(values: pd.Series) -> pd.Categorical | np.ndarray:
+    def convert_column(values: pd.Series) -> pd.api.extensions.ExtensionArray | np.ndarray:
+        if isinstance(values.array, pd.arrays.IntegerArray):
+            return values.array
         if isinstance(values.dtype, np.dtype) and values.dtype.kind in "biuf":
             return values.to_numpy()
         if not isinstance(values.dtype, pd.CategoricalDtype):

@@ -159,6 +159,8 @@ def has_unknown_word(name: str) -> bool:
 
 def is_annotation_among_genes(name: str, is_table: bool = True) -> bool:
     """Stricter than `is_annotation_name`, because many gene symbols are short words."""
+    if is_table and re.fullmatch(r"\.\.\.\d+|X\.\d+", name):  # R's names for unnamed columns, such as row numbers.
+        return True
     if re.fullmatch(
         r"[A-Z][A-Za-z]*\d[A-Za-z\d.-]*|[A-Z][A-Za-z]{1,2}(?<!FOV)(?<!ROI)(?<!ID)(?i:(?<!age)(?<!sex)(?<!day))", name
     ):
