@@ -6,4 +6,5 @@
 - **Cause.** `copy_fields` took the entry for an earlier result's dictionary, and `read_export` checked only that it exists.
 - **Fix.** `check_target` refuses an entry that is no mapping, for both objects and before the run. Replacing it would erase the
   user's data. A mapping is replaced as before, because a concatenation can leave any subset of a result's keys.
-- **Test.** `test_own_match_entry_in_uns_is_refused_and_kept` and the next test in `tests/results/test_annotate.py`.
+  Of the `obs` columns in its `columns`, only those named `match_*` are dropped; a user's own list used to delete any.
+- **Test.** `test_own_match_entry_in_uns_is_refused_and_kept` and the next two tests in `tests/results/test_annotate.py`.

@@ -92,3 +92,9 @@ def test_file_with_its_own_match_entry_is_no_export(tmp_path):
     data.write_h5ad(tmp_path / "cells.h5ad")
     with pytest.raises(InputError, match="is not an output"):
         fedmatch.annotate(create_result(["a"]), tmp_path / "cells.h5ad")
+
+
+def test_own_columns_listed_in_uns_are_kept(result_path):
+    data = anndata.AnnData(obs=pd.DataFrame({"own": [7]}, index=["b"]), uns={"match": {"columns": ["own"]}})
+    fedmatch.annotate(data, result_path)
+    assert data.obs.to_dict("list") == {"own": [7], "match_pair": [1]}

@@ -48,7 +48,8 @@ def _fill_labels(labels: pd.Categorical, missing_label: str) -> pd.Categorical:
 
 def _list_result_columns(data: anndata.AnnData) -> list[str]:
     """An export and a concatenation have no list in `uns`. A transferred column comes with its score."""
-    columns = [*_OPTIONAL_COLUMNS, *data.uns.get("match", {}).get("columns", ())]
+    listed_names = map(str, data.uns.get("match", {}).get("columns", ()))
+    columns = [*_OPTIONAL_COLUMNS, *(name for name in listed_names if name.startswith("match_"))]
     for name in map(str, data.obs):
         if name.startswith("match_label_") and f"{name}_score" in data.obs:
             columns += [name, f"{name}_score"]
