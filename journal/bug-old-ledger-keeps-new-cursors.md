@@ -14,3 +14,4 @@
 - **Cost.** One more row in each transaction that writes a setting. A start pulls no more than before, unless the check fails.
   The format's version is unchanged; 0.3.0 ignores the row.
 - **Limit.** A WAL file that 0.3.0 wrote has no such row. Move `ledger.sqlite*` away if a ledger was mixed with one.
+  The same test shows it as an expected failure.

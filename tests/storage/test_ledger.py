@@ -319,8 +319,12 @@ def test_corrupt_cursor_skips_no_record(open_ledger, tmp_path):
     assert ledger.read_cursor("peer") == Cursor()
 
 
+_NO_SEQUENCE_MARK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.3.0 stored no last_sequence")
+
+
 @pytest.mark.parametrize("is_restarted", [True, False])
-def test_old_database_under_a_newer_wal_file_skips_no_record(open_ledger, tmp_path, is_restarted):
+@pytest.mark.parametrize("has_sequence", [True, pytest.param(False, marks=_NO_SEQUENCE_MARK)])
+def test_old_database_under_a_newer_wal_file_skips_no_record(open_ledger, tmp_path, is_restarted, has_sequence):
     source, ledger, records = open_ledger("source"), open_ledger(), [create_run(0), create_run(1)]
     directory, copy_directory = tmp_path / "ledger", tmp_path / "copy"
     source.store_records(records[:1])
@@ -334,6 +338,8 @@ def test_old_database_under_a_newer_wal_file_skips_no_record(open_ledger, tmp_pa
     else:
         execute_sql(directory, "PRAGMA wal_checkpoint(TRUNCATE)")
     ledger.store_setting("other", 1)  # The WAL file now has the page with the cursor, and none with a record.
+    if not has_sequence:
+        execute_sql(directory, "DELETE FROM settings WHERE name = 'last_sequence'")
     shutil.copy(directory / f"{LEDGER_FILE_NAME}-wal", copy_directory)
     restored = open_ledger("copy")
     with suppress(LedgerError):
