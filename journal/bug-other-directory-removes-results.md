@@ -30,6 +30,9 @@
   default path, a removal in a `cp -a` copy wrote its tombstone to the site's data directory, and the site deleted both copies.
   The guard and `.directory-id` now apply to each of the two directories that is or was external. The other commands erase only
   what has a tombstone already, except `site withdraw` (below).
+- **Servers without a directory key,** found by an independent test of upgrades. Any quorum made the guard skip `.directory-id`,
+  also one of rebuilt servers or of release 0.3.0, so a removal in a copy deleted the site's results again. It now skips the file
+  only if a reply has this directory's key. With such servers, a site that could not update the file is refused until it has.
 - **Rejected.** An id for each process would also tell volume snapshots apart, but a restart loop would exhaust the limit of keys.
 - **Test.** `tests/simulator/cluster/test_replaced_directories.py`.
 - **Cost.** One more request for each command, and one key for each restore or move.

@@ -296,3 +296,35 @@ def test_stopped_site_with_external_data_directory_removes_after_a_change_of_own
         assert run_id in read_removed_runs(layout)
 
     simulate_scenario(execute_schedule, 1)
+
+
+@pytest.mark.parametrize("is_serving", [True, False])
+def test_only_the_site_removes_from_its_data_directory_if_no_server_has_a_directory_key(is_serving):
+    async def execute_schedule(scenario):
+        consortium, run_id = scenario.consortium, await submit_run_with_external_data_directory(scenario)
+        directory, layout = (await scenario.take_snapshots(SITE))[SITE], get_layout(scenario)
+        if not is_serving:
+            scenario.kill_nodes(SITE, "server-1")
+            consortium.rebuild_server("server-1")
+            await scenario.restart_nodes("server-1")
+            assert count_keys(scenario) == 0
+        # A server of release 0.3.0 reports no directory key, even while the site serves.
+        with patch.object(confirmation, "sort_directories", return_value=[]) if is_serving else nullcontext():
+            with pytest.raises(UnavailableError, match="nothing was removed"):
+                await consortium.start_steward(SITE, execute_run_removal, [run_id], directory)
+            assert run_id not in read_removed_runs(layout)
+            await consortium.start_steward(SITE, execute_run_removal, [run_id], layout.directory)
+        assert run_id in read_removed_runs(layout)
+
+    simulate_scenario(execute_schedule, 1)
+
+
+def test_directory_key_at_the_servers_overrides_an_outdated_id_in_the_data_directory():
+    async def execute_schedule(scenario):
+        run_id, layout = await submit_run_with_external_data_directory(scenario), get_layout(scenario)
+        scenario.kill_nodes(SITE)
+        (layout.data_directory / ".directory-id").write_bytes(b"other 1")
+        await scenario.consortium.start_steward(SITE, execute_run_removal, [run_id], layout.directory)
+        assert run_id in read_removed_runs(layout)
+
+    simulate_scenario(execute_schedule, 1)

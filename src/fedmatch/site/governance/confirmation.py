@@ -63,7 +63,7 @@ def publish_removals(layout: SiteLayout, run_ids: Iterable[str] = ()) -> None:
     removals += [Restriction(Kind.RUN_REMOVAL, run_id) for run_id in run_ids]
     message = messages.Withdrawals(frozenset(), restrictions=frozenset(removal.encode_key() for removal in removals))
     if layout.config.servers and not (
-        _confirm_directory(layout, directory_id, _LOCAL_REMOVAL) and _publish_keys(layout, message)
+        _confirm_directory(layout, directory_id, _LOCAL_REMOVAL, requires_key=False) and _publish_keys(layout, message)
     ):
         raise UnavailableError(
             "the removal is in effect at this site, but too few servers answered to confirm it, so restoring an older "
@@ -78,7 +78,7 @@ def check_disks_allow_removals(layout: SiteLayout) -> None:
     directory_id = read_directory_id(layout) or recover_directory_id(layout)
     consequence = f"nothing was removed; {' and '.join(map(str, shared_directories))} may be in use"
     with suppress(InputError, OSError):  # A missing key or certificate must not prevent the deletion.
-        if _confirm_directory(layout, directory_id, consequence):
+        if _confirm_directory(layout, directory_id, consequence, requires_key=True):
             return  # The id on a full disk may be outdated.
     if set(map(read_user_id, shared_directories)) - {None, directory_id}:
         raise UnavailableError(
@@ -87,14 +87,19 @@ def check_disks_allow_removals(layout: SiteLayout) -> None:
         )
 
 
-def _confirm_directory(layout: SiteLayout, directory_id: bytes | None, consequence: str) -> bool:
-    """Return whether a quorum has answered. Raise `UnavailableError` if another directory has served last."""
+def _confirm_directory(layout: SiteLayout, directory_id: bytes | None, consequence: str, *, requires_key: bool) -> bool:
+    """Return whether a quorum has answered and, if `requires_key`, a reply has the key of `directory_id`.
+
+    Raise `UnavailableError` if another directory has served last. A rebuilt server or one of release 0.3.0 has no key.
+    """
     servers, key = ServerPool(layout.directory), get_site_key(read_identity(layout.directory).name)
     request = messages.Withdrawals(frozenset())
     replies = servers.broadcast_to_holders(key, request, messages.Withdrawals, messages.WITHDRAWALS_PATH)
     directories = sort_directories(decode_key(item) for reply in replies.values() for item in reply.restrictions)
     if directories and directories[-1].subject != compute_directory_subject(directory_id):
         raise UnavailableError(f"{consequence}, {_OTHER_DIRECTORY}")
+    if requires_key and not directories:
+        return False
     return all(has_majority(replies.keys(), group) for group in servers.members.placement.get_groups(key))
 
 
