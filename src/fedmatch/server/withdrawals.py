@@ -3,8 +3,10 @@
 A site that has lost its own copies cannot supply them again, so they have to survive the loss of the ledger.
 """
 
+import re
 from pathlib import Path
 
+from fedmatch.pki.identity import NAME_PATTERN
 from fedmatch.protocol.messages import RESTRICTION_PREFIX, WithdrawalKey
 from fedmatch.storage.files import create_directory, write_file
 from fedmatch.storage.ledger import Ledger, LedgerError
@@ -43,4 +45,5 @@ def _merge_keys(
 
 def read_withdrawals(directory: Path, ledger: Ledger) -> dict[str, frozenset[WithdrawalKey]]:
     sites = {*ledger.list_withdrawal_sites(), *(path.name for kind in _KINDS for path in (directory / kind).glob("*"))}
+    sites = {site for site in sites if re.fullmatch(NAME_PATTERN, site)}  # Excludes entries such as `.DS_Store`.
     return {site: merge_withdrawals(directory, ledger, site, frozenset()) for site in sites}
