@@ -15,3 +15,10 @@
   The format's version is unchanged; 0.3.0 ignores the row.
 - **Limit.** A WAL file that 0.3.0 wrote has no such row. Move `ledger.sqlite*` away if a ledger was mixed with one.
   The same test shows it as an expected failure.
+- **Old listings,** found by a second independent test of restores. A WAL file with a run's commits but not its submit has the pages
+  of `runs` and `settings`, and none of `listings`, so `run list` omitted the run. A ledger whose `listings` lacks a run that is not
+  removed is now corrupt too; every release with that table writes both in one transaction. It costs one query at each start
+  and backup. Test: `test_old_database_under_a_wal_file_with_commits_lists_every_run`.
+- **Open: a rebuilt ledger,** found by the same test. It restarts its sequence numbers, so its `last_sequence` need not exceed the
+  old copy's, and the check passes. A fix needs an id of the ledger in two pages, which changes what is stored, and was not attempted.
+  `test_old_database_under_the_wal_file_of_a_rebuilt_ledger_skips_no_record` is the expected failure.

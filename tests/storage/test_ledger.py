@@ -348,6 +348,46 @@ def test_old_database_under_a_newer_wal_file_skips_no_record(open_ledger, tmp_pa
     assert restored.list_unsettled_records() == records
 
 
+def test_old_database_under_a_wal_file_with_commits_lists_every_run(open_ledger, tmp_path):
+    source, ledger, records = open_ledger("source"), open_ledger(), [create_run(0), create_run(1)]
+    directory, copy_directory = tmp_path / "ledger", tmp_path / "copy"
+    for record in records:
+        source.store_records([record])
+        pull_records(source, ledger)
+        ledger.close()
+        if record is records[0]:
+            shutil.copytree(directory, copy_directory)
+    source.store_records([create_run(1, commits=COMMITS)])
+    pull_records(source, ledger)  # The WAL file now has the pages of `runs` and `settings`, and none of `listings`.
+    shutil.copy(directory / f"{LEDGER_FILE_NAME}-wal", copy_directory)
+    restored = open_ledger("copy")
+    with suppress(LedgerError):
+        restored.list_sites()
+    pull_records(source, restored)
+    listed_rows = execute_sql(copy_directory, "SELECT run_id FROM listings ORDER BY submitted_at")
+    assert listed_rows == [(record.run_id,) for record in records]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rebuilt ledger restarts its sequence numbers")
+def test_old_database_under_the_wal_file_of_a_rebuilt_ledger_skips_no_record(open_ledger, tmp_path):
+    source, old_ledger, rebuilt_ledger = open_ledger("source"), open_ledger("copy"), open_ledger("rebuilt")
+    records = [create_run(0, commits=COMMITS), create_run(1)]
+    for record in (create_run(0), records[0]):  # Both ledgers end at the sequence number 2.
+        source.store_records([record])
+        pull_records(source, old_ledger)
+    old_ledger.close()
+    source.store_records(records[1:])
+    pull_records(source, rebuilt_ledger)
+    rebuilt_ledger.close()
+    rebuilt_ledger.store_setting("other", 1)
+    shutil.copy(tmp_path / "rebuilt" / f"{LEDGER_FILE_NAME}-wal", tmp_path / "copy")
+    restored = open_ledger("copy")
+    with suppress(LedgerError):
+        restored.list_sites()
+    pull_records(source, restored)
+    assert restored.list_unsettled_records() == records
+
+
 def test_quarantine_during_a_pull_does_not_skip_the_earlier_records(open_ledger, tmp_path):
     source, ledger, first, second = open_ledger("source"), open_ledger(), create_run(0), create_run(1)
     source.store_records([first])

@@ -157,6 +157,9 @@ def verify_database(database: sqlite3.Connection, version: int) -> None:
         # SQLite applies a WAL file also to an older copy of its database, and the cursors would then skip records.
         if name == SEQUENCE_SETTING and msgspec.msgpack.decode(data) > last_sequence:
             raise CorruptionError("the settings are newer than the run records")
+    query = "SELECT run_id FROM runs WHERE NOT is_removed EXCEPT SELECT run_id FROM listings"
+    if version >= 3 and database.execute(query).fetchone():
+        raise CorruptionError("the table listings lacks a run that is not removed")
 
 
 def verify_checksum(checksum: int, data: bytes) -> None:
