@@ -5,4 +5,7 @@
 - **Cause.** Any CSV file with `match_pair`, and any h5ad or Parquet file other than a source, counted as replaceable.
 - **Fix.** A file with a column or an element that no export has is refused.
 - **Test.** `test_export_keeps_an_earlier_export_with_added_fields` in `tests/site/test_export_targets.py`.
-- **Limit.** Edited values, and added fields that are named like exported ones, are not detected.
+- **Second fix.** An independent test showed that any `match_*` name passed, and so did a table of `cell,x,y`. The exported names
+  are now listed, a label needs its score, and the file needs `match_pair`. Tests: the same one, and
+  `test_export_keeps_a_table_of_coordinates`.
+- **Limit.** Edited values, and added `imputed_*` columns, which look like an earlier export's genes, are not detected.

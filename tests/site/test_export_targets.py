@@ -64,22 +64,31 @@ def test_csv_export_replaces_only_an_export_or_an_empty_file(tmp_path):
     assert "match_pair" in pd.read_csv(path)
 
 
+@pytest.mark.parametrize("name", ["reviewed", "match_reviewed", "match_label_reviewed"])
 @pytest.mark.parametrize("element", ["csv", "parquet", "obs", "obsm", "uns"])
-def test_export_keeps_an_earlier_export_with_added_fields(tmp_path, element):
+def test_export_keeps_an_earlier_export_with_added_fields(tmp_path, element, name):
     archive = extract_archive(tmp_path, "0.3.0")
     path = tmp_path / f"result.{element if element in ('csv', 'parquet') else 'h5ad'}"
     arguments = archive.get_node_directory("protein"), archive.run_ids["released"], path
     for _ in range(2):
         export_result(*arguments)
     if element == "csv":
-        pd.read_csv(path).assign(reviewed=1).to_csv(path, index=False)
+        pd.read_csv(path).assign(**{name: 1}).to_csv(path, index=False)
     elif element == "parquet":
-        pd.read_parquet(path).assign(reviewed=1).to_parquet(path)
+        pd.read_parquet(path).assign(**{name: 1}).to_parquet(path)
     else:
         cells = anndata.read_h5ad(path)
-        getattr(cells, element)["reviewed"] = cells.obs["match_score"].to_numpy()
+        getattr(cells, element)[name] = cells.obs["match_score"].to_numpy()
         cells.write_h5ad(path)
     content = path.read_bytes()
     with pytest.raises(InputError, match="reviewed"):
         export_result(*arguments)
     assert path.read_bytes() == content
+
+
+def test_export_keeps_a_table_of_coordinates(tmp_path):
+    archive, path = extract_archive(tmp_path, "0.3.0"), tmp_path / "coordinates.parquet"
+    pd.DataFrame({"cell": ["a"], "x": [1.0], "y": [2.0]}).to_parquet(path)
+    with pytest.raises(InputError, match="is not an export"):
+        export_result(archive.get_node_directory("protein"), archive.run_ids["released"], path)
+    assert list(pd.read_parquet(path)) == ["cell", "x", "y"]

@@ -31,7 +31,9 @@ from fedmatch.storage.hdf5 import write_hdf5_file
 
 _FORMULA_PATTERN = r"^(\s*[=+\-@]|[\t\r])"
 _EXPORTED_FIELD_PATTERN = re.compile(
-    r"|cell|x|y|imputed_.*|__index_level_0__|(obsm?/)?(match_.*|X_match)|obsm/spatial|uns/match|(obs|var)/_index", re.S
+    r"|cell|x|y|imputed_.*|__index_level_0__|(obsm/)?X_match|obsm/(match_imputed|spatial)|uns/match|(obs|var)/_index"
+    r"|(obs/)?match_(pair|status|score|metacell|population|lineage|local|reason|warning|label|label_score)",
+    re.S,
 )
 """It includes the names under which pandas saves an index."""
 _NO_FEATURES = pd.DataFrame(index=pd.Index([], dtype=object))
@@ -195,16 +197,20 @@ def _read_field_names(path: Path) -> list[str]:
 
 
 def check_no_added_fields(output_path: Path) -> None:
-    """Raise `InputError` if the file at `output_path` has a column or an element that no export has."""
+    """Raise `InputError` if the file at `output_path` is no export, or has a field that no export has."""
     try:
         names = _read_field_names(output_path)
     except (OSError, pa.ArrowInvalid, csv.Error):  # It is missing, empty or corrupt.
         return
-    if added_names := [name for name in names if not _EXPORTED_FIELD_PATTERN.fullmatch(name)]:
+    labels = {name for name in names if re.match("(obs/)?match_label_", name) and f"{name}_score" in names}
+    labels |= {f"{name}_score" for name in labels}
+    if added_names := [name for name in names if name not in labels and not _EXPORTED_FIELD_PATTERN.fullmatch(name)]:
         raise InputError(
             f"the output would overwrite {output_path}, whose field {added_names[0]!r} is not part of an export; "
             "choose another output, or delete that file"
         )
+    if names and {"match_pair", "obs/match_pair"}.isdisjoint(names):
+        raise InputError(f"the output would overwrite {output_path}, which is not an export; choose another output")
 
 
 def write_result(result: ResultFields, path: Path, suffix: str) -> None:

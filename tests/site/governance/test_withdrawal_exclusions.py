@@ -1,5 +1,7 @@
 """Exclusions and cell names that depend on a withdrawn donor's rows or files."""
 
+from contextlib import nullcontext
+
 import pytest
 from msgspec.structs import replace
 
@@ -45,6 +47,34 @@ def test_source_of_a_successor_is_refused_if_its_names_have_moved_without_their_
     site.write_source("blood", remaining)
     with pytest.raises(InputError, match="differs"):
         read_source_column(site, "blood", "donor")
+
+
+@pytest.mark.parametrize("is_permuted", [False, True])
+def test_changed_suffix_of_one_barcode_hides_no_permutation(site, cohort, is_permuted):
+    barcodes = [f"{row:011b}".replace("0", "A").replace("1", "C") for row in range(len(cohort))]
+    is_remaining = get_persons(cohort) != 1
+    cohort.obs_names = [*barcodes[:-1], barcodes[-1] + "-1"]
+    site.prepare_cells("blood", cohort)
+    site.withdraw_donor("blood", "P1")
+    cohort.obs_names = barcodes
+    remaining = cohort[is_remaining].copy()
+    assert is_remaining[-1]
+    if is_permuted:
+        remaining.obs = remaining.obs[::-1]
+    site.write_source("blood", remaining)
+    with pytest.raises(InputError, match="differs") if is_permuted else nullcontext():
+        assert read_source_column(site, "blood", "donor") == list(remaining.obs["donor"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a successor keeps the row numbers of its preparation")
+def test_successor_names_its_cells_by_the_row_numbers_after_a_deletion(site, cohort):
+    table, path = cohort.to_df().assign(donor=cohort.obs["donor"]), site.directory / "cells.csv"
+    table.to_csv(path, index=False)
+    site.prepare_source("blood", path, source=SourceOptions(keep_features=tuple(cohort.var_names)))
+    site.withdraw_donor("blood", "P1")
+    (remaining := table[table["donor"] != "P1"]).to_csv(path, index=False)
+    names = open_dataset(site.layout, site.get_digest("blood")).read_cell_names()
+    assert names.to_pylist() == [str(row) for row in range(len(remaining))]
 
 
 @pytest.mark.parametrize("is_deleted_first", [False, True])

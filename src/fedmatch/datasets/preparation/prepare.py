@@ -12,6 +12,7 @@ from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
+import pyarrow as pa
 import pyarrow.compute as pc
 from scipy.sparse import csr_array
 
@@ -123,6 +124,15 @@ def _select_rules(
     return write_arrays(False)
 
 
+def _is_renamed_by_deletion(names: pa.Array, stored_names: pa.Array) -> bool:
+    """A deletion creates other names and shifts numbers. A stored name that replaces other letters has been moved."""
+    is_stored = pc.is_in(names, value_set=stored_names)
+    if len(names) != len(stored_names) or not is_stored.false_count:
+        return False
+    letters = (pc.replace_substring_regex(items, r"[\d-]+", "") for items in (names, stored_names))
+    return not pc.and_(is_stored, pc.not_equal(*letters)).true_count
+
+
 def verify_source(
     dataset: PreparedDataset,
     source: CellSource,
@@ -134,8 +144,7 @@ def verify_source(
     """Raise InputError unless `source` has the feature names, cell names and values that `dataset` was made from."""
     workers = Workers(thread_count, report_progress)
     names = source.read_cell_names()
-    # A deletion creates other names. The same names in another order mean that rows have moved without their values.
-    if ignores_names and pc.is_in(names, value_set=dataset.read_cell_names()).false_count:
+    if ignores_names and _is_renamed_by_deletion(names, dataset.read_cell_names()):
         names = dataset.read_cell_names()
     if source.cell_count != dataset.cell_count or not hmac.compare_digest(
         scan_source(source, names, dataset.value_scale, workers).source_hash,
