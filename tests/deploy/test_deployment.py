@@ -1,7 +1,6 @@
 """`fedmatch cluster deploy`."""
 
 import configparser
-import socket
 import subprocess
 import sys
 from contextlib import suppress
@@ -13,6 +12,7 @@ from msgspec.structs import replace
 from fedmatch import Client
 from fedmatch.deploy.deployment import Inventory, load_inventory, write_deployment
 from fedmatch.deploy.nodes import Node
+from fedmatch.deploy.ports import PortReservations
 from fedmatch.errors import InputError, UnavailableError
 from fedmatch.transport.config import ServerAddress, load_node_config, write_node_config
 from tests.system.commands import run_command, wait_until
@@ -30,8 +30,8 @@ def list_shards(directory):
 
 
 def test_start_scripts_form_a_cluster_that_a_shard_joins_later(tmp_path):
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        port = probe.getsockname()[1]
+    reservations = PortReservations()
+    port = reservations.reserve_port()
     directory, inventory = tmp_path / "consortium", tmp_path / "inventory.toml"
     inventory.write_text(
         f'install_directory = "{directory}/nodes"\nexecutable = "{Path(sys.executable).with_name("fedmatch")}"\n'
