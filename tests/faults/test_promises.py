@@ -85,10 +85,11 @@ class RecordEditor:
         for process in self.processes:
             process.events = [dict(event) for event in process.events]
         self.history = history = History(self.processes)
+        # An outcome that a client first saw in a list is no event but a copy, whose edit would not change the record.
         self.repeated_run_id = next(
             run_id
             for run_id, status in history.outcomes.items()
-            if status["state"] == "succeeded" and not history.plans[run_id]["is_reference"]
+            if status["state"] == "succeeded" and "event" in status and not history.plans[run_id]["is_reference"]
         )
         self.run_id = history.get_reference(self.repeated_run_id)
         self.site = history.get_sites(self.run_id)[0]
