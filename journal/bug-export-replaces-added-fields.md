@@ -8,4 +8,4 @@
 - **Second fix.** An independent test showed that any `match_*` name passed, and so did a table of `cell,x,y`. The exported names
   are now listed, a label needs its score, and the file needs `match_pair`. Tests: the same one, and
   `test_export_keeps_a_table_of_coordinates`.
-- **Limit.** Edited values, and added `imputed_*` columns, which look like an earlier export's genes, are not detected.
+- **Limit.** Edited values, and additions that look like an earlier export's genes, labels or `uns` keys, are not detected.

@@ -12,5 +12,5 @@ cannot be told from edited labels.
 **Test.** `test_source_of_a_successor_is_refused_if_its_names_have_moved_without_their_values`.
 
 **Second fix.** An independent test showed that one changed suffix of a repeated barcode switched off the check. A source is now
-also refused if a stored name has moved to a row whose name had other letters. Names that differ only in their numbers still
-cannot be checked after a deletion. Test: `test_changed_suffix_of_one_barcode_hides_no_permutation`.
+also refused if stored names have changed their order, apart from such suffixes. A first attempt ignored all digits, and so
+missed `cell_0` to `cell_N`. Names that differ only in a final `-N` still cannot be checked. Test: `test_changed_suffix_of_one_barcode_hides_no_permutation`.

@@ -31,3 +31,7 @@ host, and no run had a violation.
 | 2 | 0.4.0 | 4.99, 6.56 | 0.94 | 2.27 | 2.81 |
 | 3 | 0.3.0 | 4.07, 4.87 | 0.86 | 2.19 | 2.79 |
 | 3 | 0.4.0 | 4.95, 6.66 | 0.88 | 2.20 | 2.98 |
+
+A last comparison, of 41947e6 on the same sites, had a busier host: the repeats waited 3 to 77 s for it. The median p95 of the
+two seeds was 6.16 and 7.82 s, against 4.50 and 5.68 s for 0.3.0, so 37% and 38% higher. A run took 2.58 core-s against 2.42, within
+the range of 0.3.0, and none had a violation. The manual keeps the figures of the idle host.

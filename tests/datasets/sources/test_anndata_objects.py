@@ -31,12 +31,14 @@ def test_backed_matrices_are_copied_without_loading_them(tmp_path, convert_matri
             np.testing.assert_array_equal(csr_matrix(anndata.io.read_elem(file[name])).toarray(), values)
 
 
-def test_nullable_integer_coordinates_are_read_as_from_the_file(tmp_path):
+@pytest.mark.parametrize("dtype", ["Int64", "Float64"])
+def test_nullable_coordinates_are_read_as_from_the_file(tmp_path, dtype):
     data = create_anndata(draw_intensities(MARKERS))
     data.obs["x"] = pd.array(np.arange(data.n_obs) * 7 % 101, "Int64")
     data.obs["y"] = pd.array(np.arange(data.n_obs) * 5 % 89, "Int64")
-    write_input(data, tmp_path / "object.h5ad", None)
     data.write_h5ad(tmp_path / "file.h5ad")
+    data.obs = data.obs.astype({"x": dtype, "y": dtype})  # anndata cannot write Float64.
+    write_input(data, tmp_path / "object.h5ad", None)
     expected = read_contents(tmp_path / "file.h5ad", "protein")
     assert expected["coordinates"] == data.obs[["x", "y"]].to_numpy(float).tolist()
     assert read_contents(tmp_path / "object.h5ad", "protein") == expected

@@ -50,8 +50,9 @@ def test_source_of_a_successor_is_refused_if_its_names_have_moved_without_their_
 
 
 @pytest.mark.parametrize("is_permuted", [False, True])
-def test_changed_suffix_of_one_barcode_hides_no_permutation(site, cohort, is_permuted):
-    barcodes = [f"{row:011b}".replace("0", "A").replace("1", "C") for row in range(len(cohort))]
+@pytest.mark.parametrize("symbols", ["AC", "01"])
+def test_changed_suffix_of_one_barcode_hides_no_permutation(site, cohort, symbols, is_permuted):
+    barcodes = [f"c{row:011b}".translate(str.maketrans("01", symbols)) for row in range(len(cohort))]
     is_remaining = get_persons(cohort) != 1
     cohort.obs_names = [*barcodes[:-1], barcodes[-1] + "-1"]
     site.prepare_cells("blood", cohort)

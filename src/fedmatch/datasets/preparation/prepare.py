@@ -125,12 +125,13 @@ def _select_rules(
 
 
 def _is_renamed_by_deletion(names: pa.Array, stored_names: pa.Array) -> bool:
-    """A deletion creates other names and shifts numbers. A stored name that replaces other letters has been moved."""
-    is_stored = pc.is_in(names, value_set=stored_names)
-    if len(names) != len(stored_names) or not is_stored.false_count:
+    """A deletion creates other names. It changes the suffixes of repeated ones, and shifts row numbers in order."""
+    stored_rows = np.asarray(pc.index_in(names, value_set=stored_names).fill_null(-1))
+    if len(names) != len(stored_names) or (stored_rows >= 0).all():
         return False
-    letters = (pc.replace_substring_regex(items, r"[\d-]+", "") for items in (names, stored_names))
-    return not pc.and_(is_stored, pc.not_equal(*letters)).true_count
+    stems = (pc.replace_substring_regex(items, r"(-\d+)+$", "") for items in (names, stored_names))
+    is_moved = np.asarray(pc.not_equal(*stems)) & (stored_rows >= 0)
+    return bool((np.diff(stored_rows[is_moved]) > 0).all())
 
 
 def verify_source(

@@ -24,6 +24,8 @@ def _convert_frame(frame: pd.DataFrame) -> pd.DataFrame:
     def convert_column(values: pd.Series) -> pd.api.extensions.ExtensionArray | np.ndarray:
         if isinstance(values.array, pd.arrays.IntegerArray):
             return values.array
+        if isinstance(values.array, pd.arrays.FloatingArray):
+            return values.to_numpy(float, na_value=np.nan)
         if isinstance(values.dtype, np.dtype) and values.dtype.kind in "biuf":
             return values.to_numpy()
         if not isinstance(values.dtype, pd.CategoricalDtype):
