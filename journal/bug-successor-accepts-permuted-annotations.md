@@ -13,4 +13,6 @@ cannot be told from edited labels.
 
 **Second fix.** An independent test showed that one changed suffix of a repeated barcode switched off the check. A source is now
 also refused if stored names have changed their order, apart from such suffixes. A first attempt ignored all digits, and so
-missed `cell_0` to `cell_N`. Names that differ only in a final `-N` still cannot be checked. Test: `test_changed_suffix_of_one_barcode_hides_no_permutation`.
+missed `cell_0` to `cell_N`. Names that differ only in a final `-N` still cannot be checked
+(`test_renumbered_names_with_a_hyphen_hide_no_permutation`, an expected failure). The second attempt newly refuses shared barcodes
+whose `_N` has changed, as 0.3.0 does; it was kept because the first one accepted wrong labels. Test: `test_changed_suffix_of_one_barcode_hides_no_permutation`.

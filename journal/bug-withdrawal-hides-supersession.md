@@ -11,3 +11,7 @@
   `tests/site/daemon/test_superseded_registration.py`, and `test_replaced_source_is_reported_after_a_restore_and_a_withdrawal`
   in `tests/site/governance/test_corrected_donors.py`.
 - **Cost.** After such a restore, the repeated withdrawal prepares no successor; the steward repeats `site prepare`.
+
+**Open.** An independent test showed that `_is_rebuilt_by_withdrawals` compares no options, so a successor that was prepared by hand
+with other options is rebuilt with the earlier ones. No fix was tried.
+`test_withdrawn_dataset_is_superseded_by_a_successor_with_other_options` is the expected failure.

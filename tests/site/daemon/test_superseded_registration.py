@@ -61,3 +61,14 @@ def test_withdrawn_dataset_is_superseded_only_once_its_successor_is_replaced(tmp
     else:
         prepare_source(original.source, min_metacell_size=original.options.min_metacell_size + 1)
     assert restriction in read_dataset_restrictions(site.layout)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the source of a successor is compared")
+def test_withdrawn_dataset_is_superseded_by_a_successor_with_other_options(tmp_path):
+    site = Site(tmp_path)
+    prepare_source = partial(site.prepare_source, "blood", min_metacell_donors=3)
+    original = prepare_source(path := site.write_source("blood", create_cohort()))
+    moved_path = path.rename(tmp_path / "offline.h5ad")
+    site.withdraw_donor("blood", "P1")
+    prepare_source(moved_path.rename(path), min_metacell_size=original.options.min_metacell_size + 1)
+    assert create_dataset_restriction(Kind.SUPERSESSION, original.key) in read_dataset_restrictions(site.layout)

@@ -205,3 +205,23 @@ def test_swap_that_is_corrected_in_a_copy_is_refused(site, cohort):
     site.prepare_cells("corrected", rename_donors(cohort, SWAPPED_IDS))
     with pytest.raises(InputError, match="nothing was withdrawn"):
         site.withdraw_donor("blood", "P1")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a file with reassigned ids is known only by its path")
+def test_overlapping_pseudonyms_keep_the_original_id_out_of_an_overwritten_file(site, cohort):
+    for name, ids in (("blood", ORIGINAL_IDS), ("pseudonyms", [*ORIGINAL_IDS[1:], "P6"])):
+        site.prepare_source(name, site.write_source("blood", rename_donors(cohort, ids)))
+    site.withdraw_donor("pseudonyms", "P2")
+    site.prepare_source("visits", site.write_source("blood", create_cohort(seed=1)))
+    assert site.count_cells("visits") == [200, 0, 0, 200, 200, 200]
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="a row with the same file name counts as the moved file")
+def test_sample_sheet_may_be_reused_for_other_files_with_the_same_names(site, cohort):
+    write_sheet(site, ORIGINAL_IDS)
+    prepare_sheet(site, "blood", *write_files(site, cohort))
+    (site.directory / "visit2").mkdir()
+    write_files(site, create_cohort(seed=1), "visit2/file")
+    write_sheet(site, SWAPPED_IDS, file_pattern="visit2/file{}.h5ad")
+    site.withdraw_donor("blood", "P1")
+    assert site.count_cells("blood") == REMAINING_COUNTS

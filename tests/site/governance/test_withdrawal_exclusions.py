@@ -134,3 +134,16 @@ def test_exclusion_in_another_letter_case_loses_the_row_of_the_sample_sheet(site
     prepare_subset(site, cohort, "i1")
     site.withdraw_donor("all", "P1")
     assert not find_registration(site.layout, "subset").options.source.samples[1].annotations["note"]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a final -N counts as the suffix of a repetition")
+def test_renumbered_names_with_a_hyphen_hide_no_permutation(site, cohort):
+    cohort.obs_names = [f"cell-{row}" for row in range(len(cohort))]
+    site.prepare_cells("blood", cohort)
+    site.withdraw_donor("blood", "P1")
+    remaining = cohort[get_persons(cohort) != 1].copy()
+    remaining.obs_names = cohort.obs_names[: len(remaining)]
+    remaining.obs = remaining.obs[::-1]
+    site.write_source("blood", remaining)
+    with pytest.raises(InputError, match="differs"):
+        read_source_column(site, "blood", "donor")

@@ -1,0 +1,8 @@
+# A few withdrawn cells stay in a dataset without donors (open)
+
+- **Found by** an independent test of withdrawals.
+- **Symptom.** In a second dataset with renumbered rows and no donor column, 202 of the donor's 208 cells were erased, and no
+  dataset was reported as undecided.
+- **Cause.** Not traced. The donor had 6 empty cells.
+- **Fix.** None was tried.
+- **Test.** None.
