@@ -18,3 +18,6 @@
 3.97 GiB with 2.65 GiB of anonymous resident memory, is now in the RNA preparation, so the margin under `prlimit --data` is small.
 Arrow's arena stays: replacing its allocator would change the caller's whole process.
 Test: `tests/results/test_export.py::test_anndata_shares_loaded_names_only_if_they_are_equal`.
+
+**Open.** A later run of `fedmatch.match` on four busy cores failed under the limit, at an allocation of 286 MiB in `_store_cells`.
+The command passed. No further fix was tried.

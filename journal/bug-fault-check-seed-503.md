@@ -1,0 +1,8 @@
+# The fault check fails with seed 503 (open)
+
+- **Found by** `make faults` with seed 503, at a load average near 100 on 32 cores.
+- **Symptom.** Of 2,882 runs with 460 faults, 64 statuses had fewer rounds than an earlier one, such as 7 after 8 while a restored
+  site had not caught up. One status was `queued` 21 s after its run had ended.
+- **Cause.** Not traced. It may be the known loss of a node's disk while a site and another server are absent.
+- **Fix.** None was tried, and the seed was not run again.
+- **Test.** None besides that command.
