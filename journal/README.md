@@ -24,6 +24,6 @@ here date from the decision; the current ones are in [benchmarks](../docs/benchm
 
 ## Bugs
 
-Each `bug-*.md` in this directory has one bug: who found it, how it showed, its cause, the fix or the failed attempts, and its
+Each file in [`bugs/`](bugs/) has one bug: who found it, how it showed, its cause, the fix or the failed attempts, and its
 test. [What a withdrawal covers](withdrawal-coverage.md) records the rule behind several of them, and
 [the tests of known issues](known-issue-tests.md) the limits that earlier changes had loosened.

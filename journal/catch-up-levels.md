@@ -27,7 +27,7 @@ three of its directories, so that one which has kept any of them needs no stewar
   restarted. Such a status now needs a reply from every server, at any level.
 - **Passing on configured site names** made a misspelling permanent.
 - **Two read quorums always agree on the rounds.** The simulator's third seed split the sites and the servers, and one side
-  lacked the last commit. That took [a further condition](bug-partition-hides-round.md).
+  lacked the last commit. That took [a further condition](bugs/partition-hides-round.md).
 
 ## Evidence
 

@@ -227,7 +227,7 @@ widened the name rule after seeing the files, so **none of this is blind**. Isot
 |---|---|---|---|---|---|
 | Convention or position suffices | 2 | 114 | 0 | 342 | 20 |
 | Reporter and values must agree | 1 | 113 | 0 | 342 | 20 |
-| **And the name: a symbol, an acronym or a truncated marker (chosen, then [replaced](bug-plain-marker-names.md))** | 0 | 110 | 0 | 76 | 56 |
+| **And the name: a symbol, an acronym or a truncated marker (chosen, then [replaced](bugs/plain-marker-names.md))** | 0 | 110 | 0 | 76 | 56 |
 | As chosen, but only numbered symbols and proteins' names | 0 | 103 | 2 | 40 | 200 |
 | As chosen, and as bright and skewed as the known markers | 0 | 110 | 1 | 76 | 56 |
 

@@ -4,11 +4,11 @@ A review of the recorded limits found open bugs without a test. Each now has a s
 
 | Bug | Why it is open | Test |
 |---|---|---|
-| A shard or site that computes wrong bytes goes unnoticed | [Computing twice is not enough](bug-faulty-computation.md) | `tests/protocol/test_faulty_computation.py` |
+| A shard or site that computes wrong bytes goes unnoticed | [Computing twice is not enough](bugs/faulty-computation.md) | `tests/protocol/test_faulty_computation.py` |
 | A final checkpoint keeps aggregates that include a withdrawn donor | Later filters read that state | `tests/site/governance/test_withdrawal_limits.py` |
 | After two withdrawals, a restore of an earlier backup without the mirror needs `site confirm-withdrawals` | The second withdrawal also has a token of the first successor, which the backup lacks. Ignoring unknown tokens could miss a withdrawal | The same file |
 | A server without the revocation list shows a revoked key's removal as done | Nodes do not exchange those lists | `tests/simulator/cluster/test_revoked_removal.py` |
-| A changed audit entry from before 0.3.0 is listed | [It has no checksum](bug-incomplete-old-backup.md) | `tests/deploy/test_unverified_formats.py` |
+| A changed audit entry from before 0.3.0 is listed | [It has no checksum](bugs/incomplete-old-backup.md) | `tests/deploy/test_unverified_formats.py` |
 
 ## Loosened limits
 

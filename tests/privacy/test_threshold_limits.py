@@ -1,4 +1,4 @@
-"""Open bugs: what the shared rows reveal despite the floors. See journal/bug-threshold-limits.md."""
+"""Open bugs: what the shared rows reveal despite the floors. See journal/bugs/threshold-limits.md."""
 
 import uuid
 

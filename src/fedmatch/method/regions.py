@@ -1,4 +1,4 @@
-"""The evidence of a site's cells that its filter selects a tissue region. See journal/bug-many-type-filter.md."""
+"""The evidence of a site's cells that its filter selects a tissue region. See journal/bugs/many-type-filter.md."""
 
 from typing import NamedTuple
 

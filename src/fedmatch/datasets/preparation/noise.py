@@ -165,7 +165,7 @@ def restore_scale(noisy_means: Array, means: Array, background: float) -> Array:
     """Multiply the signals of `noisy_means` by the power of `_SCALE_STEP` that brings them nearest to those of `means`.
 
     In a few hundred cells, the noise can halve or double a feature. The factor is one coarse number, so it leaves
-    every donor's term as noisy as it was. See journal/bug-small-dataset-genes.md.
+    every donor's term as noisy as it was. See journal/bugs/small-dataset-genes.md.
     """
     signals, noisy_signals = np.maximum(means - background, 0), np.maximum(noisy_means - background, 0)
     weights = np.square(signals / max(signals.max(), np.float32(1e-9)))
@@ -182,7 +182,7 @@ def select_draw(draws: Iterable[Array], means: Array, background: float) -> Arra
     """Return the first of the noisy `draws` of `means` whose error is within the limit, or else the closest one.
 
     The limit is `_MAX_RELATIVE_ERROR` times the signal, both as root mean squares. With few donors, a draw can erase a
-    feature. Clipping it would let two datasets be solved for `means`. See journal/bug-noise-erases-gene.md.
+    feature. Clipping it would let two datasets be solved for `means`. See journal/bugs/noise-erases-gene.md.
     """
     signal_power = compute_mean(np.square(np.maximum(means - background, 0)))
     rejected = []

@@ -1,7 +1,7 @@
 """Finds the offsets that a batch correction has added to each donor's genes.
 
 With them, the zero counts of most donors lie above a gene's background, and would count as contributors. See
-journal/bug-corrected-gene-of-one-donor.md.
+journal/bugs/corrected-gene-of-one-donor.md.
 """
 
 from collections.abc import Callable, Iterator

@@ -1,4 +1,4 @@
-"""Which populations a site's filter offers to the partner. See journal/bug-many-type-filter.md."""
+"""Which populations a site's filter offers to the partner. See journal/bugs/many-type-filter.md."""
 
 import numpy as np
 

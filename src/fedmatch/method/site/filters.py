@@ -1,7 +1,7 @@
 """What the cells' components show about a filter. Its values are never read, because their names are arbitrary.
 
 Selected cells can be of the type of the matched ones, although their population resembles another type. In an image, a
-T cell carries the markers of its neighbours but keeps its own. See journal/bug-filter-names.md.
+T cell carries the markers of its neighbours but keeps its own. See journal/bugs/filter-names.md.
 """
 
 import numpy as np
