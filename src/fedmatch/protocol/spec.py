@@ -7,7 +7,7 @@ from typing import Annotated, Literal
 
 import msgspec
 
-ALGORITHM_VERSION = 4
+ALGORITHM_VERSION = 5
 """Identifies the method and the solver. Any released change to a computed byte needs a new value."""
 
 MIN_LINK_COUNT = 5
