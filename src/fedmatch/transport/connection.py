@@ -91,6 +91,8 @@ class Connection:
         self.close_reason: str | None = None
         self.is_needed: Callable[[], bool] = lambda: True
         """While it returns False and no call is pending, this end asks for rare heartbeats and has a long timeout."""
+        self.authorize_call: Callable[[Any], Any] = lambda message: message
+        """Returns what `call` sends for its argument, or raises."""
         self.is_peer_watching = True
         """Whether the peer asks for frequent heartbeats."""
         self._websocket = websocket
@@ -135,7 +137,7 @@ class Connection:
         """
         self._last_call_id += 1
         call_id = min(rank, MAX_RANK) << RANK_SHIFT | self._last_call_id
-        self._send_envelope(Envelope(FrameKind.CALL, call_id, _ENCODER.encode(message)))
+        self._send_envelope(Envelope(FrameKind.CALL, call_id, _ENCODER.encode(self.authorize_call(message))))
         reply = self._loop.create_future()
         if self.is_closed:
             reply.set_exception(self._create_closed_error())

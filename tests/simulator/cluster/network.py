@@ -24,6 +24,7 @@ class MemoryConnection:
     """The interface of `Connection`. A partition silences it, and each end then closes after its timeout."""
 
     response, is_needed = None, staticmethod(lambda: True)
+    authorize_call = staticmethod(lambda message: message)
 
     def __init__(self, network, process, peer, options):
         self.peer, self.remote, self.close_reason = peer, None, None
@@ -92,7 +93,7 @@ class MemoryConnection:
         reply = self._loop.create_future()
         self._pending_replies[reply] = None
         reply.add_done_callback(self._pending_replies.pop)
-        self._send_message(message, reply)
+        self._send_message(self.authorize_call(message), reply)
         if self.is_closed:
             reply.set_exception(ConnectionClosedError(self.close_reason))
         return reply

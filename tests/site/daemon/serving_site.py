@@ -108,7 +108,7 @@ class SitePair:
             previous.host.ledger.close()
         setattr(self, name, self.call(create_site()))
 
-    def _sign_statement(self, statement):
+    def sign_statement(self, statement):
         body = msgspec.msgpack.encode(statement)
         return Signed(body, *sign_message(self.archive.directory, body))
 
@@ -121,12 +121,12 @@ class SitePair:
         fields = {"rna_dataset": info.digest, "rna_where": rna_where, "algorithm_version": ALGORITHM_VERSION}
         spec = msgspec.structs.replace(self.read_record().request.spec, **fields)
         request = RunRequest(str(next(self._nonces)), "researcher", "protein", "rna", spec, ("cells", info.name))
-        return RunRecord(self._sign_statement(request), time.time())
+        return RunRecord(self.sign_statement(request), time.time())
 
     def request_key(self, kind, *names):
         """Return the `ComputeRelease` for the RNA site, or the protein site's rejection."""
         record = self.read_record()
-        signed = self._sign_statement(
+        signed = self.sign_statement(
             create_release_request(record.run_id, record.commits[-1].version, "rna", kind, names)
         )
         reply = self.call(self.protein.releases.handle_message(messages.GetReleaseKey(signed), "server-1"))

@@ -221,9 +221,7 @@ class ServerLinks:
             keys |= await asyncio.to_thread(read_withdrawal_keys, self._layout)
         while not link.is_outdated:
             with suppress(UnavailableError):
-                message = self._host.egress.authorize_message(
-                    messages.Withdrawals(keys, restrictions=restrictions), link.name
-                )
+                message = messages.Withdrawals(keys, restrictions=restrictions)
                 if isinstance(reply := await link.connection.call(message), messages.Withdrawals):
                     self.catch_up.reported_withdrawals |= reply.keys
                     self._host.registry.suspended_digests |= {key.dataset_digest for key in reply.keys}
@@ -259,6 +257,7 @@ class ServerLinks:
         host = self._host
         puller = RecordPuller(connection, host.site, host.ledger, host.verifier, self._store_records)
         link = self.links[connection.peer.name] = ServerLink(connection, puller)
+        connection.authorize_call = lambda message: host.egress.authorize_message(message, link.name)
         connection.is_needed = lambda: self._is_needed(link.name)
         pull_task = asyncio.create_task(self._replicate_continuously(link))
         self.catch_up.note_connection(link.name)

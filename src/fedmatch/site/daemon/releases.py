@@ -21,7 +21,7 @@ from fedmatch.protocol.releases import ReleaseContent, ReleaseRequest, decode_re
 from fedmatch.releases.kinds import KINDS, validate_content
 from fedmatch.site.daemon.host import SiteHost
 from fedmatch.site.daemon.release_jobs import JobQueues, JobResult, QueueKey, ReleaseJob
-from fedmatch.site.governance.egress import PlainRelease
+from fedmatch.site.governance.message_rules import PlainRelease
 from fedmatch.site.storage.deliveries import add_deliveries, get_last_received_at
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.releases import find_releases, list_release_digests, write_release

@@ -28,6 +28,7 @@ from fedmatch.site.daemon.selection import SelectionResolver
 from fedmatch.site.daemon.workers.pool import WorkerPool
 from fedmatch.site.governance.audit import AuditLog
 from fedmatch.site.governance.egress import Egress
+from fedmatch.site.governance.message_rules import get_message_rule
 from fedmatch.site.storage.layout import SiteLayout, load_layout
 from fedmatch.site.storage.records import SiteLedger
 from fedmatch.site.storage.replays import write_replay_failures
@@ -44,7 +45,6 @@ _BLOCKED_DISK_SECONDS = 10.0
 """A disk operation that takes this long, or half the round deadline, frees the capacity that the site's runs hold."""
 _WORKER_WAIT_SECONDS = 10.0
 """A starting site waits this long for its workers, or else the runs that await it would all stay in its process."""
-_DataRequest = messages.Open | messages.Step | messages.Accept | messages.Finish | messages.ComputeRelease
 _Result = TypeVar("_Result")
 
 
@@ -217,7 +217,7 @@ class _Site:
         )
 
     async def _create_reply(self, link: ServerLink, message: messages.ServerToSite) -> messages.SiteToServer | None:
-        rejection = self._catch_up.find_rejection() if isinstance(message, _DataRequest) else None
+        rejection = self._catch_up.find_rejection() if get_message_rule(message).requires_catch_up else None
         match message:
             case messages.Close():
                 self._queue.close_run(link.connection, message)

@@ -1,7 +1,7 @@
 """The one function through which every message leaves a site."""
 
 from pathlib import Path
-from typing import Any, NamedTuple, Protocol
+from typing import Any, Protocol, assert_never
 
 import msgspec
 from prometheus_client import Counter
@@ -14,27 +14,20 @@ from fedmatch.pki.encryption import encrypt_message
 from fedmatch.pki.identity import Identity
 from fedmatch.protocol import messages
 from fedmatch.protocol.instructions import RejectionError
-from fedmatch.protocol.records import RunRecord, Signed
+from fedmatch.protocol.records import RunRecord
 from fedmatch.protocol.releases import ReleaseContent, ReleaseRequest, decode_release_request
 from fedmatch.protocol.versions import compute_digest
 from fedmatch.releases.interfaces import REFUSAL_CAUSES
 from fedmatch.releases.kinds import KINDS, validate_content
 from fedmatch.site.daemon.registry import DatasetRegistry
 from fedmatch.site.governance.audit import AuditEntry
+from fedmatch.site.governance.message_rules import PlainRelease, get_message_rule
 
 _SENT_BYTES = Counter("fedmatch_released_bytes", "Bytes that have left this site, by kind.", ["kind"])
 
 
 class AuditSink(Protocol):
     def append_entry(self, entry: AuditEntry) -> None: ...
-
-
-class PlainRelease(NamedTuple):
-    """The answer to a `ComputeRelease`. It is no message itself: only the egress function makes a `Release` of it."""
-
-    signed_release: Signed
-    signed_key: Signed
-    content: ReleaseContent
 
 
 class Egress:
@@ -46,25 +39,27 @@ class Egress:
     ) -> messages.SiteToServer:
         """Return `message` for sending to `server`, after the policy has allowed it and the audit log has stored it.
 
-        Only `StepOutput`, `PlainRelease`, `Catalog` and the refusal of a column derive from a dataset. The other
-        messages hold run records, digests, keys and reasons; they are not audited and do not block.
+        The row of its type in `MESSAGE_RULES` selects the check. Raise `TypeError` if no row lets it leave.
         """
-        match message:
-            case (messages.StepOutput() as output) | messages.Accepted(next_output=messages.StepOutput() as output):
-                if record is None or record.run_id != output.position.run_id:
-                    raise ValueError(f"arrays of run {output.position.run_id} need that run's record")
-                self._audit_arrays(output, server, record)
-            case PlainRelease():
-                return self._encrypt_release(message, server, record)
-            case messages.Rejected(reason=reason) | messages.Opened(rejection=messages.Rejected(reason=reason)):
-                if record is not None and reason.endswith(REFUSAL_CAUSES):
-                    self._audit_refusal(reason, server, record)
-            case messages.Catalog():
-                content = {dataset.name: dataset.digest for dataset in message.datasets}
-                self._append_entry("catalog", msgspec.msgpack.encode(message), content, server, "researchers")
-            case _ if isinstance(message, messages.Release) or not isinstance(message, messages.SiteToServer):
-                raise TypeError(f"{type(message).__name__} cannot leave a site")
-        return message
+        rule = get_message_rule(message)
+        if not rule.may_leave:
+            raise TypeError(f"{type(message).__name__} cannot leave a site")
+        outgoing: Any = message
+        match rule.audit_kind:
+            case "arrays":
+                self._audit_arrays(outgoing, server, record)
+            case "release":
+                outgoing = self._encrypt_release(outgoing, server, record)
+            case "refusal":
+                self._audit_refusal(outgoing, server, record)
+            case "catalog":
+                content = {dataset.name: dataset.digest for dataset in outgoing.datasets}
+                self._append_entry("catalog", msgspec.msgpack.encode(outgoing), content, server, "researchers")
+            case None:
+                pass
+            case _:
+                assert_never(rule.audit_kind)
+        return outgoing
 
     def authorize_release(self, request: ReleaseRequest, record: RunRecord) -> PreparedDataset:
         """Return the dataset; raise `PolicyError` or `RejectionError` unless the policy allows the release."""
@@ -101,14 +96,26 @@ class Egress:
             signed_release, *encrypt_message(self._directory, plaintext, signed_key, recipient, request.digest)
         )
 
-    def _audit_refusal(self, reason: str, server: str, record: RunRecord) -> None:
+    def _audit_refusal(
+        self, message: messages.Rejected | messages.Opened, server: str, record: RunRecord | None
+    ) -> None:
+        """Of all rejections, only the refusal of a column depends on a dataset's cells."""
+        rejection = message.rejection if isinstance(message, messages.Opened) else message
+        if record is None or rejection is None or not (reason := rejection.reason).endswith(REFUSAL_CAUSES):
+            return
         request, content = record.request, {"reason": reason}
         if cell_filter := request.spec.get_filter(request.get_side(self._site)):
             content["filter"] = repr(str(cell_filter))
         fields = {"run_id": record.run_id, "researcher": request.researcher}
         self._append_entry("refusal", reason.encode(), content, server, "researchers", **fields)
 
-    def _audit_arrays(self, output: messages.StepOutput, server: str, record: RunRecord) -> None:
+    def _audit_arrays(
+        self, message: messages.StepOutput | messages.Accepted, server: str, record: RunRecord | None
+    ) -> None:
+        if (output := message.next_output if isinstance(message, messages.Accepted) else message) is None:
+            return
+        if record is None or record.run_id != output.position.run_id:
+            raise ValueError(f"arrays of run {output.position.run_id} need that run's record")
         dataset = self._registry.authorize_run(record.request)
         arrays = decode_arrays(output.arrays)
         try:
