@@ -93,7 +93,6 @@ def test_catalog_does_not_count_while_its_site_cannot_publish_an_edit(is_edited)
     simulate_scenario(execute_schedule)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new process cannot tell that its catalog has changed")
 def test_catalog_does_not_count_if_its_site_starts_with_an_edit_on_a_full_disk():
     async def execute_schedule(scenario):
         await scenario.submit_runs()

@@ -54,8 +54,8 @@ class _Site:
         self._layout = layout
         self._is_changed, self._are_files_changed = asyncio.Event(), asyncio.Event()
         self._written_replay_failures: dict[str, messages.Rejected] | None = None
-        self._has_unpublished_change = False
-        """Whether the catalog has changed since the start, or since all connected servers were last sent it."""
+        self._has_unpublished_change = True
+        """False while all connected servers have been sent the catalog. An edit may precede the start."""
         self._loop = asyncio.get_running_loop()
         thread_count = layout.config.thread_count or get_default_thread_count()
         site = read_identity(layout.directory).name
@@ -152,7 +152,7 @@ class _Site:
             may_publish = self._catch_up.may_publish_catalog()
             current = self._restrict_catalog(await self._call_disk(self._host.registry.get_catalog))
             max_version = max(catalog.version, self._catch_up.max_catalog_version, 1)
-            if catalog.version and replace(current, version=catalog.version) != catalog:
+            if replace(current, version=catalog.version) != catalog:
                 self._has_unpublished_change = True
             if replace(current, version=max_version) != catalog:
                 catalog = replace(current, version=max(max_version + 1, int(1000 * time.time())))
