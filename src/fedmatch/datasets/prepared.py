@@ -229,12 +229,10 @@ def write_manifest(
     secret: bytes,
     source_path: Path,
     options: PrepareOptions,
-    interpretation: Interpretation,
+    interpretation: Interpretation | None,
 ) -> None:
     digest = description.compute_digest(secret)
-    manifest = _Manifest(
-        FORMAT_VERSION, digest, secret, description, str(source_path.absolute()), options, interpretation
-    )
+    manifest = _Manifest(FORMAT_VERSION, digest, secret, description, str(source_path), options, interpretation)
     _store_manifest(directory, manifest)
 
 

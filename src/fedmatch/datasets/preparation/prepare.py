@@ -5,7 +5,7 @@ import hmac
 import shutil
 import tempfile
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -50,6 +50,7 @@ from fedmatch.datasets.preparation.workers import Workers
 from fedmatch.datasets.preparation.zero_levels import remove_zero_levels
 from fedmatch.datasets.prepared import Description, PreparedDataset, load_dataset, write_array, write_manifest
 from fedmatch.datasets.sources.base import CellSource, Interpretation, ValueScale
+from fedmatch.datasets.sources.file_source import FileSource
 from fedmatch.datasets.sources.formats import open_source
 from fedmatch.datasets.sources.scale import check_cell_scales, infer_value_scale
 from fedmatch.errors import InputError
@@ -66,7 +67,7 @@ _MAX_PANEL_SIZE = 256
 
 
 def prepare_dataset(
-    source_path: Path,
+    cells: Path | CellSource,
     output_directory: Path,
     options: PrepareOptions,
     *,
@@ -78,7 +79,7 @@ def prepare_dataset(
     expected_digest: str | None = None,
     inferred_scale: ValueScale | None = None,
 ) -> PreparedDataset:
-    """Prepare `source_path`. `output_directory` must not exist; it appears atomically and durably, or not at all.
+    """Prepare a path or an open source. `output_directory` must not exist; it appears atomically and durably.
 
     `linkable_features` replaces the lookup in the installed link table, and `interpretation` the readers' rules, to
     reproduce an earlier dataset. `inferred_scale` likewise replaces the inference of the value scale.
@@ -88,8 +89,10 @@ def prepare_dataset(
     options.check_limits()
     if output_directory.exists():
         raise InputError(f"the output directory {output_directory} already exists")
-    with open_source(
-        source_path, options.side, options.source, stored=interpretation, value_scale=options.value_scale
+    with (
+        open_source(cells, options.side, options.source, stored=interpretation, value_scale=options.value_scale)
+        if isinstance(cells, Path)
+        else nullcontext(cells)
     ) as source:
         create_directory(output_directory.parent)
         directory = Path(tempfile.mkdtemp(".tmp", f".{output_directory.name}.", output_directory.parent))
@@ -102,7 +105,9 @@ def prepare_dataset(
                 _write_arrays, source, directory, resolved, linkable_indices, site_secret, expected_digest, workers
             )
             description, secret = _select_rules(write_arrays, expected_digest)
-            interpretation = interpretation or source.get_interpretation()
+            if isinstance(source, FileSource):
+                interpretation = interpretation or source.get_interpretation()
+            source_path = cells.absolute() if isinstance(cells, Path) else Path()
             write_manifest(directory, description, secret, source_path, options, interpretation)
             directory.rename(output_directory)
         finally:
