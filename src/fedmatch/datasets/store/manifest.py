@@ -1,0 +1,119 @@
+"""What a version of a dataset consists of. This module has no heavy imports, because every site command reads it."""
+
+from collections.abc import Callable
+
+import msgspec
+from msgspec.structs import replace
+
+from fedmatch.datasets.sources.base import Interpretation, SourceOptions, ValueScale
+from fedmatch.protocol.spec import Side
+
+
+class Partition(msgspec.Struct, frozen=True, omit_defaults=True):
+    """The cells of one donor id in one batch. The digests cover logical content, and name the two files."""
+
+    donor: str | None
+    """The value of the donor column as the source spells it. None without a donor column."""
+    cell_count: int
+    values_digest: str
+    """Covers the feature names and each cell's name, values and coordinates."""
+    annotations_digest: str
+    """Covers each cell's input row and annotations."""
+    sample_paths: tuple[str, ...] = ()
+    """The `Sample.path` of each file that has some of the cells."""
+    cohort: str = ""
+    """The namespace of `donor`."""
+    person_key: str | None = None
+    """What the preparation takes for the donor: floors count these keys, and they key the noise. None is `donor`."""
+
+    @property
+    def values_name(self) -> str:
+        return f"{self.values_digest}.values"
+
+    @property
+    def annotations_name(self) -> str:
+        return f"{self.annotations_digest}.annotations"
+
+
+class SourceFile(msgspec.Struct, frozen=True):
+    """A file or directory that an import read."""
+
+    path: str
+    content_digest: str
+    metadata_digest: str | None
+    """Of inodes, sizes and timestamps. None if the file was so recent that a write might not have changed them."""
+
+
+class Origin(msgspec.Struct, frozen=True, omit_defaults=True):
+    """How to import a batch again."""
+
+    path: str | None
+    """The absolute path of the source. None for a synthetic one, whose parameters the registration holds."""
+    options: SourceOptions
+    interpretation: Interpretation | None = None
+    sheet_path: str | None = None
+    files: tuple[SourceFile, ...] = ()
+    """Empty once the source is detached: it is then neither compared nor imported again."""
+
+
+class Batch(msgspec.Struct, frozen=True, omit_defaults=True):
+    """The result of one import. Its cells are in the order of their input rows."""
+
+    origin: Origin
+    partitions: tuple[Partition, ...]
+    block_row_counts: tuple[int, ...]
+    """The input rows of each block that the import held in memory. They include the rows of absent partitions."""
+    column_names: tuple[str, ...]
+    has_coordinates: bool
+    name_prefix: str = ""
+    """Precedes each cell name, if an earlier batch has some of the source's names."""
+
+
+class Manifest(msgspec.Struct, frozen=True):
+    """The cells of its batches, one after the other, are the input rows of a prepared dataset."""
+
+    side: Side
+    feature_names: tuple[str, ...]
+    value_scale: ValueScale
+    donor_column: str | None
+    batches: tuple[Batch, ...]
+
+    @property
+    def partitions(self) -> list[Partition]:
+        return [partition for batch in self.batches for partition in batch.partitions]
+
+    @property
+    def cell_count(self) -> int:
+        return sum(partition.cell_count for partition in self.partitions)
+
+    def list_file_names(self) -> list[str]:
+        return [name for item in self.partitions for name in (item.values_name, item.annotations_name)]
+
+    def map_partitions(self, function: Callable[[Partition], Partition]) -> "Manifest":
+        batches = (replace(batch, partitions=tuple(map(function, batch.partitions))) for batch in self.batches)
+        return replace(self, batches=tuple(batches))
+
+    def select_partitions(self, is_kept: Callable[[Partition], bool]) -> "Manifest":
+        """Return it without the other partitions, their rows of the sample sheet, and the batches that are emptied."""
+        batches = (_select_partitions(batch, is_kept, self.donor_column) for batch in self.batches)
+        return replace(self, batches=tuple(batch for batch in batches if batch.partitions))
+
+
+def erase_sample_annotations(options: SourceOptions, paths: set[str], donor_column: str | None) -> SourceOptions:
+    """Blank the sample sheet's rows of `paths`, except in the columns that select the cells of another import."""
+    kept_columns = {donor_column, *(exclusion.column for exclusion in options.exclusions)}
+    samples = (
+        replace(sample, annotations={key: text * (key in kept_columns) for key, text in sample.annotations.items()})
+        if sample.path in paths
+        else sample
+        for sample in options.samples
+    )
+    return replace(options, samples=tuple(samples))
+
+
+def _select_partitions(batch: Batch, is_kept: Callable[[Partition], bool], donor_column: str | None) -> Batch:
+    partitions = tuple(filter(is_kept, batch.partitions))
+    unused_paths = {sample.path for sample in batch.origin.options.samples}
+    unused_paths.difference_update(*(partition.sample_paths for partition in partitions))
+    options = erase_sample_annotations(batch.origin.options, unused_paths, donor_column)
+    return replace(batch, partitions=partitions, origin=replace(batch.origin, options=options))
