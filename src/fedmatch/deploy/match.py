@@ -138,12 +138,12 @@ def _call_with_retries(
 
 def _is_earlier_output(path: Path) -> bool:
     """A file with further elements is the user's. anndata adds groups such as `obsp` whenever it saves one."""
-    import h5py
+    from fedmatch.storage.hdf5 import open_hdf5_file
 
     try:
         if path.suffix == ".json":
             return {"run_id", "protein_site", "rna_site"} <= msgspec.json.decode(path.read_bytes(), type=dict).keys()
-        with h5py.File(path) as file:
+        with open_hdf5_file(path) as file:
             return (
                 "uns/match/run_id" in file
                 and set(file) == {"obs", "obsm", "uns", "var"}

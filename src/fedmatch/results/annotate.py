@@ -5,9 +5,11 @@ from pathlib import Path
 
 import anndata
 import pandas as pd
+from anndata.io import read_elem
 
 from fedmatch.arrays import Array
 from fedmatch.errors import InputError, convert_read_error
+from fedmatch.storage.hdf5 import open_hdf5_file
 
 _OPTIONAL_COLUMNS = (
     *("match_label", "match_label_score", "match_population"),
@@ -19,10 +21,15 @@ def read_export(path: Path) -> anndata.AnnData:
     if path.is_dir():
         raise InputError(f"{path} is a directory: pass an exported .h5ad file, or a site's directory and run_id")
     try:
-        result = anndata.read_h5ad(path)
+        with open_hdf5_file(path) as file:
+            result = read_elem(file) if "uns/match" in file else None
     except OSError as error:
         raise convert_read_error(error, f"cannot read {path} as an h5ad file: {error}") from error
-    if not isinstance(result.uns.get("match"), Mapping) or "X_match" not in result.obsm:
+    if (
+        not isinstance(result, anndata.AnnData)
+        or not isinstance(result.uns.get("match"), Mapping)
+        or "X_match" not in result.obsm
+    ):
         raise InputError(f"{path} is not an output of `fedmatch match` or `fedmatch site export`")
     return result
 

@@ -27,7 +27,7 @@ import pyarrow.parquet
 from fedmatch.arrays import Arrays
 from fedmatch.errors import InputError
 from fedmatch.results.fields import ResultFields
-from fedmatch.storage.hdf5 import write_hdf5_file
+from fedmatch.storage.hdf5 import open_hdf5_file, write_hdf5_file
 
 _FORMULA_PATTERN = r"^(\s*[=+\-@]|[\t\r])"
 _EXPORTED_FIELD_PATTERN = re.compile(
@@ -187,7 +187,7 @@ def _read_field_names(path: Path) -> list[str]:
         with path.open(encoding="utf-8-sig", errors="replace", newline="") as text:
             return next(csv.reader(text), [])
     names = []
-    with h5py.File(path, "r", locking=False) as file:
+    with open_hdf5_file(path) as file:
         for name, node in file.items():
             if isinstance(node, h5py.Group):
                 names += [f"{name}/{child}" for child in node]

@@ -1,4 +1,4 @@
-"""Writes HDF5 files without losing a write error.
+"""Reads HDF5 files without locking them, and writes them without losing a write error.
 
 HDF5 writes part of a dataset when it is closed. h5py does that in a destructor, which ignores the error and leaves the
 library in a state that crashes the process at its exit. So HDF5 never sees an error; it is raised after the close.
@@ -11,6 +11,20 @@ from pathlib import Path
 from typing import Any
 
 import h5py
+
+
+def open_hdf5_file(path: Path) -> h5py.File:
+    """Open `path` for reading, without HDF5's file lock.
+
+    A writer truncates the file before it takes the lock, so a reader's lock would make it fail and leave 0 bytes.
+    """
+    try:
+        return h5py.File(path, "r", locking=False)
+    except OSError as error:
+        if "file locking flag" not in str(error):
+            raise
+    # The caller has the file open already, as in a backed AnnData. HDF5 shares that descriptor and its lock.
+    return h5py.File(path, "r")
 
 
 class _DeferredErrorFile(io.FileIO):

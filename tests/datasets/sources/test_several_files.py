@@ -2,6 +2,7 @@
 
 import os
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import numpy as np
 import pandas as pd
@@ -191,7 +192,7 @@ def test_file_that_is_replaced_between_reads_is_detected(tmp_path, suffix):
 
     paths = [write_file(index, VALUES) for index in range(10)]
     os.utime(paths[0], (1, 1))
-    with open_files(paths) as source:
+    with suppress(UnavailableError), open_files(paths) as source:  # Closing checks HDF5 files again.
         write_file("new", 2 * VALUES).replace(paths[0])
         with pytest.raises(UnavailableError, match="changed while it was being read"):
             source.read_rows(0, 5) if suffix == "h5ad" else source.get_interpretation()

@@ -1,14 +1,12 @@
 """AnnData objects in h5ad files and Zarr stores, alone or inside a MuData or SpatialData container."""
 
 import re
-import warnings
 from collections import Counter
 from collections.abc import Callable
 from functools import cache
 from pathlib import Path
 from typing import Any
 
-import anndata
 import h5py
 import numpy as np
 import pandas as pd
@@ -74,6 +72,10 @@ def _is_group(element: Any) -> bool:
 
 def _decode_text(value: object) -> str:
     return value.decode() if isinstance(value, bytes) else str(value)
+
+
+def _decode_array(values: Array) -> Any:
+    return np.array(list(map(_decode_text, values)), object) if values.dtype.kind in "SO" else values
 
 
 def _convert_to_categorical(values: Any) -> pd.Categorical:
@@ -259,12 +261,23 @@ class AnnDataFile(MatrixFile):
             self._obs = self._open_frame("obs")
             keys = {"X": "var", "raw": "raw/var"}
             return {name: self._open_frame(key) for name, key in keys.items() if key in self._group}
-        # Before version 0.7, data frames were record arrays with their categories in uns.
-        with warnings.catch_warnings(action="ignore"):
-            data = anndata.read_h5ad(self.path, backed="r")
-        data.file.close()
-        self._obs, self._spatial = _LoadedFrame(data.obs), data.obsm.get("spatial")
-        return {"X": _LoadedFrame(data.var)} | ({"raw": _LoadedFrame(data.raw.var)} if data.raw else {})
+        # Before version 0.7, data frames and obsm were record arrays.
+        self._obs = self._read_records("obs")
+        if "obsm" in self._group and not _is_group(obsm := self._group["obsm"]) and "spatial" in obsm.dtype.names:
+            self._spatial = obsm["spatial"]
+        keys = {"X": "var", "raw": "raw.var"}
+        return {name: self._read_records(key) for name, key in keys.items() if key in self._group}
+
+    def _read_records(self, key: str) -> _Frame:
+        """Return the record array `key`. Its first field is the index, and uns has the categories of its codes."""
+        records, columns = self._group[key][:], {}
+        for name in records.dtype.names:
+            values = columns[name] = _decode_array(records[name])
+            if (categories_key := f"uns/{name}_categories") in self._group and values.dtype.kind == "i":
+                categories = _decode_array(np.ravel(self._group[categories_key][()]))
+                if (values < len(categories)).all():
+                    columns[name] = pd.Categorical.from_codes(values, categories)
+        return _LoadedFrame(pd.DataFrame(columns).set_index(records.dtype.names[0]).rename(index=str))
 
     def _list_elements(self, key: str) -> list[str]:
         return sorted(self._group[key]) if key in self._group and _is_group(self._group[key]) else []

@@ -218,6 +218,7 @@ class FileSource(CellSource):
             if part.file.is_reopened:
                 with _report_errors(part.file.path):
                     self._states.check_unchanged(part.file.path)
+        self._parts[0].file.context.hdf5_pool.check_unchanged()
         first, *others = (header.get_roles() for header in self._headers)
         return Interpretation(
             first.features,

@@ -8,6 +8,7 @@ from weakref import WeakValueDictionary
 import h5py
 
 from fedmatch.datasets.sources.file_states import FileStates
+from fedmatch.storage.hdf5 import open_hdf5_file
 
 _MAX_OPEN_FILE_COUNT = 8
 
@@ -22,17 +23,21 @@ class Hdf5Pool:
         self._files: WeakValueDictionary[Path, h5py.File] = WeakValueDictionary()
 
     def _open_unchanged(self, path: Path) -> h5py.File:
-        file = h5py.File(path, "r")
         self._states.check_unchanged(path)
-        return file
+        return open_hdf5_file(path)
 
     def open_file(self, path: Path) -> h5py.File:
         with self._lock:
             file = self._files[path] = self._open_cached(path)
         return file
 
+    def check_unchanged(self) -> None:
+        """Raise UnavailableError if a file has changed since its first opening. No lock prevents that."""
+        self._states.check_all_unchanged()
+
     def close(self) -> None:
         with self._lock:
             for file in list(self._files.values()):
                 file.close()
             self._open_cached.cache_clear()
+        self.check_unchanged()
