@@ -11,5 +11,9 @@
   volume, for the site and all its commands. Export and backup [read the other disk](unreadable-disk.md).
 - **Test.** `tests/site/storage/test_volumes.py`.
 - **Cost.** A site whose volume cannot be mounted stays down until its steward mounts another or deletes the record.
-- **Not detectable.** A volume that the site has never seen mounted, or a bind mount within one file system. A serving
-  site checks only at its start; its [lock](shared-data-directory.md) then prevents all but a lazy unmount.
+- **Second fix.** The record now also lists a directory without a volume, so a later mount over it is refused: the files
+  cannot be prevented there, but they no longer stay unnoticed. A process pins the mount points that it has opened. After a lazy
+  unmount no subdirectory exists, so the check is needed only where a directory or a file of the root is created, and
+  costs a run nothing. Comparing `st_dev` instead would also refuse a new volume at the same mount point.
+- **Not detectable.** A bind mount within one file system. Two directories that are only renamed look like a replaced disk; an
+  earlier test did that, and now mounts. The [lock](shared-data-directory.md) prevents all but a lazy unmount.

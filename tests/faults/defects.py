@@ -2,6 +2,8 @@
 
 import asyncio
 import errno
+import os
+from pathlib import Path
 
 import msgspec
 import numpy as np
@@ -70,10 +72,13 @@ def trust_one_server():
 
 def skip_result_flushes():
     """Flush neither results nor releases."""
-    from fedmatch.storage import files
+    flush_file = os.fsync
 
-    sync_path = files.sync_path
-    files.sync_path = lambda path: {"results", "releases"}.isdisjoint(path.parts[-3:]) and sync_path(path)
+    def flush_other_file(descriptor):
+        if {"results", "releases"}.isdisjoint(Path(f"/proc/self/fd/{descriptor}").readlink().parts[-3:]):
+            flush_file(descriptor)
+
+    os.fsync = flush_other_file
 
 
 def ignore_full_volumes():

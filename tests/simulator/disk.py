@@ -90,6 +90,9 @@ class MemoryPath:
     def exists(self):
         return self.find_inode() is not None
 
+    def is_symlink(self):
+        return False
+
     def is_dir(self):
         inode = self.find_inode()
         return inode is not None and inode.is_directory
@@ -157,7 +160,7 @@ def lock_memory_file(path, *, is_shared=False):
 MEMORY_OS = SimpleNamespace(
     **{name: getattr(os, name) for name in dir(os) if name.startswith("O_")},
     open=_Descriptor,
-    fdopen=lambda descriptor, mode: nullcontext(descriptor),
+    fdopen=lambda descriptor, mode, closefd: nullcontext(descriptor),
     fsync=_Descriptor.sync_inode,
     close=lambda descriptor: None,
 )

@@ -35,7 +35,7 @@ MUTATIONS = {
     ),
     "fsync of the checkpoint": (
         files._rename_on_success,
-        "sync_path(temporary_path)",
+        "os.fsync(descriptor)",
         "pass",
         "acknowledged checkpoint",
     ),

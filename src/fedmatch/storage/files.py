@@ -1,5 +1,6 @@
 """Durable file operations."""
 
+import errno
 import fcntl
 import os
 import shutil
@@ -11,6 +12,7 @@ from functools import partial
 from pathlib import Path
 
 from fedmatch.errors import InputError
+from fedmatch.storage.mount_points import check_pinned_mount_point
 
 LOCK_FILE_NAME = "service.lock"
 _LOCK_TIMEOUT_SECONDS = 10.0
@@ -62,6 +64,7 @@ def sync_path(path: Path) -> None:
 
 def create_directory(directory: Path, owner_path: Path | None = None) -> None:
     """Create `directory` and its missing parents durably, accessible to the owner only."""
+    check_pinned_mount_point(directory)
     if not directory.is_dir():
         owner_path = _OWNER_PATHS.get(directory, owner_path)
         create_directory(directory.parent, owner_path)
@@ -71,12 +74,14 @@ def create_directory(directory: Path, owner_path: Path | None = None) -> None:
 
 
 @contextmanager
-def _rename_on_success(path: Path) -> Iterator[Path]:
+def _rename_on_success(path: Path, mode: int) -> Iterator[tuple[Path, int]]:
+    """Yield a new file and its descriptor. One that is opened after a failed write may not report the error."""
+    check_pinned_mount_point(path.parent)
     temporary_path = path.with_name(f".{path.name}.{uuid.uuid4().hex}.tmp")
     try:
-        yield temporary_path
-        inherit_owner(temporary_path)
-        sync_path(temporary_path)
+        with open_descriptor(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode) as descriptor:
+            yield temporary_path, descriptor
+            os.fsync(descriptor)
         temporary_path.replace(path)
     except BaseException:
         temporary_path.unlink(missing_ok=True)
@@ -87,17 +92,15 @@ def _rename_on_success(path: Path) -> Iterator[Path]:
 @contextmanager
 def replace_file(path: Path) -> Iterator[Path]:
     """Yield an empty file of mode 0600, which replaces `path` atomically and durably unless the block raises."""
-    with _rename_on_success(path) as temporary_path:
-        temporary_path.touch(mode=0o600, exist_ok=False)
+    with _rename_on_success(path, 0o600) as (temporary_path, _):
         yield temporary_path
+        inherit_owner(temporary_path)  # A library may have deleted the file and created it again.
+        sync_path(temporary_path)
 
 
 def write_file(path: Path, *parts: bytes, mode: int = 0o600) -> None:
     """Replace `path` with the concatenation of `parts` atomically and durably."""
-    with (
-        _rename_on_success(path) as temporary_path,
-        os.fdopen(os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode), "wb") as file,
-    ):
+    with _rename_on_success(path, mode) as (_, descriptor), os.fdopen(descriptor, "wb", closefd=False) as file:
         file.writelines(parts)
 
 
@@ -117,10 +120,28 @@ def is_any_of(path: Path, other_paths: Iterable[Path]) -> bool:
     return False
 
 
+def _delete_link(link: Path) -> None:
+    """Delete the target first, so that a kill leaves the link for the next attempt."""
+    if link.exists():
+        target = link.resolve()
+        if link.parent.resolve().is_relative_to(target) or link.lstat().st_uid not in (0, target.stat().st_uid):
+            reason = f"the link's target {target} contains it or has another owner; delete the data there, and the link"
+            raise PermissionError(errno.EPERM, reason, str(link))
+        delete_path(target)
+    link.unlink()
+    sync_path(link.parent)
+
+
 def delete_path(path: Path) -> None:
-    """Delete a file or a directory durably, if it exists. Other threads and processes may be deleting it too."""
-    while path.exists():
+    """Delete a file or a directory durably, if it exists. Other threads and processes may be deleting it too.
+
+    A symbolic link, at `path` or below it, stands for data that was moved elsewhere, so its target is deleted too.
+    """
+    while path.exists() or path.is_symlink():
         with suppress(FileNotFoundError):
+            for item in [path] if path.is_symlink() or not path.is_dir() else list(path.rglob("*")):
+                if item.is_symlink():
+                    _delete_link(item)
             shutil.rmtree(path) if path.is_dir() else path.unlink()
         sync_path(path.parent)
 

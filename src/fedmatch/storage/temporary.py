@@ -16,7 +16,7 @@ from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
-from fedmatch.storage.files import delete_path, lock_file, open_descriptor, sync_path
+from fedmatch.storage.files import lock_file, open_descriptor, sync_path
 
 _NAME_FORMAT = ".fedmatch-{}.tmp"
 _LOCK_NAME = "owner.lock"
@@ -58,7 +58,8 @@ def _move_files(directory: Path, targets: Sequence[Path]) -> None:
     """Move the files that are still in `directory`. At no time does an old target exist beside a new one."""
     pending_targets = [path for path in targets if (directory / path.name).exists()]
     for path in reversed(pending_targets[1:]):
-        delete_path(path)
+        path.unlink(missing_ok=True)
+        sync_path(path.parent)
     for path in pending_targets:
         (directory / path.name).replace(path)
     sync_path(targets[0].parent)

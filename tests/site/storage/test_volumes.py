@@ -16,6 +16,7 @@ from fedmatch.site.governance.removal import remove_runs
 from fedmatch.site.storage.catalog import find_registration
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.ownership import claim_mirror
+from fedmatch.site.storage.runs import RunStorage
 from fedmatch.site.storage.stores import repair_stored_files
 from tests.archives.archive import extract_archive
 from tests.site.sites import remove_servers
@@ -100,3 +101,39 @@ def test_command_before_the_first_start_records_the_volume(tmp_path, monkeypatch
     site.is_mounted = False
     with pytest.raises(UnavailableError, match="is not mounted"):
         site.repair_files()
+
+
+@pytest.mark.parametrize("disk", ["data", "mirror"])
+def test_volume_that_hides_earlier_files_is_refused_until_the_steward_has_moved_them(tmp_path, monkeypatch, disk):
+    site = Site(extract_archive(tmp_path / "archive", "0.3.0"), disk, tmp_path / "hidden")
+    monkeypatch.setattr(os.path, "ismount", site.is_mount_point)
+    site.is_mounted = False
+    remove_servers(load_layout(site.directory))
+    site.repair_files()
+    site.mount_point.rename(site.volume)
+    site.mount_point.mkdir()
+    site.is_mounted = True
+    for command in (start_site, lambda directory: remove_runs(load_layout(directory), [site.run_id])):
+        with pytest.raises(UnavailableError, match="hides the earlier files"):
+            command(site.directory)
+    site.volume.replace(site.mount_point)
+    (site.directory / "mount-points").unlink()
+    site.repair_files()
+
+
+def test_process_writes_nothing_after_a_lazy_unmount_and_continues_after_the_mount(site):
+    site.volume.replace(site.mount_point)
+    site.is_mounted = True
+    store = RunStorage(load_layout(site.directory)).result_store
+    result = store.read_file(site.run_id)
+    site.mount_point.rename(site.volume)
+    site.mount_point.mkdir()
+    site.is_mounted = False
+    for write in (lambda: store.repair_file(site.run_id), lambda: store.write_file("0" * 32, result)):
+        with pytest.raises(OSError, match="mount point has changed"):
+            write()
+    assert list(site.mount_point.iterdir()) == []
+    site.volume.replace(site.mount_point)
+    site.is_mounted = True
+    store.write_file("0" * 32, result)
+    assert (site.mount_point / "results" / ("0" * 32)).exists()

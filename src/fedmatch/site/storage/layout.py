@@ -16,7 +16,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from fedmatch.errors import InputError, UnavailableError, is_transient_error
-from fedmatch.site.storage.volumes import check_volume_is_mounted, record_mount_points
+from fedmatch.site.storage.volumes import open_volume, record_mount_points
 from fedmatch.storage.files import open_descriptor
 from fedmatch.transport.config import CONFIG_FILE, NodeConfig, load_node_config
 
@@ -41,7 +41,7 @@ class SiteLayout:
     @cached_property
     def data_directory(self) -> Path:
         data_directory = self.directory / self.config.data_directory
-        check_volume_is_mounted(self.directory, data_directory)
+        open_volume(self.directory, data_directory)
         return data_directory
 
     @cached_property
@@ -51,7 +51,7 @@ class SiteLayout:
         mirror_directory = self.directory / self.config.mirror_directory
         if mirror_directory.resolve().is_relative_to((self.directory / self.config.data_directory).resolve()):
             raise InputError(f"mirror_directory in {self.directory / CONFIG_FILE} must lie outside data_directory")
-        check_volume_is_mounted(self.directory, mirror_directory)
+        open_volume(self.directory, mirror_directory)
         return mirror_directory
 
     @cached_property

@@ -31,8 +31,10 @@ def remove_scratch_directories(layout: SiteLayout) -> None:
         directories = [path for root in roots for path in root.glob(f"{SCRATCH_PREFIX}*")]
         for directory in filter(_is_scratch_directory, directories):
             with suppress(BlockingIOError, FileNotFoundError), lock_file(directory / _OWNER_LOCK, is_blocking=False):
-                if (link := directory / _OUTPUT_LINK).is_symlink() and link.readlink().suffix == ".tmp":
-                    link.readlink().unlink(missing_ok=True)
+                if (link := directory / _OUTPUT_LINK).is_symlink():
+                    if link.readlink().suffix == ".tmp":
+                        link.readlink().unlink(missing_ok=True)
+                    link.unlink()
                 delete_path(directory)
 
 
