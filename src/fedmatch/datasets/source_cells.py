@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from fedmatch.arrays import Array
 from fedmatch.datasets.donor_cells import find_repeated_hashes
 from fedmatch.datasets.preparation.blocks import Block, compute_offsets, get_block_ranges, read_block
-from fedmatch.datasets.preparation.scan import _hash_rows
+from fedmatch.datasets.preparation.scan import hash_rows
 from fedmatch.datasets.preparation.workers import Workers
 from fedmatch.datasets.sources.base import CellSource, Sample, SourceOptions
 from fedmatch.system import count_cores
@@ -28,7 +28,7 @@ def hash_source(source: CellSource, feature_names: Sequence[str]) -> Array:
         block = read_block(source, rows)
         features = indices[block.features]
         is_kept = features >= 0
-        return _hash_rows(Block(compute_offsets(is_kept)[block.offsets], features[is_kept], block.values[is_kept]))
+        return hash_rows(Block(compute_offsets(is_kept)[block.offsets], features[is_kept], block.values[is_kept]))
 
     return np.concatenate(list(Workers(count_cores()).map_items(hash_block, get_block_ranges(source))))
 

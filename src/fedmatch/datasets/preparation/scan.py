@@ -56,7 +56,7 @@ def encode_cell_names(cell_names: Any) -> tuple[Array, Array]:
 
 
 @compile_kernel
-def _hash_rows(block: Block) -> Array:
+def hash_rows(block: Block) -> Array:
     """Return each row's sum of the SplitMix64 finaliser over its pairs of feature and value."""
     hashes, bits = np.empty(len(block.offsets) - 1, np.uint64), block.values.view(np.uint32)
     for row in range(len(hashes)):
@@ -75,7 +75,7 @@ def _hash_rows(block: Block) -> Array:
 def find_hash_extensions(hashes: Array, full_hashes: Array, is_missing: Array) -> Array:
     """Return the index of the full hash that each of `hashes` gives with one value of a missing feature, or -1.
 
-    The difference of two such hashes is one term of `_hash_rows`, whose finaliser is inverted here.
+    The difference of two such hashes is one term of `hash_rows`, whose finaliser is inverted here.
     """
     indices = np.full(len(hashes), -1)
     for row in np.flatnonzero(hashes):
@@ -126,7 +126,7 @@ def scan_source(source: CellSource, cell_names: Any, value_scale: ValueScale, wo
     def scan_block(rows: slice) -> tuple[bytes, Block, Array]:
         block = read_block(source, rows)
         _check_values(block, rows.start, source, value_scale)
-        cell_hashes[rows] = _hash_rows(block)
+        cell_hashes[rows] = hash_rows(block)
         return _hash_arrays(*block), *subsample_block(block, cell_hashes[rows], initial_rate)
 
     digest = hashlib.sha256(msgspec.json.encode([source.cell_count, source.feature_names]))

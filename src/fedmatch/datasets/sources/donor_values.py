@@ -2,9 +2,9 @@
 
 import re
 import shlex
-import unicodedata
 from collections.abc import Collection, Iterable, Sequence
 
+from fedmatch.datasets.donor_ids import normalize_id
 from fedmatch.datasets.sources.cell_file import list_names
 from fedmatch.datasets.sources.vocabulary import split_words
 from fedmatch.errors import InputError
@@ -26,16 +26,11 @@ _CELL_COLUMN = re.compile(
 )
 
 
-def _normalize_spelling(value: object) -> Sequence[object]:
-    text = re.sub(r"\.0+$", "", unicodedata.normalize("NFKC", str(value)).casefold())
-    return tuple(int(word) if word.isdecimal() else word for word in re.findall(r"\d+|[^\W\d_]+|\+|-$", text))
-
-
 def check_spellings(column: str, values: Iterable[object]) -> None:
     """Raise InputError if distinct `values` differ only in case, Unicode form, punctuation or leading zeros."""
-    spellings: dict[Sequence[object], object] = {}
+    spellings: dict[str, object] = {}
     for value in values:
-        if (first := spellings.setdefault(_normalize_spelling(value), value)) != value:
+        if (first := spellings.setdefault(normalize_id(value), value)) != value:
             raise InputError(
                 f"column {column!r} has the values {first!r} and {value!r}, which seem to be one donor in two "
                 "spellings; give each donor one spelling, and different donors clearly different ones"

@@ -89,3 +89,9 @@ def load_site_secret(layout: SiteLayout) -> bytes:
                 f"the site's secret in {paths} does not match {fingerprint_path}; restore them from a backup"
             )
         return secret.key
+
+
+def read_site_secret(layout: SiteLayout) -> bytes | None:
+    """Return the secret without writing a file, or None if no copy is intact."""
+    secret = create_secret_store(layout).read_file(_NAME)
+    return None if secret is None else secret.key

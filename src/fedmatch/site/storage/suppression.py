@@ -22,10 +22,10 @@ from fedmatch.site.storage.tombstones import Withdrawal
 
 def select_spellings(ids: Iterable[str], values: Iterable[str]) -> list[str]:
     """Return the `values` that are one of `ids` in any spelling, as 17.0 is for 17."""
-    from fedmatch.datasets.sources.donor_values import _normalize_spelling
+    from fedmatch.datasets.donor_ids import normalize_id
 
-    spellings = {_normalize_spelling(donor) or donor for donor in ids}
-    return sorted(value for value in values if value and (_normalize_spelling(value) or value) in spellings)
+    spellings = {normalize_id(donor) or donor for donor in ids}
+    return sorted(value for value in values if value and (normalize_id(value) or value) in spellings)
 
 
 def has_donor(sample: Sample, column: str, ids: Iterable[str], *, uses_name: bool = False) -> bool:

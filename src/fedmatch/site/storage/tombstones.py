@@ -13,7 +13,7 @@ from contextlib import suppress
 from datetime import UTC, datetime
 from functools import lru_cache
 from pathlib import Path
-from typing import Literal, TypeVar
+from typing import ClassVar, Literal, TypeVar
 
 import msgspec
 import numpy as np
@@ -27,6 +27,7 @@ from fedmatch.storage.files import create_directory, replace_file, write_file
 
 
 class Tombstone(msgspec.Struct, frozen=True, kw_only=True):
+    directory_name: ClassVar[str]
     time: datetime = msgspec.field(default_factory=lambda: datetime.now(UTC))
     format_version: Literal[1] = 1
 
@@ -40,12 +41,14 @@ class RegistrationKey(msgspec.Struct, frozen=True):
 
 
 class DatasetRemoval(Tombstone, frozen=True):
+    directory_name = "removed-datasets"
     registrations: tuple[RegistrationKey, ...]
 
 
 class Withdrawal(Tombstone, frozen=True):
     """One donor's cells in one dataset. It also keeps the donor out of later preparations, so it holds the id."""
 
+    directory_name = "withdrawals"
     donor: str
     """The id that the steward named."""
     aliases: tuple[str, ...]
@@ -114,6 +117,7 @@ class Withdrawal(Tombstone, frozen=True):
 class DeferredSearch(Tombstone, frozen=True):
     """A withdrawal could not read the dataset `digest`. Once it is restored, it is searched before any use."""
 
+    directory_name = "deferred-searches"
     donor: str
     donor_column: str
     dataset_name: str
@@ -126,6 +130,7 @@ class DeferredSearch(Tombstone, frozen=True):
 class UndecidedSearch(Tombstone, frozen=True):
     """The dataset `digest` may hold cells of a withdrawn donor. It is not used until the steward has decided."""
 
+    directory_name = "undecided-searches"
     donor: str
     requested_dataset: str
     dataset_name: str
@@ -160,13 +165,17 @@ class UndecidedSearch(Tombstone, frozen=True):
 
 
 _Tombstone = TypeVar("_Tombstone", bound=Tombstone)
-_DIRECTORY_NAMES: dict[type[Tombstone], str] = {
-    DatasetRemoval: "removed-datasets",
-    Withdrawal: "withdrawals",
-    DeferredSearch: "deferred-searches",
-    UndecidedSearch: "undecided-searches",
-}
-DIRECTORY_NAMES = (REMOVED_RUNS, *_DIRECTORY_NAMES.values())
+DIRECTORY_NAMES = (
+    REMOVED_RUNS,
+    "removed-datasets",
+    "withdrawals",
+    "withdrawn-persons",
+    "persons",
+    "row-donors",
+    "deferred-searches",
+    "undecided-searches",
+)
+"""`REMOVED_RUNS`, and the `directory_name` of each subclass of `Tombstone`."""
 
 
 def _read_copy(path: Path) -> bytes | None:
@@ -213,7 +222,7 @@ def read_removed_runs(layout: SiteLayout) -> dict[str, datetime]:
 
 def write_tombstone(layout: SiteLayout, tombstone: Tombstone) -> None:
     content = msgspec.json.encode(tombstone)
-    _write_copies(layout, _DIRECTORY_NAMES[type(tombstone)], compute_digest(content), content)
+    _write_copies(layout, tombstone.directory_name, compute_digest(content), content)
 
 
 @lru_cache(maxsize=1024)
@@ -225,9 +234,9 @@ def _read_tombstone(store: MirroredStore[bytes], name: str, kind: type[_Tombston
 
 def read_tombstones(layout: SiteLayout, kind: type[_Tombstone]) -> dict[str, _Tombstone]:
     """Return the tombstones of `kind` by their SHA-256, oldest first."""
-    if not any((root / _DIRECTORY_NAMES[kind]).exists() for root in layout.tombstone_roots):
+    if not any((root / kind.directory_name).exists() for root in layout.tombstone_roots):
         return {}  # A site asks for every message, and listing a store costs several times as much.
-    store = create_tombstone_store(layout, _DIRECTORY_NAMES[kind])
+    store = create_tombstone_store(layout, kind.directory_name)
     tombstones = ((name, _read_tombstone(store, name, kind)) for name in store.list_names())
     return dict(sorted(tombstones, key=lambda item: item[1].time))
 

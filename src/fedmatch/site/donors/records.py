@@ -1,0 +1,153 @@
+"""The stored records of persons and withdrawals. Like tombstones, they never change, and one copy of each suffices."""
+
+import zlib
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from typing import Self
+
+import msgspec
+import numpy as np
+
+from fedmatch.arrays import Array, Arrays, decode_arrays, encode_arrays
+from fedmatch.datasets.donor_ids import normalize_id
+from fedmatch.protocol.messages import WithdrawalKey
+from fedmatch.site.storage.tombstones import Tombstone
+
+DEFAULT_COHORT = "default"
+
+
+@dataclass(frozen=True, order=True)
+class DonorId:
+    """An id in a cohort, which is a namespace of ids. The spellings of an id are equal."""
+
+    cohort: str
+    normal_form: str
+    text: str = field(compare=False)
+
+    @classmethod
+    def create(cls, cohort: str, text: str) -> Self:
+        return cls(cohort, normalize_id(text), text)
+
+    def __str__(self) -> str:
+        return f"{self.text!r} of cohort {self.cohort}"
+
+
+class Alias(msgspec.Struct, frozen=True):
+    """`id` is a pseudonym of the one person in `targets`, or a pool of several. It is never revoked."""
+
+    id: DonorId
+    targets: tuple[DonorId, ...]
+
+
+class Donor(msgspec.Struct, frozen=True, omit_defaults=True):
+    """The cells with one value of a dataset's donor column."""
+
+    id: DonorId
+    person_key: str
+    """The entry of `PreparedDataset.donor_names` that the cells have. Ids with a common person share it."""
+    token: str
+    """What run notices call the erasure of the cells."""
+    names_digest: str = ""
+    """Of the set of cell names; empty if it is unknown."""
+    reassigned_ids: tuple[DonorId, ...] = ()
+    """Whose the cells are instead, by a later import with `--reassign-donors`."""
+
+    @property
+    def owner_ids(self) -> tuple[DonorId, ...]:
+        return self.reassigned_ids or (self.id,)
+
+
+class Attribution(msgspec.Struct, frozen=True, omit_defaults=True):
+    """Whose cells one version of a dataset has. A later one with the same name and digest replaces it."""
+
+    dataset_name: str
+    digest: str
+    cohort: str
+    """That of further ids under this name."""
+    donors: dict[str, Donor]
+    """By the value of the donor column."""
+    omitted_ids: tuple[DonorId, ...] = ()
+    """Those of withdrawn persons, which the source had and the dataset lacks."""
+    unrelated_names: tuple[str, ...] = ()
+    """The datasets whose equal cells or cell names are, by the steward's declaration, those of other persons."""
+
+
+class RegistryEntry(Tombstone, frozen=True):
+    """One change of the registry."""
+
+    directory_name = "persons"
+    serial_number: int
+    """Orders the entries."""
+    new_ids: tuple[DonorId, ...] = ()
+    aliases: tuple[Alias, ...] = ()
+    attributions: tuple[Attribution, ...] = ()
+    generation: int = 0
+    """Rises with each reassignment."""
+    required_generation: int = 0
+    """The generation that the servers have reported, if the site has lost it."""
+
+
+class PersonWithdrawal(Tombstone, frozen=True):
+    """The commit of a withdrawal. What it erases follows from the registry."""
+
+    directory_name = "withdrawn-persons"
+    ids: tuple[DonorId, ...]
+    """One id of each person."""
+    reported_keys: tuple[WithdrawalKey, ...] = ()
+    """The keys from which a restored site has repeated it. They also apply to ids and datasets that it lacks so far."""
+
+
+class ErasedCells(Tombstone, frozen=True):
+    """One donor's cells in one dataset, recorded before their deletion. Up to release 0.4.0 it had further fields."""
+
+    directory_name = "withdrawals"
+    aliases: tuple[str, ...]
+    """The values of the donor column."""
+    dataset_name: str
+    digest: str
+    token: str
+    compressed_arrays: bytes
+
+    @staticmethod
+    def compress_arrays(rows: Array, cell_hashes: Array, feature_names: Sequence[str]) -> bytes:
+        arrays: Arrays = {"rows": rows.astype(np.int32), "cell_hashes": cell_hashes.view(np.int64)}
+        arrays["feature_names"] = np.frombuffer(msgspec.json.encode(feature_names), np.uint8)
+        return zlib.compress(encode_arrays(arrays))
+
+    def _decode_arrays(self) -> Arrays:
+        return decode_arrays(zlib.decompress(self.compressed_arrays))
+
+    @property
+    def rows(self) -> Array:
+        """The input rows of the cells."""
+        return self._decode_arrays()["rows"]
+
+    @property
+    def cell_hashes(self) -> Array:
+        """The distinct uint64 hashes of the cells; none for a dataset of format version 1."""
+        return self._decode_arrays()["cell_hashes"].view(np.uint64)
+
+    @property
+    def feature_names(self) -> tuple[str, ...]:
+        """The features over which `cell_hashes` were computed. Release 0.3.0 stored none."""
+        array = self._decode_arrays().get("feature_names")
+        return () if array is None else msgspec.json.decode(array.tobytes(), type=tuple[str, ...])
+
+
+class RowDonors(Tombstone, frozen=True):
+    """The donor of each input row, for a dataset whose `cell_donors` are missing or merge several ids."""
+
+    directory_name = "row-donors"
+    dataset_name: str
+    digest: str
+    values: tuple[str, ...]
+    compressed_indices: bytes
+
+    @classmethod
+    def create(cls, dataset_name: str, digest: str, indices: Array, values: Sequence[str]) -> Self:
+        return cls(dataset_name, digest, tuple(values), zlib.compress(indices.astype("<i4").tobytes()))
+
+    @property
+    def indices(self) -> Array:
+        """Each row's index into `values`; -1 for an erased row."""
+        return np.frombuffer(zlib.decompress(self.compressed_indices), "<i4")
