@@ -8,6 +8,8 @@ from msgspec.structs import replace
 from fedmatch.datasets.sources.base import Interpretation, SourceOptions, ValueScale
 from fedmatch.protocol.spec import Side
 
+VALUES_SUFFIX, ANNOTATIONS_SUFFIX = ".values", ".annotations"
+
 
 class Partition(msgspec.Struct, frozen=True, omit_defaults=True):
     """The cells of one donor id in one batch. The digests cover logical content, and name the two files."""
@@ -28,11 +30,11 @@ class Partition(msgspec.Struct, frozen=True, omit_defaults=True):
 
     @property
     def values_name(self) -> str:
-        return f"{self.values_digest}.values"
+        return self.values_digest + VALUES_SUFFIX
 
     @property
     def annotations_name(self) -> str:
-        return f"{self.annotations_digest}.annotations"
+        return self.annotations_digest + ANNOTATIONS_SUFFIX
 
 
 class SourceFile(msgspec.Struct, frozen=True):
@@ -65,6 +67,8 @@ class Batch(msgspec.Struct, frozen=True, omit_defaults=True):
     """The input rows of each block that the import held in memory. They include the rows of absent partitions."""
     column_names: tuple[str, ...]
     has_coordinates: bool
+    file_row_counts: tuple[int, ...] = ()
+    """The input rows of each of `origin.options.samples`."""
     name_prefix: str = ""
     """Precedes each cell name, if an earlier batch has some of the source's names."""
 
