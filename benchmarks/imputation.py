@@ -24,8 +24,8 @@ from fedmatch.deploy.nodes import get_node_directory, write_open_policy
 from fedmatch.links.resolve import read_links
 from fedmatch.protocol.releases import MAX_GENE_COUNT
 from fedmatch.protocol.spec import SIDES
+from fedmatch.site.commands.prepare import register_dataset
 from fedmatch.site.export import load_result
-from fedmatch.site.storage.catalog import register_dataset
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.transport.config import NodeConfig
 

@@ -17,7 +17,7 @@ from fedmatch.datasets.options import PrepareOptions
 from fedmatch.deploy.consortium import describe_sites, prepare_sites, start_cluster
 from fedmatch.deploy.local import MANIFEST_NAME, LocalCluster
 from fedmatch.deploy.nodes import get_node_directory
-from fedmatch.site.storage.catalog import register_dataset
+from fedmatch.site.commands.prepare import register_dataset
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.synthetic.sites import DONOR_COLUMN
 from fedmatch.synthetic.writer import write_site

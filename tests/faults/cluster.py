@@ -21,8 +21,8 @@ from fedmatch.deploy.consortium import describe_sites, prepare_sites
 from fedmatch.deploy.local import LOG_NAME, LocalCluster
 from fedmatch.deploy.nodes import get_start_arguments
 from fedmatch.deploy.warm_up import warm_up_kernels
+from fedmatch.site.commands.prepare import register_dataset
 from fedmatch.site.governance.policy import load_policy
-from fedmatch.site.storage.catalog import register_dataset
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.storage.files import write_file
 from fedmatch.transport.config import NodeConfig, ServerAddress, load_node_config, write_node_config

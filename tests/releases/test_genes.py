@@ -10,7 +10,7 @@ from fedmatch.datasets.options import PrepareOptions
 from fedmatch.protocol.releases import ReleaseRequest
 from fedmatch.releases.genes import apply_releases, compute_release
 from fedmatch.releases.interfaces import ReceivedRelease, ReleasedFields, ReleaseError
-from fedmatch.site.storage.catalog import register_dataset
+from fedmatch.site.commands.prepare import register_dataset
 from fedmatch.site.storage.datasets import open_dataset
 from fedmatch.site.storage.sender import DatasetSender
 from tests.site.sites import create_site

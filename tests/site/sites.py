@@ -5,7 +5,7 @@ from msgspec.structs import replace
 from fedmatch.cli.node import create_node
 from fedmatch.datasets.options import PrepareOptions
 from fedmatch.pki.authority import create_authority, issue_node
-from fedmatch.site.storage.catalog import register_dataset
+from fedmatch.site.commands.prepare import register_dataset
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.transport.config import write_node_config
 from tests.datasets.preparation.fixtures import write_matrix

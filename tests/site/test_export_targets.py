@@ -10,8 +10,8 @@ import scipy.sparse
 from fedmatch.datasets.options import PrepareOptions
 from fedmatch.datasets.sources.base import Sample, SourceOptions
 from fedmatch.errors import InputError
+from fedmatch.site.commands.prepare import register_dataset
 from fedmatch.site.export import export_result
-from fedmatch.site.storage.catalog import register_dataset
 from tests.archives.archive import extract_archive
 from tests.site.sites import create_site
 

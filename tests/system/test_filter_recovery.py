@@ -16,8 +16,8 @@ from fedmatch.deploy.nodes import get_node_directory
 from fedmatch.errors import InputError, NotFoundError, UnavailableError
 from fedmatch.protocol.spec import SIDES
 from fedmatch.releases.interfaces import describe_refusal
+from fedmatch.site.commands.prepare import register_dataset
 from fedmatch.site.export import load_result
-from fedmatch.site.storage.catalog import register_dataset
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.synthetic.writer import simulate_pair
 from fedmatch.transport.config import NodeConfig

@@ -21,10 +21,10 @@ from fedmatch.protocol import api
 from fedmatch.protocol.releases import ReleaseRequest
 from fedmatch.protocol.spec import SIDES
 from fedmatch.releases.interfaces import describe_refusal
+from fedmatch.site.commands.prepare import register_dataset
 from fedmatch.site.export import export_result, load_result
 from fedmatch.site.governance.audit import read_audit_entries
 from fedmatch.site.governance.policy import load_policy, write_policy
-from fedmatch.site.storage.catalog import register_dataset
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.synthetic.truth import get_links
 from fedmatch.synthetic.writer import simulate_pair

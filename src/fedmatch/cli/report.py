@@ -9,7 +9,6 @@ import msgspec
 import typer
 
 from fedmatch.cli.options import JsonFlag, RunIdArgument, print_json, print_warning
-from fedmatch.cli.progress import show_progress
 from fedmatch.client import Client
 from fedmatch.errors import FedmatchError, InputError
 from fedmatch.report.summary import RunSummary, fetch_summary, summarize_run
@@ -102,8 +101,8 @@ def _load_cells(directory: Path, run_id: str, label_column: str | None, field_co
     from fedmatch.report.cells import SiteCells
     from fedmatch.report.fields_of_view import arrange_fields, find_colliding_cells, separates_collisions
     from fedmatch.site.export import load_result
+    from fedmatch.site.storage.annotations import read_annotations
     from fedmatch.site.storage.results import load_stored_result
-    from fedmatch.site.storage.sources import read_source_columns
 
     result = load_result(directory, run_id, accept_lost_releases=True)
     warnings = tuple(filter(None, map(result.uns["match"].get, ("filter_warning", "lost_releases"))))
@@ -124,23 +123,18 @@ def _load_cells(directory: Path, run_id: str, label_column: str | None, field_co
     fields: dict[str, pd.Series] = {}
     try:
         if label_columns or field_columns or infers_fields:
-            with show_progress() as report_progress:
-                columns = read_source_columns(
-                    directory, run_id, lambda names: [*label_columns, *select_fields(names)], report_progress
-                )
+            columns = read_annotations(directory, run_id, lambda names: [*label_columns, *select_fields(names)])
             fields = {name: columns[name] for name in select_fields(columns)}
         positions = arrange_fields(result.obsm["spatial"], list(fields.values()))[0] if infers_fields else None
         if positions is not None and len(collisions := find_colliding_cells(positions)):
-            with show_progress() as report_progress:
-                is_field = partial(separates_collisions, collisions)
-                found = read_source_columns(directory, run_id, select_candidates, report_progress, is_field)
+            found = read_annotations(directory, run_id, select_candidates, partial(separates_collisions, collisions))
             fields |= found
             if not found:
                 field_warning = "Cells overlap. If they are of several images, name their column with --field-column."
     except FedmatchError as error:
         if label_columns or field_columns:
             raise
-        field_warning = "The source file cannot be read, so fields of view that share their coordinates overlap."
+        field_warning = "The annotations cannot be read, so fields of view that share their coordinates overlap."
         print_warning(f"{field_warning} Cause: {error}")
     return SiteCells(
         site=read_identity(directory).name,

@@ -15,12 +15,13 @@ from fedmatch.cli.options import (
     print_warning,
 )
 from fedmatch.cli.progress import show_progress, warn_if_stalled
-from fedmatch.errors import PolicyError
+from fedmatch.errors import InputError, PolicyError
 from fedmatch.protocol.spec import Side
 from fedmatch.system import count_cores
 
 if TYPE_CHECKING:
     from fedmatch.datasets.prepared import PreparedDataset
+    from fedmatch.site.storage.catalog import Registration
 
 app = typer.Typer(
     help="Prepare and serve datasets, export results, and govern what leaves a site.", no_args_is_help=True
@@ -42,10 +43,13 @@ ValueScaleOption = Annotated[
 )
 def prepare_file(
     directory: NodeDirectory,
-    side: Annotated[Side, typer.Option(help="What the file measures.")],
     name: Annotated[str, typer.Option(help="The dataset's name: lower-case letters, digits and hyphens.")],
     paths: source_options.Files = None,
+    side: Annotated[Side | None, typer.Option(help="What the file measures.")] = None,
     lineages: Lineages = None,
+    is_addition: Annotated[
+        bool, typer.Option("--add", help="Add the files to the dataset as a further batch of donors.")
+    ] = False,
     metacell_count: MetacellCount = DEFAULT_METACELL_COUNT,
     donor_column: Annotated[str | None, typer.Option(help="The column that identifies each cell's donor.")] = None,
     correct_donors: Annotated[
@@ -64,6 +68,12 @@ def prepare_file(
     min_counts: source_options.MinCounts = None,
     sheet_path: source_options.SheetPath = None,
     name_pattern: source_options.NamePattern = None,
+    dropped_columns: Annotated[
+        list[str] | None,
+        typer.Option(
+            "--drop-annotation", metavar="COLUMN", help="Do not store this column or glob pattern; repeatable."
+        ),
+    ] = None,
     links_path: Annotated[
         Path | None, typer.Option("--links", help="CSV whose genes stay linkable, besides those of the built-in table.")
     ] = None,
@@ -71,16 +81,18 @@ def prepare_file(
         int | None, typer.Option("--threads", min=1, help="At most 8 are used. Default: one per core.")
     ] = None,
 ) -> None:
-    """Reduce files to meta-cells that meet the policy's floors. The policy decides whether they are published.
+    """Import files, and reduce them to meta-cells that meet the policy's floors. The policy decides about publishing.
 
-    --lineages is required. Keep the files: releases and recovery read them again.
+    --side and --lineages are required, except with --add. Repeat the command to take over an edit of the files.
     """
     from fedmatch.datasets.options import PrepareOptions
     from fedmatch.datasets.sources.samples import collect_samples
     from fedmatch.links.resolve import read_links
+    from fedmatch.site.commands.additions import add_batch
+    from fedmatch.site.commands.prepare import register_dataset
     from fedmatch.site.governance.policy import Policy, load_policy
     from fedmatch.site.governance.staleness import check_site_is_current
-    from fedmatch.site.storage.catalog import register_dataset
+    from fedmatch.site.storage.catalog import find_registration
     from fedmatch.site.storage.datasets import open_dataset
     from fedmatch.site.storage.layout import load_layout
 
@@ -91,8 +103,13 @@ def prepare_file(
     except PolicyError as error:
         raise PolicyError(f"{layout.policy_path} is invalid: {str(error.__cause__).replace('`$.', '`')}") from error
     rules = policy.get_rules(name)
+    if is_addition:
+        earlier = find_registration(layout, name).options
+        side, donor_column = side or earlier.side, donor_column or earlier.donor_column
+    elif side is None:
+        raise InputError("--side is required: protein or rna")
     rules.check_donor_column(donor_column)
-    declared_lineages = parse_required_lineages(lineages)
+    declared_lineages = None if is_addition and not lineages else parse_required_lineages(lineages)
     path, samples = collect_samples(paths or (), sheet_path, name_pattern)
     source = source_options.create_source_options(
         layer=layer,
@@ -120,7 +137,7 @@ def prepare_file(
     )
     layout.record_mount_points()
     with show_progress() as report_progress, source_options.draft_panel_on_error(source):
-        registration = register_dataset(
+        registration = (add_batch if is_addition else register_dataset)(
             layout,
             name,
             str(path),
@@ -128,15 +145,12 @@ def prepare_file(
             thread_count=thread_count or count_cores(),
             report_progress=report_progress,
             sheet_path=str(sheet_path.absolute()) if sheet_path else None,
+            dropped_columns=dropped_columns or (),
         )
     info = registration.info
-    for exclusion in registration.options.source.exclusions:
-        if exclusion.is_withdrawal:
-            print(f"Left out the withdrawn donor {exclusion.values[0]!r} of column {exclusion.column!r}.")
-    if withdrawn_names := [sample.name for sample in samples if sample not in registration.options.source.samples]:
-        print(f"Left out these files of withdrawn donors: {', '.join(withdrawn_names)}.")
     print(f"The values were read as {registration.value_scale}; --value-scale overrides that.")
     _print_dataset(name, open_dataset(layout, info.digest))
+    _print_batches(registration)
     if not policy.is_published(name):
         print(f'To publish it, add "{name}" to datasets in {layout.policy_path}.')
 
@@ -156,8 +170,31 @@ def _print_dataset(name: str, dataset: "PreparedDataset") -> None:
             f"{local_count:,} cells ({local_count / dataset.cell_count:.1%}) stay local, because too few donors have "
             "similar cells. Such a cell is matched only if it resembles a shared meta-cell."
         )
-    for warning in (*(dataset.interpretation.warnings if dataset.interpretation else ()), *composition.warnings):
+    for warning in composition.warnings:
         print_warning(warning)
+
+
+def _print_batches(registration: "Registration") -> None:
+    batches = registration.manifest.batches if registration.manifest else ()
+    for number, batch in enumerate(batches if len(batches) > 1 else (), 1):
+        cell_count = sum(partition.cell_count for partition in batch.partitions)
+        prefix = f", with {batch.name_prefix} before each cell name" if batch.name_prefix else ""
+        print(f"Batch {number}: {cell_count:,} cells from {batch.origin.path}{prefix}.")
+    interpretations = filter(None, (batch.origin.interpretation for batch in batches))
+    for warning in dict.fromkeys(text for item in interpretations for text in item.warnings):
+        print_warning(warning)
+
+
+@app.command("detach-source", epilog="Example: fedmatch site detach-source pbmc --directory site")
+def detach_dataset_source(
+    name: Annotated[str, typer.Argument(help="The dataset's name.")], directory: NodeDirectory
+) -> None:
+    """Keep a dataset as it was imported, and stop comparing it with its source files."""
+    from fedmatch.site.storage.layout import load_layout
+    from fedmatch.site.storage.source_check import detach_source
+
+    detach_source(load_layout(directory), name)
+    print(f"Dataset {name} no longer depends on its source. Make a new backup, which will include its cells.")
 
 
 @app.command("export", epilog="Example: fedmatch site export RUN_ID --directory site --output result.h5ad")

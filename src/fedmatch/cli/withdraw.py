@@ -2,7 +2,6 @@
 
 import sys
 from contextlib import suppress
-from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -124,10 +123,8 @@ def _print_scope(layout: "SiteLayout", scope: "WithdrawalScope") -> None:
 def _prepare_successor(layout: "SiteLayout", registration: "Registration") -> "Registration":
     from msgspec.structs import replace
 
+    from fedmatch.site.commands.prepare import prepare_successor
     from fedmatch.site.governance.policy import load_policy
-    from fedmatch.site.storage.catalog import register_dataset
-    from fedmatch.site.storage.datasets import open_dataset
-    from fedmatch.site.storage.sources import list_interpretations
 
     name = registration.info.name
     options = replace(registration.options, value_scale=registration.value_scale)  # Fewer cells may suggest another.
@@ -141,27 +138,9 @@ def _prepare_successor(layout: "SiteLayout", registration: "Registration") -> "R
             ),
         )
     with show_progress() as report_progress:
-        register = partial(
-            register_dataset,
-            layout,
-            name,
-            registration.source,
-            options,
-            thread_count=count_cores(),
-            report_progress=report_progress,
-            predecessor_digest=registration.info.digest,
-            sheet_path=registration.sheet_path,
+        return prepare_successor(
+            layout, name, thread_count=count_cores(), report_progress=report_progress, options=options
         )
-        try:
-            return register()
-        except InputError:
-            # The readers' rules have changed since release 0.3.0.
-            with suppress(InputError):
-                dataset = open_dataset(layout, registration.info.digest)
-                interpretation = list_interpretations(registration, dataset)[0].interpretation
-                if interpretation is not None and interpretation.is_legacy:
-                    return register(interpretation=interpretation)
-            raise
 
 
 def _prepare_successors(layout: "SiteLayout", digests: set[str]) -> None:

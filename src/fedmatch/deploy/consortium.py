@@ -5,13 +5,14 @@ from concurrent.futures import ThreadPoolExecutor
 
 from msgspec.structs import replace
 
+from fedmatch.datasets.options import PrepareOptions
 from fedmatch.datasets.prepared import FORMAT_VERSION
 from fedmatch.deploy.local import LocalCluster
 from fedmatch.deploy.nodes import get_node_directory
 from fedmatch.deploy.warm_up import warm_up_kernels
 from fedmatch.protocol.spec import SIDES
 from fedmatch.site.governance.policy import DEFAULT_MIN_DONOR_COUNT
-from fedmatch.site.storage.catalog import PrepareOptions, ReportProgress, list_registrations, register_dataset
+from fedmatch.site.storage.catalog import ReportProgress, list_registrations
 from fedmatch.site.storage.layout import SiteLayout, load_layout
 from fedmatch.synthetic.sites import DONOR_COLUMN, GENERATOR_VERSION, SyntheticSite
 from fedmatch.synthetic.truth import list_lineages
@@ -31,6 +32,8 @@ def describe_sites(cell_counts: Sequence[int], seed: int = 0, scenario: str = "b
 
 
 def register_site(layout: SiteLayout, site: SyntheticSite, metacell_count: int, thread_count: int) -> None:
+    from fedmatch.site.commands.prepare import register_dataset
+
     options = PrepareOptions(
         site.side,
         metacell_count,
@@ -45,7 +48,7 @@ def upgrade_site_dataset(cluster: LocalCluster, site: str) -> None:
     """Prepare the site's synthetic dataset again if an earlier release prepared it, because new runs cannot use it."""
     layout = load_layout(get_node_directory(cluster.directory, site))
     for registration in list_registrations(layout):
-        if isinstance(registration.source, SyntheticSite) and registration.format_version < FORMAT_VERSION:
+        if isinstance(registration.source, SyntheticSite) and registration.dataset_format_version < FORMAT_VERSION:
             source = replace(registration.source, generator_version=GENERATOR_VERSION)
             register_site(layout, source, registration.options.metacell_count, count_cores())
 
@@ -56,7 +59,7 @@ def prepare_sites(
     metacell_count: int,
     report_progress: ReportProgress = lambda stage, fraction: None,
 ) -> None:
-    """Generate and prepare each site that has no dataset yet, keeping only the prepared data.
+    """Generate and prepare each site that has no dataset yet, keeping no source file.
 
     Large sites take all cores in turn, which bounds the disk space of the sources; small ones run side by side.
     """

@@ -141,9 +141,10 @@ def match_in_process(
     """Prepare both files in `scratch_directory`, match them and apply the releases. The output refers to no file."""
     options, label_senders = check_names(paths, options, links, label_columns, imputed_genes, filters)
     layouts = {side: SiteLayout(scratch_directory / side, NodeConfig(mirror_directory="mirror")) for side in SIDES}
-    registrations = register_inputs(layouts, paths, options, lambda stage, fraction: None)
+    columns = {*label_columns, *(item.column for item in filters.values() if item)}
+    registrations = register_inputs(layouts, paths, options, columns, lambda stage, fraction: None)
     datasets = {side: open_dataset(layouts[side], registrations[side].info.digest) for side in SIDES}
-    lineage_counts = check_declarations(datasets, report_warning)
+    lineage_counts = check_declarations(registrations, datasets, report_warning)
     protein, rna = (registrations[side].info for side in SIDES)
     resolved = resolve_links(protein.linkable_features, rna.linkable_features, links, protein.marker_genes)
     spec = Spec(

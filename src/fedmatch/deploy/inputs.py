@@ -1,16 +1,17 @@
 """Checks and prepares the two files of a custodian who holds both datasets."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
 from pathlib import Path
 
 import msgspec
 
 from fedmatch.datasets.composition import LineageCount, compute_composition
+from fedmatch.datasets.options import PrepareOptions
 from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.errors import InputError
 from fedmatch.links.resolve import resolve_links
 from fedmatch.protocol.spec import MIN_LINK_COUNT, SIDES, CellFilter, Side
-from fedmatch.site.storage.catalog import PrepareOptions, Registration, ReportProgress, register_dataset
+from fedmatch.site.storage.catalog import Registration, ReportProgress
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.system import count_cores, release_free_memory
 
@@ -67,8 +68,10 @@ def check_names(
 
 
 def _register_input(
-    layout: SiteLayout, path: Path, options: PrepareOptions, report_progress: ReportProgress
+    layout: SiteLayout, path: Path, options: PrepareOptions, columns: Collection[str], report_progress: ReportProgress
 ) -> Registration:
+    from fedmatch.site.commands.prepare import register_dataset
+
     side = options.side
     try:
         return register_dataset(
@@ -77,6 +80,7 @@ def _register_input(
             str(path.absolute()),
             options,
             thread_count=count_cores(),
+            kept_columns=columns,
             report_progress=lambda stage, fraction: report_progress(f"{side}: {stage}", fraction),
         )
     except InputError as error:
@@ -87,23 +91,26 @@ def register_inputs(
     layouts: Mapping[Side, SiteLayout],
     paths: Mapping[Side, Path],
     options: Mapping[Side, PrepareOptions],
+    columns: Collection[str],
     report_progress: ReportProgress,
 ) -> dict[Side, Registration]:
-    """Prepare the files in turn, because two preparations of 3 million cells do not fit into 4 GiB."""
+    """Store only the annotations `columns`. Two preparations of 3 million cells at a time do not fit into 4 GiB."""
     registrations = {}
     for side in SIDES:
-        registrations[side] = _register_input(layouts[side], paths[side], options[side], report_progress)
+        registrations[side] = _register_input(layouts[side], paths[side], options[side], columns, report_progress)
         release_free_memory()
     return registrations
 
 
 def check_declarations(
-    datasets: Mapping[Side, PreparedDataset], report_warning: Callable[[str], None]
+    registrations: Mapping[Side, Registration],
+    datasets: Mapping[Side, PreparedDataset],
+    report_warning: Callable[[str], None],
 ) -> dict[Side, list[LineageCount]]:
     """Report the warnings about each side's file and declared lineages, and return its cells by lineage."""
     compositions = {side: compute_composition(dataset) for side, dataset in datasets.items()}
     for side, composition in compositions.items():
-        interpretation = datasets[side].interpretation
+        interpretation = registrations[side].list_origins()[0].interpretation
         for warning in interpretation.warnings if interpretation else ():
             report_warning(f"{side} input: {warning}")
         for warning in composition.warnings:

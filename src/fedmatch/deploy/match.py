@@ -11,6 +11,7 @@ import msgspec
 
 from fedmatch.client import Client, RunPlan, Where, create_filter, create_parameters
 from fedmatch.datasets.composition import LineageCount
+from fedmatch.datasets.options import PrepareOptions
 from fedmatch.deploy.inputs import check_declarations, check_names, register_inputs
 from fedmatch.deploy.local import LocalCluster
 from fedmatch.deploy.nodes import get_node_directory, write_open_policy
@@ -18,7 +19,7 @@ from fedmatch.errors import InputError, RunError, UnavailableError
 from fedmatch.links.resolve import read_links
 from fedmatch.protocol.api import RunStatus
 from fedmatch.protocol.spec import SIDES, CellFilter, Side
-from fedmatch.site.storage.catalog import PrepareOptions, ReportProgress
+from fedmatch.site.storage.catalog import ReportProgress
 from fedmatch.site.storage.datasets import open_dataset
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.storage.files import create_directory, is_any_of, write_file
@@ -70,9 +71,10 @@ def match_files(
             layouts = {side: load_layout(get_node_directory(cluster.directory, side)) for side in SIDES}
             for side in SIDES:  # Nothing leaves the custodian, so no donors are needed.
                 write_open_policy(layouts[side].directory, options[side].min_metacell_donors)
-            registrations = register_inputs(layouts, paths, options, report_progress)
+            columns = {*label_columns, *(item.column for item in filters.values() if item)}
+            registrations = register_inputs(layouts, paths, options, columns, report_progress)
             datasets = {side: open_dataset(layouts[side], registrations[side].info.digest) for side in SIDES}
-            lineage_counts = check_declarations(datasets, report_warning)
+            lineage_counts = check_declarations(registrations, datasets, report_warning)
             cluster.start_processes()
             cluster.wait_until_ready()
             client = Client(cluster.directory)

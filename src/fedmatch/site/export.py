@@ -63,9 +63,9 @@ def _check_sources_are_kept(layout: SiteLayout, output_path: Path) -> None:
     from fedmatch.datasets.sources.formats import list_source_files  # Only this needs the readers.
 
     for registration in list_all_registrations(layout):
-        source, options = registration.source, registration.options.source
-        if isinstance(source, str) and is_any_of(output_path, list_source_files(Path(source), options)):
-            raise InputError(f"the output would overwrite the source of dataset {registration.info.name}")
+        for origin in registration.list_origins():
+            if origin.path and is_any_of(output_path, list_source_files(Path(origin.path), origin.options)):
+                raise InputError(f"the output would overwrite the source of dataset {registration.info.name}")
     if output_path.suffix.lower() == ".csv" and output_path.stat().st_size:
         with output_path.open("rb") as file:  # No registration has the path of its sample sheet, panel or links.
             if b"match_pair" not in file.readline():

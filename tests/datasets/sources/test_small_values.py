@@ -10,7 +10,7 @@ from fedmatch.datasets.preparation.prepare import prepare_dataset
 from fedmatch.datasets.sources import scale
 from fedmatch.datasets.sources.formats import open_source
 from fedmatch.datasets.sources.scale import AmbiguousScaleError, infer_value_scale
-from fedmatch.site.storage.catalog import register_dataset
+from fedmatch.site.commands.prepare import register_dataset
 from tests.datasets.sources.reading import open_files, read_dense
 from tests.datasets.sources.test_fcs_misreads import SIGNALS, SPILLOVER, write_events
 from tests.datasets.sources.test_scale import COUNTS, INTENSITIES, NORMALIZED, standardize_columns

@@ -13,6 +13,7 @@ from fedmatch.protocol.participant import Participant
 from fedmatch.protocol.records import RunRecord, RunRequest, Signed
 from fedmatch.protocol.releases import create_release_request
 from fedmatch.protocol.spec import ALGORITHM_VERSION
+from fedmatch.site.commands.prepare import register_dataset
 from fedmatch.site.daemon.host import RunContext, SiteHost
 from fedmatch.site.daemon.registry import DatasetRegistry
 from fedmatch.site.daemon.release_jobs import JobQueues
@@ -21,7 +22,7 @@ from fedmatch.site.daemon.selection import SelectionResolver
 from fedmatch.site.governance.audit import AuditLog
 from fedmatch.site.governance.egress import Egress
 from fedmatch.site.governance.policy import load_policy, write_policy
-from fedmatch.site.storage.catalog import find_registration, register_dataset
+from fedmatch.site.storage.catalog import find_registration
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.records import SiteLedger
 from fedmatch.site.storage.runs import RunStorage

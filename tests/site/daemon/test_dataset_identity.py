@@ -11,9 +11,9 @@ from fedmatch.server.visibility import find_hiding_site, group_visible_datasets
 from fedmatch.site.export import load_result
 from fedmatch.site.governance import policy
 from fedmatch.site.governance.inventory import list_required_actions
+from fedmatch.site.storage.annotations import read_annotations
 from fedmatch.site.storage.catalog import find_registration
 from fedmatch.site.storage.datasets import open_dataset
-from fedmatch.site.storage.sources import read_source_columns
 from tests.site.earlier_rules import use_earlier_rules
 
 FILTER = CellFilter("label", ("B naive",))
@@ -37,7 +37,7 @@ def test_release_and_report_read_the_source_of_the_requested_name(sites, revised
     run_id = sites.archive.run_ids["succeeded"]
     assert sites.deliver_release("labels", "label") is None
     delivered = load_result(sites.protein.layout.directory, run_id).obs["match_label"]
-    reported = read_source_columns(sites.rna.layout.directory, run_id, lambda _: ["label"], None)["label"]
+    reported = read_annotations(sites.rna.layout.directory, run_id, lambda _: ["label"])["label"]
     for labels in (delivered, reported):
         assert "CD4 naive" in set(labels)
         assert "private" not in set(labels)

@@ -13,11 +13,11 @@ from fedmatch.datasets.verified import VerifiedDataset
 from fedmatch.deploy.local import LocalCluster
 from fedmatch.deploy.nodes import get_node_directory
 from fedmatch.protocol.spec import SIDES
+from fedmatch.site.commands.prepare import register_dataset
 from fedmatch.site.daemon import computation
 from fedmatch.site.daemon.computation import create_model
 from fedmatch.site.daemon.runs import RunQueue
 from fedmatch.site.daemon.service import serve_site
-from fedmatch.site.storage.catalog import register_dataset
 from fedmatch.site.storage.datasets import open_dataset
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.synthetic.writer import simulate_pair

@@ -9,9 +9,10 @@ from fedmatch.deploy.nodes import write_open_policy
 from fedmatch.protocol.instructions import RejectionError
 from fedmatch.protocol.records import RunRequest
 from fedmatch.protocol.spec import Link, Parameters, Spec
+from fedmatch.site.commands.prepare import restore_dataset
 from fedmatch.site.daemon.registry import DatasetRegistry
 from fedmatch.site.governance.policy import load_policy, write_policy
-from fedmatch.site.storage.catalog import find_registration, restore_dataset
+from fedmatch.site.storage.catalog import find_registration
 from fedmatch.site.storage.datasets import open_dataset
 from fedmatch.site.storage.layout import load_layout
 from tests.datasets.preparation.fixtures import generate_counts

@@ -4,11 +4,12 @@ from functools import partial
 import pytest
 
 from fedmatch.errors import InputError
+from fedmatch.site.commands.prepare import register_dataset
 from fedmatch.site.daemon.restrictions import RestrictionTracker
 from fedmatch.site.governance.inventory import list_required_actions
 from fedmatch.site.governance.policy import load_policy
 from fedmatch.site.governance.restriction_keys import Kind, create_dataset_restriction, read_dataset_restrictions
-from fedmatch.site.storage.catalog import find_registration, list_registrations, register_dataset
+from fedmatch.site.storage.catalog import find_registration, list_registrations
 from fedmatch.site.storage.supersessions import mark_superseded
 from tests.site.governance.cohorts import Site, create_cohort
 

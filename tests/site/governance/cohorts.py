@@ -9,7 +9,8 @@ import pandas as pd
 from fedmatch.cli.withdraw import withdraw_site_donor
 from fedmatch.datasets.options import PrepareOptions
 from fedmatch.datasets.sources.base import Sample, SourceOptions
-from fedmatch.site.storage.catalog import find_registration, register_dataset
+from fedmatch.site.commands.prepare import register_dataset
+from fedmatch.site.storage.catalog import find_registration
 from fedmatch.site.storage.datasets import open_dataset
 from fedmatch.site.storage.deferred_searches import describe_incomplete_search
 from fedmatch.site.storage.tombstones import list_withdrawals

@@ -11,10 +11,10 @@ from fedmatch.site.governance import erasure
 from fedmatch.site.governance.erasure import complete_erasures, count_pending_erasures
 from fedmatch.site.governance.removal import remove_dataset, remove_runs
 from fedmatch.site.governance.withdrawal import withdraw_donor
+from fedmatch.site.storage.annotations import read_annotations
 from fedmatch.site.storage.catalog import find_registration
 from fedmatch.site.storage.datasets import get_dataset_directories, open_dataset
 from fedmatch.site.storage.layout import load_layout
-from fedmatch.site.storage.sources import read_source_columns
 from fedmatch.site.storage.stores import repair_stored_files
 from fedmatch.site.storage.tombstones import DatasetRemoval, write_tombstone
 from tests.archives.archive import extract_archive
@@ -59,9 +59,7 @@ def test_restored_original_replaces_a_corrupt_redacted_dataset(archive, layout, 
 
 def test_source_columns_of_a_run_are_read_after_the_donor_was_deleted_from_the_source(archive, layout):
     def read_labels():
-        columns = read_source_columns(
-            layout.directory, archive.run_ids["released"], lambda _: ["label"], lambda *_: None
-        )
+        columns = read_annotations(layout.directory, archive.run_ids["released"], lambda _: ["label"])
         return columns["label"].tolist()
 
     cells = anndata.read_h5ad((registration := find_registration(layout, "cells")).source)

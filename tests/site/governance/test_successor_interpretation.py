@@ -5,7 +5,8 @@ from msgspec.structs import replace
 
 from fedmatch.datasets.sources import file_source
 from fedmatch.datasets.sources.columns import classify_columns
-from fedmatch.site.storage.catalog import find_registration, restore_dataset, write_registration
+from fedmatch.site.commands.prepare import restore_dataset
+from fedmatch.site.storage.catalog import find_registration, write_registration
 from tests.site.governance.cohorts import Site, create_cohort
 
 

@@ -13,10 +13,11 @@ from fedmatch.datasets.source_cells import locate_cells
 from fedmatch.datasets.sources.base import Exclusion, Sample, SourceOptions
 from fedmatch.errors import InputError
 from fedmatch.lineages.names import UNKNOWN_INDEX
+from fedmatch.site.commands.prepare import restore_dataset
 from fedmatch.site.governance import withdrawal
 from fedmatch.site.governance.erasure import complete_erasures
 from fedmatch.site.governance.withdrawal import repeat_withdrawal, resume_withdrawals, withdraw_donor
-from fedmatch.site.storage.catalog import find_registration, restore_dataset
+from fedmatch.site.storage.catalog import find_registration
 from fedmatch.site.storage.datasets import list_stored_directories, open_dataset
 from fedmatch.site.storage.deferred_searches import list_request_paths
 from fedmatch.site.storage.layout import load_layout

@@ -6,8 +6,9 @@ import pytest
 
 from fedmatch.datasets.preparation import prepare
 from fedmatch.errors import InputError
+from fedmatch.site.commands.prepare import restore_dataset
 from fedmatch.site.daemon.registry import DatasetRegistry
-from fedmatch.site.storage.catalog import find_registration, restore_dataset
+from fedmatch.site.storage.catalog import find_registration
 from tests.site.governance.cohorts import (
     CELL_COUNT,
     REMAINING_COUNTS,

@@ -4,7 +4,8 @@ import pytest
 
 from fedmatch.datasets.options import PrepareOptions
 from fedmatch.errors import InputError
-from fedmatch.site.storage.catalog import find_registration, get_registration_path, register_dataset
+from fedmatch.site.commands.prepare import register_dataset
+from fedmatch.site.storage.catalog import find_registration, get_registration_path
 from fedmatch.site.storage.datasets import open_dataset
 from fedmatch.site.storage.sources import open_verified_source
 from fedmatch.synthetic.sites import SyntheticSite

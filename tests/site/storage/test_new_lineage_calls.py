@@ -4,7 +4,7 @@ import pytest
 
 from fedmatch.datasets.options import PrepareOptions
 from fedmatch.errors import InputError
-from fedmatch.site.storage.catalog import register_dataset, restore_dataset
+from fedmatch.site.commands.prepare import register_dataset, restore_dataset
 from tests.site.earlier_rules import use_earlier_rules
 from tests.site.governance.cohorts import Site, create_cohort
 from tests.site.sites import create_site

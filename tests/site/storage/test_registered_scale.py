@@ -8,9 +8,9 @@ import pytest
 from fedmatch.datasets.options import PrepareOptions
 from fedmatch.datasets.preparation import prepare
 from fedmatch.datasets.sources.scale import AmbiguousScaleError
+from fedmatch.site.commands.prepare import register_dataset, restore_dataset
 from fedmatch.site.governance.policy import Policy
 from fedmatch.site.governance.prepare_command import format_prepare_command
-from fedmatch.site.storage.catalog import register_dataset, restore_dataset
 from fedmatch.site.storage.datasets import open_dataset
 from tests.datasets.preparation.fixtures import generate_counts, write_matrix
 from tests.site.governance.cohorts import REMAINING_COUNTS, Site, create_cohort

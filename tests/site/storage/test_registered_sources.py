@@ -14,9 +14,10 @@ from fedmatch.datasets.options import PrepareOptions
 from fedmatch.datasets.sources.base import Exclusion, PanelRow, Sample, SourceOptions
 from fedmatch.deploy.nodes import write_open_policy
 from fedmatch.protocol.spec import CellFilter
+from fedmatch.site.commands.prepare import register_dataset, restore_dataset
 from fedmatch.site.governance.policy import Policy
 from fedmatch.site.governance.prepare_command import format_prepare_command
-from fedmatch.site.storage.catalog import find_registration, register_dataset, restore_dataset
+from fedmatch.site.storage.catalog import find_registration
 from fedmatch.site.storage.columns import ColumnStore
 from fedmatch.site.storage.datasets import open_dataset
 from fedmatch.site.storage.layout import load_layout

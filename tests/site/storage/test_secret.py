@@ -6,7 +6,8 @@ import pytest
 from fedmatch.cli.withdraw import withdraw_site_donor
 from fedmatch.deploy.backup import restore_backup, write_backup
 from fedmatch.errors import InputError
-from fedmatch.site.storage.catalog import find_registration, restore_dataset
+from fedmatch.site.commands.prepare import restore_dataset
+from fedmatch.site.storage.catalog import find_registration
 from fedmatch.site.storage.datasets import open_dataset
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.secret import create_secret_store, load_site_secret

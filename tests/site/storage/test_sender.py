@@ -15,8 +15,9 @@ from fedmatch.protocol.releases import ReleaseRequest
 from fedmatch.protocol.spec import CellFilter
 from fedmatch.releases.interfaces import ReleaseError
 from fedmatch.releases.kinds import KINDS
+from fedmatch.site.commands.prepare import register_dataset
 from fedmatch.site.storage import sources
-from fedmatch.site.storage.catalog import list_registrations, register_dataset
+from fedmatch.site.storage.catalog import list_registrations
 from fedmatch.site.storage.columns import ColumnStore
 from fedmatch.site.storage.datasets import delete_columns, open_dataset
 from fedmatch.site.storage.fingerprints import read_source_state

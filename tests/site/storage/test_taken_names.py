@@ -4,7 +4,7 @@ import pytest
 
 from fedmatch.datasets.options import PrepareOptions
 from fedmatch.errors import InputError
-from fedmatch.site.storage.catalog import register_dataset
+from fedmatch.site.commands.prepare import register_dataset
 from fedmatch.synthetic.sites import SyntheticSite
 from tests.site.sites import create_site
 

@@ -61,7 +61,7 @@ class FileWriter:
 
     def append_segment(self, field: str, cell_count: int, data: bytes) -> None:
         records = self._fields.setdefault(field, array("Q"))
-        cell_stop = cell_count + (records[-len(_INDEX_DTYPE)] if records else 0)
+        cell_stop = cell_count + (records[-_INDEX_DTYPE.itemsize // records.itemsize] if records else 0)
         records.extend((cell_stop, self._size, len(data), xxh3_64_intdigest(data)))
         self._append_bytes(data)
 

@@ -5,7 +5,7 @@ from collections.abc import Callable
 import msgspec
 from msgspec.structs import replace
 
-from fedmatch.datasets.sources.base import Interpretation, SourceOptions, ValueScale
+from fedmatch.datasets.sources.base import Interpretation, Sample, SourceOptions, ValueScale
 from fedmatch.protocol.spec import Side
 
 VALUES_SUFFIX, ANNOTATIONS_SUFFIX = ".values", ".annotations"
@@ -23,10 +23,12 @@ class Partition(msgspec.Struct, frozen=True, omit_defaults=True):
     """Covers each cell's input row and annotations."""
     sample_paths: tuple[str, ...] = ()
     """The `Sample.path` of each file that has some of the cells."""
-    cohort: str = ""
-    """The namespace of `donor`."""
     person_key: str | None = None
     """What the preparation takes for the donor: floors count these keys, and they key the noise. None is `donor`."""
+
+    @property
+    def person(self) -> str | None:
+        return self.person_key or self.donor
 
     @property
     def values_name(self) -> str:
@@ -81,6 +83,8 @@ class Manifest(msgspec.Struct, frozen=True):
     value_scale: ValueScale
     donor_column: str | None
     batches: tuple[Batch, ...]
+    dropped_columns: tuple[str, ...] = ()
+    """Glob patterns of the annotations that no import under this name stores."""
 
     @property
     def partitions(self) -> list[Partition]:
@@ -99,25 +103,24 @@ class Manifest(msgspec.Struct, frozen=True):
 
     def select_partitions(self, is_kept: Callable[[Partition], bool]) -> "Manifest":
         """Return it without the other partitions, their rows of the sample sheet, and the batches that are emptied."""
-        batches = (_select_partitions(batch, is_kept, self.donor_column) for batch in self.batches)
-        return replace(self, batches=tuple(batch for batch in batches if batch.partitions))
+        batches = (replace(batch, partitions=tuple(filter(is_kept, batch.partitions))) for batch in self.batches)
+        return replace(
+            self,
+            batches=tuple(erase_sample_annotations(item, self.donor_column) for item in batches if item.partitions),
+        )
 
 
-def erase_sample_annotations(options: SourceOptions, paths: set[str], donor_column: str | None) -> SourceOptions:
-    """Blank the sample sheet's rows of `paths`, except in the columns that select the cells of another import."""
-    kept_columns = {donor_column, *(exclusion.column for exclusion in options.exclusions)}
-    samples = (
-        replace(sample, annotations={key: text * (key in kept_columns) for key, text in sample.annotations.items()})
-        if sample.path in paths
-        else sample
-        for sample in options.samples
-    )
-    return replace(options, samples=tuple(samples))
+def erase_sample_annotations(batch: Batch, donor_column: str | None) -> Batch:
+    """Blank the sample sheet where it describes no stored cell, except in the columns that select the cells."""
+    options = batch.origin.options
+    selecting_columns = {donor_column, *(exclusion.column for exclusion in options.exclusions)}
+    stored_paths = {path for partition in batch.partitions for path in partition.sample_paths}
 
+    def erase_sample(sample: Sample) -> Sample:
+        kept_columns = selecting_columns.union(batch.column_names if sample.path in stored_paths else ())
+        return replace(
+            sample, annotations={key: text * (key in kept_columns) for key, text in sample.annotations.items()}
+        )
 
-def _select_partitions(batch: Batch, is_kept: Callable[[Partition], bool], donor_column: str | None) -> Batch:
-    partitions = tuple(filter(is_kept, batch.partitions))
-    unused_paths = {sample.path for sample in batch.origin.options.samples}
-    unused_paths.difference_update(*(partition.sample_paths for partition in partitions))
-    options = erase_sample_annotations(batch.origin.options, unused_paths, donor_column)
-    return replace(batch, partitions=partitions, origin=replace(batch.origin, options=options))
+    options = replace(options, samples=tuple(map(erase_sample, options.samples)))
+    return replace(batch, origin=replace(batch.origin, options=options))

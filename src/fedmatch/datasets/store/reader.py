@@ -38,7 +38,9 @@ _MAX_READ_AHEAD_COUNT = 3
 def _read_cells(file: FileReader, field: str, start: int, stop: int) -> Iterator[pa.Array]:
     while start < stop:
         cell_start, data = file.read_segment(field, start)
-        values = (decode_values if field == VALUES_FIELD else decode_array)(data)[start - cell_start : stop - cell_start]
+        values = (decode_values if field == VALUES_FIELD else decode_array)(data)[
+            start - cell_start : stop - cell_start
+        ]
         start += len(values)
         yield values
 
@@ -60,12 +62,14 @@ class _BatchReader:
         self.cell_count = sum(map(len, self._rows))
 
     def count_cells(self, row_counts: Sequence[int]) -> Array:
-        """Return the number of stored cells in consecutive ranges of input rows, which have the lengths `row_counts`."""
+        """Return the number of stored cells in consecutive ranges of input rows with the lengths `row_counts`."""
         bounds = np.cumsum([0, *row_counts], dtype=np.int32)
         return np.diff(sum((np.searchsorted(rows, bounds) for rows in self._rows), np.zeros(len(bounds), np.int64)))
 
-    def read_block(self, files: Sequence[FileReader], field: str, start: int, stop: int) -> tuple[list[pa.Array], Array]:
-        """Return the cells of the input rows `start` to `stop` by partition, and the indices that restore their order."""
+    def read_block(
+        self, files: Sequence[FileReader], field: str, start: int, stop: int
+    ) -> tuple[list[pa.Array], Array]:
+        """Return the cells of the input rows `start` to `stop` by partition, and the indices that order them."""
         parts, part_rows, bounds = list[pa.Array](), [], np.array([start, stop], np.int32)
         for file, rows in zip(files, self._rows, strict=True):
             first, last = np.searchsorted(rows, bounds).tolist()
@@ -153,7 +157,9 @@ class StoredCells(CellSource):
         cell_counts = [0]
         for reader in self._batches:
             row_counts = reader.batch.block_row_counts
-            for rows, count in zip(pairwise(np.cumsum([0, *row_counts]).tolist()), reader.count_cells(row_counts), strict=True):
+            for rows, count in zip(
+                pairwise(np.cumsum([0, *row_counts]).tolist()), reader.count_cells(row_counts), strict=True
+            ):
                 if count:
                     self._blocks.append((reader, *rows))
                     cell_counts.append(count)
@@ -177,9 +183,15 @@ class StoredCells(CellSource):
             block, offset = self._cache.get_block(index), self._block_offsets[index]
             offsets = block.indptr[start - offset : stop - offset + 1]
             entries, shape = slice(offsets[0], offsets[-1]), (len(offsets) - 1, block.shape[1])
-            parts.append(csr_array((block.data[entries], block.indices[entries], offsets - offsets[0]), shape, copy=True))
+            parts.append(
+                csr_array((block.data[entries], block.indices[entries], offsets - offsets[0]), shape, copy=True)
+            )
             start += shape[0]
-        matrix = parts[0] if len(parts) == 1 else vstack(parts or [csr_array((0, len(self.feature_names)))], "csr", np.float32)
+        matrix = (
+            parts[0]
+            if len(parts) == 1
+            else vstack(parts or [csr_array((0, len(self.feature_names)))], "csr", np.float32)
+        )
         matrix.has_canonical_format = True
         return matrix
 
@@ -204,7 +216,7 @@ class StoredCells(CellSource):
             available = ", ".join(map(repr, self.column_names)) or "none"
             raise InputError(f"the dataset has no annotation column {name!r}; available columns: {available}")
         if name == self.manifest.donor_column:
-            keys = pd.Categorical([item.person_key or item.donor for item in self.manifest.partitions])
+            keys = pd.Categorical([item.person for item in self.manifest.partitions])
             return keys.take(self.get_partition_indices())
         parts = [reader.read_column(name) for reader in self._batches]
         return parts[0] if len(parts) == 1 else concatenate_annotations(parts, is_legacy=False)

@@ -41,7 +41,7 @@ def decode_array(data: bytes) -> pa.Array:
 def encode_values(offsets: Array, features: Array, values: Array, feature_count: int) -> bytes:
     """Encode rows in CSR form. A feature is stored as its wrapping difference from the one before it."""
     deltas = features.astype(np.uint16 if feature_count <= 2**16 else np.uint32)
-    deltas[1:] = deltas[1:] - deltas[:-1]
+    deltas[1:] = np.diff(deltas)
     with np.errstate(invalid="ignore"):
         counts = values.astype(np.uint16)
     offsets = pa.array(offsets, pa.int32())
@@ -55,7 +55,9 @@ def decode_values(data: bytes) -> pa.StructArray:
     """Return an array with an element for each cell, so that it can be sliced like any other field."""
     deltas, values = _decode_columns(data)
     features = np.cumsum(flat_deltas := deltas.values.to_numpy(), dtype=flat_deltas.dtype)
-    return pa.StructArray.from_arrays([pa.ListArray.from_arrays(deltas.offsets, features), values], ["features", "values"])
+    return pa.StructArray.from_arrays(
+        [pa.ListArray.from_arrays(deltas.offsets, features), values], ["features", "values"]
+    )
 
 
 def stack_values(parts: Sequence[pa.StructArray], feature_count: int) -> csr_array:

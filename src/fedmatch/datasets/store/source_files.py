@@ -68,7 +68,7 @@ def compute_content_digest(path: Path) -> str:
     digests = []
     for file_path in _list_files(path):
         with file_path.open("rb") as file:
-            digests.append((str(file_path.relative_to(path)), hashlib.file_digest(file, xxh3_128).hexdigest()))  # type: ignore[arg-type]
+            digests.append((str(file_path.relative_to(path)), hashlib.file_digest(file, xxh3_128).hexdigest()))
     return xxh3_128(msgspec.json.encode(digests)).hexdigest()
 
 

@@ -115,9 +115,13 @@ def _read_matrix(source: CellSource, rows: slice, feature_indices: Array | None)
 
 
 def _read_blocks(source: CellSource, feature_names: tuple[str, ...], workers: Workers) -> Iterator[csr_array]:
-    indices = None if feature_names == source.feature_names else pd.Index(source.feature_names).get_indexer(feature_names)
+    indices = (
+        None if feature_names == source.feature_names else pd.Index(source.feature_names).get_indexer(feature_names)
+    )
     parts, entry_count, row_count = [], 0, 0
-    for part in workers.map_items(lambda rows: _read_matrix(source, rows, indices), get_block_ranges(source), "Importing"):
+    for part in workers.map_items(
+        lambda rows: _read_matrix(source, rows, indices), get_block_ranges(source), "Importing"
+    ):
         parts.append(part)
         entry_count, row_count = entry_count + part.nnz, row_count + part.shape[0]
         if entry_count >= _BLOCK_ENTRY_COUNT or row_count >= _BLOCK_ROW_COUNT:
@@ -143,7 +147,9 @@ def _write_block(files: Sequence[_File], block: csr_array, start: int, donors: D
     ]
     for (donor, rows), (matrix, data) in zip(items, workers.map_items(encode_rows, items), strict=True):
         features = matrix.indices.astype(np.int32, copy=False)
-        files[donor].hash_arrays(VALUES_FIELD, lengths=lengths[rows].astype(np.int32), features=features, values=matrix.data)
+        files[donor].hash_arrays(
+            VALUES_FIELD, lengths=lengths[rows].astype(np.int32), features=features, values=matrix.data
+        )
         files[donor].writer.append_segment(VALUES_FIELD, len(rows), data)
 
 
@@ -194,7 +200,10 @@ def write_batch(
     annotation_files = [_File(directories, ANNOTATIONS_SUFFIX, index, None) for index in indices]
     block_row_counts, has_coordinates = _write_values(source, values_files, feature_names, donors, workers)
     written_names = _write_annotations(source, annotation_files, column_names, donors, workers)
-    finished_files = [(first.finish_file(), second.finish_file()) for first, second in zip(values_files, annotation_files, strict=True)]
+    finished_files = [
+        (first.finish_file(), second.finish_file())
+        for first, second in zip(values_files, annotation_files, strict=True)
+    ]
     workers.run_items(sync_path, [path for files in finished_files for _, paths in files for path in paths])
 
     file_row_counts = tuple(map(len, source.get_file_rows().values())) if origin.options.samples else ()
@@ -213,7 +222,12 @@ def write_batch(
 def estimate_batch_size(source: CellSource, column_count: int) -> int:
     """Return about the bytes that `write_batch` writes to each directory, from a sample of the rows."""
     step = max(_SAMPLE_ROW_COUNT, source.cell_count // _SAMPLE_COUNT)
-    rows = (slice(part.start, min(part.stop, part.start + _SAMPLE_ROW_COUNT)) for part in split_range(source.cell_count, step))
+    rows = (
+        slice(part.start, min(part.stop, part.start + _SAMPLE_ROW_COUNT))
+        for part in split_range(source.cell_count, step)
+    )
     sample = vstack([_read_matrix(source, part, None) for part in rows], "csr")
-    cell_size = len(_encode_matrix(sample)) / sample.shape[0] + _ESTIMATED_NAME_BYTES + _ESTIMATED_COLUMN_BYTES * column_count
+    cell_size = (
+        len(_encode_matrix(sample)) / sample.shape[0] + _ESTIMATED_NAME_BYTES + _ESTIMATED_COLUMN_BYTES * column_count
+    )
     return int(cell_size * source.cell_count)

@@ -13,7 +13,7 @@ from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.datasets.verified import DamagedDatasetError, VerifiedDataset
 from fedmatch.errors import FedmatchError, NotFoundError
 from fedmatch.site.governance.erasure import is_redacted
-from fedmatch.site.storage.catalog import Registration, list_all_registrations, restore_dataset
+from fedmatch.site.storage.catalog import Registration, list_all_registrations
 from fedmatch.site.storage.dataset_loss import record_preparation_failure
 from fedmatch.site.storage.datasets import get_dataset_directories, open_copies, repair_dataset
 from fedmatch.site.storage.layout import SiteLayout
@@ -132,7 +132,7 @@ class IntegrityMonitor:
             repair_dataset(self._layout, state.directories, self._open_dataset(state))
         except DamagedDatasetError as error:
             state.is_lost = True
-            _LOGGER.warning("%s; preparing dataset %s again from its source", error, registration.info.name)
+            _LOGGER.warning("%s; preparing dataset %s again from its cells", error, registration.info.name)
             self._restore_dataset(registration.info.digest)
         except OSError:
             state.is_lost = False  # A copy cannot be written. Runs can still read the other one.
@@ -141,7 +141,9 @@ class IntegrityMonitor:
         migrate_dataset(self._layout, registration.info.digest)
 
     def _restore_dataset(self, digest: str) -> None:
-        """Try the source of each name that has `digest`. The catalog is read again: it may have been removed."""
+        """Try the cells of each name that has `digest`. The catalog is read again: it may have been removed."""
+        from fedmatch.site.commands.prepare import restore_dataset  # The preparation takes a second to import.
+
         registrations = [item for item in list_all_registrations(self._layout) if item.info.digest == digest]
         for registration in registrations:
             try:

@@ -14,6 +14,7 @@ from fedmatch.protocol.instructions import RejectionError
 from fedmatch.protocol.messages import Catalog, DatasetInfo
 from fedmatch.protocol.records import RunRequest
 from fedmatch.protocol.spec import MIN_LINK_COUNT, Side, Spec
+from fedmatch.site.daemon.cell_integrity import CellMonitor
 from fedmatch.site.daemon.changes import POLL_SECONDS, ChangeDetector
 from fedmatch.site.daemon.integrity import IntegrityMonitor
 from fedmatch.site.governance.inventory import list_required_actions
@@ -34,7 +35,7 @@ def _round_cell_count(cell_count: int) -> int:
 
 
 class DatasetRegistry:
-    """All methods are thread-safe. Two daemon threads follow the catalog and repair the datasets."""
+    """All methods are thread-safe. Daemon threads follow the catalog, and repair the datasets and their cells."""
 
     def __init__(self, layout: SiteLayout, site: str, thread_count: int) -> None:
         self._layout, self._site = layout, site
@@ -42,6 +43,7 @@ class DatasetRegistry:
         self._catalog_changes = ChangeDetector(create_catalog_store(layout).roots)
         self._reload_lock = threading.Lock()
         self._monitor = IntegrityMonitor(layout, self._list_versions, thread_count)
+        self._cell_monitor = CellMonitor(layout, self._list_versions, thread_count)
         self.suspended_digests: set[str] = set()
         """Datasets from which, according to a run record, a donor was withdrawn after the site's last backup."""
 
@@ -51,6 +53,7 @@ class DatasetRegistry:
                 _LOGGER.warning("%s", line)
         threading.Thread(target=self._follow_catalog, args=(on_change,), daemon=True).start()
         self._monitor.start_thread()
+        self._cell_monitor.start_thread()
 
     def _follow_catalog(self, on_change: Callable[[], None]) -> None:
         marker_directory = get_unpublished_directory(self._layout)

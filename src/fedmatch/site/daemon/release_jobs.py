@@ -136,7 +136,7 @@ class JobQueues:
             await asyncio.wait([output, stall], return_when=asyncio.FIRST_COMPLETED)
             if output.done():
                 return output.result()
-            return JobOutput(Rejected("unavailable", f"reading the source has stalled for {timeout_seconds:g} s"))
+            return JobOutput(Rejected("unavailable", f"reading the cells has stalled for {timeout_seconds:g} s"))
         finally:
             output.cancel()
             stall.cancel()

@@ -1,4 +1,4 @@
-"""Runs one job that reads a source, so that the file readers hold neither the serving site's memory nor its GIL.
+"""Runs one job that reads the cell store, so that it holds neither the serving site's memory nor its GIL.
 
 The arguments are the site's directory and the niceness, and the `Job` is on standard input. Standard output gets
 the `JobOutput`.
@@ -48,8 +48,11 @@ def _convert_error(job: Job, error: FedmatchError | OSError) -> Rejected:
         return Rejected("refused", str(error))
     print(f"cannot read dataset {job.dataset_name} for a release or a filter: {error}", file=sys.stderr)
     if isinstance(error, UnavailableError | OSError):
-        return Rejected("unavailable", "the source, the dataset or the result cannot be read now; see the site's log")
-    return Rejected("failed", "the source file is unreadable or differs from the prepared one; see the site's log")
+        return Rejected("unavailable", "the cells, the dataset or the result cannot be read now; see the site's log")
+    return Rejected(
+        "failed",
+        "the source differs from the imported cells; the steward must repeat `fedmatch site prepare`",
+    )
 
 
 def compute_output(directory: Path, job: Job) -> JobOutput:

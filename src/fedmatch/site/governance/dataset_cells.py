@@ -22,7 +22,8 @@ from fedmatch.datasets.source_cells import (
 from fedmatch.datasets.sources.base import CellSource, Interpretation, Sample, StoredNames
 from fedmatch.datasets.sources.formats import open_source
 from fedmatch.errors import InputError, UnavailableError
-from fedmatch.site.storage.catalog import Registration, materialize_source
+from fedmatch.site.commands.imports import materialize_source
+from fedmatch.site.storage.catalog import Registration
 from fedmatch.site.storage.datasets import open_dataset
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.scratch import create_scratch_directory

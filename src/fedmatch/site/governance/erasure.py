@@ -34,6 +34,7 @@ from fedmatch.site.storage.catalog import (
     list_removed_registration_names,
     write_registration,
 )
+from fedmatch.site.storage.cells import delete_unreferenced_cells
 from fedmatch.site.storage.columns import ColumnStore, create_column_store
 from fedmatch.site.storage.datasets import (
     delete_columns,
@@ -284,6 +285,7 @@ def complete_erasures(layout: SiteLayout) -> None:
     steps: list[Callable[[SiteLayout], None]] = [
         _delete_removed_runs,
         _delete_removed_datasets,
+        delete_unreferenced_cells,
         _delete_sharing_records,
         _delete_temporary_registrations,
         remove_scratch_directories,

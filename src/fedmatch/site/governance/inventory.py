@@ -71,8 +71,8 @@ def _find_obstacle(layout: SiteLayout, registration: Registration, policy: Polic
     if list_withdrawals(layout, info.digest):
         return f"a donor has been withdrawn and it has no successor yet; repeat `fedmatch site withdraw`, or {command}"
     dataset = open_dataset(layout, info.digest)
-    if registration.format_version < FORMAT_VERSION:
-        return f"it has format version {registration.format_version}, which serves only its finished runs; {command}"
+    if (format_version := registration.dataset_format_version) < FORMAT_VERSION:
+        return f"it has format version {format_version}, which serves only its finished runs; {command}"
     try:
         policy.get_rules(info.name).check_floors(dataset.floors.min_cell_count, dataset.floors.min_donor_count)
     except PolicyError as error:

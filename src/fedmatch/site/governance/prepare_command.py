@@ -6,16 +6,17 @@ from pathlib import Path
 
 from fedmatch.datasets.options import DEFAULT_METACELL_COUNT
 from fedmatch.datasets.sources.base import SourceOptions
+from fedmatch.datasets.store.manifest import Origin
 from fedmatch.site.governance.policy import Policy
 from fedmatch.site.storage.catalog import Registration
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.tombstones import list_withdrawals
 
 
-def _list_files(registration: Registration) -> list[str]:
-    if not isinstance(source := registration.source, str):
+def _list_files(origin: Origin) -> list[str]:
+    if (path := origin.path) is None:
         return ["synthetic"]
-    return [str(Path(source, sample.path)) for sample in registration.options.source.samples] or [source]
+    return [str(Path(path, sample.path)) for sample in origin.options.samples] or [path]
 
 
 def _list_source_options(options: SourceOptions) -> Iterator[tuple[str, object]]:
@@ -37,7 +38,7 @@ def _list_source_options(options: SourceOptions) -> Iterator[tuple[str, object]]
 
 
 def format_prepare_command(layout: SiteLayout, registration: Registration, policy: Policy) -> str:
-    info, options = registration.info, registration.options
+    info, options, origin = registration.info, registration.options, registration.list_origins()[0]
     needs_donors = policy.get_rules(info.name).min_metacell_donors > 1
     pairs = [
         ("--directory", layout.directory),
@@ -48,9 +49,9 @@ def format_prepare_command(layout: SiteLayout, registration: Registration, polic
         ("--metacells", None if options.metacell_count == DEFAULT_METACELL_COUNT else options.metacell_count),
         ("--value-scale", registration.value_scale if list_withdrawals(layout, info.digest) else options.value_scale),
         ("--links", "LINKS_FILE" if options.extra_genes else None),
-        *_list_source_options(options.source),
+        *_list_source_options(origin.options),
     ]
-    words = ["fedmatch", "site", "prepare", *_list_files(registration)]
+    words = ["fedmatch", "site", "prepare", *_list_files(origin)]
     words += [word for name, value in pairs if value is not None for word in (name, str(value))]
     if options.correct_donors is not None:
         words.append("--correct-donors" if options.correct_donors else "--no-correct-donors")

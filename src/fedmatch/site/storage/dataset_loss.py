@@ -7,8 +7,10 @@ from pathlib import Path
 from fedmatch.datasets.verified import DamagedDatasetError
 from fedmatch.errors import InputError
 from fedmatch.site.storage.catalog import Registration, list_all_registrations
+from fedmatch.site.storage.cells import list_missing_names
 from fedmatch.site.storage.datasets import get_dataset_directories, list_stored_directories
 from fedmatch.site.storage.layout import SiteLayout
+from fedmatch.site.storage.source_check import has_source
 from fedmatch.site.storage.tombstones import list_withdrawals
 from fedmatch.storage.files import create_directory, write_file
 
@@ -33,14 +35,19 @@ def record_preparation_failure(layout: SiteLayout, registration: Registration) -
 
 def _find_preparation_obstacle(layout: SiteLayout, registration: Registration) -> str | None:
     if not registration.is_reproducible:
-        return f"this release cannot prepare its format version {registration.format_version} again"
+        return f"this release cannot prepare its format version {registration.dataset_format_version} again"
     if list_withdrawals(layout, registration.info.digest):
         return "it cannot be prepared again, because a donor has been withdrawn from it"
-    if isinstance(registration.source, str) and not Path(registration.source).exists():
-        return f"its source {registration.source} is missing"
+    if registration.manifest is None:
+        return "its cells have not been imported; `fedmatch site prepare` does that"
+    lost_names = set(list_missing_names(layout, registration))
+    for batch in registration.manifest.batches:
+        is_lost = any(not lost_names.isdisjoint((item.values_name, item.annotations_name)) for item in batch.partitions)
+        if is_lost and batch.origin.path and not has_source(batch.origin):
+            return f"so are its imported cells, whose source {batch.origin.path} is missing or detached"
     path = _get_failure_path(layout, registration)
     if path.exists() and path.read_text(errors="replace") == registration.read_source_state().fingerprint:
-        return "preparing its source again no longer gives the same dataset"
+        return "preparing it again no longer gives the same dataset"
     return None
 
 
@@ -70,4 +77,4 @@ def explain_dataset_loss(layout: SiteLayout, digest: str, alternative: str = "su
         if all(obstacles):
             obstacle = obstacles[0] if obstacles else "the catalog does not list it"
             raise InputError(f"{loss}, and {obstacle}; restore the site from a backup, or {alternative}") from error
-        raise DamagedDatasetError(f"{loss}; the serving site prepares it again from its source") from error
+        raise DamagedDatasetError(f"{loss}; the serving site prepares it again") from error

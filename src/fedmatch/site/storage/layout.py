@@ -58,6 +58,11 @@ class SiteLayout:
     def dataset_roots(self) -> tuple[Path, Path]:
         return self.data_directory / "datasets", self.mirror_directory / "datasets"
 
+    @cached_property
+    def cell_roots(self) -> tuple[Path, Path]:
+        """Each has a subdirectory for a dataset name, with the partitions of all its versions."""
+        return self.data_directory / "cells", self.mirror_directory / "cells"
+
     @property
     def column_directories(self) -> tuple[Path, Path, Path]:
         """Each has a subdirectory for a dataset digest, with annotation columns of that dataset's cells."""

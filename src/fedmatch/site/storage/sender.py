@@ -1,6 +1,6 @@
-"""Provides the labels and genes of a dataset to a release or a filter, from a cache or from its source.
+"""Provides the labels and genes of a dataset to a release or a filter, from a cache or from the cell store.
 
-The readers are imported on demand, because a cached column needs none.
+The reader is imported on demand, because a cached column needs none.
 """
 
 from collections.abc import Callable, Iterator, Sequence
@@ -20,14 +20,15 @@ from fedmatch.releases.filters import select_cells
 from fedmatch.releases.genes import find_gene_indices, get_stored_means
 from fedmatch.releases.interfaces import LabelledColumn, ReleaseError, describe_refusal
 from fedmatch.site.storage.catalog import Registration, list_all_registrations
+from fedmatch.site.storage.cells import open_version_cells
 from fedmatch.site.storage.columns import ColumnStore
 from fedmatch.site.storage.datasets import lock_datasets
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.site.storage.sources import (
-    get_source_thread_count,
-    open_verified_source,
-)
+from fedmatch.site.storage.source_check import check_source_is_unchanged
 from fedmatch.site.storage.tombstones import list_withdrawals
+from fedmatch.system import count_cores
+
+_MAX_THREAD_COUNT = 4
 
 
 def apply_donor_floor(layout: SiteLayout, dataset: PreparedDataset, min_donor_count: int) -> PreparedDataset:
@@ -94,12 +95,12 @@ class DatasetSender:
 
     def pool_genes(self, genes: Sequence[str]) -> Array:
         means = get_stored_means(self._dataset, genes)
-        return self._pool_source_genes(genes) if means is None else means
+        return self._pool_stored_genes(genes) if means is None else means
 
-    def _pool_source_genes(self, genes: Sequence[str]) -> Array:
+    def _pool_stored_genes(self, genes: Sequence[str]) -> Array:
         from fedmatch.datasets.preparation.pooling import pool_features
 
-        with open_verified_source(self._layout, self._registration, self._dataset, self._report_progress) as source:
+        with open_version_cells(self._layout, self._registration) as source:
             features, rows = np.unique(find_gene_indices(source.feature_names, genes), return_inverse=True)
             donors = self._read_donors(source)
             return pool_features(
@@ -107,19 +108,20 @@ class DatasetSender:
                 source,
                 features,
                 donors=None if donors is None else self._dataset.restore_input_order(donors),
-                thread_count=get_source_thread_count(),
+                thread_count=min(count_cores(), _MAX_THREAD_COUNT),
                 report_progress=self._report_progress,
             )[rows]
 
     def label_column(self, column: str) -> LabelledColumn:
-        """Return the labels of the source's current `column`. Every refusal has the reason of `describe_refusal`."""
+        """Return the labels of the imported `column`. Every refusal has the reason of `describe_refusal`."""
         dataset = self._dataset
         if column == self._registration.options.donor_column:
             raise PolicyError(describe_refusal(column))
         fingerprint = self._registration.read_source_state().fingerprint
         if labelled := self._store.read_cached_column(column, fingerprint):
             return labelled
-        with open_verified_source(self._layout, self._registration, dataset, self._report_progress) as source:
+        check_source_is_unchanged(self._layout, self._registration)
+        with open_version_cells(self._layout, self._registration) as source:
             if column not in source.column_names:
                 raise ReleaseError(describe_refusal(column))
             annotations, donors = source.read_column(column), self._read_donors(source)

@@ -3,35 +3,29 @@
 The readers take a second to import, so they are imported only when a source is opened.
 """
 
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
-from fedmatch.arrays import Array
 from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.datasets.sources.base import CellSource, Interpretation, StoredNames
-from fedmatch.errors import InputError, PolicyError, UnavailableError
-from fedmatch.results.stored import StoredResult
-from fedmatch.site.governance.policy import Policy, load_policy
+from fedmatch.errors import InputError, UnavailableError
+from fedmatch.site.commands.imports import materialize_source
 from fedmatch.site.storage.catalog import (
     Registration,
     ReportProgress,
-    find_run_registration,
-    list_all_registrations,
-    materialize_source,
 )
-from fedmatch.site.storage.fingerprints import is_verified, mark_verified
-from fedmatch.site.storage.layout import SiteLayout, load_readable_layout
-from fedmatch.site.storage.results import load_stored_result
+from fedmatch.site.storage.fingerprints import is_verified, mark_verified, read_source_state
+from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.scratch import create_scratch_directory
 from fedmatch.site.storage.tombstones import list_withdrawals
 from fedmatch.system import count_cores
 
 if TYPE_CHECKING:
-    import pandas as pd
+    pass
 
 _MAX_THREAD_COUNT = 4
 
@@ -65,7 +59,8 @@ def _open_as_registered(
 ) -> CellSource:
     from fedmatch.datasets.sources.formats import open_source
 
-    state, registration = registration.read_source_state(), registration.drop_deleted_samples()
+    registration = registration.drop_deleted_samples()
+    state = read_source_state(registration.source, registration.options.source)
     stored: Interpretation | StoredNames | None = registration.interpretation
     if stored is None and dataset.format_version == 1:
         stored = StoredNames(dataset.linkable_features, dataset.read_cell_names())
@@ -121,44 +116,3 @@ def open_verified_source(
                 raise InputError(f"{errors[0]}; {remedy}") from errors[0]
             raise errors[0]
         yield stack.enter_context(source)
-
-
-def find_result_registration(layout: SiteLayout, result: StoredResult) -> Registration:
-    """Return the registration whose source the run of `result` used at this site."""
-    try:
-        policy = load_policy(layout.policy_path)
-    except PolicyError:
-        policy = Policy()
-    versions = list_all_registrations(layout)
-    return find_run_registration(versions, result.record.request, result.dataset.side, policy.is_published)
-
-
-def read_source_columns(
-    directory: Path,
-    run_id: str,
-    select_columns: Callable[[Iterable[str]], Iterable[str]],
-    report_progress: ReportProgress,
-    is_relevant: Callable[["pd.Series"], bool] = lambda column: True,
-) -> dict[str, "pd.Series"]:
-    """Return the relevant columns of the source that this site used in the run, for the rows of its export."""
-    import pandas as pd
-
-    layout, result = load_readable_layout(directory), load_stored_result(directory, run_id)
-    registration = find_result_registration(layout, result)
-    with ExitStack() as stack:
-        rows: Array | slice = slice(None)
-        if list_withdrawals(layout, result.dataset.digest):  # The steward may have deleted the donor's rows or files.
-            from fedmatch.site.governance.dataset_cells import DatasetCells
-
-            source, rows = DatasetCells(
-                layout, result.dataset.digest, [registration], "", stack
-            ).locate_remaining_cells()
-        else:
-            source = stack.enter_context(open_verified_source(layout, registration, result.dataset, report_progress))
-        columns = {}
-        for name in select_columns(source.column_names):
-            values = source.read_column(name)[rows]
-            values = pd.Categorical.from_codes(result.drop_withdrawn_rows(values.codes), dtype=values.dtype)
-            if is_relevant(column := pd.Series(values, name=name)):
-                columns[name] = column
-    return columns

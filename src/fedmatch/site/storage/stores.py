@@ -8,6 +8,7 @@ from typing import Any, NamedTuple
 from fedmatch.datasets.prepared import MANIFEST_NAME
 from fedmatch.datasets.verified import DamagedDatasetError
 from fedmatch.site.storage.catalog import create_catalog_store, list_all_registrations
+from fedmatch.site.storage.cells import create_cell_store, list_referenced_names
 from fedmatch.site.storage.columns import create_column_store
 from fedmatch.site.storage.dataset_loss import is_awaiting_redaction, was_erased
 from fedmatch.site.storage.datasets import (
@@ -75,9 +76,19 @@ def _repair_dataset_files(layout: SiteLayout, digest: str, directories: list[Pat
             yield Damage("datasets", f"{digest}/{status.name}", paths, is_lost=not status.content)
 
 
+def _repair_cell_files(layout: SiteLayout) -> Iterator[Damage]:
+    store = create_cell_store(layout)
+    for name in sorted(list_referenced_names(list_all_registrations(layout))):
+        if (status := store.repair_file(name)).content and status.damaged_paths:
+            yield Damage(store.kind, name, status.damaged_paths, is_lost=False)
+        elif not status.content and name in list_referenced_names(list_all_registrations(layout)):
+            yield Damage(store.kind, name, tuple(store.get_paths(name)), is_lost=True)
+
+
 def repair_site_files(layout: SiteLayout) -> Iterator[Damage]:
-    """Like `repair_stored_files`, and also for the registered datasets. Call it without `lock_datasets`."""
+    """Like `repair_stored_files`, and also for the registered datasets and cells. Call it without `lock_datasets`."""
     yield from repair_stored_files(layout)
+    yield from _repair_cell_files(layout)
     for digest in sorted({registration.info.digest for registration in list_all_registrations(layout)}):
         directories = get_dataset_directories(layout, digest)
         if not is_awaiting_redaction(layout, digest):

@@ -1,0 +1,309 @@
+"""Imports a source and prepares a dataset from the store. Writing the registration commits both."""
+
+import shutil
+import time
+from collections.abc import Callable, Collection, Sequence
+from contextlib import suppress
+from fnmatch import fnmatchcase
+from functools import partial
+
+import msgspec
+from msgspec.structs import replace
+
+from fedmatch.datasets.options import PrepareOptions
+from fedmatch.datasets.preparation.prepare import prepare_dataset
+from fedmatch.datasets.prepared import PreparedDataset
+from fedmatch.datasets.sources.scale import AmbiguousScaleError
+from fedmatch.datasets.store.manifest import Batch, Manifest
+from fedmatch.datasets.verified import DamagedDatasetError
+from fedmatch.errors import InputError
+from fedmatch.pki.identity import validate_name
+from fedmatch.protocol.messages import DatasetInfo
+from fedmatch.site.commands.imports import Staging, estimate_dataset_size, restore_cells, stage_import
+from fedmatch.site.commands.versions import (
+    check_added_persons,
+    create_name_error,
+    has_equal_options,
+    has_same_files,
+    insert_batch,
+    is_outdated,
+    is_repetition,
+    link_versions,
+    list_values_digests,
+    update_version,
+)
+from fedmatch.site.storage.catalog import (
+    Registration,
+    ReportProgress,
+    Source,
+    find_registration,
+    list_all_registrations,
+    omit_samples,
+    read_registration,
+    write_registration,
+)
+from fedmatch.site.storage.cells import delete_unreferenced_cells, get_manifest
+from fedmatch.site.storage.datasets import lock_datasets, lock_withdrawals, open_dataset, stage_dataset
+from fedmatch.site.storage.layout import SiteLayout
+from fedmatch.site.storage.secret import load_site_secret
+from fedmatch.site.storage.supersessions import is_marked_superseded
+from fedmatch.site.storage.tombstones import list_withdrawals
+
+
+def describe_dataset(name: str, dataset: PreparedDataset) -> DatasetInfo:
+    counts = dataset.shared_cell_count, dataset.shared_metacell_count
+    marker_genes = dataset.options.source.get_marker_genes()
+    lineages = dataset.lineages.shared if dataset.lineages and dataset.lineages.is_declared else ()
+    return DatasetInfo(
+        name,
+        dataset.digest,
+        dataset.side,
+        *counts,
+        dataset.linkable_features,
+        marker_genes=marker_genes,
+        lineages=lineages,
+    )
+
+
+class _Plan(msgspec.Struct, frozen=True):
+    """The version that a command is about to prepare."""
+
+    source: Source
+    options: PrepareOptions
+    manifest: Manifest
+    imported_batch: Batch | None = None
+    may_replace: bool = True
+    """Whether it may take the name from a dataset with another digest."""
+
+
+def _prepare_cells(
+    layout: SiteLayout,
+    staging: Staging,
+    name: str,
+    plan: _Plan,
+    expected_digest: str | None = None,
+    linkable_features: tuple[str, ...] | None = None,
+) -> PreparedDataset:
+    """A dataset without a donor floor has no noise. A synthetic one has no patients, and is equal at every site."""
+    has_noise = plan.options.min_metacell_donors > 1 and isinstance(plan.source, str)
+    staging.require_space(estimate_dataset_size(plan.manifest.cell_count, plan.options))
+    shutil.rmtree(directory := staging.scratch_directory / "dataset", ignore_errors=True)
+    with staging.open_cells(name, plan.manifest) as cells:
+        return prepare_dataset(
+            cells,
+            directory,
+            omit_samples(plan.options),
+            thread_count=staging.workers.thread_count,
+            report_progress=staging.workers.report_progress,
+            linkable_features=linkable_features,
+            site_secret=load_site_secret(layout) if has_noise else None,
+            expected_digest=expected_digest,
+            inferred_scale=plan.manifest.value_scale,
+        )
+
+
+def _has_earlier_rules(layout: SiteLayout, current: Registration, dataset: PreparedDataset) -> bool:
+    """Return whether `current` may be `dataset` under the floor rules of release 0.3.0."""
+    with suppress(DamagedDatasetError):
+        stored = open_dataset(layout, current.info.digest)
+        if stored.has_strict_floors or stored.source_hash != dataset.source_hash:
+            return False
+    return dataset.has_strict_floors
+
+
+def _prepare_version(
+    layout: SiteLayout, staging: Staging, name: str, plan: _Plan, current: Registration | None
+) -> PreparedDataset:
+    dataset = _prepare_cells(layout, staging, name, plan)
+    if current is None or plan.may_replace or dataset.digest == current.info.digest:
+        return dataset
+    if _has_earlier_rules(layout, current, dataset):
+        dataset = _prepare_cells(layout, staging, name, plan, current.info.digest)
+    if dataset.digest != current.info.digest:
+        raise create_name_error(name)
+    return dataset
+
+
+def _register_version(
+    layout: SiteLayout,
+    name: str,
+    create_plan: Callable[[Staging, Registration | None], _Plan],
+    thread_count: int,
+    report_progress: ReportProgress | None,
+) -> Registration:
+    """Prepare and commit the plan for the name's current registration. Start again if that changes meanwhile."""
+    while True:
+        current, withdrawals = read_registration(layout, name), list_withdrawals(layout)
+
+        def is_current(current: Registration | None = current, withdrawals: object = withdrawals) -> bool:
+            return (read_registration(layout, name), list_withdrawals(layout)) == (current, withdrawals)
+
+        with stage_import(layout, thread_count=thread_count, report_progress=report_progress) as staging:
+            try:
+                plan = create_plan(staging, current)
+                dataset = _prepare_version(layout, staging, name, plan, current)
+            except DamagedDatasetError:
+                if is_current():
+                    raise
+                continue  # Another command has deleted a partition.
+            info = describe_dataset(name, dataset)
+            new = Registration(info, plan.source, dataset.options, dataset.value_scale, 0.0, manifest=plan.manifest)
+            versions = current.list_versions() if current else []
+            if batch := plan.imported_batch:
+                versions = [
+                    item
+                    if item.info.digest == info.digest
+                    else update_version(layout, staging, item, plan.manifest, batch, dataset)
+                    for item in versions
+                ]
+            with (
+                stage_dataset(layout, dataset.directory) as install_copies,
+                lock_withdrawals(layout),
+                lock_datasets(layout),
+            ):
+                if not is_current():
+                    continue
+                new = replace(new, registered_at=time.time())
+                new = link_versions(layout, versions, current, new) if current else new
+                staging.install_files(name, plan.manifest)
+                install_copies(info.digest)
+                write_registration(layout, new)
+        delete_unreferenced_cells(layout)
+        return new
+
+
+def _import_with_known_scale(current: Registration | None, import_source: Callable[..., Manifest]) -> Manifest:
+    """If the values do not determine their scale, the cells that `current` has keep the one that it has."""
+    try:
+        return import_source()
+    except AmbiguousScaleError:
+        if current is None or current.manifest is None:
+            raise
+        manifest = import_source(inferred_scale=current.value_scale)
+        if not list_values_digests(manifest.batches) <= list_values_digests(current.manifest.batches):
+            raise
+        return manifest
+
+
+def _select_columns(
+    patterns: Sequence[str], earlier_patterns: Sequence[str], kept_columns: Collection[str] | None, names: Sequence[str]
+) -> list[str]:
+    for pattern in patterns:
+        if not any(name == pattern or fnmatchcase(name, pattern) for name in names):
+            raise InputError(f"--drop-annotation {pattern!r} matches no column; the annotations are {list(names)}")
+    dropped = {
+        name for name in names for item in (*patterns, *earlier_patterns) if name == item or fnmatchcase(name, item)
+    }
+    return [name for name in names if name not in dropped and (kept_columns is None or name in kept_columns)]
+
+
+def _combine_with_current(
+    layout: SiteLayout, staging: Staging, current: Registration, plan: _Plan, is_addition: bool
+) -> _Plan:
+    """Complete the `plan` for a source alone, or raise `InputError` if it does not belong to the name's dataset."""
+    name, earlier, (batch,) = current.info.name, current.manifest, plan.manifest.batches
+    if current.info.side != plan.options.side:
+        raise create_name_error(name)
+    if earlier is None:
+        is_correction = has_same_files(current.list_origins()[0], batch.origin) and has_equal_options(
+            current, plan.options, plan.manifest
+        )
+        return replace(plan, may_replace=is_correction or is_outdated(layout, current, plan.options))
+    is_repeated = any(is_repetition(item, batch) for item in earlier.batches)
+    if is_addition or len(earlier.batches) > 1:
+        others = replace(earlier, batches=tuple(item for item in earlier.batches if not is_repetition(item, batch)))
+        restore_cells(layout, replace(current, manifest=others), thread_count=staging.workers.thread_count)
+        manifest, index = insert_batch(staging, name, earlier, plan.manifest, is_addition)
+        plan = replace(plan, manifest=manifest)
+        if index:
+            plan = replace(plan, source=current.source, options=replace(plan.options, source=current.options.source))
+    is_correction = (is_repeated or is_addition) and has_equal_options(current, plan.options, plan.manifest)
+    may_replace = is_correction or is_outdated(layout, current, plan.options)
+    if not may_replace and list_values_digests(earlier.batches) != list_values_digests(plan.manifest.batches):
+        raise create_name_error(name)
+    if is_repeated or is_addition:
+        check_added_persons(earlier, plan.manifest, plan.options.min_metacell_donors, is_new_batch=not is_repeated)
+    return replace(plan, may_replace=may_replace)
+
+
+def register_dataset(
+    layout: SiteLayout,
+    name: str,
+    source: Source,
+    options: PrepareOptions,
+    *,
+    thread_count: int,
+    report_progress: ReportProgress | None = None,
+    sheet_path: str | None = None,
+    dropped_columns: Sequence[str] = (),
+    kept_columns: Collection[str] | None = None,
+    is_addition: bool = False,
+) -> Registration:
+    """Import `source`, prepare it and register it as `name`. It is published once the policy lists that name.
+
+    A source that the name already has replaces its batch. With `is_addition`, any other one becomes a further batch.
+    `dropped_columns` are glob patterns of annotations not to store; with `kept_columns`, no others are stored.
+    """
+
+    def create_plan(staging: Staging, current: Registration | None) -> _Plan:
+        earlier = (
+            get_manifest(find_registration(layout, name)) if is_addition else current.manifest if current else None
+        )
+        combined = earlier if earlier and (is_addition or len(earlier.batches) > 1) else None
+        earlier_patterns = earlier.dropped_columns if earlier else ()
+        import_source = partial(
+            staging.import_source,
+            source,
+            options,
+            sheet_path=sheet_path,
+            select_columns=partial(_select_columns, dropped_columns, earlier_patterns, kept_columns),
+            feature_names=combined.feature_names if combined else None,
+            earlier_cell_count=combined.cell_count if combined else 0,
+        )
+        imported = _import_with_known_scale(current, import_source)
+        imported = replace(imported, dropped_columns=tuple(sorted({*earlier_patterns, *dropped_columns})))
+        plan = _Plan(source, options, imported, imported.batches[0])
+        return _combine_with_current(layout, staging, current, plan, is_addition) if current else plan
+
+    validate_name(name)
+    options.check_limits()
+    return _register_version(layout, name, create_plan, thread_count, report_progress)
+
+
+def prepare_successor(
+    layout: SiteLayout,
+    name: str,
+    *,
+    thread_count: int,
+    report_progress: ReportProgress | None = None,
+    options: PrepareOptions | None = None,
+) -> Registration:
+    """Prepare the partitions that the dataset `name` has now, with its own options unless `options` are given."""
+
+    def create_plan(staging: Staging, _: Registration | None) -> _Plan:
+        current = find_registration(layout, name)
+        if is_marked_superseded(layout, current.key):
+            raise InputError(f"the source or the options of dataset {name} changed after the site's backup")
+        if not (manifest := get_manifest(current)).batches:
+            raise InputError(f"dataset {name} has no cells left")
+        restore_cells(layout, current, thread_count=thread_count)
+        return _Plan(current.source, options or current.options, manifest)
+
+    return _register_version(layout, name, create_plan, thread_count, report_progress)
+
+
+def restore_dataset(layout: SiteLayout, registration: Registration, *, thread_count: int) -> None:
+    """Prepare a dataset again after the loss of both copies; raise `InputError` unless that gives the same digest."""
+    info = registration.info
+    if not registration.is_reproducible or list_withdrawals(layout, info.digest):
+        raise InputError(f"dataset {info.name} cannot be prepared again from its cells; restore it from a backup")
+    restore_cells(layout, registration, thread_count=thread_count)
+    with stage_import(layout, thread_count=thread_count) as staging:
+        plan = _Plan(registration.source, registration.options, get_manifest(registration))
+        dataset = _prepare_cells(layout, staging, info.name, plan, info.digest, info.linkable_features)
+        if dataset.digest != info.digest:
+            raise InputError(f"preparing dataset {info.name} again gives another digest; restore it from a backup")
+        with stage_dataset(layout, dataset.directory) as install_copies, lock_datasets(layout):
+            is_registered = any(item.info.digest == info.digest for item in list_all_registrations(layout))
+            if is_registered and not list_withdrawals(layout, info.digest):
+                install_copies(info.digest)

@@ -1,0 +1,90 @@
+"""Compares a dataset's source files with those that were imported, so that no correction is ignored silently."""
+
+from contextlib import suppress
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from fedmatch.datasets.store.manifest import Batch, Manifest, Origin, SourceFile
+from fedmatch.datasets.store.source_files import compute_content_digest, read_state
+from fedmatch.errors import FedmatchError, InputError, convert_read_error
+from fedmatch.site.storage.catalog import Registration, find_registration, list_all_registrations
+from fedmatch.site.storage.cells import edit_manifests
+from fedmatch.site.storage.layout import SiteLayout
+from fedmatch.storage.files import create_directory, write_file
+
+
+def _is_present(file: SourceFile) -> bool:
+    with suppress(PermissionError):
+        return Path(file.path).exists()
+    return False
+
+
+def _has_imported_content(layout: SiteLayout, file: SourceFile) -> bool:
+    """A file whose metadata has changed, as after a copy or a restore, is hashed once for that metadata."""
+    fingerprint = read_state([Path(file.path)]).fingerprint
+    marker_path = layout.data_directory / "verified-sources" / f"{file.content_digest}-{fingerprint}"
+    if fingerprint and (fingerprint == file.metadata_digest or marker_path.exists()):
+        return True
+    try:
+        if compute_content_digest(Path(file.path)) != file.content_digest:
+            return False
+    except OSError as error:
+        remedy = "make it readable, or end the comparison with `fedmatch site detach-source`"
+        raise convert_read_error(error, f"cannot compare the source with its import: {error}; {remedy}") from error
+    if fingerprint:
+        with suppress(OSError):  # A read-only or full disk costs only another hash.
+            create_directory(marker_path.parent)
+            write_file(marker_path)
+    return True
+
+
+def check_source_is_unchanged(layout: SiteLayout, version: Registration) -> None:
+    """Raise `InputError` if a source file or a sample sheet of `version` exists and has other bytes."""
+    for index, origin in enumerate(version.list_origins()):
+        for file in filter(_is_present, origin.files):
+            if not _has_imported_content(layout, file):
+                raise InputError(
+                    f"{file.path} has changed since it was imported as dataset {version.info.name}. Repeat `fedmatch "
+                    f"site prepare{' --add' * bool(index)}` to take over the edits, or keep the imported cells with "
+                    f"`fedmatch site detach-source {version.info.name}`"
+                )
+
+
+def has_source(origin: Origin) -> bool:
+    return bool(origin.files) and all(map(_is_present, origin.files))
+
+
+def _is_reimportable(layout: SiteLayout, origin: Origin) -> bool:
+    with suppress(FedmatchError):
+        return has_source(origin) and all(_has_imported_content(layout, file) for file in origin.files)
+    return False
+
+
+def list_reimportable_names(layout: SiteLayout) -> set[str]:
+    """Return the files with values whose source is present and unchanged, as names in `create_cell_store`."""
+    return {
+        f"{version.info.name}/{partition.values_name}"
+        for version in list_all_registrations(layout)
+        for batch in (version.manifest.batches if version.manifest else ())
+        if _is_reimportable(layout, batch.origin)
+        for partition in batch.partitions
+    }
+
+
+def detach_batch(batch: Batch) -> Batch:
+    return replace(batch, origin=replace(batch.origin, files=(), interpretation=None))
+
+
+def detach_source(layout: SiteLayout, name: str) -> None:
+    """End the comparison for every version of the dataset `name`. The store then holds the only known copy."""
+
+    def detach_batches(version: Registration, manifest: Manifest) -> Manifest:
+        return (
+            replace(manifest, batches=tuple(map(detach_batch, manifest.batches)))
+            if version.info.name == name
+            else manifest
+        )
+
+    find_registration(layout, name)
+    edit_manifests(layout, detach_batches)
