@@ -80,7 +80,8 @@ class _File:
 
 def _split_rows(donors: Donors, rows: slice) -> Iterator[tuple[int, Array]]:
     """Yield each donor that has some of `rows`, with those rows counted from `rows.start`."""
-    order = np.argsort(indices := donors.indices[rows], kind="stable")
+    indices = donors.indices[rows].astype(np.min_scalar_type(-len(donors.names) - 1))  # Short integers sort faster.
+    order = np.argsort(indices, kind="stable")
     bounds = np.searchsorted(indices[order], np.arange(len(donors.names) + 1))
     for donor in np.flatnonzero(np.diff(bounds)).tolist():
         yield donor, order[bounds[donor] : bounds[donor + 1]]

@@ -31,7 +31,8 @@ def has_same_files(first: Origin, second: Origin) -> bool:
     """Return whether two imports name a common file, whatever its content was."""
 
     def list_paths(origin: Origin) -> set[Path]:
-        return {Path(origin.path or "", sample.path) for sample in origin.options.samples} or {Path(origin.path or "")}
+        names = [sample.path for sample in origin.options.samples] or [""]
+        return {Path(origin.path, name) for name in names} if origin.path else set()
 
     return not list_paths(first).isdisjoint(list_paths(second))
 
