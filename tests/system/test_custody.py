@@ -15,6 +15,7 @@ from fedmatch.deploy.local import LocalCluster
 from fedmatch.deploy.nodes import get_node_directory
 from fedmatch.errors import FedmatchError, InputError
 from fedmatch.protocol.spec import SIDES
+from fedmatch.site.donors.registry import list_withdrawals
 from fedmatch.site.export import load_result
 from fedmatch.site.governance.audit import read_audit_entries
 from fedmatch.site.governance.erasure import count_pending_erasures
@@ -22,7 +23,6 @@ from fedmatch.site.storage.catalog import find_registration
 from fedmatch.site.storage.datasets import get_dataset_directories
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.runs import RunStorage
-from fedmatch.site.storage.tombstones import list_withdrawals
 from fedmatch.synthetic.writer import simulate_pair
 from fedmatch.transport.config import NodeConfig
 from tests.system.commands import run_command, wait_until

@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING, Annotated, Literal
 
 import typer
 
-from fedmatch.cli import governance, inspect, serve, source_options
+from fedmatch.cli import donors, governance, inspect, serve, source_options
 from fedmatch.cli.lineages import Lineages, parse_required_lineages, print_lineage_table
 from fedmatch.cli.options import (
     DEFAULT_METACELL_COUNT,
@@ -15,6 +15,7 @@ from fedmatch.cli.options import (
     print_warning,
 )
 from fedmatch.cli.progress import show_progress, warn_if_stalled
+from fedmatch.cli.successors import apply_declarations
 from fedmatch.errors import InputError, PolicyError
 from fedmatch.protocol.spec import Side
 from fedmatch.system import count_cores
@@ -29,6 +30,7 @@ app = typer.Typer(
 app.command("inspect")(inspect.inspect_file)
 app.command("serve", epilog="Example: fedmatch site serve --directory site")(serve.start_site)
 app.add_typer(governance.app)
+app.add_typer(donors.app, name="donors")
 
 ValueScaleOption = Annotated[
     Literal["counts", "intensities", "log", "scaled"] | None,
@@ -52,6 +54,10 @@ def prepare_file(
     ] = False,
     metacell_count: MetacellCount = DEFAULT_METACELL_COUNT,
     donor_column: Annotated[str | None, typer.Option(help="The column that identifies each cell's donor.")] = None,
+    cohort: donors.Cohort = None,
+    map_path: donors.DonorMapPath = None,
+    reassigns_donors: donors.ReassignFlag = False,
+    unrelated_names: donors.UnrelatedNames = None,
     correct_donors: Annotated[
         bool | None,
         typer.Option(help="Remove each donor's offset; the default with --donor-column."),
@@ -90,6 +96,7 @@ def prepare_file(
     from fedmatch.links.resolve import read_links
     from fedmatch.site.commands.additions import add_batch
     from fedmatch.site.commands.prepare import register_dataset
+    from fedmatch.site.donors.registry import read_registry
     from fedmatch.site.governance.policy import Policy, load_policy
     from fedmatch.site.governance.staleness import check_site_is_current
     from fedmatch.site.storage.catalog import find_registration
@@ -97,7 +104,9 @@ def prepare_file(
     from fedmatch.site.storage.layout import load_layout
 
     layout = load_layout(directory)
-    check_site_is_current(layout)
+    registry = read_registry(layout)
+    if not (reassigns_donors and registry.is_outdated):  # Such a site catches up only after this command.
+        check_site_is_current(layout)
     try:
         policy = load_policy(layout.policy_path) if layout.policy_path.exists() else Policy()
     except PolicyError as error:
@@ -135,6 +144,7 @@ def prepare_file(
         source=source,
         lineages=declared_lineages,
     )
+    declaration, notes = donors.create_declaration(cohort, map_path, reassigns_donors, unrelated_names), list[str]()
     layout.record_mount_points()
     with show_progress() as report_progress, source_options.draft_panel_on_error(source):
         registration = (add_batch if is_addition else register_dataset)(
@@ -146,13 +156,19 @@ def prepare_file(
             report_progress=report_progress,
             sheet_path=str(sheet_path.absolute()) if sheet_path else None,
             dropped_columns=dropped_columns or (),
+            declaration=declaration,
+            report_note=notes.append,
         )
     info = registration.info
+    for note in notes:
+        print(note)
     print(f"The values were read as {registration.value_scale}; --value-scale overrides that.")
     _print_dataset(name, open_dataset(layout, info.digest))
     _print_batches(registration)
     if not policy.is_published(name):
         print(f'To publish it, add "{name}" to datasets in {layout.policy_path}.')
+    if reassigns_donors or read_registry(layout).dataset_withdrawals != registry.dataset_withdrawals:
+        apply_declarations(layout)
 
 
 def _print_dataset(name: str, dataset: "PreparedDataset") -> None:

@@ -7,14 +7,15 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from fedmatch.cli.donors import assign_column
 from fedmatch.cli.options import NodeDirectory
-from fedmatch.cli.progress import show_progress
-from fedmatch.errors import FedmatchError, InputError, PolicyError, UnavailableError
+from fedmatch.cli.successors import prepare_successors, print_successor_preview
+from fedmatch.errors import FedmatchError, InputError, UnavailableError
 from fedmatch.system import count_cores
 
 if TYPE_CHECKING:
-    from fedmatch.site.governance.withdrawal_request import WithdrawalScope
-    from fedmatch.site.storage.catalog import Registration
+    from fedmatch.site.donors.records import DonorId
+    from fedmatch.site.governance.withdrawal_scope import WithdrawalScope
     from fedmatch.site.storage.layout import SiteLayout
 
 EPILOG = "Example: fedmatch site withdraw --directory site --dataset blood --donor P017"
@@ -27,89 +28,118 @@ _UNCONFIRMED_MESSAGE = (
 
 def withdraw_site_donor(
     directory: NodeDirectory,
-    dataset_name: Annotated[str, typer.Option("--dataset", help="A name from `site datasets`.")],
-    donor: Annotated[str, typer.Option(help="The donor's value in the donor column.")],
+    dataset_name: Annotated[str | None, typer.Option("--dataset", help="A name from `site datasets`.")] = None,
+    donor: Annotated[str | None, typer.Option(help="Required: the person's id in that dataset or cohort.")] = None,
     donor_column: Annotated[
-        str | None, typer.Option(help="The source's donor column, if the dataset was prepared without one.")
+        str | None, typer.Option(help="The donor column, if the dataset was prepared without one.")
     ] = None,
-    absent_names: Annotated[
-        list[str] | None,
-        typer.Option("--absent-from", help="A dataset that the command could not decide on, and that lacks the donor."),
-    ] = None,
+    cohort: Annotated[str | None, typer.Option(help="A cohort from `site donors`, instead of --dataset.")] = None,
+    is_dry_run: Annotated[bool, typer.Option("--dry-run", help="Show what would happen, and change nothing.")] = False,
 ) -> None:
-    """Stop all use of a donor's cells, delete them for good, and prepare the dataset's successor without them."""
+    """Stop all use of a person's cells, delete them for good, and prepare their datasets again without them."""
     from fedmatch.site.governance.confirmation import publish_withdrawals
     from fedmatch.site.governance.erasure import complete_erasures
-    from fedmatch.site.governance.withdrawal import resume_withdrawals, withdraw_or_decide
+    from fedmatch.site.governance.withdrawal import withdraw_person
+    from fedmatch.site.governance.withdrawal_scope import find_scope
     from fedmatch.site.storage.layout import load_layout
 
     layout = load_layout(directory)
-    scope = withdraw_or_decide(layout, dataset_name, donor, donor_column, absent_names or ())
-    with suppress(FedmatchError):  # A killed command may have left another request.
-        resume_withdrawals(layout)
+    if donor and dataset_name and donor_column:
+        _assign_missing_donors(layout, dataset_name, donor_column, is_dry_run)
+    person = _find_person(layout, dataset_name, cohort, donor)
+    _check_datasets(layout, person, is_dry_run)
+    if is_dry_run:
+        _print_scope(layout, scope := find_scope(layout, person), "Would delete")
+        for registration in scope.registrations:
+            print_successor_preview(layout, registration, person)
+        print("Nothing was changed.")
+        return
+    withdraw_person(layout, person)
     try:
         is_confirmed = not layout.config.servers or publish_withdrawals(layout)
     except (FedmatchError, OSError) as error:  # A missing key or certificate must not prevent the deletion.
         print(f"warning: {error}", file=sys.stderr)
         is_confirmed = False
     problems = [] if is_confirmed else [_UNCONFIRMED_MESSAGE]
+    verb = "Deleted"
     try:
         complete_erasures(layout)
     except UnavailableError as error:
         problems.append(str(error))
-    else:
-        _print_scope(layout, scope)
-    for note in dict.fromkeys(scope.notes):
-        print(note)
-    _prepare_successors(layout, {*scope.datasets, *scope.decided_digests})
+        verb = "Stopped the use of"
+    _print_scope(layout, scope := find_scope(layout, person), verb)
+    prepare_successors(layout, scope.registrations)
     print("Source files, earlier exports and backups still hold the donor; this command does not change them.")
-    error_type = UnavailableError if problems else InputError
-    if scope.unsearched_digests:
-        problems.append(
-            f"the donor may remain in {len(scope.unsearched_digests)} dataset(s) that could not be searched"
-        )
-    problems += dict.fromkeys(search.describe_remedy(layout) for search in scope.undecided_searches)
     if problems:
-        raise error_type("\n".join(problems))
+        raise UnavailableError("\n".join(problems))
 
 
-def confirm_site_withdrawals(
-    directory: NodeDirectory,
-    is_confirmed: Annotated[bool, typer.Option("--yes", help="Confirm that the list is complete.")] = False,
-) -> None:
-    """List the withdrawn donors. With --yes, let the site send data by its present policy without a catch-up."""
-    from fedmatch.site.storage.layout import load_layout
-    from fedmatch.site.storage.tombstones import find_requested_dataset, list_withdrawals
-    from fedmatch.storage.continuity import write_stamp
+def _assign_missing_donors(layout: "SiteLayout", name: str, donor_column: str, is_dry_run: bool) -> None:
+    from fedmatch.site.donors.declaration import Declaration
+    from fedmatch.site.donors.registry import read_registry
+    from fedmatch.site.storage.catalog import find_registration
 
-    layout = load_layout(directory)
-    withdrawals = list_withdrawals(layout)
-    dates: dict[str, str] = {}
-    for item in withdrawals:
-        if name := find_requested_dataset(item, withdrawals):
-            dataset = f"dataset {name}"
-        else:
-            dataset = f"unknown dataset (it covered {item.dataset_name}, where this id may be another person's)"
-        dates.setdefault(f"donor {item.donor!r}  {dataset}", f"{item.time:%Y-%m-%d}")
-    print(f"This site knows of {len(dates)} withdrawal(s).")
-    for description, date in dates.items():
-        print(f"  {date}  {description}")
-    print(f"A confirmation also accepts the policy in {layout.policy_path}; repeat any edit that followed its backup.")
-    if not is_confirmed:
-        print("Repeat `fedmatch site withdraw` for each donor who is missing, and then this command with --yes.")
+    registration = find_registration(layout, name)
+    if (prepared_column := registration.options.donor_column) not in (None, donor_column):
+        raise InputError(
+            f"dataset {name} was prepared with the donor column {prepared_column!r}, not {donor_column!r}; withdraw "
+            "each of the person's ids in that column, without --donor-column"
+        )
+    if (name, registration.info.digest) in read_registry(layout).attributions:
         return
-    for path in filter(Path.exists, (layout.directory, layout.data_directory)):
-        write_stamp(path)
-    print("The list is confirmed, and the site may send data until its process ends.")
+    command = f"`fedmatch site donors assign {name} --donor-column {donor_column}`"
+    if is_dry_run:
+        raise InputError(f"dataset {name} has no donors yet; first run {command}")
+    try:
+        assign_column(layout, name, donor_column, Declaration())
+    except InputError as error:
+        raise InputError(f"nothing was erased, because {command} has to succeed first: {error}") from error
 
 
-def _print_scope(layout: "SiteLayout", scope: "WithdrawalScope") -> None:
+def _find_person(layout: "SiteLayout", dataset_name: str | None, cohort: str | None, donor: str | None) -> "DonorId":
+    from fedmatch.site.donors.records import DonorId
+    from fedmatch.site.donors.registry import read_registry
+    from fedmatch.site.governance.withdrawal import find_dataset_person
+
+    if donor and dataset_name and not cohort:
+        return find_dataset_person(layout, dataset_name, donor)
+    if donor and cohort and not dataset_name:
+        return read_registry(layout).find_person(DonorId.create(cohort, donor))
+    raise InputError("pass --donor, and either --dataset or --cohort to say where that is the person's id")
+
+
+def _check_datasets(layout: "SiteLayout", person: "DonorId", is_dry_run: bool) -> None:
+    """Before a new withdrawal, refuse edited sources, which may correct ids, and restore the lost datasets.
+
+    After it, a lost dataset could not be prepared again, and the other donors' results would be lost with it.
+    """
+    from fedmatch.site.commands.prepare import restore_dataset
+    from fedmatch.site.donors.registry import read_registry
+    from fedmatch.site.governance.withdrawal_scope import find_scope
+    from fedmatch.site.storage.catalog import find_version
+    from fedmatch.site.storage.source_check import check_source_is_unchanged
+
+    if read_registry(layout).has_withdrawn_person([person]):
+        return
+    scope = find_scope(layout, person)
+    for registration in scope.registrations:
+        check_source_is_unchanged(layout, registration)
+    for version in scope.versions:
+        if version.cell_count is None and not is_dry_run:
+            with suppress(FedmatchError, OSError):
+                restore_dataset(layout, find_version(layout, version.name, version.digest), thread_count=count_cores())
+
+
+def _print_scope(layout: "SiteLayout", scope: "WithdrawalScope", verb: str) -> None:
     from fedmatch.pki.signatures import read_identity
+    from fedmatch.site.donors.records import format_person_options
     from fedmatch.site.governance.removal import list_runs, select_dataset_runs
 
-    for digest, (name, cell_count) in scope.datasets.items():
-        print(f"Deleted {cell_count:,} cells from dataset {name} ({digest[:12]}).")
-    records = select_dataset_runs(list_runs(layout), scope.datasets)
+    for version in scope.versions:
+        cells = "the donor's cells" if version.cell_count is None else f"{version.cell_count:,} cells"
+        pools = "".join(f", with the whole pool {value!r}" for value in version.pools)
+        print(f"{verb} {cells} from dataset {version.name} ({version.digest[:12]}){pools}.")
+    records = select_dataset_runs(list_runs(layout), {version.digest for version in scope.versions})
     site = read_identity(layout.directory).name if records else ""
     print(
         f"{len(records)} run(s) are affected."
@@ -118,48 +148,36 @@ def _print_scope(layout: "SiteLayout", scope: "WithdrawalScope") -> None:
     for record in records:
         state, request = record.outcome.state if record.outcome else "unfinished", record.request
         print(f"  {record.run_id}  {state:<10}  partner {request.get_partner(site)}  researcher {request.researcher}")
-
-
-def _prepare_successor(layout: "SiteLayout", registration: "Registration") -> "Registration":
-    from msgspec.structs import replace
-
-    from fedmatch.site.commands.prepare import prepare_successor
-    from fedmatch.site.governance.policy import load_policy
-
-    name = registration.info.name
-    options = replace(registration.options, value_scale=registration.value_scale)  # Fewer cells may suggest another.
-    with suppress(PolicyError):  # The policy may have raised the floors since the last preparation.
-        rules = load_policy(layout.policy_path).get_rules(name)
-        options = replace(
-            options,
-            min_metacell_size=max(options.min_metacell_size, rules.min_metacell_size),
-            min_metacell_donors=max(
-                options.min_metacell_donors, rules.min_metacell_donors if options.donor_column else 1
-            ),
-        )
-    with show_progress() as report_progress:
-        return prepare_successor(
-            layout, name, thread_count=count_cores(), report_progress=report_progress, options=options
+    for name in scope.anonymous_names:
+        print(f"Dataset {name} has no donors. If it may hold the person, run `fedmatch site donors assign {name}`.")
+    for item in scope.equal_ids:
+        print(
+            f"Donor {item} counts as another person. If that is wrong, also withdraw {format_person_options([item])}."
         )
 
 
-def _prepare_successors(layout: "SiteLayout", digests: set[str]) -> None:
-    """The withdrawal is complete without a successor, so a failure is only reported."""
-    from fedmatch.site.storage.catalog import list_registrations
-    from fedmatch.site.storage.datasets import mark_unpublished
-    from fedmatch.site.storage.tombstones import list_withdrawals
+def confirm_site_withdrawals(
+    directory: NodeDirectory,
+    is_confirmed: Annotated[bool, typer.Option("--yes", help="Confirm that the list is complete.")] = False,
+) -> None:
+    """List the withdrawn donors. With --yes, let the site send data by its present policy without a catch-up."""
+    from fedmatch.site.donors.registry import read_registry
+    from fedmatch.site.governance.withdrawal import accept_registry
+    from fedmatch.site.storage.layout import load_layout
+    from fedmatch.storage.continuity import write_stamp
 
-    for registration in list_registrations(layout):
-        name, digest = registration.info.name, registration.info.digest
-        if digest not in digests or not list_withdrawals(layout, digest):
-            continue
-        if not registration.is_reproducible:
-            print(f"For new runs, prepare {name} again; `fedmatch site datasets` prints the command.")
-            continue
-        try:
-            successor = _prepare_successor(layout, registration)
-        except FedmatchError as error:
-            mark_unpublished(layout, digest)
-            print(f"Dataset {name} has no successor, so it is no longer published: {error}")
-        else:
-            print(f"New runs of {name} use its successor, with {successor.info.cell_count:,} shared cells.")
+    registry = read_registry(layout := load_layout(directory))
+    times = {person: item.time for item in reversed(registry.withdrawals) for person in registry.find_persons(item.ids)}
+    print(f"This site knows of {len(times)} withdrawal(s).")
+    for person in sorted(times, key=lambda person: (times[person], person)):
+        print(f"  {times[person]:%Y-%m-%d}  donor {' = '.join(map(str, registry.person_ids[person]))}")
+    print(f"A confirmation also accepts the policy in {layout.policy_path}; repeat any edit that followed its backup.")
+    if registry.is_outdated:
+        print("The site has lost a --reassign-donors. Repeat it; confirm only if no stored cell has a wrong id.")
+    if not is_confirmed:
+        print("Repeat `fedmatch site withdraw` for each donor who is missing, and then this command with --yes.")
+        return
+    accept_registry(layout)
+    for path in filter(Path.exists, (layout.directory, layout.data_directory)):
+        write_stamp(path)
+    print("The list is confirmed, and the site may send data until its process ends.")

@@ -1,6 +1,5 @@
 """Writes a copy of a prepared dataset from which some cells are erased. Every other cell keeps its indices."""
 
-from collections.abc import Collection
 from pathlib import Path
 
 import numpy as np
@@ -54,14 +53,16 @@ def _redact_array(dataset: PreparedDataset, name: str, is_erased: Array) -> Arra
     return array
 
 
-def write_redacted_dataset(dataset: PreparedDataset, rows: Array, donors: Collection[str], directory: Path) -> None:
-    """Write `dataset` durably to the new `directory`, without the data of the input `rows` and the ids `donors`."""
+def write_redacted_dataset(dataset: PreparedDataset, rows: Array, directory: Path) -> None:
+    """Write `dataset` durably to the new `directory`, without the input `rows` and the donors who have no other."""
     is_erased = np.zeros(dataset.cell_count, bool)
     is_erased[rows] = True
     create_directory(directory)
     checksums = {
         name: write_array(directory, name, _redact_array(dataset, name, is_erased)) for name in dataset.checksums
     }
-    donor_names = tuple("" if name in donors else name for name in dataset.donor_names)
+    remaining = () if dataset.cell_donors is None else dataset.cell_donors[:][~is_erased[dataset.cell_order]]
+    indices = set(np.unique(remaining).tolist())
+    donor_names = tuple(name * (index in indices) for index, name in enumerate(dataset.donor_names))
     write_edited_manifest(dataset, directory, checksums=checksums, donor_names=donor_names)
     sync_path(directory.parent)

@@ -140,8 +140,7 @@ def _add_site_files(archive: zipfile.ZipFile, layout: SiteLayout, losses: list[s
                 continue
         _add_file(archive, f"mirror/{path}", mirror / path)
     losses += sorted(unreadable_paths - readable_paths)
-    names = (layout.catalog_directory.name, layout.pending_withdrawal_directory.name)
-    for name in (*names, *DIRECTORY_NAMES):
+    for name in (layout.catalog_directory.name, "pending-withdrawals", *DIRECTORY_NAMES):
         for path in _list_files(layout.directory / name):
             if name == layout.catalog_directory.name and not _is_readable(layout.directory / name / path):
                 losses += {f"{name}/{path}"} - readable_paths

@@ -11,6 +11,7 @@ from fedmatch.errors import FedmatchError, InputError, PolicyError, UnavailableE
 from fedmatch.pki.identity import Role
 from fedmatch.pki.tls import create_client_context
 from fedmatch.protocol.spec import SIDES
+from fedmatch.site.donors.registry import list_withdrawals
 from fedmatch.site.governance.policy import load_policy
 from fedmatch.site.governance.removal import list_runs
 from fedmatch.site.storage.catalog import list_all_registrations
@@ -20,7 +21,7 @@ from fedmatch.site.storage.records import SiteLedger
 from fedmatch.site.storage.secret import load_site_secret
 from fedmatch.site.storage.segments import create_audit_store
 from fedmatch.site.storage.stores import repair_site_files
-from fedmatch.site.storage.tombstones import DatasetRemoval, list_withdrawals, read_tombstones
+from fedmatch.site.storage.tombstones import DatasetRemoval, read_tombstones
 from fedmatch.storage.temporary import create_temporary_directory
 
 _SECRET_MEMBER = "data/secrets/site"

@@ -1,27 +1,29 @@
 """Cohorts whose persons are known, and a site without servers that prepares and withdraws from them."""
 
-from itertools import product
-
 import anndata
 import numpy as np
 import pandas as pd
 
+from fedmatch.cli.main import app
 from fedmatch.cli.withdraw import withdraw_site_donor
 from fedmatch.datasets.options import PrepareOptions
 from fedmatch.datasets.sources.base import Sample, SourceOptions
 from fedmatch.site.commands.prepare import register_dataset
-from fedmatch.site.storage.catalog import find_registration
+from fedmatch.site.donors.declaration import Declaration
+from fedmatch.site.donors.records import DonorId
+from fedmatch.site.donors.registry import list_withdrawals, read_registry
+from fedmatch.site.storage.catalog import find_registration, list_all_registrations
+from fedmatch.site.storage.cells import create_cell_store, list_referenced_names, open_cells
 from fedmatch.site.storage.datasets import open_dataset
-from fedmatch.site.storage.deferred_searches import describe_incomplete_search
-from fedmatch.site.storage.tombstones import list_withdrawals
 from tests.datasets.preparation.fixtures import generate_counts, get_feature_names
 from tests.site.sites import create_site, remove_servers
 
 CELL_COUNT = 1200
 PERSON_COUNT = 6
+ALL_COUNTS = [200] * PERSON_COUNT
 REMAINING_COUNTS = [200, 0, 200, 200, 200, 200]
 """The cells of each person in a whole cohort after the withdrawal of person 1."""
-BARCODES = ["".join(bases) for bases in product("ACGT", repeat=6)][:CELL_COUNT]
+SWAPPED_IDS = ["P1", "P0", "P2", "P3", "P4", "P5"]
 
 
 def create_cohort(seed=0, counts=None):
@@ -33,6 +35,11 @@ def create_cohort(seed=0, counts=None):
     features = pd.DataFrame(index=pd.Index(get_feature_names(counts.shape[1]), dtype=object))
     coordinates = np.column_stack([np.full(len(rows), seed), rows]).astype(np.float32)
     return anndata.AnnData(counts, observations, features, obsm={"spatial": coordinates})
+
+
+def create_other_cohort(seed=1):
+    """Return other cells with other names, and the same donor ids."""
+    return rename_cells(create_cohort(seed), f"cohort{seed}")
 
 
 def get_persons(cells):
@@ -51,6 +58,11 @@ def rename_cells(cells, prefix="renamed"):
     return cells
 
 
+def _parse_id(text):
+    cohort, _, value = text.rpartition(":")
+    return DonorId.create(cohort or "default", value)
+
+
 class Site:
     def __init__(self, directory):
         self.directory, self.layout = directory, remove_servers(create_site(directory))
@@ -59,9 +71,34 @@ class Site:
         cells.copy().write_h5ad(path := self.directory / f"{name}.h5ad")
         return path
 
-    def prepare_source(self, name, path, side="protein", **options):
-        options = PrepareOptions(side, **{"donor_column": "donor"} | options)
-        return register_dataset(self.layout, name, str(path), options, thread_count=1)
+    def run_command(self, *arguments):
+        """Run `fedmatch site ARGUMENTS` in this process, so that its errors are raised."""
+        app(["site", *map(str, arguments), "--directory", str(self.layout.directory)], standalone_mode=False)
+
+    def prepare_source(
+        self,
+        name,
+        path,
+        side="protein",
+        cohort=None,
+        donor_map=(),
+        reassigns_donors=False,
+        unrelated_names=(),
+        **options,
+    ):
+        """The persons of `donor_map` have the form ID or COHORT:ID."""
+        options, self.notes = PrepareOptions(side, **{"donor_column": "donor"} | options), []
+        donor_map = {donor: tuple(map(_parse_id, ids)) for donor, ids in dict(donor_map).items()}
+        declaration = Declaration(cohort, donor_map, reassigns_donors, tuple(unrelated_names))
+        return register_dataset(
+            self.layout,
+            name,
+            str(path),
+            options,
+            thread_count=1,
+            declaration=declaration,
+            report_note=self.notes.append,
+        )
 
     def prepare_cells(self, name, cells, **options):
         return self.prepare_source(name, self.write_source(name, cells), **options)
@@ -90,8 +127,19 @@ class Site:
         persons = [row % PERSON_COUNT for _, row in self.read_cells(name, version)]
         return np.bincount(persons, minlength=PERSON_COUNT).tolist()
 
-    def is_blocked(self, name, version=-1):
-        return describe_incomplete_search(self.layout, self.get_digest(name, version)) is not None
+    def read_stored_cells(self, name):
+        """Like `read_cells`, for the partitions of every version. No other file may be in the store."""
+        referenced_names = list_referenced_names(list_all_registrations(self.layout))
+        assert set(create_cell_store(self.layout).list_names()) == referenced_names
+        manifests = [item.manifest for item in find_registration(self.layout, name).list_versions()]
+        parts = [open_cells(self.layout, name, item).read_coordinates() for item in manifests if item.batches]
+        return set(map(tuple, np.concatenate(parts).astype(int).tolist()))
+
+    def list_files(self):
+        return {path for path in self.layout.directory.rglob("*") if path.is_file() and path.suffix != ".lock"}
 
     def is_usable(self, name):
-        return not self.is_blocked(name) and not list_withdrawals(self.layout, self.get_digest(name))
+        digest = self.get_digest(name)
+        return (
+            not list_withdrawals(self.layout, digest) and digest not in read_registry(self.layout).overcounting_digests
+        )

@@ -13,6 +13,7 @@ from fedmatch.errors import InputError, NotFoundError, UnavailableError
 from fedmatch.numerics.derived import DerivedArrays
 from fedmatch.protocol.instructions import RejectionError
 from fedmatch.site.daemon.registry import DatasetRegistry
+from fedmatch.site.donors.registry import list_withdrawals
 from fedmatch.site.export import load_result
 from fedmatch.site.governance.audit import read_audit_entries
 from fedmatch.site.governance.erasure import complete_erasures, count_pending_erasures
@@ -23,7 +24,6 @@ from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.records import read_site_record
 from fedmatch.site.storage.runs import RunStorage
 from fedmatch.site.storage.sources import open_verified_source
-from fedmatch.site.storage.tombstones import list_withdrawals
 from tests.archives.exports import assert_same_export
 from tests.datasets.preparation.fixtures import generate_counts
 from tests.site.governance.crash_states import collect_crash_states

@@ -7,13 +7,13 @@ from fedmatch.cli.governance import remove_site_dataset
 from fedmatch.cli.withdraw import withdraw_site_donor
 from fedmatch.errors import InputError, UnavailableError
 from fedmatch.site.commands.prepare import register_dataset, restore_dataset
+from fedmatch.site.donors.registry import list_withdrawals
 from fedmatch.site.export import load_result
 from fedmatch.site.governance.erasure import complete_erasures, count_pending_erasures
 from fedmatch.site.governance.withdrawal import resume_withdrawals
 from fedmatch.site.storage.catalog import find_registration
 from fedmatch.site.storage.datasets import list_stored_directories, open_dataset
 from fedmatch.site.storage.layout import load_layout
-from fedmatch.site.storage.tombstones import list_withdrawals
 from tests.archives.archive import extract_archive
 from tests.datasets.preparation.fixtures import generate_counts
 from tests.site.sites import create_site, prepare_counts, remove_servers

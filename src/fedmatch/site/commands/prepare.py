@@ -10,6 +10,7 @@ from functools import partial
 import msgspec
 from msgspec.structs import replace
 
+from fedmatch.arrays import Array
 from fedmatch.datasets.options import PrepareOptions
 from fedmatch.datasets.preparation.prepare import prepare_dataset
 from fedmatch.datasets.prepared import PreparedDataset
@@ -32,6 +33,9 @@ from fedmatch.site.commands.versions import (
     list_values_digests,
     update_version,
 )
+from fedmatch.site.donors.declaration import Declaration
+from fedmatch.site.donors.imports import DonorAdmission
+from fedmatch.site.donors.registry import list_withdrawals
 from fedmatch.site.storage.catalog import (
     Registration,
     ReportProgress,
@@ -47,7 +51,6 @@ from fedmatch.site.storage.datasets import lock_datasets, lock_withdrawals, open
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.secret import load_site_secret
 from fedmatch.site.storage.supersessions import is_marked_superseded
-from fedmatch.site.storage.tombstones import list_withdrawals
 
 
 def describe_dataset(name: str, dataset: PreparedDataset) -> DatasetInfo:
@@ -65,7 +68,7 @@ def describe_dataset(name: str, dataset: PreparedDataset) -> DatasetInfo:
     )
 
 
-class _Plan(msgspec.Struct, frozen=True):
+class Plan(msgspec.Struct, frozen=True):
     """The version that a command is about to prepare."""
 
     source: Source
@@ -76,11 +79,11 @@ class _Plan(msgspec.Struct, frozen=True):
     """Whether it may take the name from a dataset with another digest."""
 
 
-def _prepare_cells(
+def prepare_cells(
     layout: SiteLayout,
     staging: Staging,
     name: str,
-    plan: _Plan,
+    plan: Plan,
     expected_digest: str | None = None,
     linkable_features: tuple[str, ...] | None = None,
 ) -> PreparedDataset:
@@ -112,35 +115,43 @@ def _has_earlier_rules(layout: SiteLayout, current: Registration, dataset: Prepa
 
 
 def _prepare_version(
-    layout: SiteLayout, staging: Staging, name: str, plan: _Plan, current: Registration | None
+    layout: SiteLayout, staging: Staging, name: str, plan: Plan, current: Registration | None
 ) -> PreparedDataset:
-    dataset = _prepare_cells(layout, staging, name, plan)
+    dataset = prepare_cells(layout, staging, name, plan)
     if current is None or plan.may_replace or dataset.digest == current.info.digest:
         return dataset
     if _has_earlier_rules(layout, current, dataset):
-        dataset = _prepare_cells(layout, staging, name, plan, current.info.digest)
+        dataset = prepare_cells(layout, staging, name, plan, current.info.digest)
     if dataset.digest != current.info.digest:
         raise create_name_error(name)
     return dataset
 
 
-def _register_version(
+def _get_partition_indices(staging: Staging, name: str, manifest: Manifest) -> Array:
+    with staging.open_cells(name, manifest) as cells:
+        return cells.get_partition_indices()
+
+
+def register_version(
     layout: SiteLayout,
     name: str,
-    create_plan: Callable[[Staging, Registration | None], _Plan],
+    create_plan: Callable[[Staging, Registration | None, DonorAdmission], Plan],
     thread_count: int,
     report_progress: ReportProgress | None,
+    declaration: Declaration | None = None,
+    report_note: Callable[[str], None] = lambda note: None,
 ) -> Registration:
     """Prepare and commit the plan for the name's current registration. Start again if that changes meanwhile."""
     while True:
-        current, withdrawals = read_registration(layout, name), list_withdrawals(layout)
+        current = read_registration(layout, name)
+        admission = DonorAdmission(layout, name, current, declaration)
 
-        def is_current(current: Registration | None = current, withdrawals: object = withdrawals) -> bool:
-            return (read_registration(layout, name), list_withdrawals(layout)) == (current, withdrawals)
+        def is_current(current: Registration | None = current, admission: DonorAdmission = admission) -> bool:
+            return read_registration(layout, name) == current and admission.is_current()
 
         with stage_import(layout, thread_count=thread_count, report_progress=report_progress) as staging:
             try:
-                plan = create_plan(staging, current)
+                plan = create_plan(staging, current, admission)
                 dataset = _prepare_version(layout, staging, name, plan, current)
             except DamagedDatasetError:
                 if is_current():
@@ -165,10 +176,15 @@ def _register_version(
                     continue
                 new = replace(new, registered_at=time.time())
                 new = link_versions(layout, versions, current, new) if current else new
+                if list_withdrawals(layout, info.digest):
+                    raise InputError(f"dataset {name} would be the same as one from which a donor has been withdrawn")
+                admission.commit(dataset, plan.manifest, partial(_get_partition_indices, staging, name, plan.manifest))
                 staging.install_files(name, plan.manifest)
                 install_copies(info.digest)
                 write_registration(layout, new)
         delete_unreferenced_cells(layout)
+        for note in admission.notes:
+            report_note(note)
         return new
 
 
@@ -198,8 +214,13 @@ def _select_columns(
 
 
 def _combine_with_current(
-    layout: SiteLayout, staging: Staging, current: Registration, plan: _Plan, is_addition: bool
-) -> _Plan:
+    layout: SiteLayout,
+    staging: Staging,
+    current: Registration,
+    plan: Plan,
+    admission: DonorAdmission,
+    is_addition: bool,
+) -> Plan:
     """Complete the `plan` for a source alone, or raise `InputError` if it does not belong to the name's dataset."""
     name, earlier, (batch,) = current.info.name, current.manifest, plan.manifest.batches
     if current.info.side != plan.options.side:
@@ -214,7 +235,7 @@ def _combine_with_current(
         others = replace(earlier, batches=tuple(item for item in earlier.batches if not is_repetition(item, batch)))
         restore_cells(layout, replace(current, manifest=others), thread_count=staging.workers.thread_count)
         manifest, index = insert_batch(staging, name, earlier, plan.manifest, is_addition)
-        plan = replace(plan, manifest=manifest)
+        plan = replace(plan, manifest=admission.label_partitions(manifest, [manifest.batches[index]]))
         if index:
             plan = replace(plan, source=current.source, options=replace(plan.options, source=current.options.source))
     is_correction = (is_repeated or is_addition) and has_equal_options(current, plan.options, plan.manifest)
@@ -238,6 +259,8 @@ def register_dataset(
     dropped_columns: Sequence[str] = (),
     kept_columns: Collection[str] | None = None,
     is_addition: bool = False,
+    declaration: Declaration | None = None,
+    report_note: Callable[[str], None] = lambda note: None,
 ) -> Registration:
     """Import `source`, prepare it and register it as `name`. It is published once the policy lists that name.
 
@@ -245,7 +268,7 @@ def register_dataset(
     `dropped_columns` are glob patterns of annotations not to store; with `kept_columns`, no others are stored.
     """
 
-    def create_plan(staging: Staging, current: Registration | None) -> _Plan:
+    def create_plan(staging: Staging, current: Registration | None, admission: DonorAdmission) -> Plan:
         earlier = (
             get_manifest(find_registration(layout, name)) if is_addition else current.manifest if current else None
         )
@@ -256,18 +279,31 @@ def register_dataset(
             source,
             options,
             sheet_path=sheet_path,
+            select_omitted=lambda cells: admission.examine_source(cells, options.donor_column, staging.workers),
             select_columns=partial(_select_columns, dropped_columns, earlier_patterns, kept_columns),
             feature_names=combined.feature_names if combined else None,
             earlier_cell_count=combined.cell_count if combined else 0,
         )
         imported = _import_with_known_scale(current, import_source)
         imported = replace(imported, dropped_columns=tuple(sorted({*earlier_patterns, *dropped_columns})))
-        plan = _Plan(source, options, imported, imported.batches[0])
-        return _combine_with_current(layout, staging, current, plan, is_addition) if current else plan
+        imported = admission.label_partitions(imported, imported.batches)
+        plan = Plan(source, options, imported, imported.batches[0])
+        return _combine_with_current(layout, staging, current, plan, admission, is_addition) if current else plan
 
     validate_name(name)
     options.check_limits()
-    return _register_version(layout, name, create_plan, thread_count, report_progress)
+    return register_version(layout, name, create_plan, thread_count, report_progress, declaration, report_note)
+
+
+def plan_successor(
+    layout: SiteLayout, staging: Staging, current: Registration, options: PrepareOptions, admission: DonorAdmission
+) -> Plan:
+    if is_marked_superseded(layout, current.key):
+        raise InputError(f"the source or the options of dataset {current.info.name} changed after the site's backup")
+    if not (manifest := admission.label_partitions(get_manifest(current))).batches:
+        raise InputError(f"dataset {current.info.name} has no cells left")
+    restore_cells(layout, replace(current, manifest=manifest), thread_count=staging.workers.thread_count)
+    return Plan(current.source, options, manifest)
 
 
 def prepare_successor(
@@ -280,16 +316,11 @@ def prepare_successor(
 ) -> Registration:
     """Prepare the partitions that the dataset `name` has now, with its own options unless `options` are given."""
 
-    def create_plan(staging: Staging, _: Registration | None) -> _Plan:
+    def create_plan(staging: Staging, _: Registration | None, admission: DonorAdmission) -> Plan:
         current = find_registration(layout, name)
-        if is_marked_superseded(layout, current.key):
-            raise InputError(f"the source or the options of dataset {name} changed after the site's backup")
-        if not (manifest := get_manifest(current)).batches:
-            raise InputError(f"dataset {name} has no cells left")
-        restore_cells(layout, current, thread_count=thread_count)
-        return _Plan(current.source, options or current.options, manifest)
+        return plan_successor(layout, staging, current, options or current.options, admission)
 
-    return _register_version(layout, name, create_plan, thread_count, report_progress)
+    return register_version(layout, name, create_plan, thread_count, report_progress)
 
 
 def restore_dataset(layout: SiteLayout, registration: Registration, *, thread_count: int) -> None:
@@ -299,8 +330,8 @@ def restore_dataset(layout: SiteLayout, registration: Registration, *, thread_co
         raise InputError(f"dataset {info.name} cannot be prepared again from its cells; restore it from a backup")
     restore_cells(layout, registration, thread_count=thread_count)
     with stage_import(layout, thread_count=thread_count) as staging:
-        plan = _Plan(registration.source, registration.options, get_manifest(registration))
-        dataset = _prepare_cells(layout, staging, info.name, plan, info.digest, info.linkable_features)
+        plan = Plan(registration.source, registration.options, get_manifest(registration))
+        dataset = prepare_cells(layout, staging, info.name, plan, info.digest, info.linkable_features)
         if dataset.digest != info.digest:
             raise InputError(f"preparing dataset {info.name} again gives another digest; restore it from a backup")
         with stage_dataset(layout, dataset.directory) as install_copies, lock_datasets(layout):

@@ -15,12 +15,12 @@ from fedmatch.datasets.store.manifest import Batch, Manifest, Origin, erase_samp
 from fedmatch.datasets.verified import DamagedDatasetError
 from fedmatch.errors import InputError
 from fedmatch.site.commands.imports import Staging
+from fedmatch.site.donors.registry import list_withdrawals
 from fedmatch.site.storage.catalog import Registration, attach_manifest, omit_samples
 from fedmatch.site.storage.datasets import open_dataset, read_withdrawn_rows
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.source_check import detach_batch
 from fedmatch.site.storage.supersessions import is_marked_superseded
-from fedmatch.site.storage.tombstones import list_withdrawals
 
 
 def list_values_digests(batches: Sequence[Batch]) -> set[str]:
@@ -141,12 +141,12 @@ def insert_batch(
 
 
 def _take_over_batch(old: Batch, new: Batch) -> Batch | None:
-    """Return the part of `new` that has the cells of `old`. Their keys stay, because the dataset depends on them."""
-    keys = {item.values_digest: item.person for item in old.partitions}
+    """Return the part of `new` that has the cells and ids of `old`. Their keys stay, as the dataset needs them."""
+    keys = {(item.donor, item.values_digest): item.person_key for item in old.partitions}
     partitions = tuple(
-        replace(item, person_key=None if keys[item.values_digest] == item.donor else keys[item.values_digest])
+        replace(item, person_key=keys[key])
         for item in new.partitions
-        if item.values_digest in keys
+        if (key := (item.donor, item.values_digest)) in keys
     )
     return replace(new, partitions=partitions, name_prefix=old.name_prefix) if len(partitions) == len(keys) else None
 

@@ -3,7 +3,7 @@
 import logging
 import threading
 import time
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
 import msgspec
@@ -15,16 +15,16 @@ from fedmatch.protocol.records import OutcomeStage, RunRecord, Signed, SiteNotic
 from fedmatch.site.daemon.catch_up import CatchUp
 from fedmatch.site.daemon.changes import POLL_SECONDS, ChangeDetector
 from fedmatch.site.daemon.host import SiteHost
-from fedmatch.site.governance.confirmation import read_withdrawal_keys
+from fedmatch.site.donors.registry import read_registry
+from fedmatch.site.donors.tokens import read_withdrawal_keys
 from fedmatch.site.governance.erasure import complete_erasures, is_redacted, redact_result
-from fedmatch.site.governance.withdrawal import repeat_withdrawal, resume_withdrawals
+from fedmatch.site.governance.withdrawal import repeat_withdrawals
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.runs import RunStorage
 from fedmatch.site.storage.scratch import remove_scratch_directories
 from fedmatch.site.storage.tombstones import DIRECTORY_NAMES, read_removed_runs, write_run_tombstone
 
 _LOGGER = logging.getLogger(__name__)
-_RETRY_SECONDS = 60.0
 _CLEANUP_INTERVAL_SECONDS = 10.0
 """Bounds the life of the files of a killed export, and the delay before a failed erasure is repeated."""
 _SWEEP_DELAY_PER_CPU_SECOND = 1000.0
@@ -51,9 +51,7 @@ class ErasureWorker:
 
     def __init__(self, layout: SiteLayout, host: SiteHost, catch_up: CatchUp, on_change: Callable[[], None]) -> None:
         self._layout, self._host, self._catch_up, self._on_change = layout, host, catch_up, on_change
-        self._changes = ChangeDetector(
-            [layout.pending_withdrawal_directory, *(layout.directory / name for name in DIRECTORY_NAMES)]
-        )
+        self._changes = ChangeDetector([layout.directory / name for name in DIRECTORY_NAMES])
         self._cursor = Cursor()
         self._next_cleanup_time = self._next_sweep_time = 0.0
         self._removed_run_ids: set[str] = set()
@@ -66,12 +64,12 @@ class ErasureWorker:
         self._result_changes = ChangeDetector(self._result_roots)
         self._redacted_times: dict[str, list[int]] = {}
         """For each run of a dataset with a withdrawal, the change times of its files before its last redaction."""
-        self._retry_times: dict[WithdrawalKey, float] = {}
-        """When to try again to restore the tombstone of each withdrawal."""
+        self._failed_keys: set[WithdrawalKey] = set()
+        self._retry_time = 0.0
+        """When to try again to restore the tombstone of `_failed_keys`."""
 
     def start_thread(self) -> None:
         """Complete the erasures, so that the site connects without erased data, and continue in the background."""
-        self._complete_killed_commands()
         self._sweep_files()
         threading.Thread(target=self._run_continuously, daemon=True).start()
 
@@ -97,16 +95,15 @@ class ErasureWorker:
             self._cursor = page.cursor
             if page.is_last:
                 break
-        missing_keys = self._catch_up.reported_withdrawals - (self._catch_up.local_withdrawals or frozenset())
-        for key in sorted(missing_keys):
+        if missing_keys := self._catch_up.reported_withdrawals - (self._catch_up.local_withdrawals or frozenset()):
             with _log_errors():
-                self._repeat_withdrawal(key, missing_keys)
-        is_searching = any(self._layout.pending_withdrawal_directory.glob("[0-9a-f]*"))
+                self._repeat_withdrawals(missing_keys)
         with _log_errors():
-            if self._catch_up.store_progress(has_quorum and not is_searching):
+            if self._catch_up.store_progress(has_quorum):
                 self._on_change()
         if is_cleanup:
-            self._complete_killed_commands()
+            with _log_errors():
+                remove_scratch_directories(self._layout)
             if is_sweep:
                 self._sweep_files()
             self._update_pending_runs()
@@ -126,11 +123,6 @@ class ErasureWorker:
             else:
                 self._pending_run_ids.discard(run_id)
 
-    def _complete_killed_commands(self) -> None:
-        for complete in (resume_withdrawals, remove_scratch_directories):
-            with _log_errors():
-                complete(self._layout)
-
     def _sweep_files(self) -> None:
         start_cpu_seconds = time.thread_time()
         with _log_errors():
@@ -147,6 +139,7 @@ class ErasureWorker:
             self._cursor = Cursor()
         self._pending_run_ids |= run_ids - self._removed_run_ids
         self._removed_run_ids, self._tokens = run_ids, tokens
+        self._host.registry.overcounting_digests = read_registry(self._layout).overcounting_digests
         with _log_errors():
             self._catch_up.set_local_withdrawals(keys)
         self._on_change()
@@ -187,13 +180,12 @@ class ErasureWorker:
             WithdrawalKey(digest, n.token) for n in notices if n.kind == "withdrawn"
         }
 
-    def _repeat_withdrawal(self, key: WithdrawalKey, missing_keys: Iterable[WithdrawalKey] = ()) -> None:
-        self._host.registry.suspended_digests.add(key.dataset_digest)
-        if time.monotonic() >= self._retry_times.get(key, 0.0):
-            self._retry_times[key] = time.monotonic() + _RETRY_SECONDS
+    def _repeat_withdrawals(self, keys: set[WithdrawalKey]) -> None:
+        self._host.registry.suspended_digests.update(key.dataset_digest for key in keys)
+        if keys != self._failed_keys or time.monotonic() >= self._retry_time:
+            self._failed_keys, self._retry_time = keys, time.monotonic() + _CLEANUP_INTERVAL_SECONDS
             try:
-                keys = [(item.dataset_digest, item.token) for item in missing_keys]
-                repeat_withdrawal(self._layout, key.dataset_digest, key.token, keys)
+                repeat_withdrawals(self._layout, keys)
             finally:
-                self._catch_up.attempted_withdrawals.add(key)
+                self._catch_up.attempted_withdrawals |= keys
             complete_erasures(self._layout)

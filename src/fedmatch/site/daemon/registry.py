@@ -17,13 +17,12 @@ from fedmatch.protocol.spec import MIN_LINK_COUNT, Side, Spec
 from fedmatch.site.daemon.cell_integrity import CellMonitor
 from fedmatch.site.daemon.changes import POLL_SECONDS, ChangeDetector
 from fedmatch.site.daemon.integrity import IntegrityMonitor
+from fedmatch.site.donors.registry import list_withdrawals
 from fedmatch.site.governance.inventory import list_required_actions
 from fedmatch.site.governance.policy import Policy, Rules, load_policy
 from fedmatch.site.storage.catalog import Registration, create_catalog_store, find_run_registration, list_registrations
 from fedmatch.site.storage.datasets import get_unpublished_directory, list_unpublished_digests
-from fedmatch.site.storage.deferred_searches import describe_incomplete_search
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.site.storage.tombstones import list_withdrawals
 
 _LOGGER = logging.getLogger(__name__)
 _REMEDY = "the steward has to repeat `fedmatch site prepare`, as `fedmatch site datasets` shows"
@@ -46,6 +45,8 @@ class DatasetRegistry:
         self._cell_monitor = CellMonitor(layout, self._list_versions, thread_count)
         self.suspended_digests: set[str] = set()
         """Datasets from which, according to a run record, a donor was withdrawn after the site's last backup."""
+        self.overcounting_digests: frozenset[str] = frozenset()
+        """A copy of `Registry.overcounting_digests`, which the erasure thread keeps current."""
 
     def start_threads(self, on_change: Callable[[], None]) -> None:
         with suppress(FedmatchError):
@@ -181,15 +182,14 @@ class DatasetRegistry:
 
     def _open_dataset(self, info: DatasetInfo, spec: Spec) -> PreparedDataset:
         """The tombstones are read for every message, so that a withdrawal takes effect at once."""
-        is_searched = describe_incomplete_search(self._layout, info.digest) is None
         if info.digest in self.suspended_digests or list_withdrawals(self._layout, info.digest):
             raise RejectionError(
                 "failed",
                 f"a donor has been withdrawn from dataset {info.name}; submit a new run once the site's steward has "
                 "prepared its successor",
             )
-        if not is_searched:
-            raise RejectionError("unavailable", f"dataset {info.name} waits for the completion of a donor's withdrawal")
+        if info.digest in self.overcounting_digests:
+            raise PolicyError(f"the floors of dataset {info.name} count one person twice; {_REMEDY}")
         if (dataset := self._monitor.get_dataset(info.digest)) is None:
             raise RejectionError("unavailable", f"dataset {info.name} is lost and has to be prepared again")
         if dataset.format_version < min(spec.algorithm_version, FORMAT_VERSION):

@@ -12,13 +12,14 @@ from scipy.sparse import coo_array, csr_array
 from fedmatch.arrays import Array
 from fedmatch.datasets.preparation.workers import Workers
 from fedmatch.datasets.sources.base import CellSource
+from fedmatch.datasets.store.manifest import Manifest
 from fedmatch.datasets.verified import DamagedDatasetError
-from fedmatch.protocol.spec import Side
 from fedmatch.site.donors.hashes import MIN_VALUE_COUNT, CellHashes, hash_cells
 from fedmatch.site.donors.records import ErasedCells
 from fedmatch.site.donors.registry import Registry
 from fedmatch.site.donors.rows import read_row_donors
 from fedmatch.site.storage.catalog import Registration, list_all_registrations
+from fedmatch.site.storage.cells import open_cells
 from fedmatch.site.storage.datasets import open_dataset
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.tombstones import read_tombstones
@@ -64,7 +65,9 @@ def compare_hashes(
     cells: CellHashes, donor_indices: Array, other_hashes: Array, other_donor_indices: Array
 ) -> Iterator[tuple[int, int, int, bool]]:
     """Yield both donor indices, `Copy.cell_count` and `Copy.is_exact` of each copy. Hash 0 and donor -1 are skipped."""
-    counts = int(donor_indices.max()) + 1, int(other_donor_indices.max(initial=-1)) + 1
+    if not other_hashes.any() or other_donor_indices.max() < 0:
+        return
+    counts = int(donor_indices.max()) + 1, int(other_donor_indices.max()) + 1
     shared, informative_shared = csr_array(counts, dtype=np.int64), csr_array(counts, dtype=np.int64)
     sizes, informative_sizes, other_sizes = (np.zeros(count, np.int64) for count in (counts[0], *counts))
     slice_count = (len(donor_indices) + len(other_hashes)) // _MAX_SLICE_SIZE + 1
@@ -102,22 +105,42 @@ def _read_erased_cells(cells: ErasedCells) -> _StoredCells:
     return _StoredCells(hashes, np.zeros(len(hashes), np.int32), cells.aliases[:1] or [None])
 
 
+def _read_imported_cells(
+    layout: SiteLayout, name: str, manifest: Manifest, feature_names: tuple[str, ...], workers: Workers
+) -> _StoredCells:
+    donors = list(dict.fromkeys(partition.donor for partition in manifest.partitions))
+    donor_indices = np.array([donors.index(partition.donor) for partition in manifest.partitions], np.int32)
+    with open_cells(layout, name, manifest) as cells:
+        hashes = hash_cells(cells, feature_names, workers).hashes
+        return _StoredCells(hashes, donor_indices[cells.get_partition_indices()], donors)
+
+
+def _read_prepared_features(layout: SiteLayout, digest: str) -> tuple[str, ...]:
+    """Return the features of the dataset's `cell_hashes`; none if it has no hashes or is lost."""
+    with suppress(DamagedDatasetError):
+        return open_dataset(layout, digest).feature_names
+    return ()
+
+
 def _list_candidates(
-    layout: SiteLayout, registry: Registry, side: Side, feature_names: set[str], workers: Workers
+    layout: SiteLayout, registry: Registry, source: CellSource, workers: Workers
 ) -> dict[tuple[str, ...], list[_Candidate]]:
-    """Return the site's cells by the features on which they can be compared."""
-    candidates, dataset_features = defaultdict(list), {}
-    for version in list_all_registrations(layout):
-        name, digest = version.info.name, version.info.digest
-        with suppress(DamagedDatasetError):
-            if version.info.side == side and (dataset := open_dataset(layout, digest)).cell_hashes is not None:
-                dataset_features[digest] = dataset.feature_names
-                read_cells = partial(_read_prepared_cells, layout, registry, version)
-                candidates[dataset.feature_names].append(_Candidate(name, digest, read_cells))
+    """Return the site's cells by the features on which they can be compared. Stored hashes save reading the values."""
+    candidates, source_features = defaultdict(list), set(source.feature_names)
+    for version in (item for item in list_all_registrations(layout) if item.info.side == source.side):
+        name, digest, manifest = version.info.name, version.info.digest, version.manifest
+        features = _read_prepared_features(layout, digest)
+        read_cells = partial(_read_prepared_cells, layout, registry, version)
+        if manifest and not (features and source_features.issuperset(features)):
+            features = tuple(sorted(source_features.intersection(manifest.feature_names)))
+            read_cells = partial(_read_imported_cells, layout, name, manifest, features, workers)
+        candidates[features].append(_Candidate(name, digest, read_cells))
     for cells in read_tombstones(layout, ErasedCells).values():
         candidate = _Candidate(cells.dataset_name, cells.digest, partial(_read_erased_cells, cells), is_erased=True)
-        candidates[cells.feature_names or dataset_features.get(cells.digest, ())].append(candidate)
-    return {key: items for key, items in candidates.items() if len(feature_names.intersection(key)) >= MIN_VALUE_COUNT}
+        candidates[cells.feature_names or _read_prepared_features(layout, cells.digest)].append(candidate)
+    return {
+        key: items for key, items in candidates.items() if len(source_features.intersection(key)) >= MIN_VALUE_COUNT
+    }
 
 
 def find_copies(
@@ -125,14 +148,11 @@ def find_copies(
 ) -> list[Copy]:
     """Compare `source` with every dataset that can be read, and with the hashes of the withdrawn cells."""
     copies = []
-    for features, candidates in _list_candidates(
-        layout, registry, source.side, set(source.feature_names), workers
-    ).items():
+    for features, candidates in _list_candidates(layout, registry, source, workers).items():
         cells = hash_cells(source, features, workers)
         for name, digest, read_cells, is_erased in candidates:
             with suppress(DamagedDatasetError):
                 stored = read_cells()
-                for index, stored_index, *finding in compare_hashes(cells, donor_indices, *stored[:2]):
-                    count, is_exact = finding[0], bool(finding[1])
+                for index, stored_index, count, is_exact in compare_hashes(cells, donor_indices, *stored[:2]):
                     copies.append(Copy(index, name, digest, stored.donors[stored_index], count, is_exact, is_erased))
     return copies

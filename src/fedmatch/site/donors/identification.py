@@ -4,7 +4,7 @@ Every question is an `InputError` that names the options which answer it.
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -13,7 +13,7 @@ from fedmatch.datasets.sources.cell_file import list_names
 from fedmatch.errors import InputError
 from fedmatch.site.donors.copies import Copy
 from fedmatch.site.donors.declaration import Declaration
-from fedmatch.site.donors.records import DEFAULT_COHORT, Alias, Attribution, DonorId, RegistryEntry
+from fedmatch.site.donors.records import DEFAULT_COHORT, Alias, Attribution, DonorId, describe_persons
 from fedmatch.site.donors.registry import Registry
 
 _MAX_LISTED_FINDINGS = 5
@@ -29,10 +29,6 @@ class SourceDonors(NamedTuple):
     """Those of the donor column; empty without one."""
     names_digests: Sequence[str]
     copies: Sequence[Copy]
-
-
-def describe_persons(persons: Iterable[DonorId]) -> str:
-    return " and ".join(map(str, sorted(persons)))
 
 
 def _format_findings(findings: Iterable[str]) -> str:
@@ -145,18 +141,20 @@ class CopyReview:
                 "Name the source's donor column with --donor-column"
             )
 
-    def check_anonymous_datasets(self, assigned_digests: Iterable[str]) -> None:
-        """`assigned_digests` are the versions of the source's own name that get its donors."""
-        assigned = {(self._source.dataset_name, digest) for digest in assigned_digests}
-        if copies := [
-            copy
-            for copy in self._copies
-            if copy.stored_donor is None and not copy.is_erased and (copy.dataset_name, copy.digest) not in assigned
-        ]:
+    def check_anonymous_datasets(self, assigned_digests: Collection[str]) -> None:
+        """`assigned_digests` are the versions of the source's own name that get its donors.
+
+        With one, other names raise no question, because two copies without donors would wait for each other.
+        """
+        copies = [copy for copy in self._copies if copy.stored_donor is None and not copy.is_erased]
+        if assigned_digests:
+            name = self._source.dataset_name
+            copies = [copy for copy in copies if copy.dataset_name == name and copy.digest not in assigned_digests]
+        if copies:
             raise InputError(
                 f"a withdrawal could not find these cells:{_format_findings(map(self._describe_copy, copies))}"
                 f"First run `fedmatch site donors assign {copies[0].dataset_name} --donor-column COLUMN`, or remove "
-                "that dataset"
+                "those cells with `fedmatch site remove-dataset`"
             )
 
     def _is_conflict(self, copy: Copy) -> bool:
@@ -194,11 +192,11 @@ class CopyReview:
                 notes.append(f"The cells of {value!r} in dataset {name} now belong to {describe_persons(ids)}.")
         return tuple(attributions.values()), list(dict.fromkeys(notes))
 
-    def check_cell_names(self, reassignments: Sequence[Attribution]) -> None:
-        """Cell names survive a change of the values, but unrelated files can also number their cells alike."""
-        registry = self._registry.add_entry(
-            RegistryEntry(self._registry.next_serial_number, attributions=tuple(reassignments))
-        )
+    def check_cell_names(self, registry: Registry) -> None:
+        """Cell names survive a change of the values, but unrelated files can also number their cells alike.
+
+        `registry` has the reassignments too.
+        """
         owners: dict[tuple[str, str], set[DonorId]] = defaultdict(set)
         for attribution in registry.attributions.values():
             for donor in attribution.donors.values() if attribution.dataset_name not in self._unrelated_names else ():

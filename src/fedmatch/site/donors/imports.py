@@ -1,7 +1,7 @@
 """The registry's part in an import: it asks before any cell is stored, and records the answers with the dataset."""
 
-from collections.abc import Callable
-from contextlib import suppress
+from collections import defaultdict
+from collections.abc import Callable, Collection
 
 import numpy as np
 from msgspec.structs import replace
@@ -11,14 +11,13 @@ from fedmatch.datasets.preparation.donors import read_donors
 from fedmatch.datasets.preparation.workers import Workers
 from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.datasets.sources.base import CellSource
-from fedmatch.datasets.store.manifest import Manifest, Partition
-from fedmatch.datasets.verified import DamagedDatasetError
+from fedmatch.datasets.store.manifest import Batch, Manifest, Partition
 from fedmatch.errors import InputError
+from fedmatch.site.donors.assignment import assign_rows
 from fedmatch.site.donors.copies import find_copies
 from fedmatch.site.donors.declaration import Declaration
-from fedmatch.site.donors.hashes import compute_names_digests, hash_cells
+from fedmatch.site.donors.hashes import compute_names_digests
 from fedmatch.site.donors.identification import CopyReview, SourceDonors, create_aliases, identify_donors
-from fedmatch.site.donors.person_keys import compute_person_keys
 from fedmatch.site.donors.records import (
     DEFAULT_COHORT,
     Attribution,
@@ -30,124 +29,131 @@ from fedmatch.site.donors.records import (
 )
 from fedmatch.site.donors.registry import read_registry
 from fedmatch.site.donors.tokens import compute_donor_token, select_reported_ids
-from fedmatch.site.storage.catalog import Registration, list_all_registrations
+from fedmatch.site.storage.catalog import Registration
 from fedmatch.site.storage.datasets import open_dataset
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.tombstones import write_tombstone
 
 
 class DonorAdmission:
-    """One attempt to register the dataset `name`. Only `commit` writes.
-
-    `base` is the version whose donors the dataset keeps, as a successor or an addition does.
-    """
+    """One attempt to register a version of the dataset `name`, which follows `current`. Only `commit` writes."""
 
     def __init__(
-        self, layout: SiteLayout, name: str, declaration: Declaration | None = None, base: Registration | None = None
+        self, layout: SiteLayout, name: str, current: Registration | None, declaration: Declaration | None = None
     ) -> None:
-        self._layout, self._name, self._declaration = layout, name, declaration or Declaration()
+        self._layout, self._name, self._current = layout, name, current
+        self._declaration = declaration or Declaration()
         self._stored = self._registry = read_registry(layout)
         self._entry = RegistryEntry(self._stored.next_serial_number)
-        empty = Attribution(name, "", DEFAULT_COHORT, {})
-        self._attribution = self._stored.attributions.get((name, base.info.digest), empty) if base else empty
-        """That of the new dataset, without its digest and tokens."""
+        self._attribution = self._get_current_attribution()
+        """That of the new version, without its digest and tokens."""
         self._reported_ids: tuple[DonorId, ...] = ()
         self._source_donors: dict[str, Donor] = {}
         self._assigned_rows: list[RowDonors] = []
-        self.added_person_count = 0
-        """Of the source's persons, those that the floors count in addition to the ones of `base`."""
         self.notes: list[str] = []
+
+    def _get_current_attribution(self) -> Attribution:
+        key = self._name, self._current.info.digest if self._current else ""
+        return self._registry.attributions.get(key) or Attribution(*key, DEFAULT_COHORT, {})
 
     def examine_source(self, source: CellSource, donor_column: str | None, workers: Workers) -> frozenset[str]:
         """Raise `InputError` for an open question. Return the values of `donor_column` whose cells must be omitted."""
-        declaration = self._declaration
+        declaration, stored = self._declaration, self._stored
         if donor_column is None and (declaration.cohort or declaration.donor_map or declaration.reassigns_donors):
             raise InputError("--cohort, --donor-map and --reassign-donors require --donor-column")
+        if not source.cell_count:
+            return frozenset()
         indices, values = read_donors(source, donor_column) if donor_column else (np.zeros(source.cell_count, int), ())
         digests = compute_names_digests(source.read_cell_names(), indices, len(values)) if values else []
-        versions = [item for item in list_all_registrations(self._layout) if item.info.name == self._name]
-        copies = find_copies(self._layout, self._stored, source, indices, workers) if source.cell_count else []
-        donors = SourceDonors(self._name, bool(versions), values, digests, copies)
-        cohort, ids = identify_donors(self._stored, donors, declaration)
+        copies = find_copies(self._layout, stored, source, indices, workers)
+        donors = SourceDonors(self._name, self._current is not None, values, digests, copies)
+        cohort, ids = identify_donors(stored, donors, declaration)
         self._add_ids(ids)
-        own_attributions = self._stored.list_attributions(self._name)[-1:] if versions else []
-        unrelated_names = set(declaration.unrelated_names).union(*(item.unrelated_names for item in own_attributions))
+        unrelated_names = tuple(sorted({*declaration.unrelated_names, *self._attribution.unrelated_names}))
         review = CopyReview(self._registry, donors, ids, unrelated_names)
         if donor_column is None:
             review.check_anonymous_source()
             return frozenset()
-        self._assign_versions(versions, source, indices, values, workers)
-        review.check_anonymous_datasets(item.digest for item in self._assigned_rows)
+        versions = self._current.list_versions() if self._current else []
+        anonymous_versions = (item for item in versions if (self._name, item.info.digest) not in stored.attributions)
+        self._assigned_rows = list(assign_rows(self._layout, anonymous_versions, source, indices, values, workers))
+        review.check_anonymous_datasets({item.digest for item in self._assigned_rows})
         if declaration.reassigns_donors:
             self._reassign_donors(review)
         else:
             review.check_persons()
-        review.check_cell_names(self._entry.attributions)
-        self._attribution = replace(self._attribution, cohort=cohort, unrelated_names=tuple(sorted(unrelated_names)))
-        return self._add_donors(
-            {value: Donor(ids[value], "", "", digests[index]) for index, value in enumerate(values)}
+        review.check_cell_names(self._registry)
+        self._source_donors = {
+            value: Donor(ids[value], value, "", digests[index]) for index, value in enumerate(values)
+        }
+        omitted = {value: item for value, item in ids.items() if self._registry.has_withdrawn_person([item])}
+        omitted_ids = tuple(dict.fromkeys((*self._attribution.omitted_ids, *omitted.values())))
+        self._attribution = replace(
+            self._attribution, cohort=cohort, omitted_ids=omitted_ids, unrelated_names=unrelated_names
         )
+        self.notes += [f"Left out the withdrawn donor {value!r}." for value in omitted]
+        return frozenset(omitted)
+
+    def _update_entry(self, entry: RegistryEntry) -> None:
+        self._entry, self._registry = entry, self._stored.add_entry(entry, PersonWithdrawal(self._reported_ids))
 
     def _add_ids(self, ids: dict[str, DonorId]) -> None:
         aliases = create_aliases(self._stored, ids, self._declaration)
         declared_ids = dict.fromkeys([*(target for alias in aliases for target in alias.targets), *ids.values()])
         new_ids = tuple(item for item in declared_ids if not self._stored.has_id(item))
-        self._entry = replace(self._entry, new_ids=new_ids, aliases=aliases)
         self._reported_ids = tuple(select_reported_ids(self._layout, self._stored.reported_keys, new_ids))
-        self._registry = self._stored.add_entry(self._entry, PersonWithdrawal(self._reported_ids))
+        self._update_entry(RegistryEntry(self._stored.next_serial_number, new_ids, aliases))
+        self.notes = []
 
     def _reassign_donors(self, review: CopyReview) -> None:
-        attributions, notes = review.create_reassignments()
+        attributions, self.notes = review.create_reassignments()
         if attributions:
-            self._entry = replace(self._entry, attributions=attributions, generation=self._stored.generation + 1)
-        self.notes += notes
+            self._update_entry(replace(self._entry, attributions=attributions, generation=self._stored.generation + 1))
 
-    def _assign_versions(
-        self,
-        versions: list[Registration],
-        source: CellSource,
-        indices: Array,
-        values: tuple[str, ...],
-        workers: Workers,
-    ) -> None:
-        """Give the source's donors to the `versions` without donors that have exactly its cells in its order."""
-        for digest in (item.info.digest for item in versions):
-            with suppress(DamagedDatasetError):
-                if (self._name, digest) in self._stored.attributions:
+    def _collect_donors(self, manifest: Manifest, imported_batches: Collection[Batch]) -> dict[str, Donor]:
+        """Return the donors of `manifest` who have not withdrawn. The other batches are those of `current`."""
+        earlier, registry, donors = self._get_current_attribution(), self._registry, dict[str, Donor]()
+        erased = {
+            value for item in registry.dataset_withdrawals if item.digest == earlier.digest for value in item.donors
+        }
+        for batch in manifest.batches:
+            is_imported = batch in imported_batches
+            for value in (item.donor or "" for item in batch.partitions):
+                if (donor := (self._source_donors if is_imported else earlier.donors).get(value)) is None:
+                    raise InputError(f"the registry lacks the donors of dataset {self._name}; prepare its source again")
+                if registry.has_withdrawn_person(donor.owner_ids) or (value in erased and not is_imported):
                     continue
-                dataset = open_dataset(self._layout, digest)
-                if dataset.cell_hashes is not None and dataset.cell_count == source.cell_count:
-                    hashes = hash_cells(source, dataset.feature_names, workers).hashes
-                    stored_hashes = dataset.restore_input_order(dataset.cell_hashes)
-                    if np.array_equal(hashes, stored_hashes):
-                        self._assigned_rows.append(RowDonors.create(self._name, digest, indices, values))
+                first = donors.setdefault(value, donor)
+                if registry.find_persons(first.owner_ids) != registry.find_persons(donor.owner_ids):
+                    raise InputError(f"dataset {self._name} has the id {value!r} for another person; use a new id")
+        return donors
 
-    def _add_donors(self, donors: dict[str, Donor]) -> frozenset[str]:
-        self._source_donors, registry, earlier = donors, self._registry, self._attribution.donors
-        omitted = {value: donor.id for value, donor in donors.items() if registry.has_withdrawn_person([donor.id])}
-        kept = {value: donor for value, donor in donors.items() if value not in omitted}
-        for value in kept.keys() & earlier.keys():
-            if registry.find_persons(earlier[value].owner_ids) != registry.find_persons([kept[value].id]):
-                raise InputError(
-                    f"dataset {self._name} has the id {value!r} for another person; give this one a new id"
-                )
-        omitted_ids = tuple(dict.fromkeys((*self._attribution.omitted_ids, *omitted.values())))
-        self._attribution = replace(self._attribution, donors=kept | earlier, omitted_ids=omitted_ids)
-        keys = compute_person_keys(registry, self._attribution.donors)
-        self.added_person_count = len({keys[value] for value in kept} - {keys[value] for value in earlier})
-        self.notes += [f"Left out the withdrawn donor {value!r}." for value in omitted]
-        return frozenset(omitted)
+    def label_partitions(self, manifest: Manifest, imported_batches: Collection[Batch] = ()) -> Manifest:
+        """Return the new version's `manifest` with each `person_key`, and without the partitions of withdrawn persons.
 
-    def label_partitions(self, manifest: Manifest) -> Manifest:
-        """Return the new dataset's `manifest` with the `person_key` of each partition."""
-        values = [item.donor for item in manifest.partitions if item.donor is not None]
-        keys = compute_person_keys(self._registry, {value: self._attribution.donors[value] for value in values})
+        `imported_batches` are those that have the source's donors.
+        """
+        if manifest.donor_column is None:
+            return manifest
+        donors = self._collect_donors(manifest, imported_batches)
+        keys = self._registry.compute_person_keys(donors)
 
         def label_partition(partition: Partition) -> Partition:
-            key = keys.get(partition.donor or "")
+            key = keys[partition.donor or ""]
             return replace(partition, person_key=None if key == partition.donor else key)
 
-        return manifest.map_partitions(label_partition)
+        manifest = manifest.select_partitions(lambda partition: partition.donor in donors).map_partitions(
+            label_partition
+        )
+        file_names = defaultdict[str | None, list[str]](list)
+        for partition in manifest.partitions:
+            file_names[partition.donor] += partition.values_name, partition.annotations_name
+        donors = {
+            value: replace(donor, person_key=keys[value], file_names=tuple(file_names[value]))
+            for value, donor in donors.items()
+        }
+        self._attribution = replace(self._attribution, donors=donors)
+        return manifest
 
     def is_current(self) -> bool:
         """Return whether the registry is still the one that the decisions rest on. Otherwise, start again."""
@@ -160,22 +166,20 @@ class DonorAdmission:
         }
         return replace(self._attribution, digest=dataset.digest, donors=donors)
 
+    def _create_assignment(self, rows: RowDonors) -> Attribution:
+        values = [rows.values[index] for index in np.unique(rows.indices) if index >= 0]
+        donors = {value: self._source_donors[value] for value in values}
+        return self._create_attribution(open_dataset(self._layout, rows.digest), donors)
+
     def commit(self, dataset: PreparedDataset, manifest: Manifest, get_partition_indices: Callable[[], Array]) -> None:
         """Attribute the cells of `dataset`. Call it with `lock_withdrawals` held, before writing its registration."""
         if manifest.donor_column is None:
             return
-        keys = {item.donor or "": item.person_key or item.donor or "" for item in manifest.partitions}
-        donors = {value: replace(self._attribution.donors[value], person_key=key) for value, key in keys.items()}
-        attributions = [
-            self._create_attribution(open_dataset(self._layout, item.digest), self._source_donors)
-            for item in self._assigned_rows
-        ]
-        attributions.append(self._create_attribution(dataset, donors))
-        attributions = [
-            item for item in attributions if item != self._stored.attributions.get((self._name, item.digest))
-        ]
-        row_donors = list(self._assigned_rows)
-        if attributions and len(set(keys.values())) < len(keys):
+        donors, row_donors = self._attribution.donors, list(self._assigned_rows)
+        attributions = [*map(self._create_assignment, row_donors), self._create_attribution(dataset, donors)]
+        if attributions[-1] == self._registry.attributions.get((self._name, dataset.digest)):
+            attributions.pop()
+        elif len({donor.person_key for donor in donors.values()}) < len(donors):
             values = [item.donor or "" for item in manifest.partitions]
             row_donors.append(RowDonors.create(self._name, dataset.digest, get_partition_indices(), values))
         for record in row_donors:

@@ -1,7 +1,8 @@
 """The stored records of persons and withdrawals. Like tombstones, they never change, and one copy of each suffices."""
 
+import shlex
 import zlib
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import Self
 
@@ -32,6 +33,15 @@ class DonorId:
         return f"{self.text!r} of cohort {self.cohort}"
 
 
+def describe_persons(persons: Iterable[DonorId]) -> str:
+    return " and ".join(map(str, sorted(persons)))
+
+
+def format_person_options(persons: Iterable[DonorId]) -> str:
+    """Return the options of `fedmatch site withdraw` that name each of `persons`."""
+    return " or ".join(f"--cohort {item.cohort} --donor {shlex.quote(item.text)}" for item in sorted(persons))
+
+
 class Alias(msgspec.Struct, frozen=True):
     """`id` is a pseudonym of the one person in `targets`, or a pool of several. It is never revoked."""
 
@@ -49,6 +59,8 @@ class Donor(msgspec.Struct, frozen=True, omit_defaults=True):
     """What run notices call the erasure of the cells."""
     names_digest: str = ""
     """Of the set of cell names; empty if it is unknown."""
+    file_names: tuple[str, ...] = ()
+    """Those of the partitions, so that a withdrawal finds them after the loss of the catalog."""
     reassigned_ids: tuple[DonorId, ...] = ()
     """Whose the cells are instead, by a later import with `--reassign-donors`."""
 

@@ -3,13 +3,22 @@
 Nothing here reads a dataset, so a withdrawal is in effect for every dataset once its one tombstone exists.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import cached_property, lru_cache
 from typing import NamedTuple
 
+from fedmatch.errors import InputError, NotFoundError
 from fedmatch.protocol.messages import WithdrawalKey
-from fedmatch.site.donors.records import Attribution, Donor, DonorId, ErasedCells, PersonWithdrawal, RegistryEntry
+from fedmatch.site.donors.records import (
+    Attribution,
+    Donor,
+    DonorId,
+    ErasedCells,
+    PersonWithdrawal,
+    RegistryEntry,
+    format_person_options,
+)
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.tombstones import read_tombstones
 
@@ -31,7 +40,8 @@ class Registry:
         self.entries = tuple(sorted(entries, key=lambda entry: entry.serial_number))
         self.withdrawals = tuple(withdrawals)
         self.generation = max((entry.generation for entry in self.entries), default=0)
-        self.is_outdated = any(entry.required_generation > self.generation for entry in self.entries)
+        self.required_generation = max((entry.required_generation for entry in self.entries), default=0)
+        self.is_outdated = self.required_generation > self.generation
         """Whether the site has lost a reassignment, so that it would erase the wrong cells."""
         self.attributions: dict[tuple[str, str], Attribution] = {}
         """By dataset name and digest, oldest first."""
@@ -81,6 +91,14 @@ class Registry:
             persons |= self.find_persons(targets) if targets else {self._first_spellings.get(item, item)}
         return frozenset(persons)
 
+    def find_person(self, donor_id: DonorId) -> DonorId:
+        """Return the one person whom the steward means by `donor_id`."""
+        if not self.has_id(donor_id):
+            raise NotFoundError(f"this site has no donor {donor_id}; `fedmatch site donors` lists the ids")
+        if len(persons := self.find_persons([donor_id])) > 1:
+            raise InputError(f"{donor_id} is a pool; name one of its members with {format_person_options(persons)}")
+        return min(persons)
+
     @cached_property
     def person_ids(self) -> dict[DonorId, list[DonorId]]:
         """The ids of each person, without pools. Both are oldest first."""
@@ -112,6 +130,38 @@ class Registry:
             for value, donor in attribution.donors.items()
             if not persons.isdisjoint(self.find_persons(donor.owner_ids))
         }
+
+    @cached_property
+    def _ranks(self) -> dict[DonorId, int]:
+        return {item: rank for rank, item in enumerate(self._first_spellings)}
+
+    def compute_person_keys(self, donors: Mapping[str, Donor]) -> dict[str, str]:
+        """Return the `person_key` of each of `donors`: the first id of its person, so a pseudonym gets no new noise.
+
+        Donors that share a person, also through overlapping pools, get the key of the oldest person among them.
+        """
+        groups: dict[DonorId, frozenset[DonorId]] = {}
+        persons = {value: self.find_persons(donor.owner_ids) for value, donor in donors.items()}
+        for members in persons.values():
+            group = members.union(*(groups.get(person, ()) for person in members))
+            groups |= dict.fromkeys(group, group)
+        oldest = {value: min(groups[min(members)], key=self._ranks.__getitem__) for value, members in persons.items()}
+        keys: dict[DonorId, str] = {}
+        used_forms = set()
+        for person in sorted(set(oldest.values()), key=self._ranks.__getitem__):
+            keys[person] = f"{person.text} of {person.cohort}" if person.normal_form in used_forms else person.text
+            used_forms.add(person.normal_form)
+        return {value: keys[person] for value, person in oldest.items()}
+
+    def _overcounts_persons(self, attribution: Attribution) -> bool:
+        keys = self.compute_person_keys(attribution.donors)
+        pairs = {(keys[value], donor.person_key) for value, donor in attribution.donors.items()}
+        return len(pairs) > len(set(keys.values()))
+
+    @cached_property
+    def overcounting_digests(self) -> frozenset[str]:
+        """The datasets whose floors count two donors that have since turned out to share a person."""
+        return frozenset(item.digest for item in self.attributions.values() if self._overcounts_persons(item))
 
     @cached_property
     def dataset_withdrawals(self) -> tuple[DatasetWithdrawal, ...]:

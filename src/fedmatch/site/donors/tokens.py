@@ -16,14 +16,14 @@ from fedmatch.protocol.messages import WithdrawalKey
 from fedmatch.site.donors.records import DonorId
 from fedmatch.site.donors.registry import Registry, list_withdrawals, read_registry
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.site.storage.secret import load_site_secret, read_site_secret
+from fedmatch.site.storage.secret import read_site_secret
 
 PERSON_SCOPE = "f" * 64
 GENERATION_SCOPE = "f" * 63 + "e"
 
 
 def compute_donor_token(dataset_secret: bytes, value: str) -> str:
-    return hmac.new(dataset_secret, b"withdrawal\0" + value.encode(), "sha256").hexdigest()
+    return hmac.new(dataset_secret, b"erased donor\0" + value.encode(), "sha256").hexdigest()
 
 
 def compute_person_key(site_secret: bytes, donor_id: DonorId) -> WithdrawalKey:
@@ -33,10 +33,9 @@ def compute_person_key(site_secret: bytes, donor_id: DonorId) -> WithdrawalKey:
 
 def select_reported_ids(layout: SiteLayout, keys: Iterable[WithdrawalKey], ids: Iterable[DonorId]) -> list[DonorId]:
     """Return the `ids` that one of `keys` withdraws."""
-    if not (person_keys := {key for key in keys if key.dataset_digest == PERSON_SCOPE}):
-        return []
-    secret = load_site_secret(layout)
-    return [item for item in ids if compute_person_key(secret, item) in person_keys]
+    person_keys = {key for key in keys if key.dataset_digest == PERSON_SCOPE}
+    secret = read_site_secret(layout) if person_keys else None
+    return [item for item in ids if compute_person_key(secret, item) in person_keys] if secret else []
 
 
 def _list_person_keys(layout: SiteLayout, registry: Registry) -> list[WithdrawalKey]:

@@ -9,6 +9,7 @@ from fedmatch.protocol import messages
 from fedmatch.protocol.placement import get_site_key
 from fedmatch.protocol.quorum import has_majority
 from fedmatch.site.daemon.registry import DatasetRegistry
+from fedmatch.site.donors.tokens import read_withdrawal_keys
 from fedmatch.site.governance.audit import AuditLog
 from fedmatch.site.governance.egress import Egress
 from fedmatch.site.governance.restriction_keys import (
@@ -29,7 +30,6 @@ from fedmatch.site.storage.restores import (
     read_user_id,
     recover_directory_id,
 )
-from fedmatch.site.storage.tombstones import list_withdrawals
 from fedmatch.storage.continuity import has_valid_stamp
 from fedmatch.transport.servers import ServerPool
 
@@ -38,10 +38,6 @@ _OTHER_DIRECTORY = (
     "because another directory has served as this site last; "
     "if this one is to be the site, restart `fedmatch site serve`, then repeat"
 )
-
-
-def read_withdrawal_keys(layout: SiteLayout) -> frozenset[messages.WithdrawalKey]:
-    return frozenset(messages.WithdrawalKey(item.digest, item.token) for item in list_withdrawals(layout))
 
 
 def publish_withdrawals(layout: SiteLayout) -> bool:

@@ -6,35 +6,32 @@ A step takes `lock_datasets` only if it has work to do, because a backup holds t
 """
 
 import re
-from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from functools import partial
 from pathlib import Path
 
 import numpy as np
-from msgspec.structs import replace
 
-from fedmatch.datasets.options import PrepareOptions
-from fedmatch.datasets.prepared import write_edited_manifest
 from fedmatch.datasets.redaction import write_redacted_dataset
-from fedmatch.datasets.verified import DamagedDatasetError, VerifiedDataset
-from fedmatch.errors import FedmatchError, InputError, UnavailableError
+from fedmatch.datasets.verified import DamagedDatasetError
+from fedmatch.errors import FedmatchError, UnavailableError
 from fedmatch.protocol.records import RunRecord
 from fedmatch.protocol.spec import SIDES
+from fedmatch.site.donors.records import ErasedCells
+from fedmatch.site.donors.registry import list_withdrawals, read_registry
+from fedmatch.site.donors.rows import record_erased_cells
 from fedmatch.site.governance.audit import list_audited_erasures, write_erasure_entry
 from fedmatch.site.governance.removal import list_runs, select_dataset_runs
 from fedmatch.site.storage.catalog import (
-    Registration,
     create_catalog_store,
     delete_registration,
     list_all_registrations,
     list_registrations,
     list_removed_keys,
     list_removed_registration_names,
-    write_registration,
 )
-from fedmatch.site.storage.cells import delete_unreferenced_cells
+from fedmatch.site.storage.cells import create_cell_store, delete_unreferenced_cells, remove_partitions
 from fedmatch.site.storage.columns import ColumnStore, create_column_store
 from fedmatch.site.storage.datasets import (
     delete_columns,
@@ -47,16 +44,12 @@ from fedmatch.site.storage.datasets import (
     read_withdrawn_rows,
     stage_dataset,
 )
-from fedmatch.site.storage.deferred_searches import list_due_searches, list_request_paths, list_undecided_searches
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.records import read_site_record
 from fedmatch.site.storage.runs import RunStorage
 from fedmatch.site.storage.scratch import create_scratch_directory, remove_scratch_directories
-from fedmatch.site.storage.suppression import erase_annotations, find_sample_withdrawal, is_excluded_sample
 from fedmatch.site.storage.tombstones import (
     DatasetRemoval,
-    Withdrawal,
-    list_withdrawals,
     read_removed_runs,
     read_tombstones,
     replicate_tombstones,
@@ -135,11 +128,11 @@ def redact_result(layout: SiteLayout, record: RunRecord) -> None:
     """
     storage = RunStorage(layout)
     for digest in map(record.request.spec.get_dataset, SIDES):
-        if len(rows := read_withdrawn_rows(layout, digest)):
-            if storage.has_result(record.run_id):
-                cell_order = open_dataset(layout, digest).cell_order
-                storage.redact_result(record.run_id, np.flatnonzero(np.isin(cell_order, rows)))
+        if list_withdrawals(layout, digest):
             storage.delete_checkpoints(record.run_id)
+            if storage.has_result(record.run_id):
+                cell_order, rows = open_dataset(layout, digest).cell_order, read_withdrawn_rows(layout, digest)
+                storage.redact_result(record.run_id, np.flatnonzero(np.isin(cell_order, rows)))
 
 
 def _list_outdated_directories(layout: SiteLayout, digest: str) -> list[Path]:
@@ -178,12 +171,12 @@ def _install_redacted_copies(layout: SiteLayout, digest: str, outdated_directori
     directories = get_dataset_directories(layout, digest)
     if (copy_count := _count_intact_copies(directories)) == len(directories):
         return
-    donors = {donor for withdrawal in list_withdrawals(layout, digest) for donor in withdrawal.dataset_ids}
     for directory in sorted(outdated_directories, key=lambda path: path.name):
         with suppress(DamagedDatasetError), create_scratch_directory(layout) as scratch_directory:
             # The arrays that no redaction changes have a copy in every directory.
             dataset = open_copies([directory, *outdated_directories, *directories]).create_view()
-            write_redacted_dataset(dataset, read_withdrawn_rows(layout, digest), donors, scratch_directory / digest)
+            record_erased_cells(layout, dataset)  # It covers at least the withdrawals that name `directories`.
+            write_redacted_dataset(dataset, read_withdrawn_rows(layout, digest), scratch_directory / digest)
             with stage_dataset(layout, scratch_directory / digest) as install_copies:
                 install_copies(directories[0].name)
             if _count_intact_copies(directories) < len(directories):
@@ -208,51 +201,36 @@ def _redact_dataset(layout: SiteLayout, digest: str) -> None:
             delete_path(directory)
 
 
-def _find_excluded_paths(layout: SiteLayout) -> dict[str, set[str]]:
-    """Return by digest the `Sample.path` of each excluded file that a withdrawal has emptied in some dataset."""
-    versions, paths = list_all_registrations(layout), defaultdict[str, set[str]](set)
-    excluded_files = defaultdict(list)
-    for version in versions:
-        for sample in version.options.source.samples:
-            if sample.annotations and is_excluded_sample(sample, version.options.source):
-                excluded_files[Path(str(version.source), sample.path)].append((version.info.digest, sample.path))
-    for version in versions if excluded_files else ():
-        withdrawals = list_withdrawals(layout, version.info.digest)
-        for sample in version.options.source.samples:
-            if find_sample_withdrawal(sample, withdrawals):
-                for digest, path in excluded_files[Path(str(version.source), sample.path)]:
-                    paths[digest].add(path)
-    return paths
+def _delete_withdrawn_partitions(layout: SiteLayout) -> None:
+    """A version that was imported without donors has one partition. The version that assigned them has its cells."""
+    donors: dict[tuple[str, str], set[str | None]] = {}
+    for item in read_registry(layout).dataset_withdrawals:
+        donors.setdefault((item.dataset_name, item.digest), {None}).update(item.donors)
+    if donors:
+        remove_partitions(
+            layout,
+            lambda version, partition: partition.donor in donors.get((version.info.name, version.info.digest), ()),
+        )
 
 
-def _list_annotation_edits(layout: SiteLayout) -> Iterator[Callable[[], None]]:
-    """Yield the rewrite of each registration and manifest that has a withdrawn donor's row of a sample sheet."""
+def _delete_unregistered_partitions(layout: SiteLayout) -> None:
+    """Without a catalog entry, the files of a name stay for its restore, except for those of withdrawn donors."""
+    registry, store = read_registry(layout), create_cell_store(layout)
 
-    def edit_options(options: PrepareOptions, digest: str) -> PrepareOptions:
-        return erase_annotations(options, list_withdrawals(layout, digest), excluded_paths.get(digest, ()))
+    def list_names() -> list[str]:
+        registered_names = {item.info.name for item in list_registrations(layout)}
+        names = (
+            f"{item.dataset_name}/{name}"
+            for item in registry.dataset_withdrawals
+            if item.dataset_name not in registered_names
+            for name in registry.attributions[item.dataset_name, item.digest].donors[item.donors[0]].file_names
+        )
+        return list(filter(store.has_file, names))
 
-    def edit_version(version: Registration) -> Registration:
-        options = edit_options(version.options, version.info.digest)
-        return replace(version, options=options, predecessors=tuple(map(edit_version, version.predecessors)))
-
-    digests = _list_withdrawn_digests(layout)
-    excluded_paths = _find_excluded_paths(layout) if digests else {}
-    for registration in list_registrations(layout) if digests else ():
-        if (edited := edit_version(registration)) != registration:
-            yield partial(write_registration, layout, edited)
-    for digest in sorted({*digests, *excluded_paths}):
-        for directory in get_dataset_directories(layout, digest):
-            with suppress(InputError):  # A repair copies the other manifest.
-                dataset = VerifiedDataset(directory, [directory]).create_view()
-                if (options := edit_options(dataset.options, digest)) != dataset.options:
-                    yield partial(write_edited_manifest, dataset, directory, options)
-
-
-def _erase_annotations(layout: SiteLayout) -> None:
-    if list(_list_annotation_edits(layout)):
+    if registry.dataset_withdrawals and list_names():
         with lock_datasets(layout):
-            for write_edit in list(_list_annotation_edits(layout)):
-                write_edit()
+            for name in list_names():
+                store.delete_file(name)
 
 
 def _audit_erasures(layout: SiteLayout) -> None:
@@ -266,7 +244,7 @@ def _audit_erasures(layout: SiteLayout) -> None:
         if tombstone_id not in audited_ids:
             names = {key.digest: key.name for key in removal.registrations}
             write_erasure_entry(layout, "dataset-removal", tombstone_id, removal.time, names)
-    for tombstone_id, withdrawal in read_tombstones(layout, Withdrawal).items():
+    for tombstone_id, withdrawal in read_tombstones(layout, ErasedCells).items():
         if tombstone_id not in audited_ids:
             run_ids = tuple(record.run_id for record in select_dataset_runs(list_runs(layout), {withdrawal.digest}))
             names = {withdrawal.digest: withdrawal.dataset_name}
@@ -290,9 +268,10 @@ def complete_erasures(layout: SiteLayout) -> None:
         _delete_temporary_registrations,
         remove_scratch_directories,
         replicate_tombstones,
-        _audit_erasures,
+        _delete_withdrawn_partitions,
+        _delete_unregistered_partitions,
         *(partial(_redact_dataset, digest=digest) for digest in _list_withdrawn_digests(layout)),
-        _erase_annotations,
+        _audit_erasures,
     ]
     errors = []
     for step in steps:
@@ -308,10 +287,8 @@ def complete_erasures(layout: SiteLayout) -> None:
 
 
 def count_pending_erasures(layout: SiteLayout) -> int:
-    """Return the number of erased runs and datasets of which files are still stored, and of incomplete searches."""
+    """Return the number of erased runs and datasets of which files are still stored."""
     run_ids = RunStorage(layout).list_run_ids() & read_removed_runs(layout).keys()
     digests = list_removed_digests(layout) & list_stored_directories(layout).keys()
     digests.update(digest for digest in _list_withdrawn_digests(layout) if not is_redacted(layout, digest))
-    digests.update(search.digest for search in list_due_searches(layout))
-    digests.update(search.digest for search in list_undecided_searches(layout))
-    return len(run_ids) + len(digests) + len(list_request_paths(layout))
+    return len(run_ids) + len(digests)

@@ -11,6 +11,7 @@ from fedmatch.datasets.prepared import FORMAT_VERSION
 from fedmatch.datasets.verified import DamagedDatasetError
 from fedmatch.errors import PolicyError
 from fedmatch.protocol.spec import Side
+from fedmatch.site.donors.registry import list_withdrawals, read_registry
 from fedmatch.site.governance.erasure import list_removed_digests
 from fedmatch.site.governance.policy import Policy
 from fedmatch.site.governance.prepare_command import format_prepare_command
@@ -27,11 +28,9 @@ from fedmatch.site.storage.datasets import (
     open_copies,
     open_dataset,
 )
-from fedmatch.site.storage.deferred_searches import describe_incomplete_search
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.migration import have_conflicting_manifests
 from fedmatch.site.storage.supersessions import is_marked_superseded
-from fedmatch.site.storage.tombstones import list_withdrawals
 
 _State = Literal["published", "private", "withdrawn", "superseded", "unregistered"]
 
@@ -61,8 +60,6 @@ def _get_source_name(registration: Registration) -> str:
 def _find_obstacle(layout: SiteLayout, registration: Registration, policy: Policy) -> str | None:
     """Return why the current dataset `registration` has to be prepared again, and how. This reads no large array."""
     info, command = registration.info, format_prepare_command(layout, registration, policy)
-    if reason := describe_incomplete_search(layout, info.digest):
-        return reason
     if is_marked_superseded(layout, registration.key):
         return (
             "it was superseded after the site's backup, so its source or options are outdated; repeat the last "
@@ -70,6 +67,8 @@ def _find_obstacle(layout: SiteLayout, registration: Registration, policy: Polic
         )
     if list_withdrawals(layout, info.digest):
         return f"a donor has been withdrawn and it has no successor yet; repeat `fedmatch site withdraw`, or {command}"
+    if info.digest in read_registry(layout).overcounting_digests:
+        return f"its floors count one person twice; repeat `fedmatch site donors link`, or {command}"
     dataset = open_dataset(layout, info.digest)
     if (format_version := registration.dataset_format_version) < FORMAT_VERSION:
         return f"it has format version {format_version}, which serves only its finished runs; {command}"

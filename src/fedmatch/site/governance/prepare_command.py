@@ -7,10 +7,10 @@ from pathlib import Path
 from fedmatch.datasets.options import DEFAULT_METACELL_COUNT
 from fedmatch.datasets.sources.base import SourceOptions
 from fedmatch.datasets.store.manifest import Origin
+from fedmatch.site.donors.registry import list_withdrawals
 from fedmatch.site.governance.policy import Policy
 from fedmatch.site.storage.catalog import Registration
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.site.storage.tombstones import list_withdrawals
 
 
 def _list_files(origin: Origin) -> list[str]:

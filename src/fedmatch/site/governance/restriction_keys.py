@@ -7,10 +7,11 @@ from typing import NamedTuple
 
 from fedmatch.protocol.messages import RESTRICTION_PREFIX, WithdrawalKey
 from fedmatch.protocol.versions import compute_digest
+from fedmatch.site.donors.registry import list_withdrawals
 from fedmatch.site.storage.catalog import Registration, list_registrations, list_removed_keys
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.restores import read_directory_id
-from fedmatch.site.storage.tombstones import RegistrationKey, list_withdrawals
+from fedmatch.site.storage.tombstones import RegistrationKey
 
 SUBJECT_LENGTH = 48
 

@@ -13,11 +13,11 @@ from fedmatch.protocol import api, messages
 from fedmatch.protocol.placement import get_site_key
 from fedmatch.protocol.quorum import intersects_majorities
 from fedmatch.protocol.records import RunRecord
+from fedmatch.site.donors.tokens import read_withdrawal_keys
 from fedmatch.site.governance.restriction_keys import Kind, Restriction
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.records import read_site_record
 from fedmatch.site.storage.restores import has_regained_tombstones, is_restored
-from fedmatch.site.storage.tombstones import list_withdrawals
 from fedmatch.storage.continuity import has_valid_stamp
 from fedmatch.storage.ledger import Ledger
 from fedmatch.storage.replication import RecordVerifier
@@ -47,7 +47,7 @@ def _ask_holders(
 
 
 def _check_withdrawals(layout: SiteLayout, keys: set[messages.WithdrawalKey]) -> None:
-    if keys := keys - {messages.WithdrawalKey(item.digest, item.token) for item in list_withdrawals(layout)}:
+    if keys := keys - read_withdrawal_keys(layout):
         with closing(Ledger(layout.data_directory, is_owner=False)) as ledger:
             keys -= ledger.read_setting("accepted_withdrawals", frozenset[messages.WithdrawalKey]) or frozenset()
         if keys and not has_valid_stamp(layout.directory):  # That stamp is the steward's confirmation.
@@ -91,8 +91,7 @@ def _is_run_confirmed(layout: SiteLayout, run_id: str) -> bool:
     _check_keys(layout, run_id, list(replies.values()))
     _check_record(layout, run_id, list(copies.values()))
     vouching = {server for server, reply in replies.items() if reply.is_complete}
-    has_quorum = all(intersects_majorities(vouching, group) for group in servers.members.placement.get_groups(key))
-    return has_quorum and not any(layout.pending_withdrawal_directory.glob("[0-9a-f]*"))
+    return all(intersects_majorities(vouching, group) for group in servers.members.placement.get_groups(key))
 
 
 def check_site_is_current(layout: SiteLayout, run_id: str | None = None) -> None:

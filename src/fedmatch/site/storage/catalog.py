@@ -26,9 +26,6 @@ from fedmatch.protocol.records import RunRequest
 from fedmatch.protocol.spec import Side
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.mirror import MirroredStore
-from fedmatch.site.storage.suppression import (
-    is_excluded_sample,
-)
 from fedmatch.site.storage.tombstones import DatasetRemoval, RegistrationKey, read_tombstones
 from fedmatch.synthetic.sites import SyntheticSite
 
@@ -74,9 +71,7 @@ class Registration(msgspec.Struct, frozen=True):
 
     def drop_deleted_samples(self) -> "Registration":
         """Return it without the missing files, if they may be withdrawn or excluded. The source's hash decides."""
-        has_withdrawal = any(item.is_withdrawal for item in self.options.source.exclusions)
-        has_exclusion = any(is_excluded_sample(item, self.options.source) for item in self.options.source.samples)
-        return self.select_existing_samples() if has_withdrawal or has_exclusion else self
+        return self.select_existing_samples() if self.options.source.exclusions else self
 
     def select_existing_samples(self) -> "Registration":
         options, interpretation = self.options.source, self.interpretation

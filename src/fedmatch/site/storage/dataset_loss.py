@@ -6,12 +6,12 @@ from pathlib import Path
 
 from fedmatch.datasets.verified import DamagedDatasetError
 from fedmatch.errors import InputError
+from fedmatch.site.donors.registry import list_withdrawals
 from fedmatch.site.storage.catalog import Registration, list_all_registrations
 from fedmatch.site.storage.cells import list_missing_names
 from fedmatch.site.storage.datasets import get_dataset_directories, list_stored_directories
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.source_check import has_source
-from fedmatch.site.storage.tombstones import list_withdrawals
 from fedmatch.storage.files import create_directory, write_file
 
 

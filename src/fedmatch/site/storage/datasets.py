@@ -16,11 +16,13 @@ from fedmatch.datasets.prepared import MANIFEST_NAME, PreparedDataset
 from fedmatch.datasets.verified import DamagedDatasetError, VerifiedDataset, raise_resource_error
 from fedmatch.errors import InputError
 from fedmatch.protocol.versions import compute_digest
+from fedmatch.site.donors.records import ErasedCells
+from fedmatch.site.donors.registry import list_withdrawals
 from fedmatch.site.storage.columns import create_column_store
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.mirror import MirroredStore
 from fedmatch.site.storage.scratch import create_scratch_directory
-from fedmatch.site.storage.tombstones import list_withdrawals
+from fedmatch.site.storage.tombstones import read_tombstones
 from fedmatch.storage.files import copy_file, create_directory, inherit_owner, lock_file, sync_path, write_file
 
 _LOGGER = logging.getLogger(__name__)
@@ -95,8 +97,8 @@ def open_dataset(layout: SiteLayout, digest: str) -> PreparedDataset:
 
 
 def read_withdrawn_rows(layout: SiteLayout, digest: str) -> Array:
-    """Return the ascending input rows of the cells that have been withdrawn from the dataset `digest`."""
-    rows = [withdrawal.rows for withdrawal in list_withdrawals(layout, digest)]
+    """Return the ascending input rows of the cells that are erased in the dataset `digest`, once it opens."""
+    rows = [cells.rows for cells in read_tombstones(layout, ErasedCells).values() if cells.digest == digest]
     return np.unique(np.concatenate(rows)) if rows else np.zeros(0, np.int32)
 
 

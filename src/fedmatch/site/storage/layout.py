@@ -68,10 +68,6 @@ class SiteLayout:
         """Each has a subdirectory for a dataset digest, with annotation columns of that dataset's cells."""
         return self.data_directory / "columns", self.mirror_directory / "columns", self.directory / "columns"
 
-    @property
-    def pending_withdrawal_directory(self) -> Path:
-        return self.directory / "pending-withdrawals"
-
     @cached_property
     def tombstone_roots(self) -> tuple[Path, Path, Path]:
         return self.directory, self.data_directory / "tombstones", self.mirror_directory / "tombstones"

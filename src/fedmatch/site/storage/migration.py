@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from fedmatch.checksums import append_checksum, has_valid_checksum
 from fedmatch.datasets.prepared import MANIFEST_NAME, PreparedDataset
 from fedmatch.errors import InputError
+from fedmatch.site.donors.registry import list_withdrawals
 from fedmatch.site.storage.catalog import (
     Registration,
     create_catalog_store,
@@ -21,7 +22,6 @@ from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.mirror import MirroredStore
 from fedmatch.site.storage.runs import RunStorage
 from fedmatch.site.storage.sources import open_verified_source
-from fedmatch.site.storage.tombstones import list_withdrawals
 from fedmatch.storage.files import write_file
 
 

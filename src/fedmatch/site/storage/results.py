@@ -12,7 +12,6 @@ from fedmatch.results.stored import StoredResult
 from fedmatch.results.version_1 import resolve_pair_slots
 from fedmatch.site.storage.dataset_loss import explain_dataset_loss
 from fedmatch.site.storage.datasets import open_dataset, read_withdrawn_rows
-from fedmatch.site.storage.deferred_searches import describe_incomplete_search
 from fedmatch.site.storage.layout import SiteLayout, load_readable_layout
 from fedmatch.site.storage.records import list_site_run_ids, read_site_record
 from fedmatch.site.storage.replays import create_loss_error, find_replay_obstacle
@@ -63,7 +62,4 @@ def load_stored_result(directory: Path, run_id: str) -> StoredResult:
     record = _read_succeeded_record(layout, run_id)
     digest = record.request.spec.get_dataset(record.request.get_side(read_identity(directory).name))
     with explain_dataset_loss(layout, digest):
-        dataset = open_dataset(layout, digest)
-        if reason := describe_incomplete_search(layout, digest):
-            raise UnavailableError(reason)
-        return read_stored_result(layout, record, dataset)
+        return read_stored_result(layout, record, open_dataset(layout, digest))

@@ -19,13 +19,13 @@ from fedmatch.releases.columns import label_metacells
 from fedmatch.releases.filters import select_cells
 from fedmatch.releases.genes import find_gene_indices, get_stored_means
 from fedmatch.releases.interfaces import LabelledColumn, ReleaseError, describe_refusal
+from fedmatch.site.donors.registry import list_withdrawals
 from fedmatch.site.storage.catalog import Registration, list_all_registrations
 from fedmatch.site.storage.cells import open_version_cells
 from fedmatch.site.storage.columns import ColumnStore
 from fedmatch.site.storage.datasets import lock_datasets
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.source_check import check_source_is_unchanged
-from fedmatch.site.storage.tombstones import list_withdrawals
 from fedmatch.system import count_cores
 
 _MAX_THREAD_COUNT = 4

@@ -14,6 +14,7 @@ from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.datasets.sources.base import CellSource, Interpretation, StoredNames
 from fedmatch.errors import InputError, UnavailableError
 from fedmatch.site.commands.imports import materialize_source
+from fedmatch.site.donors.registry import list_withdrawals
 from fedmatch.site.storage.catalog import (
     Registration,
     ReportProgress,
@@ -21,7 +22,6 @@ from fedmatch.site.storage.catalog import (
 from fedmatch.site.storage.fingerprints import is_verified, mark_verified, read_source_state
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.scratch import create_scratch_directory
-from fedmatch.site.storage.tombstones import list_withdrawals
 from fedmatch.system import count_cores
 
 if TYPE_CHECKING:

@@ -15,8 +15,8 @@ from fedmatch.protocol.spec import Spec
 from fedmatch.site.daemon.computation import EncodedModel, RunModel, create_executors
 from fedmatch.site.daemon.registry import DatasetRegistry
 from fedmatch.site.daemon.workers.process import RemoteModel, WorkerProcess
+from fedmatch.site.donors.registry import list_withdrawals
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.site.storage.tombstones import list_withdrawals
 
 _LOGGER = logging.getLogger(__name__)
 _READY_WORKERS = Gauge("fedmatch_site_workers", "Worker processes that are ready for runs.")

@@ -1,0 +1,77 @@
+"""Preparations from the stored cells alone that change a dataset's donors."""
+
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+
+from msgspec.structs import replace
+
+from fedmatch.datasets.options import PrepareOptions
+from fedmatch.datasets.prepared import PreparedDataset
+from fedmatch.datasets.store.manifest import Batch, Manifest
+from fedmatch.errors import InputError
+from fedmatch.site.commands.imports import Staging, restore_cells, stage_import
+from fedmatch.site.commands.prepare import Plan, plan_successor, prepare_cells, register_version
+from fedmatch.site.donors.declaration import Declaration
+from fedmatch.site.donors.imports import DonorAdmission
+from fedmatch.site.donors.records import DonorId
+from fedmatch.site.donors.registry import read_registry
+from fedmatch.site.storage.catalog import Registration, ReportProgress, find_registration
+from fedmatch.site.storage.cells import get_manifest
+from fedmatch.site.storage.layout import SiteLayout
+
+
+def _repartition_batch(
+    staging: Staging, name: str, manifest: Manifest, batch: Batch, donor_column: str, omitted: frozenset[str]
+) -> Batch:
+    with staging.open_cells(name, replace(manifest, batches=(replace(batch, name_prefix=""),))) as cells:
+        imported = staging.import_cells(cells, batch.origin, manifest.value_scale, donor_column, omitted_donors=omitted)
+    return replace(imported.batches[0], name_prefix=batch.name_prefix)
+
+
+def assign_donors(
+    layout: SiteLayout,
+    name: str,
+    donor_column: str,
+    declaration: Declaration,
+    *,
+    thread_count: int,
+    report_progress: ReportProgress | None = None,
+    report_note: Callable[[str], None] = lambda note: None,
+) -> Registration:
+    """Partition the dataset `name`, which has no donors, by its stored annotation `donor_column`."""
+
+    def create_plan(staging: Staging, _: Registration | None, admission: DonorAdmission) -> Plan:
+        current = find_registration(layout, name)
+        if (manifest := get_manifest(current)).donor_column is not None:
+            raise InputError(f"dataset {name} already has the donors of its column {manifest.donor_column!r}")
+        restore_cells(layout, current, thread_count=thread_count)
+        with staging.open_cells(name, manifest) as cells:
+            omitted = admission.examine_source(cells, donor_column, staging.workers)
+        batches = tuple(
+            _repartition_batch(staging, name, manifest, item, donor_column, omitted) for item in manifest.batches
+        )
+        manifest = admission.label_partitions(replace(manifest, donor_column=donor_column, batches=batches), batches)
+        return Plan(current.source, replace(current.options, donor_column=donor_column), manifest)
+
+    return register_version(layout, name, create_plan, thread_count, report_progress, declaration, report_note)
+
+
+@contextmanager
+def preview_successor(
+    layout: SiteLayout,
+    current: Registration,
+    options: PrepareOptions,
+    person: DonorId,
+    *,
+    thread_count: int,
+    report_progress: ReportProgress | None = None,
+) -> Iterator[PreparedDataset]:
+    """Yield the dataset that would follow `current` after the withdrawal of `person`, from a scratch directory."""
+    registry, name = read_registry(layout), current.info.name
+    values = registry.select_donors(registry.attributions[name, current.info.digest], frozenset([person]))
+    remaining = replace(
+        current, manifest=get_manifest(current).select_partitions(lambda item: item.donor not in values)
+    )
+    with stage_import(layout, thread_count=thread_count, report_progress=report_progress) as staging:
+        plan = plan_successor(layout, staging, remaining, options, DonorAdmission(layout, name, current))
+        yield prepare_cells(layout, staging, name, plan)
