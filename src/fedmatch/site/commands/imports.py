@@ -146,7 +146,7 @@ class Staging:
         first, second = map(_format_size, self._measure_free_space())
         size = f"about {_format_size(self._required_bytes)}" if self._required_bytes else "space"
         return (
-            f"a disk is full ({error.strerror}), and the site's datasets are unchanged. The command needs {size} in "
+            f"a disk is full ({error.strerror}), but nothing is lost. The command needs {size} in "
             f"each of {self._roots[0]} and {self._roots[1]}, which have {first} and {second} for it; free some space "
             "and repeat it"
         )
