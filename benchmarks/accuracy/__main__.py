@@ -15,7 +15,7 @@ import pandas as pd
 from benchmarks import DATA_DIRECTORY, REPOSITORY
 from benchmarks.accuracy.datasets import REAL_DATASETS
 from benchmarks.accuracy.inputs import Input, InputCache, Simulation
-from benchmarks.accuracy.parts import cohorts, invariance, links, overlap, real, simulations
+from benchmarks.accuracy.parts import cohorts, contamination, invariance, links, overlap, real, simulations
 from benchmarks.accuracy.parts.base import REFERENCE_PATH, SCORE_COLUMNS, Check, Settings, Trial, average_seeds
 from benchmarks.accuracy.runs import execute_run
 from fedmatch.cli.progress import show_progress
@@ -29,6 +29,8 @@ PARTS = {
     "undeclared": overlap.UNDECLARED,
     "one-too-many": overlap.ONE_TOO_MANY,
     "one-too-few": overlap.ONE_TOO_FEW,
+    "traces": contamination.TRACES,
+    "dim-markers": contamination.DIM_MARKERS,
     "filters": overlap.FILTERS,
     "wrong-links": links.WRONG_LINKS,
     "few-links": links.FEW_LINKS,

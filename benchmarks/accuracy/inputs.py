@@ -14,6 +14,7 @@ import numpy as np
 import pandas as pd
 
 import fedmatch
+from benchmarks.accuracy.contamination import Dimming, LineageShare, dim_markers, set_lineage_share
 from benchmarks.accuracy.datasets import get_lineages, list_declared_lineages
 from benchmarks.accuracy.independent_generator import simulate_independent_pair
 from benchmarks.accuracy.modifications import modify_table
@@ -31,14 +32,17 @@ from fedmatch.synthetic.truth import TYPE_NAMES, generate_labels, get_links, lis
 from fedmatch.synthetic.writer import write_site
 
 _PREPARATION_PACKAGES = ("datasets", "lineages", "links", "numerics", "synthetic")
-_INPUT_MODULES = ("datasets.py", "independent_generator.py", "inputs.py", "modifications.py")
+_INPUT_MODULES = ("contamination.py", "datasets.py", "independent_generator.py", "inputs.py", "modifications.py")
 _CACHED_VERSION_COUNT = 4
 _REFUSAL_NAME = "refusal.txt"
 _SHIFT_FACTOR = 20
 
 
-Declaration = Literal["undeclared", "declared", "one too many", "one too few"]
-"""Declarations come from the scoring labels. Only real datasets have the erroneous ones."""
+Declaration = Literal["undeclared", "declared", "with traces", "one too many", "one too few"]
+"""Declarations come from the scoring labels. Only real datasets have the erroneous ones.
+
+"declared" omits the lineage of an input's `lineage_share`, and "with traces" lists it.
+"""
 
 
 class Simulation(NamedTuple):
@@ -75,6 +79,8 @@ class Input:
     has_donors: bool = False
     """Whether preparation receives the donor column and the default floor, as at a site."""
     declaration: Declaration = "undeclared"
+    lineage_share: LineageShare | None = None
+    dimming: Dimming | None = None
 
 
 class PreparedInput(NamedTuple):
@@ -155,6 +161,11 @@ class InputCache:
             return None
         if not isinstance(source, str):
             return list_lineages(describe_pair(source.cell_count, source.seed, source.scenario)[SIDES.index(side)])
+        if target := site_input.lineage_share:
+            traces = [label for label, lineage in get_lineages(source, side).items() if lineage == target.lineage]
+            labels = labels[~np.isin(labels, traces)]
+            if site_input.declaration == "with traces":
+                labels = np.append(labels, np.intersect1d(traces, read_labels(self.data_directory, source, side)))
         lineages = list_declared_lineages(source, labels)
         if site_input.declaration == "one too many" and lineages:
             tissue = list_declared_lineages(source, read_labels(self.data_directory, source, side))
@@ -186,7 +197,12 @@ class InputCache:
         if site_input.modification:
             genes = [gene for _, gene in links]
             table = modify_table(table, site_input.modification, site_input.modification_seed, name, genes)
+        if site_input.lineage_share:
+            lineages = table.obs["label"].map(get_lineages(name, side)).fillna("").to_numpy(str)
+            table = set_lineage_share(table, lineages, site_input.lineage_share, site_input.modification_seed)
+        if site_input.dimming:
+            table = dim_markers(table, site_input.dimming, site_input.modification_seed)
         labels = table.obs.pop("label").to_numpy(str)
-        if site_input.subset or site_input.modification:
+        if site_input.subset or site_input.modification or site_input.lineage_share or site_input.dimming:
             table.write_h5ad(path := output_path)
         return path, labels, links

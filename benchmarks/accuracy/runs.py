@@ -64,7 +64,7 @@ def _get_metacells(prepared: PreparedInput) -> Array:
 
 
 def _get_lineages(run: Run, side: Side, prepared: PreparedInput) -> Array:
-    source = run.protein.source
+    source = run.get_input(side).source
     lineages = get_lineages(source, side) if source in REAL_DATASETS else _SIMULATED_LINEAGES
     return pd.Series(prepared.labels).map(lineages).fillna("").to_numpy(str)
 

@@ -27,11 +27,17 @@ class Case(NamedTuple):
     rna: Subset | None
 
 
+def count_lineage_cells(settings: Settings, dataset_name: str) -> pd.DataFrame:
+    """Return a column for each side and a row for each lineage, the largest at the protein site first."""
+    labels = {side: read_labels(settings.data_directory, dataset_name, side) for side in SIDES}
+    sizes = pd.DataFrame({side: labels[side].map(get_lineages(dataset_name, side)).value_counts() for side in SIDES})
+    return sizes.fillna(0).sort_values(list(SIDES), ascending=False)
+
+
 def list_cases(settings: Settings, dataset_name: str) -> Iterator[Case]:
     """Yield the cases of the largest lineages. A case is named PROTEIN-RNA, after the selection at each site."""
     labels = {side: read_labels(settings.data_directory, dataset_name, side) for side in SIDES}
-    sizes = pd.DataFrame({side: labels[side].map(get_lineages(dataset_name, side)).value_counts() for side in SIDES})
-    sizes = sizes.fillna(0).sort_values(list(SIDES), ascending=False)
+    sizes = count_lineage_cells(settings, dataset_name)
     dominant, lineages = sizes.index[0], tuple(sizes.index)
     largest = list(sizes.index[sizes["rna"] >= _MIN_CELL_COUNT][:_LINEAGE_COUNT])
     singles = {name: Subset((name,)) for name in largest}
@@ -77,7 +83,7 @@ def _list_filter_trials(settings: Settings) -> Iterator[Trial]:
             yield Trial(name, case.name, run, case.group)
 
 
-def _summarize(
+def summarize_overlap(
     results: pd.DataFrame, max_wrong_run_share: float | None, min_succeeded_share: float | None = None
 ) -> Iterator[Table | Check]:
     """Every run is judged alone, because a mean over seeds would hide a wrong run between two failed ones."""
@@ -111,9 +117,9 @@ def _create_part(declaration: Declaration, summarize: Callable[[pd.DataFrame], I
     )
 
 
-_summarize_declared = partial(_summarize, max_wrong_run_share=0.02, min_succeeded_share=0.5)
+_summarize_declared = partial(summarize_overlap, max_wrong_run_share=0.02, min_succeeded_share=0.5)
 OVERLAP = _create_part("declared", _summarize_declared)
-UNDECLARED = _create_part("undeclared", partial(_summarize, max_wrong_run_share=0.05))
-ONE_TOO_MANY = _create_part("one too many", partial(_summarize, max_wrong_run_share=None))
-ONE_TOO_FEW = _create_part("one too few", partial(_summarize, max_wrong_run_share=None))
+UNDECLARED = _create_part("undeclared", partial(summarize_overlap, max_wrong_run_share=0.05))
+ONE_TOO_MANY = _create_part("one too many", partial(summarize_overlap, max_wrong_run_share=None))
+ONE_TOO_FEW = _create_part("one too few", partial(summarize_overlap, max_wrong_run_share=None))
 FILTERS = Part("partial overlap as filters on the whole, declared datasets", _list_filter_trials, _summarize_declared)
