@@ -19,6 +19,7 @@ class InProcessRun(NamedTuple):
     reports: list
     upload_bytes: dict
     step_count: int
+    spec: object
 
 
 def replace_arrays(dataset, **fields):
@@ -43,4 +44,4 @@ def run_in_process(protein_dataset, rna_dataset, spec):
         sizes[side].append(len(encode_arrays(message.arrays)))
 
     states, reports = run_rounds(models, spec.parameters, record_size)
-    return InProcessRun(models, states, reports, {side: sum(sizes[side]) for side in SIDES}, len(sizes["rna"]))
+    return InProcessRun(models, states, reports, {side: sum(sizes[side]) for side in SIDES}, len(sizes["rna"]), spec)

@@ -1,9 +1,12 @@
 """Which cells a filter leaves matched, on real tissue."""
 
+import re
+
 import numpy as np
 import pytest
 
-from fedmatch.protocol.unmatched import read_unmatched_shares
+from fedmatch.lineages.overlap import read_overlap
+from fedmatch.lineages.unmatched import describe_unmatched_populations, read_unmatched_shares
 from tests.method.harness import compute_result
 from tests.method.tissues import BLOOD, TUMOUR, compute_partner_shares, match_tissues
 
@@ -58,6 +61,21 @@ def test_equal_filter_values_do_not_match_cells_without_a_selected_counterpart(b
         assert get_matched_share(run, side, find_cells(tissue, "T")) > 0.9
         expected_share = (tissue.labels[masks[side]] == label).mean()
         assert read_unmatched_shares(run.reports)[side].excluded == pytest.approx(expected_share, abs=0.07)
+
+
+def test_unmatched_shares_of_a_filter_and_a_missing_lineage_are_of_the_same_metacells(tissues, blood):
+    rna = tissues.prepare_tissue(
+        "teaseq", "rna", ("T", "NK", "myeloid"), lambda cells: cells[~cells.obs["label"].str.startswith("B")]
+    )
+    protein, is_selected = blood[0], find_cells(blood[0], "B", "Mono", "T.CD8.Naive")
+    run = match_tissues(protein, rna, protein=is_selected, rna=find_cells(rna, "T"))
+    shares, labels = read_unmatched_shares(run.reports)["protein"], protein.labels[is_selected]
+    assert shares.left_out == pytest.approx(np.char.startswith(labels, "B").mean(), abs=0.03)
+    assert shares.excluded == pytest.approx(np.char.startswith(labels, "Mono").mean(), abs=0.03)
+    phrases = read_overlap(run.reports[0].metrics).describe_exclusions(run.spec)
+    phrases += describe_unmatched_populations(run.spec, run.reports)
+    percentages = re.findall(r"([\d.]+)% of the selected protein meta-cells", " ".join(phrases))
+    assert sum(map(float, percentages)) == pytest.approx(100 * sum(shares), abs=0.3)
 
 
 def test_a_selected_subtype_stays_unmatched_if_the_partner_excludes_it(blood):

@@ -40,7 +40,7 @@ def test_a_missing_lineage_without_any_marker_makes_the_run_inconclusive(tissues
     protein = tissues.prepare_tissue("mibi_dcis", "protein", TUMOUR, remove_keratins)
     rna = tissues.prepare_tissue("mibi_dcis", "rna", BLOOD + STROMA, remove_epithelium)
     (report,) = match_tissues(protein, rna).reports
-    assert "the rna dataset lacks epithelial, and the protein dataset has no features" in report.failure
+    assert "the rna dataset does not share epithelial, and the protein dataset has no features" in report.failure
 
 
 def test_a_missing_lineage_whose_marker_is_dim_stays_unmatched(tissues):
@@ -48,7 +48,7 @@ def test_a_missing_lineage_whose_marker_is_dim_stays_unmatched(tissues):
     rna = tissues.prepare_tissue("mibi_breast", "rna", BLOOD + STROMA, remove_epithelium)
     run = match_tissues(protein, rna)
     assert (compute_result(run, "protein")["pair"][protein.labels == "Tumour"] >= 0).mean() < 0.2
-    assert "epithelial" in str(read_overlap(run.reports[0].metrics).describe_exclusions())
+    assert "epithelial" in str(read_overlap(run.reports[0].metrics).describe_exclusions(run.spec))
 
 
 def test_a_declared_lineage_that_only_doublets_show_makes_the_run_inconclusive(tissues):

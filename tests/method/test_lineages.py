@@ -1,5 +1,6 @@
 """Runs between datasets whose lineages differ."""
 
+import dataclasses
 from functools import cache
 
 import anndata
@@ -73,7 +74,7 @@ def test_a_declared_run_matches_only_the_common_lineages(prepare_site, spec, sit
         assert np.isin(common_reasons, [reasons.MATCHED, reasons.NO_COUNTERPART]).mean() > 0.85
         assert (common_reasons == reasons.NO_COUNTERPART).mean() < 0.06
         assert overlap.sites[side].unshared[missing] == pytest.approx((truth == missing).mean(), abs=0.01)
-        assert overlap.describe_unshared(side)[0].startswith(missing)
+        assert any(phrase.startswith(f"{missing} (") for phrase in overlap.describe_exclusions(spec))
 
 
 def test_a_restricted_run_is_the_same_after_a_restart_in_every_round(prepare_site, spec):
@@ -111,7 +112,7 @@ def test_an_undeclared_run_fails_with_advice_to_declare(prepare_site, spec, is_p
 
 def test_a_declared_run_is_inconclusive_if_a_missing_lineage_cannot_be_recognized(prepare_site, spec):
     datasets = prepare_site("protein", ("T", "NK", "B"))[0], prepare_site("rna", BLOOD, value_scale="scaled")[0]
-    assert "the protein dataset lacks myeloid" in run_in_process(*datasets, spec).reports[0].failure
+    assert "the protein dataset does not share myeloid" in run_in_process(*datasets, spec).reports[0].failure
 
 
 def test_a_lineage_that_is_only_local_at_one_site_stays_unmatched_at_both(prepare_site, spec):
@@ -120,3 +121,15 @@ def test_a_lineage_that_is_only_local_at_one_site_stays_unmatched_at_both(prepar
     run = run_in_process(sites[0][0], sites[1][0], spec)
     for side, (_, truth) in zip(SIDES, sites, strict=True):
         assert (compute_result(run, side)["cell_reason"][truth == "B"] == reasons.MISSING_LINEAGE).mean() > 0.95
+
+
+@pytest.mark.parametrize(("lineages", "has_failed"), [(("T", "NK", "B"), False), (("B",), True)])
+def test_a_run_names_the_donor_floor_as_the_cause_of_a_local_lineage(prepare_site, spec, lineages, has_failed):
+    rna = prepare_site("rna", BLOOD, local_lineage="B")[0]
+    rna = dataclasses.replace(rna, lineages=replace(rna.lineages, local=("B",)))
+    report = run_in_process(prepare_site("protein", lineages)[0], rna, spec).reports[-1]
+    if has_failed:
+        assert "the donor floor keeps B local at the rna site" in report.failure
+    else:
+        phrase = read_overlap(report.metrics).describe_exclusions(spec)[0]
+        assert phrase.endswith("protein meta-cells), which the donor floor keeps local at the rna site")

@@ -84,7 +84,7 @@ def run_with_selection(case, spec, is_selected):
     models = create_models(*case.datasets, spec) | {
         "protein": SiteModel(case.datasets[0], "protein", spec, None, selection)
     }
-    return InProcessRun(models, *run_rounds(models, spec.parameters), {}, 0), selection
+    return InProcessRun(models, *run_rounds(models, spec.parameters), {}, 0, spec), selection
 
 
 def test_a_filter_on_a_lineage_restricts_both_sides(site_only_case, spec):

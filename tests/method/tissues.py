@@ -67,7 +67,7 @@ def match_tissues(protein, rna, /, links=None, values=(("a",), ("b",)), **masks)
     spec = Spec("", "", links, Parameters(), **filters)
     selections = {side: _select_cells(datasets[side], mask) for side, mask in masks.items()}
     models = {side: SiteModel(datasets[side], side, spec, selection=selections.get(side)) for side in SIDES}
-    return InProcessRun(models, *run_rounds(models, spec.parameters), {}, 0)
+    return InProcessRun(models, *run_rounds(models, spec.parameters), {}, 0, spec)
 
 
 def compute_partner_shares(run, side, partner, is_counted):

@@ -1,14 +1,15 @@
 """What a run's reports say about the lineages of its two datasets. Every share is of a site's shared meta-cells."""
 
 from collections.abc import Mapping, Sequence
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from fedmatch.lineages.names import CALL_NAMES, LINEAGES, decode_lineages
-from fedmatch.protocol.spec import PARTNER_SIDES, SIDES, Side
+from fedmatch.protocol.spec import PARTNER_SIDES, SIDES, Side, Spec
 
-OVERLAP_METRICS = tuple(
-    f"{side}_{name}" for side in SIDES for name in ("lineages", "lineage_shares", "lineage_unshared", "lineage_doubts")
-)
+_METRIC_NAMES = ("lineages", "lineage_shares", "lineage_unshared", "lineage_unshared_selection", "lineage_doubts")
+OVERLAP_METRICS = tuple(f"{side}_{name}" for side in SIDES for name in _METRIC_NAMES)
+_DOUBT_NAMES = ("inseparable", "unconfirmed", "omitted", "local")
+"""The masks of `lineage_doubts`. Reports of earlier algorithm versions have only the first ones."""
 
 
 class SiteLineages(NamedTuple):
@@ -26,6 +27,10 @@ class SiteLineages(NamedTuple):
     """The declared lineages without a distinct population. Unknown meta-cells may be of these."""
     omitted: tuple[str, ...] = ()
     """Large detected lineages that the declaration lacks."""
+    local: tuple[str, ...] = ()
+    """The declared lineages that the site's donor floor keeps local."""
+    unshared_selection: dict[str, float] | None = None
+    """`unshared` among the meta-cells that the site's filter selects. None before algorithm version 5."""
 
 
 class Overlap(NamedTuple):
@@ -40,26 +45,44 @@ class Overlap(NamedTuple):
     def common_lineages(self) -> tuple[str, ...]:
         return tuple(name for name in self.sites["protein"].lineages if name in self.sites["rna"].lineages)
 
-    def describe_unshared(self, side: Side) -> list[str]:
+    def get_excluded_shares(self, side: Side) -> dict[str, float]:
+        """Return what the run leaves out of the meta-cells that the filter of `side` selects, as far as it is known."""
+        site = self.sites[side]
+        if not self.is_declared:
+            return {}
+        return site.unshared if site.unshared_selection is None else site.unshared_selection
+
+    def describe_exclusions(self, spec: Spec) -> list[str]:
+        """Return a phrase for each part of a dataset that the run has left out, with the reason."""
+        sides = SIDES if self.is_declared else ()
+        return [phrase for side in sides for phrase in self._describe_excluded_shares(side, spec)]
+
+    def _describe_excluded_shares(self, side: Side, spec: Spec) -> list[str]:
         """Return a phrase for each lineage of `side` that the partner lacks, and one for unclear meta-cells."""
-        partner, unshared = PARTNER_SIDES[side], self.sites[side].unshared
-        missing = [name for name in LINEAGES if name in unshared and name not in self.sites[partner].lineages]
+        site, partner, shares = self.sites[side], PARTNER_SIDES[side], self.get_excluded_shares(side)
+        is_filtered = spec.get_filter(side) is not None and site.unshared_selection is not None
+        subject = f"{'selected ' * is_filtered}{side} meta-cells"
+
+        def describe_absence(name: str) -> str:
+            if name in self.sites[partner].local:
+                return f"which the donor floor keeps local at the {partner} site"
+            return f"which the {partner} dataset does not share"
+
+        missing = [name for name in LINEAGES if name in site.unshared and name not in self.sites[partner].lineages]
         phrases = [
-            f"{name} ({unshared[name]:.1%} of the {side} meta-cells), which the {partner} dataset does not share"
+            f"{name} ({shares[name]:.1%} of the {subject}), {describe_absence(name)}"
             for name in missing
+            if name in shares
         ]
         phrases += [
-            f"{name}, which the {partner} dataset does not share and no {side} population shows clearly"
-            for name in self.sites[side].unconfirmed
+            f"{name}, {describe_absence(name)} and no {side} population shows clearly"
+            for name in site.unconfirmed
             if name not in (*self.sites[partner].lineages, *missing)
         ]
-        if unclear_share := sum(share for name, share in unshared.items() if name not in missing):
-            phrases.append(f"{unclear_share:.1%} of the {side} meta-cells, which are not clearly of a common lineage")
+        phrases += [f"{name}, which the donor floor keeps local at the {side} site" for name in site.local]
+        if unclear_share := sum(share for name, share in shares.items() if name not in missing):
+            phrases.append(f"{unclear_share:.1%} of the {subject}, which are not clearly of a common lineage")
         return phrases
-
-    def describe_exclusions(self) -> list[str]:
-        """Return a phrase for each part of a dataset that the run has left out, with the reason."""
-        return [phrase for side in SIDES for phrase in self.describe_unshared(side)] if self.is_declared else []
 
 
 def read_overlap(metrics: Mapping[str, Sequence[float]]) -> Overlap | None:
@@ -71,7 +94,10 @@ def read_overlap(metrics: Mapping[str, Sequence[float]]) -> Overlap | None:
     def read_site(side: Side) -> SiteLineages:
         mask, is_declared, is_callable = metrics[f"{side}_lineages"]
         shares = read_shares(f"{side}_lineage_shares"), read_shares(f"{side}_lineage_unshared")
-        doubts = (decode_lineages(int(value)) for value in metrics.get(f"{side}_lineage_doubts", ()))
-        return SiteLineages(decode_lineages(int(mask)), bool(is_declared), bool(is_callable), *shares, *doubts)
+        masks = zip(_DOUBT_NAMES, metrics.get(f"{side}_lineage_doubts", ()), strict=False)
+        fields: dict[str, Any] = {name: decode_lineages(int(value)) for name, value in masks}
+        if (key := f"{side}_lineage_unshared_selection") in metrics:
+            fields["unshared_selection"] = read_shares(key)
+        return SiteLineages(decode_lineages(int(mask)), bool(is_declared), bool(is_callable), *shares, **fields)
 
     return Overlap({side: read_site(side) for side in SIDES}) if "protein_lineages" in metrics else None

@@ -25,6 +25,8 @@ class DatasetLineages(msgspec.Struct, frozen=True, omit_defaults=True):
     """Detected lineages that the declaration lacks, if they make up much of the shared meta-cells."""
     covered: tuple[str, ...] = ()
     """The declared lineages whose cells the tables recognise so completely that no unknown meta-cell is of them."""
+    local: tuple[str, ...] = ()
+    """The declared lineages that the donor floor keeps local as a whole."""
 
 
 class LineageMasks(NamedTuple):

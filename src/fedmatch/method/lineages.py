@@ -22,13 +22,14 @@ class LineageHeader(NamedTuple):
     """The part of `shared` for which the dataset has no features."""
     unconfirmed: int
     omitted: int
+    local: int
 
 
 def create_header(lineages: DatasetLineages) -> LineageHeader:
     masks = encode_lineages(lineages.shared), encode_lineages(lineages.possible)
     untestable = masks[0] & ~encode_lineages(lineages.testable)
     doubts = untestable, untestable | encode_lineages(lineages.unconfirmed), encode_lineages(lineages.omitted)
-    return LineageHeader(*masks, lineages.is_declared, lineages.is_callable, *doubts)
+    return LineageHeader(*masks, lineages.is_declared, lineages.is_callable, *doubts, encode_lineages(lineages.local))
 
 
 def encode_header(header: LineageHeader) -> Arrays:
@@ -40,8 +41,8 @@ def decode_header(arrays: Arrays) -> LineageHeader:
 
 
 def has_too_few_metacells(lineage_counts: Array) -> bool:
-    """`lineage_counts` has a row for a site's shared meta-cells, and one for those without a lineage at the partner."""
-    total, unshared_count = lineage_counts.sum(axis=1)
+    """`lineage_counts` begins with a row for the shared meta-cells, and one for those that the partner cannot match."""
+    total, unshared_count = lineage_counts[:2].sum(axis=1)
     return bool(total - unshared_count < min(METHOD.min_metacell_count, total))
 
 

@@ -5,10 +5,10 @@ import msgspec
 from fedmatch.client import Client
 from fedmatch.errors import UnavailableError
 from fedmatch.lineages.overlap import Overlap, read_overlap
+from fedmatch.lineages.unmatched import describe_unmatched_populations, read_unmatched_shares
 from fedmatch.protocol.api import RunState, RunStatus
 from fedmatch.protocol.records import RunRecord
 from fedmatch.protocol.spec import SIDES, RoundReport, Side, Spec
-from fedmatch.protocol.unmatched import describe_unmatched_populations, read_unmatched_shares
 
 _MAX_UNMATCHED_SHARE = 0.1
 _MAX_METRIC_ERROR = 5e-5
@@ -165,8 +165,8 @@ def summarize_run(record: RunRecord, status: RunStatus | None = None, removed_si
         lineages=_list_lineages(overlap) if overlap else [],
         common_lineages=overlap.common_lineages if overlap and overlap.is_declared else None,
         unmatched_populations=describe_unmatched_populations(request.spec, reports),
-        has_unmatched_selection=_has_unmatched_selection(request.spec, reports, overlap),
-        unmatched_lineages=tuple(overlap.describe_exclusions()) if overlap else (),
+        has_unmatched_selection=_has_unmatched_selection(request.spec, reports),
+        unmatched_lineages=tuple(overlap.describe_exclusions(request.spec)) if overlap else (),
     )
 
 
@@ -221,12 +221,9 @@ def _get_excluded_shares(overlap: Overlap | None, side: Side) -> dict[str, float
     return overlap.sites[side].unshared if overlap and overlap.is_declared else {}
 
 
-def _has_unmatched_selection(spec: Spec, reports: list[RoundReport], overlap: Overlap | None) -> bool:
-    return any(
-        sum(shares) + sum(_get_excluded_shares(overlap, side).values()) > _MAX_UNMATCHED_SHARE
-        for side, shares in read_unmatched_shares(reports).items()
-        if spec.get_filter(side) and any(shares)
-    )
+def _has_unmatched_selection(spec: Spec, reports: list[RoundReport]) -> bool:
+    shares = read_unmatched_shares(reports)
+    return any(sum(shares[side]) > _MAX_UNMATCHED_SHARE for side in shares if spec.get_filter(side))
 
 
 def _list_coverage(report: RoundReport, overlap: Overlap | None) -> list[MetacellCoverage]:

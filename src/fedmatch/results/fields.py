@@ -15,7 +15,7 @@ from fedmatch.errors import InputError
 from fedmatch.lineages.names import CALL_NAMES
 from fedmatch.lineages.overlap import read_overlap
 from fedmatch.lineages.reasons import FILTERED, MATCHED, REASON_NAMES
-from fedmatch.protocol.unmatched import describe_unmatched_populations
+from fedmatch.lineages.unmatched import describe_unmatched_populations
 from fedmatch.releases.interfaces import ReceivedRelease, ReceiverCells, Tile
 from fedmatch.releases.kinds import apply_releases
 from fedmatch.results.encoding import CELL_PREFIX, METACELL_PREFIX
@@ -111,10 +111,10 @@ class ResultFields:
         self.columns["match_local"] = is_local
         if local_cells := describe_local_cells(count_lineages(lineages, is_local)):
             self.description["local_cells"] = local_cells
-        overlap = read_overlap(self._result.record.commits[0].report.metrics)
-        if overlap and (exclusions := overlap.describe_exclusions()):
-            self.description["unmatched_lineages"] = "; ".join(exclusions)
         record = self._result.record
+        overlap = read_overlap(record.commits[0].report.metrics)
+        if overlap and (exclusions := overlap.describe_exclusions(record.request.spec)):
+            self.description["unmatched_lineages"] = "; ".join(exclusions)
         if phrases := describe_unmatched_populations(record.request.spec, [record.commits[-1].report]):
             self.description["unmatched_populations"] = "; ".join(phrases)
 

@@ -4,9 +4,9 @@ import time
 from typing import NamedTuple
 
 from fedmatch.lineages.overlap import read_overlap
+from fedmatch.lineages.unmatched import describe_unmatched_populations
 from fedmatch.protocol.api import RunState, RunStatus
 from fedmatch.protocol.records import OutcomeStage, RunRecord
-from fedmatch.protocol.unmatched import describe_unmatched_populations
 from fedmatch.server.scheduler import Scheduler
 
 
@@ -58,7 +58,7 @@ def get_run_status(record: RunRecord, scheduler: Scheduler) -> RunStatus:
         protein_dataset=request.get_dataset_name("protein"),
         rna_dataset=request.get_dataset_name("rna"),
         common_lineages=overlap.common_lineages if overlap and overlap.is_declared else None,
-        unmatched_lineages=tuple(overlap.describe_exclusions()) if overlap else (),
+        unmatched_lineages=tuple(overlap.describe_exclusions(request.spec)) if overlap else (),
         unmatched_populations=describe_unmatched_populations(request.spec, [item.report for item in record.commits]),
     )
 

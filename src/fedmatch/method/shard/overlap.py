@@ -19,18 +19,29 @@ def measure_overlap(summaries: list[Arrays]) -> Metrics:
     """Return the metrics that `read_overlap` decodes, from the summaries of round 0."""
     metrics: Metrics = {}
     for side, summary, partner_summary in zip(SIDES, summaries, summaries[::-1], strict=True):
-        header, (counts, unshared_counts) = decode_header(summary), summary["lineage_counts"]
-        if not counts.any() or unshared_counts.min() < 0 or (unshared_counts > counts).any():
+        header, rows = decode_header(summary), summary["lineage_counts"]
+        counts, unshared_counts, selected_counts, unshared_selected_counts = rows
+        if not counts.any() or rows.min() < 0 or (rows[1::2] > rows[::2]).any():
             raise InputError("the received array 'lineage_counts' is empty or inconsistent")
         absent = ~decode_header(partner_summary).possible
         unconfirmed = header.unconfirmed | header.shared & int(pack_masks(counts[:UNKNOWN_INDEX] == 0))
         metrics |= {
-            f"{side}_lineage_doubts": [header.untestable & absent, unconfirmed, header.omitted],
+            f"{side}_lineage_doubts": [header.untestable & absent, unconfirmed, header.omitted, header.local],
             f"{side}_lineages": [header.shared, header.is_declared, header.is_callable],
             f"{side}_lineage_shares": counts / counts.sum(),
             f"{side}_lineage_unshared": unshared_counts / counts.sum(),
+            f"{side}_lineage_unshared_selection": unshared_selected_counts / max(selected_counts.sum(), 1),
         }
     return metrics
+
+
+def _describe_local_lineages(overlap: Overlap) -> list[str]:
+    """Return a phrase for each site whose donor floor withholds a lineage of the partner."""
+    return [
+        f"the donor floor keeps {', '.join(names)} local at the {side} site"
+        for side, site in overlap.sites.items()
+        if (names := [name for name in site.local if name in overlap.sites[PARTNER_SIDES[side]].lineages])
+    ]
 
 
 def find_empty_overlap(summaries: list[Arrays], overlap: Overlap) -> str | None:
@@ -43,7 +54,8 @@ def find_empty_overlap(summaries: list[Arrays], overlap: Overlap) -> str | None:
                 if overlap.common_lineages
                 else "the datasets have no common lineage"
             )
-            return f"{cause}, so nothing can be matched: the protein dataset shares {protein}; the rna dataset {rna}"
+            shared = f"the protein dataset shares {protein}; the rna dataset {rna}"
+            return "; ".join([f"{cause}, so nothing can be matched: {shared}", *_describe_local_lineages(overlap)])
     return None
 
 
@@ -68,6 +80,13 @@ def _find_unconfirmed_counterparts(overlap: Overlap, side: Side) -> Doubt | None
 
 def find_doubtful_overlap(overlap: Overlap) -> Doubt | None:
     """Return a doubt if the run would match many cells of a lineage that the partner lacks."""
+    doubt, phrases = _find_lineage_doubt(overlap), _describe_local_lineages(overlap)
+    if doubt is None or not phrases:
+        return doubt
+    return Doubt("; ".join([doubt.cause, *phrases]), f"{doubt.remedy}. A local lineage needs more donors who have it")
+
+
+def _find_lineage_doubt(overlap: Overlap) -> Doubt | None:
     for side, site in overlap.sites.items():
         partner = PARTNER_SIDES[side]
         if not overlap.is_declared and (share := sum(site.unshared.values())) >= METHOD.max_unshared_share:
@@ -79,8 +98,8 @@ def find_doubtful_overlap(overlap: Overlap) -> Doubt | None:
         missing = [name for name in site.lineages if name not in overlap.common_lineages]
         if overlap.is_declared and missing and not site.is_callable:
             return Doubt(
-                f"the {partner} dataset lacks {', '.join(missing)}, and the lineage tables recognise too few {side} "
-                "meta-cells to leave those out",
+                f"the {partner} dataset does not share {', '.join(missing)}, and the lineage tables recognise too "
+                f"few {side} meta-cells to leave those out",
                 f"Check that the {side} declaration is complete, and that the file has unscaled values of all features",
             )
         if site.omitted:
@@ -90,8 +109,8 @@ def find_doubtful_overlap(overlap: Overlap) -> Doubt | None:
             )
         if site.inseparable:
             return Doubt(
-                f"the {partner} dataset lacks {', '.join(site.inseparable)}, and the {side} dataset has no features "
-                "that identify those cells, so they cannot be left out",
+                f"the {partner} dataset does not share {', '.join(site.inseparable)}, and the {side} dataset has no "
+                "features that identify those cells, so they cannot be left out",
                 f"Remove any such cells from the {side} source, and their lineage from its declaration",
             )
         if doubt := _find_unconfirmed_counterparts(overlap, side):

@@ -64,9 +64,18 @@ class LineageCalls:
         masks = np.where(self.find_unshared_metacells(partner) == MATCHED, self.masks.permitted, np.uint16(FULL_MASK))
         return masks * bool(self.header.is_callable and partner.is_callable)
 
-    def summarize_overlap(self, partner: LineageHeader) -> Arrays:
-        """Return the lineage arrays of the first summary."""
-        indices = self.indices[: self._shared_count]
-        is_unshared = self.find_unshared_metacells(partner)[: self._shared_count] != MATCHED
-        counts = [np.bincount(values, minlength=len(CALL_NAMES)) for values in (indices, indices[is_unshared])]
+    def summarize_overlap(self, partner: LineageHeader, is_selected: Array) -> Arrays:
+        """Return the lineage arrays of the first summary. `is_selected` has an element for each meta-cell.
+
+        The rows of the counts are all shared meta-cells and the unshared ones, then the selected part of each.
+        """
+        shared = slice(self._shared_count)
+        indices, is_unshared = self.indices[shared], self.find_unshared_metacells(partner)[shared] != MATCHED
+        groups = (
+            indices,
+            indices[is_unshared],
+            indices[is_selected[shared]],
+            indices[(is_selected[shared] & is_unshared)],
+        )
+        counts = [np.bincount(values, minlength=len(CALL_NAMES)) for values in groups]
         return encode_header(self.header) | {"lineage_counts": np.array(counts, np.int32)}

@@ -116,8 +116,14 @@ class SiteModel:
     def _calls(self) -> LineageCalls:
         return LineageCalls(self._dataset)
 
+    def _find_selected_metacells(self) -> Array:
+        is_selected = np.ones(len(self._dataset.metacell_offsets) - 1, bool)
+        if self._selection is not None:
+            is_selected[: len(self._selection.metacells)] = self._selection.metacells
+        return is_selected
+
     def _run_first_round(self, partner: LineageHeader) -> Steps:
-        overlap = self._calls.summarize_overlap(partner) | self.input_digests
+        overlap = self._calls.summarize_overlap(partner, self._find_selected_metacells()) | self.input_digests
         if self._calls.header.is_declared and partner.is_declared and has_too_few_metacells(overlap["lineage_counts"]):
             yield Message(create_empty_summary(len(self._spec.links)) | overlap, True)
             return FAILED_STATE
@@ -133,9 +139,7 @@ class SiteModel:
     def _create_rounds(self, partner: LineageHeader) -> RoundModel:
         calls = self._calls
         restriction = Restriction(self._dataset, calls.find_excluded_metacells(partner))
-        metacells, is_selected = restriction.metacells, np.ones(len(restriction.reasons), bool)
-        if self._selection is not None:
-            is_selected[: len(self._selection.metacells)] = self._selection.metacells
+        metacells, is_selected = restriction.metacells, self._find_selected_metacells()
         masks = calls.compute_permitted_masks(partner).take(metacells)
         is_selected, cell_mask = is_selected.take(metacells), self._selection.cells if self._selection else None
         return RoundModel(self._dataset, restriction, self._side, self._spec, masks, is_selected, cell_mask)

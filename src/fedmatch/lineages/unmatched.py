@@ -3,25 +3,30 @@
 from collections.abc import Sequence
 from typing import NamedTuple
 
+from fedmatch.lineages.overlap import read_overlap
 from fedmatch.protocol.spec import PARTNER_SIDES, SIDES, RoundReport, Side, Spec
 
 
 class UnmatchedShares(NamedTuple):
-    """Of the meta-cells that a site's filter selects, or of all without a filter."""
+    """Of the meta-cells that a site's filter selects, or of all without a filter. Those of every lineage count."""
 
     unsupported: float
     excluded: float
     """Those whose counterpart the partner's filter excludes."""
+    left_out: float
+    """Those without a common lineage. `Overlap.describe_exclusions` describes them."""
 
 
 def read_unmatched_shares(reports: Sequence[RoundReport]) -> dict[Side, UnmatchedShares]:
     """Return nothing unless the last of `reports` is that of a matching of algorithm version 4 or later."""
     metrics = reports[-1].metrics if reports and reports[-1].failure is None else {}
-    return {
-        side: UnmatchedShares(counts[1] / counts[0], counts[2] / counts[0])
-        for side in SIDES
-        if (counts := metrics.get(f"{side}_unmatched_counts"))
-    }
+    overlap, shares = read_overlap(metrics), {}
+    for side in SIDES:
+        if counts := metrics.get(f"{side}_unmatched_counts"):
+            left_out = min(sum(overlap.get_excluded_shares(side).values()), 1) if overlap else 0
+            unit = (1 - left_out) / counts[0]  # The counts omit what the run has left out.
+            shares[side] = UnmatchedShares(unit * counts[1], unit * counts[2], left_out)
+    return shares
 
 
 def describe_unmatched_populations(spec: Spec, reports: Sequence[RoundReport]) -> tuple[str, ...]:
@@ -35,7 +40,7 @@ def describe_unmatched_populations(spec: Spec, reports: Sequence[RoundReport]) -
         )
         phrases += [
             f"{share:.1%} of the {subject} meta-cells, {cause}"
-            for share, cause in zip(shares, causes, strict=True)
+            for share, cause in zip((shares.unsupported, shares.excluded), causes, strict=True)
             if share
         ]
     return tuple(phrases)
