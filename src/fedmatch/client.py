@@ -165,7 +165,7 @@ class Client:
         return self.submit_plan(self.plan_run(protein_site, rna_site, **options))
 
     def get_status(self, run_id: str) -> api.RunStatus:
-        return self._query_status(api.GetStatus(run_id, allow_partial=True))
+        return self._query_status(api.GetStatus(run_id))
 
     def wait_for_run(
         self,
@@ -185,7 +185,7 @@ class Client:
             wait_seconds = min(max(deadline - start_time, 0.0), _LONG_POLL_SECONDS)
             known_rounds = None if on_progress is None else status.rounds if status else 0
             try:
-                status = self._query_status(api.GetStatus(run_id, wait_seconds, known_rounds, allow_partial=True))
+                status = self._query_status(api.GetStatus(run_id, wait_seconds, known_rounds))
                 report_time = start_time
             except (UnavailableError, NotFoundError) as error:
                 if status is None and (time.monotonic() >= deadline or isinstance(error, NotFoundError)):

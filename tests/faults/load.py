@@ -101,10 +101,8 @@ class Load:
 
     def _list_runs_of_each_server(self):
         pool = ServerPool(self._options.cluster)
-        request = api.ListRuns(api.MAX_LIST_COUNT, allow_partial=pool.members.placement.is_partitioned)
-        if request.allow_partial:
-            return {server: pool.post_request(server, request, api.RunList, 6.0).statuses for server in pool.names}
-        return {server: pool.post_request(server, request, list[api.RunStatus], 6.0) for server in pool.names}
+        request = api.ListRuns(api.MAX_LIST_COUNT)
+        return {server: pool.post_request(server, request, api.RunList, 6.0).statuses for server in pool.names}
 
     def _have_servers_agreed(self, lists):
         """Whether each run has one terminal state at all of its servers."""

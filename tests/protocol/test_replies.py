@@ -9,8 +9,8 @@ SERVERS = frozenset({"server-1", "server-2", "server-3"})
 def test_list_without_a_site_needs_all_servers_at_level_1_or_a_site_and_a_server_at_level_2():
     """The partner may have missed or lost a request, of which the absent site then has the only copy."""
     sites, present = frozenset({"protein", "rna"}), frozenset({"rna"})
-    fields = {"expected_sites": sites, "current_sites": present, "covered_partners": {}}
-    run_lists = dict.fromkeys(SERVERS, RunList([], known_sites=present, caught_up_sites=present, **fields))
+    fields = {"current_sites": present, "covered_partners": {}}
+    run_lists = dict.fromkeys(SERVERS, RunList([], known_sites=sites, caught_up_sites=present, **fields))
     informed = RunList([], known_sites=sites, caught_up_sites=sites, **fields)
     for replies in (run_lists, run_lists | {"server-1": informed}, {"server-1": informed, "server-2": informed}):
         assert describe_list_gap(replies, [SERVERS]).startswith("these sites have not reported their runs: protein;")

@@ -11,7 +11,6 @@ from fedmatch.pki.authority import create_signing_request, install_bundle, insta
 from fedmatch.pki.certificates import read_certificate
 from fedmatch.pki.credentials import load_credentials
 from fedmatch.pki.signatures import read_identity
-from fedmatch.transport import endpoints
 from fedmatch.transport.config import NodeConfig, write_node_config
 from fedmatch.transport.servers import ServerPool
 from tests.transport.consortium import Consortium, Echo, run_async, wait_until
@@ -172,15 +171,6 @@ async def test_connected_nodes_store_the_union_of_their_revocations(consortium):
         await wait_until(lambda: all(is_revoked_at(node, revoked) for node in nodes for revoked in revoked_nodes))
         assert await connection.call(Echo(1)) == Echo(1)
     assert all(is_revoked_at(node, revoked) for node in map(copy_directory, nodes) for revoked in revoked_nodes)
-
-
-@run_async
-async def test_peer_of_an_earlier_release_is_sent_no_revocation_list(consortium, monkeypatch):
-    monkeypatch.setattr(endpoints, "_HANDSHAKE_HEADERS", {})
-    install_revocation(consortium, "researcher-1", consortium.server)
-    async with consortium.listen():
-        await consortium.assert_serving()
-    assert not is_revoked_at(consortium.site, consortium.researcher)
 
 
 @pytest.mark.parametrize("is_truncated", [False, True])

@@ -96,7 +96,7 @@ def revoke_certificates(authority_directory: _AuthorityDirectory, name: _Name) -
     revoked_count = revoke_node(authority_directory, name)
     print(f"Revoked {revoked_count} certificate(s) of {name}.")
     print(f"Send {authority_directory / CRL_FILE} to the servers and run `fedmatch certs install-crl` there.")
-    print("They pass it on. Nodes and clients of release 0.3.0 or earlier have to install it themselves.")
+    print("They pass it on.")
 
 
 @app.command("install-crl", epilog="Example: fedmatch certs install-crl crl.pem --directory server")

@@ -81,8 +81,6 @@ def list_absent_sites(directory: Path) -> list[str]:
 def _read_membership(pool: ServerPool, added: Collection[str]) -> Membership:
     """Before the first change, the servers are those that the sites dial; node.toml may already list `added`."""
     views = _read_views(pool)
-    if sites := sorted({site for view in views.values() for site in view.outdated_sites}):
-        raise InputError(f"the servers can change only after these sites have been upgraded: {', '.join(sites)}")
     if pool.members.membership.version:
         return pool.members.membership
     addresses = pool.members.addresses

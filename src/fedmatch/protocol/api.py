@@ -81,8 +81,8 @@ class GetStatus(Message, frozen=True):
     """How long the run's owner may wait for the run to end before it replies."""
     known_rounds: int | None = None
     """If given, the owner also replies as soon as more rounds than this are committed."""
-    allow_partial: bool = False
-    """Whether the client merges replies until it has a read quorum. Otherwise this server must have one alone."""
+    allow_partial: bool = True
+    """Constant. Without it, a server of release 0.4.0 replies only if it has a read quorum alone."""
 
 
 class GetRecord(Message, frozen=True):
@@ -95,12 +95,12 @@ class ListRuns(Message, frozen=True):
     count: Annotated[int, msgspec.Meta(ge=1, le=MAX_LIST_COUNT)]
     include_unfinished: bool = False
     """Whether to add the older runs that have not ended."""
-    allow_partial: bool = False
-    """As in `GetStatus`. The reply is then a `RunList`."""
+    allow_partial: bool = True
+    """As in `GetStatus`."""
     needs_sites: bool = True
     """Whether the server first pulls its sites. That is unnecessary if all servers answer and have caught up."""
     run_id_prefix: Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{0,64}\Z")] = ""
-    """Selects the runs before `count` applies. A server of release 0.3.0 ignores it."""
+    """Selects the runs before `count` applies."""
 
 
 class GetSites(Message, frozen=True):
@@ -151,14 +151,14 @@ class RunStatus(msgspec.Struct, frozen=True):
 
 
 class StatusReply(RunStatus, frozen=True):
-    """One server's view of a run. A server of protocol version 2 sends the defaults."""
+    """One server's view of a run."""
 
-    witnesses: frozenset[str] | None = None
+    witnesses: frozenset[str] = frozenset()
     """The nodes that have stored the request, or whose records the status includes; see `quorum.py`."""
     is_current: bool = True
     """Whether both sites are among them, so that no other server knows of further additions."""
-    levels: dict[str, int] | None = None
-    """The level of each witness that counts for a read. Release 0.3.0 sends none."""
+    levels: dict[str, int] = {}
+    """The level of each witness that counts for a read."""
     missing_pulls: dict[str, tuple[str, ...]] = {}
     """For each witness at level 0, the peers that it has not pulled."""
     holders: frozenset[str] = frozenset()
@@ -183,14 +183,12 @@ class RunList(msgspec.Struct, frozen=True):
     statuses: list[RunStatus]
     removed_run_ids: frozenset[str] = frozenset()
     known_sites: frozenset[str] = frozenset()
-    expected_sites: frozenset[str] = frozenset()
-    """Further known sites, from release 0.3.0."""
     current_sites: frozenset[str] = frozenset()
     """The sites at level 1 that the server has pulled for this request."""
-    caught_up_sites: frozenset[str] | None = None
-    """The sites that the server has pulled since its start. None, from an earlier release, stands for all."""
-    covered_partners: dict[str, frozenset[str]] | None = None
-    """For each current site, the other sites for whose runs it and the server are at level 2. None stands for all."""
+    caught_up_sites: frozenset[str] = frozenset()
+    """The sites that the server has pulled since its start."""
+    covered_partners: dict[str, frozenset[str]] = {}
+    """For each current site, the other sites for whose runs it and the server are at level 2."""
     servers: frozenset[str] = frozenset()
     """Those of the server's placement. A client's node.toml may have others."""
     retired_sites: frozenset[str] = frozenset()
@@ -292,8 +290,8 @@ class MembershipView(msgspec.Struct, frozen=True):
     membership: Membership
     configured_servers: frozenset[str]
     """Those in the sites' node.toml."""
-    outdated_sites: tuple[str, ...]
-    """The connected sites whose release cannot follow a change of servers."""
+    outdated_sites: tuple[str, ...] = ()
+    """Constant. The command of release 0.4.0 requires the field."""
 
 
 MembershipRequest = Membership | CopyRecords | ReadMovedRecords
@@ -310,14 +308,4 @@ Request = (
     | GetOverview
     | GetLoad
 )
-Reply = (
-    int
-    | RunStatus
-    | RunList
-    | CancellationStored
-    | ReleaseStatus
-    | RunRecord
-    | Overview
-    | list[RunStatus]
-    | list[SiteInfo]
-)
+Reply = int | RunStatus | RunList | CancellationStored | ReleaseStatus | RunRecord | Overview | list[SiteInfo]

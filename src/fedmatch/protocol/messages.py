@@ -35,7 +35,7 @@ class NodeVersion(msgspec.Struct, frozen=True, order=True):
     algorithm: int
 
 
-NODE_VERSION = NodeVersion(4, ALGORITHM_VERSION)
+NODE_VERSION = NodeVersion(5, ALGORITHM_VERSION)
 ALL_RESEARCHERS = "*"
 
 
@@ -97,7 +97,7 @@ class Opened(Message, frozen=True):
     checkpoint_versions: tuple[Digest, ...]
     rejection: Rejected | None = msgspec.field(name="objection")
     """Why the site cannot compute for this run now. It can still take part in settling the outcome."""
-    link_levels: dict[Name, int] | None = None
+    link_levels: dict[Name, int] = {}
     """As in `Merged`."""
 
 
@@ -112,7 +112,7 @@ class Step(Message, frozen=True):
     partner_arrays: bytes
     """The partner's output of the previous step; empty in step 0."""
     partner_serial_number: _SerialNumber | None = None
-    """In hexadecimal, of the partner's certificate, which this site may have revoked. Release 0.3.0 sends none."""
+    """In hexadecimal, of the partner's certificate, which this site may have revoked."""
 
 
 class StepOutput(Message, frozen=True):
@@ -162,8 +162,8 @@ class Merge(Message, frozen=True):
 
 class Merged(Message, frozen=True):
     record: RunRecord
-    link_levels: dict[Name, int] | None = None
-    """How far the site had caught up with each of the run's servers; see `quorum.py`. Release 0.3.0 sends none."""
+    link_levels: dict[Name, int] = {}
+    """How far the site had caught up with each of the run's servers; see `quorum.py`."""
 
 
 # Releases: a server calls the receiving site, the sending site, and the receiving site again.
@@ -220,17 +220,17 @@ class Page(Message, frozen=True):
     cursor: Cursor
     is_last: bool
     is_caught_up: bool = True
-    """For release 0.3.0: whether the sender counts towards its quorums."""
+    """Whether the sender has pulled all its peers."""
     membership_version: int | None = None
     """The sender's membership, by which a site selects the server's records. None stands for all records."""
     has_withdrawals: bool = True
-    """Whether the sender has lost none of the site's withdrawals, and the receiver has been sent them."""
+    """From a site: whether it has lost none of its withdrawals, and has sent them to the receiver."""
     pulled_peers: frozenset[str] | None = None
-    """The nodes that the sender had pulled before it read the page; see `quorum.py`. Release 0.3.0 sends none."""
+    """The nodes that the sender had pulled before it read the page; see `quorum.py`."""
     known_sites: frozenset[str] = frozenset()
     """Every site of which the sender has heard."""
     partners: frozenset[str] | None = None
-    """From a site: those for whose runs it is at level 2. Release 0.3.0 sends none."""
+    """From a site: those for whose runs it is at level 2."""
     has_all_records: bool = True
     """False from a site that has yet to offer the records which a change of servers has moved."""
     catalog_version: int = 0
@@ -264,9 +264,9 @@ class Withdrawals(Message, frozen=True):
 
     keys: Annotated[frozenset[WithdrawalKey], msgspec.Meta(max_length=MAX_WITHDRAWAL_COUNT)]
     is_complete: bool | None = None
-    """From a server: whether it can tell that it has lost none. Release 0.3.0 says so only in its pages."""
+    """From a server: whether it can tell that it has lost none."""
     restrictions: Annotated[frozenset[WithdrawalKey], msgspec.Meta(max_length=MAX_WITHDRAWAL_COUNT)] = frozenset()
-    """The site's removals, supersessions and policy edits. Release 0.3.0 would take them for withdrawals."""
+    """The site's removals, supersessions and policy edits."""
 
 
 class RecordsChanged(Message, frozen=True):
@@ -345,7 +345,7 @@ class ServerStatus(Message, frozen=True):
     declined_runs: tuple[RunId, ...] = ()
     """Runs of the site that this server's shards have failed to solve, so that another server should try."""
     membership_version: int | None = None
-    """None from a server of protocol version 2."""
+    """None in a status to a shard that precedes the server's first scheduling pass."""
     has_other_shard: bool = False
     """In the first status to a shard: whether the server has a working one already, and so needs no loan."""
 

@@ -60,8 +60,6 @@ class PullHistory:
         self._trusted_peers.add(peer)
 
     def add_pull(self, peer: str, last_page: Page) -> None:
-        if last_page.pulled_peers is None and last_page.is_caught_up:  # Release 0.3.0 trusts its disk.
-            self.add_trusted_peer(peer)
         pulled, earlier_sets = last_page.pulled_peers or frozenset(), self._peer_sets.get(peer, set())
         if not any(pulled <= earlier for earlier in earlier_sets):
             self._peer_sets[peer] = {pulled, *(earlier for earlier in earlier_sets if not earlier <= pulled)}

@@ -48,7 +48,7 @@ def _list_hidden_run_ids(run_lists: Mapping[str, RunList]) -> set[str]:
 
 
 def _merge_sort_times(run_lists: Mapping[str, RunList]) -> dict[str, float]:
-    """Return the latest of each run, because a server of release 0.3.0 knows only `submitted_at`."""
+    """Return the latest sort time that a server has for each run."""
     replies = run_lists.values()
     return dict(sorted((status.run_id, reply.get_sort_time(status)) for reply in replies for status in reply.statuses))
 
@@ -100,15 +100,13 @@ def list_uncertain_run_ids(merged: list[RunStatus], run_lists: Mapping[str, RunL
 
 def describe_list_gap(run_lists: Mapping[str, RunList], groups: Iterable[Group]) -> str | None:
     """Return why `run_lists` may omit a confirmed run, or None if they are a read quorum in each of `groups`."""
-    sites = frozenset[str]().union(*(reply.known_sites | reply.expected_sites for reply in run_lists.values()))
+    sites = frozenset[str]().union(*(reply.known_sites for reply in run_lists.values()))
     return next(filter(None, (_describe_group_gap(run_lists, sites, group) for group in groups)), None)
 
 
 def _describe_catalog_gap(replies: Iterable[RunList], sites: frozenset[str]) -> str | None:
     """A server lists another researcher's run only if it has received the catalogs of both its `sites`."""
-    pulled_sets = [
-        sites if item.caught_up_sites is None else item.caught_up_sites | item.current_sites for item in replies
-    ]
+    pulled_sets = [reply.caught_up_sites | reply.current_sites for reply in replies]
     for site in () if any(sites <= pulled for pulled in pulled_sets) else sorted(sites):
         if partners := sites.difference([site], *(pulled for pulled in pulled_sets if site in pulled)):
             return f"no server has heard from both site {site} and site {min(partners)} since its start"
@@ -121,9 +119,9 @@ def _describe_group_gap(run_lists: Mapping[str, RunList], sites: frozenset[str],
     absent_servers = ", ".join(sorted(servers - run_lists.keys()))
     if not replies:
         return f"none of {absent_servers} has answered"
-    if not sites and (absent_servers or all(reply.caught_up_sites is not None for reply in replies)):
+    if not sites:
         return "no site has reported its runs since the servers started"
-    pulled_sets = (reply.caught_up_sites for reply in replies if reply.caught_up_sites is not None)
+    pulled_sets = (reply.caught_up_sites for reply in replies)
     pulled_sites = frozenset() if absent_servers else sites.intersection(*pulled_sets)
     if pulled_sites == sites:
         return None
@@ -135,8 +133,7 @@ def _describe_group_gap(run_lists: Mapping[str, RunList], sites: frozenset[str],
         if any(pair & reply.retired_sites and pair <= reply.retired_partners for reply in replies):
             return True
         return pair <= pulled_sites or any(
-            reply.covered_partners is None
-            or (absent_site in reply.covered_partners.get(site, ()) and is_report_quorum(nodes, pair, servers))
+            absent_site in reply.covered_partners.get(site, ()) and is_report_quorum(nodes, pair, servers)
             for reply in replies
             if site in reply.current_sites
         )

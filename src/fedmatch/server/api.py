@@ -12,11 +12,9 @@ from msgspec.structs import asdict, replace
 
 from fedmatch.errors import FedmatchError, InputError, NotFoundError, PolicyError, UnavailableError
 from fedmatch.protocol import api, messages
-from fedmatch.protocol.placement import COPY_COUNT
-from fedmatch.protocol.quorum import describe_missing_pulls, is_read_quorum
+from fedmatch.protocol.quorum import describe_missing_pulls
 from fedmatch.protocol.records import OutcomeStage, RunCommand, RunRecord, Signed, settle_cancellation
 from fedmatch.protocol.releases import decode_release_request
-from fedmatch.protocol.replies import describe_list_gap
 from fedmatch.protocol.spec import SIDES
 from fedmatch.server.exchanges import Exchange, RecordExchanger
 from fedmatch.server.releases import relay_release
@@ -88,12 +86,9 @@ class ResearcherApi:
 
         async def create_reply() -> api.Reply:
             try:
-                reply = await self._dispatch_request(researcher.name, message := _DECODER.decode(body))
+                return await self._dispatch_request(researcher.name, _DECODER.decode(body))
             except LedgerError as error:
                 raise UnavailableError(f"server {self._scheduler.name}: {error}") from error
-            if isinstance(reply, api.StatusReply) and api.SERVERS_PARAMETER not in request.query:
-                return _omit_insufficient_sites(reply, is_write=isinstance(message, api.SubmitRun | api.CommandRun))
-            return reply
 
         response = await create_response(create_reply)
         get_request_identity(request, "researcher")  # A site may have reported a revocation while the request waited.
@@ -124,10 +119,7 @@ class ResearcherApi:
                 return await self._request_release(researcher, request.signed_release)
             case api.GetStatus():
                 record = await self._wait_for_progress(researcher, request)
-                exchange = await self._read_record(record, deadline + request.wait_seconds)
-                if not request.allow_partial:
-                    self._check_read_quorum(exchange)
-                return self._get_status(exchange)
+                return self._get_status(await self._read_record(record, deadline + request.wait_seconds))
             case api.GetRecord():
                 record = await self._find_record(researcher, request.run_id)
                 if record.commits:
@@ -219,9 +211,9 @@ class ResearcherApi:
         uncertain = {site for record in ending if not record.is_settled for site in record.request.sites}
         uncertain.difference_update(replying_sites)
         absent = self._select_level_2_sites(sites.difference(pages, uncertain))
-        return {site: absent if page.partners is None else absent & page.partners for site, page in pages.items()}
+        return {site: absent.intersection(page.partners or ()) for site, page in pages.items()}
 
-    async def _list_runs(self, researcher: str, request: api.ListRuns) -> api.RunList | list[api.RunStatus]:
+    async def _list_runs(self, researcher: str, request: api.ListRuns) -> api.RunList:
         deadline = time.monotonic() + _CATCH_UP_SECONDS
         await _wait_until(self._is_caught_up)
         timeout_seconds, epoch = max(deadline - time.monotonic(), _PULL_SECONDS), self._catch_up.epoch
@@ -241,7 +233,7 @@ class ResearcherApi:
             api.MAX_LIST_COUNT,
         )
         self._catch_up.check_epoch(epoch)
-        run_list = replace(
+        return replace(
             run_list,
             removed_run_ids=removed_run_ids,
             known_sites=self._catch_up.known_sites,
@@ -254,13 +246,6 @@ class ResearcherApi:
             catalogs={site: create_catalog_view(catalog, researcher) for site, catalog in self._sites.catalogs.items()},
             replying_sites=frozenset(pulls),
         )
-        if request.allow_partial:
-            return run_list
-        if placement.is_partitioned:
-            raise UnavailableError(f"no server holds every run: {messages.describe_upgrade('the client')}")
-        if gap := describe_list_gap({self._scheduler.name: run_list}, [placement.get_holders("")]):
-            raise UnavailableError(gap)
-        return run_list.statuses
 
     def _check_listed(self, researcher: str, record: RunRecord) -> None:
         for name in record.request.sites:
@@ -505,16 +490,6 @@ class ResearcherApi:
         if exchange.witnesses.isdisjoint(sites):
             raise UnavailableError("; ".join(map(exchange.describe_failure, sites)))
         return exchange
-
-
-def _omit_insufficient_sites(reply: api.StatusReply, *, is_write: bool) -> api.StatusReply:
-    """A client of release 0.3.0 takes any three of five witnesses for a quorum, also two servers and a site."""
-    sites, witnesses = {reply.protein_site, reply.rna_site}, reply.witnesses or frozenset()
-    if is_write:
-        are_sufficient = witnesses >= sites or len(reply.holders) < COPY_COUNT
-    else:
-        are_sufficient = is_read_quorum(reply.levels or {}, sites, reply.holders)
-    return reply if are_sufficient else replace(reply, witnesses=witnesses - sites)
 
 
 async def _wait_until(condition: Callable[[], bool], timeout_seconds: float = _CATCH_UP_SECONDS) -> None:

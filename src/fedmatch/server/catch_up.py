@@ -19,8 +19,6 @@ class CatchUp:
         self._configured_sites = self.retired_sites.union(config.sites)
         self.seen_sites: frozenset[str] = frozenset()
         """Those that have connected to any server, as far as this one or its sites have heard."""
-        self.self_certified_sites: set[str] = set()
-        """Those whose last page on their current connection had `is_caught_up`."""
         self.epoch = uuid.uuid4().hex
         """Changes whenever this server may have lost a write."""
         self._withdrawal_sites: set[str] = set()
@@ -83,11 +81,10 @@ class CatchUp:
     def add_pull(self, site: str, last_page: Page) -> bool:
         """Return whether the pull counts. It does not if the site has selected the records by another placement."""
         self.seen_sites |= last_page.known_sites | {site}
-        has_same_version = last_page.membership_version in (None, self._members.membership.version)
+        has_same_version = last_page.membership_version == self._members.membership.version
         if not (has_same_version and last_page.has_all_records) or self._members.describe_conflict(site):
             return False
         self.history.add_pull(site, last_page)
-        (self.self_certified_sites.add if last_page.is_caught_up else self.self_certified_sites.discard)(site)
         if last_page.has_withdrawals:
             self.withdrawal_sites.add(site)
         return True
@@ -99,7 +96,5 @@ class CatchUp:
     def get_link_levels(self, site: str, reply: Opened | Merged) -> dict[str, int]:
         """Return, for each of the run's servers, how far `site` had caught up with it before `reply`."""
         servers = self._members.placement.get_holders(reply.record.run_id)
-        if reply.link_levels is None:  # Release 0.3.0 says in its pages whether it has caught up.
-            return dict.fromkeys(servers, 2 if site in self.self_certified_sites & self.history.peers else 0)
         levels = {} if self._members.describe_conflict(site) else reply.link_levels
         return {server: levels.get(server, 0) for server in servers}

@@ -96,12 +96,10 @@ class SiteRegistry:
 
     async def _read_page(self, site: str, cursor: messages.Cursor) -> messages.Page:
         catch_up, version = self.catch_up, self._members.membership.version
-        pulled_sites, has_withdrawals = catch_up.history.peers, site in catch_up.withdrawal_sites
+        pulled_sites = catch_up.history.peers
         return replace(
             await self._runs.worker.call(self._runs.ledger.read_page, cursor, site),
-            is_caught_up=site in pulled_sites,
             membership_version=version,
-            has_withdrawals=has_withdrawals,
             pulled_peers=pulled_sites,
             known_sites=catch_up.seen_sites,
             catalog_version=self.catalogs[site].version if site in self.catalogs else 0,
@@ -129,11 +127,7 @@ class SiteRegistry:
 
         if page is None or not page.has_withdrawals:
             return f"server {self._server} is catching up with it"
-        if (
-            page.partners is not None
-            and reaches_all_servers(site)
-            and any(map(reaches_all_servers, self.links.keys() - page.partners))
-        ):
+        if reaches_all_servers(site) and any(map(reaches_all_servers, set(self.links).difference(page.partners or ()))):
             return "it is catching up with its servers"
         return None
 
@@ -222,7 +216,6 @@ class SiteRegistry:
         site = connection.peer.name
         if previous := self.links.get(site):
             previous.connection.close("replaced by a new connection")
-        self.catch_up.self_certified_sites.discard(site)
         store_records = partial(self._store_pulled_records, site)
         puller = RecordPuller(connection, site, self._runs.ledger, self._verifier, store_records)
         link = self.links[site] = SiteLink(connection, puller, time.monotonic())

@@ -45,9 +45,7 @@ class MembershipApi:
             membership = await self._members.adopt_membership(message)
             # A server that cannot hand over its records must count as one that does not answer.
             await self._runs.worker.call(read_withdrawals, self._directory, self._runs.ledger)
-            links = self._sites.links.items()
-            outdated_sites = tuple(site for site, link in links if link.status and link.status.version.protocol < 3)
-            return api.MembershipView(membership, self._members.list_configured_servers(), outdated_sites)
+            return api.MembershipView(membership, self._members.list_configured_servers())
 
         return await create_response(dispatch_request)
 

@@ -4,7 +4,7 @@ import asyncio
 import functools
 import logging
 import time
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from typing import Annotated, Any
 
@@ -18,7 +18,6 @@ from fedmatch.transport.framing import (
     CHUNK_BYTES,
     MAX_RANK,
     RANK_SHIFT,
-    REVOCATIONS_HEADER,
     Envelope,
     FrameAssembler,
     FrameKind,
@@ -84,7 +83,6 @@ class Connection:
         transport: asyncio.Transport,
         credentials: Credentials,
         options: LinkOptions,
-        peer_headers: Mapping[str, str],
     ) -> None:
         self._peer_certificate = get_peer_certificate(transport.get_extra_info("ssl_object"))
         self.peer, self.peer_serial_number = self._peer_certificate.identity, self._peer_certificate.serial_number
@@ -116,7 +114,6 @@ class Connection:
         self._is_probing = False
         self._tasks = [self._loop.create_task(self._write_frames())]
         self._schedule_check(self._send_time)
-        self._accepts_revocations = REVOCATIONS_HEADER in peer_headers
         self._sent_revocation_lists: tuple[bytes, ...] = ()
         self._send_revocations()
 
@@ -197,7 +194,7 @@ class Connection:
         self._send_envelope(Envelope(FrameKind.HEARTBEAT, _IDLE_FLAG if self._watch_time is None else flags, b""))
 
     def _send_revocations(self) -> None:
-        if self._accepts_revocations and (lists := self._credentials.revocation_lists) != self._sent_revocation_lists:
+        if (lists := self._credentials.revocation_lists) != self._sent_revocation_lists:
             self._sent_revocation_lists = lists
             self._send_envelope(Envelope(FrameKind.REVOCATIONS, 0, _ENCODER.encode(lists)))
 

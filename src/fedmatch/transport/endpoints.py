@@ -6,7 +6,7 @@ import random
 import socket
 import ssl
 import weakref
-from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import asynccontextmanager, closing, suppress
 from pathlib import Path
 from typing import Any
@@ -22,7 +22,7 @@ from fedmatch.pki.identity import Identity, Role
 from fedmatch.pki.tls import PeerCertificate, get_peer_certificate, verify_peer
 from fedmatch.transport.config import ServerAddress
 from fedmatch.transport.connection import Connection, LinkOptions
-from fedmatch.transport.framing import MAX_FRAME_BYTES, REVOCATIONS_HEADER, SUBPROTOCOL
+from fedmatch.transport.framing import MAX_FRAME_BYTES, SUBPROTOCOL
 from fedmatch.transport.https import DNS_TIMEOUT_SECONDS, create_dial_error
 from fedmatch.transport.proxy import select_proxy
 from fedmatch.transport.resolver import HostResolver, resolve_host
@@ -44,7 +44,8 @@ _WEBSOCKET_OPTIONS: dict[str, Any] = {
     "autoclose": False,
     "autoping": False,
 }
-_HANDSHAKE_HEADERS = {REVOCATIONS_HEADER: "1"}
+_HANDSHAKE_HEADERS = {"Fedmatch-Revocations": "1"}
+"""A node of release 0.4.0 sends its revocation lists only to a peer with this header."""
 _CREDENTIALS_KEY = web.AppKey("credentials", Credentials)
 _CONNECTIONS_KEY = web.AppKey("connections", weakref.WeakSet[Connection])
 _peer_certificates = weakref.WeakKeyDictionary[ssl.SSLObject, PeerCertificate]()
@@ -132,9 +133,7 @@ async def accept(request: web.Request, options: LinkOptions, *roles: Role) -> Ac
     if transport is None or transport.is_closing():
         raise web.HTTPBadRequest(text="the connection has closed")
     _limit_unsent_bytes(transport)
-    connection = AcceptedConnection(
-        response, transport, request.config_dict[_CREDENTIALS_KEY], options, request.headers
-    )
+    connection = AcceptedConnection(response, transport, request.config_dict[_CREDENTIALS_KEY], options)
     connection.response = response
     request.config_dict[_CONNECTIONS_KEY].add(connection)
     return connection
@@ -185,13 +184,7 @@ async def dial(
     except OSError as error:
         raise create_dial_error(expected, url, error) from error
     connector = _VerifyingConnector(credentials, expected, resolver)
-    trace, response_headers = aiohttp.TraceConfig(), list[Mapping[str, str]]()
-
-    async def store_headers(_session: object, _context: object, end: aiohttp.TraceRequestEndParams) -> None:
-        response_headers.append(end.response.headers)  # A WebSocket does not expose them.
-
-    trace.on_request_end.append(store_headers)
-    async with aiohttp.ClientSession(connector=connector, headers=_HANDSHAKE_HEADERS, trace_configs=[trace]) as session:
+    async with aiohttp.ClientSession(connector=connector, headers=_HANDSHAKE_HEADERS) as session:
         try:
             async with asyncio.timeout(options.timeout_seconds + (DNS_TIMEOUT_SECONDS if tunnel else 0)):
                 websocket = await session.ws_connect(
@@ -209,7 +202,7 @@ async def dial(
                 raise UnavailableError(f"{expected} does not support the WebSocket subprotocol {SUBPROTOCOL}")
             if connector.transport.is_closing():
                 raise create_dial_error(expected, url, ConnectionResetError("Connection reset by peer"))
-            connection = Connection(websocket, connector.transport, credentials, options, response_headers[-1])
+            connection = Connection(websocket, connector.transport, credentials, options)
             with closing(connection):
                 yield connection
         finally:

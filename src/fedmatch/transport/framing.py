@@ -14,8 +14,6 @@ from enum import IntEnum
 from typing import NamedTuple
 
 SUBPROTOCOL = "fedmatch.v1"
-REVOCATIONS_HEADER = "Fedmatch-Revocations"
-"""In the handshake of a node that accepts `FrameKind.REVOCATIONS`. Release 0.3.0 does not."""
 CHUNK_BYTES = 256 << 10
 HEADER = struct.Struct("<BQI")
 MAX_FRAME_BYTES = HEADER.size + CHUNK_BYTES

@@ -3,16 +3,14 @@
 import functools
 import random
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from contextlib import suppress
 from operator import attrgetter
 from pathlib import Path
-from typing import Concatenate, ParamSpec, TypeVar, cast
+from typing import Concatenate, ParamSpec, TypeVar
 
 from msgspec.structs import replace
 
 from fedmatch.errors import FedmatchError, NotFoundError, PolicyError, UnavailableError
 from fedmatch.protocol import api
-from fedmatch.protocol.messages import describe_upgrade
 from fedmatch.protocol.ownership import rank_servers
 from fedmatch.protocol.placement import COPY_COUNT, Group
 from fedmatch.protocol.quorum import describe_missing_pulls, is_read_quorum, is_report_quorum, is_write_quorum
@@ -28,8 +26,6 @@ from fedmatch.transport.servers import ServerPool, combine_errors
 
 _Reply = TypeVar("_Reply")
 _Parameters = ParamSpec("_Parameters")
-_ListReply = api.RunList | list[api.RunStatus]
-"""A server of protocol version 2 sends the plain list."""
 _PROBE_SECONDS = 1.0
 _MAX_OWNER_COUNT = 1 << 16
 
@@ -88,8 +84,8 @@ class QuorumClient(ServerPool):
         return self.members.placement.get_holders(run_id).union(*(reply.holders for reply in replies.values()))
 
     def _has_read_quorum(self, replies: Mapping[str, api.StatusReply]) -> bool:
-        if not replies or any(reply.witnesses is None for reply in replies.values()):
-            return bool(replies)
+        if not replies:
+            return False
         status = merge_statuses(replies)
         holders, is_ending = (
             self._list_holders(status.run_id, replies),
@@ -102,8 +98,6 @@ class QuorumClient(ServerPool):
 
     def _is_progress_replicated(self, replies: Mapping[str, api.StatusReply]) -> bool:
         """Return whether no earlier status had more rounds than `replies`, and no later one lacks a round or notice."""
-        if any(reply.levels is None for reply in replies.values()):
-            return True
         status = merge_statuses(replies)
         holders = self._list_holders(status.run_id, replies)
         notice = max((reply.site_notice or "" for reply in replies.values()), key=len)
@@ -139,8 +133,8 @@ class QuorumClient(ServerPool):
             )
 
     def _has_write_quorum(self, replies: Mapping[str, api.StatusReply]) -> bool:
-        if not replies or any(reply.witnesses is None for reply in replies.values()):
-            return bool(replies)
+        if not replies:
+            return False
         status, placement = next(iter(replies.values())), self.members.placement
         groups = placement.get_quorum_groups(status.run_id)
         if not self.members.membership.version:
@@ -241,7 +235,7 @@ class QuorumClient(ServerPool):
             raise self._create_quorum_error(run_id, replies, errors)
         if (witnesses := _list_witnesses(replies)) and witnesses <= replies.keys():
             self._check_membership(run_id)
-        return replies | self._query_outdated_owner(request, replies, wait_seconds)
+        return replies
 
     def _update_outdated_servers(self, replies: Mapping[str, api.StatusReply]) -> dict[str, api.StatusReply]:
         """With one site, an answer lasts only if all servers have it. Each gets it from that site when it is asked."""
@@ -253,29 +247,13 @@ class QuorumClient(ServerPool):
         else:
             get_progress = attrgetter("rounds", "is_terminal", "is_cancel_requested", "notice")
             servers = [server for server, reply in replies.items() if get_progress(reply) != get_progress(merged)]
-        request = api.GetStatus(merged.run_id, allow_partial=True)
+        request = api.GetStatus(merged.run_id)
         repeated, _ = self.broadcast_request(servers, request, api.StatusReply)
         return {server: reply for server, reply in repeated.items() if reply.epoch == replies[server].epoch}
 
-    def _query_outdated_owner(
-        self, request: api.GetStatus | api.ResumeRun, replies: Mapping[str, api.StatusReply], wait_seconds: float
-    ) -> dict[str, api.StatusReply]:
-        """A server of protocol version 2 may leave a run to any other, but only one of its own version takes it."""
-        holders = self.members.placement.get_holders(request.run_id)
-        if any(reply.is_terminal or reply.server == server for server, reply in replies.items()):
-            return {}
-        for server, reply in replies.items():
-            if reply.witnesses is None and (owner := reply.server) and owner not in holders:
-                with suppress(UnavailableError, NotFoundError):
-                    if (owned := self.post_request(owner, request, api.StatusReply, wait_seconds)).witnesses is None:
-                        return {owner: owned}
-                reason = describe_upgrade(f"server {server}")
-                return {server: replace(reply, state="paused", reason=reason, server=server)}
-        return {}
-
     @_repeat_for_new_servers
     def read_record(self, run_id: str) -> RunRecord:
-        replies = self.read_statuses(api.GetStatus(run_id, allow_partial=True), run_id)
+        replies = self.read_statuses(api.GetStatus(run_id), run_id)
         records, has_refusal = list[RunRecord](), False
         for server in list(replies):
             try:
@@ -365,7 +343,7 @@ class QuorumClient(ServerPool):
             raise IncompleteListError(f"the list of runs may be outdated: {error}", statuses) from error
 
     def _read_status(self, run_id: str) -> api.RunStatus:
-        return merge_statuses(self.read_statuses(api.GetStatus(run_id, allow_partial=True), run_id))
+        return merge_statuses(self.read_statuses(api.GetStatus(run_id), run_id))
 
     def _read_run_lists(self, count: int, include_unfinished: bool, key: str | None) -> dict[str, api.RunList]:
         placement = self.members.placement
@@ -375,11 +353,9 @@ class QuorumClient(ServerPool):
         run_lists, errors = dict[str, api.RunList](), list[FedmatchError]()
 
         def query_servers(servers: Iterable[str], *, needs_sites: bool) -> str | None:
-            request = api.ListRuns(
-                count, include_unfinished, allow_partial=True, needs_sites=needs_sites, run_id_prefix=key or ""
-            )
-            replies, new_errors = self.broadcast_request(sorted(servers), request, cast(type[_ListReply], _ListReply))
-            run_lists.update({name: api.RunList(r) if isinstance(r, list) else r for name, r in replies.items()})
+            request = api.ListRuns(count, include_unfinished, needs_sites=needs_sites, run_id_prefix=key or "")
+            replies, new_errors = self.broadcast_request(sorted(servers), request, api.RunList)
+            run_lists.update(replies)
             errors.extend(new_errors)
             for other_servers in {reply.servers for reply in run_lists.values()} - {frozenset(), placement.servers}:
                 if not self.members.membership.version:
@@ -399,13 +375,12 @@ class QuorumClient(ServerPool):
 
 
 def _list_witnesses(replies: Mapping[str, api.StatusReply]) -> set[str]:
-    return {name for reply in replies.values() for name in reply.witnesses or ()}
+    return {name for reply in replies.values() for name in reply.witnesses}
 
 
 def _merge_levels(replies: Mapping[str, api.StatusReply]) -> dict[str, int]:
-    """A server of release 0.3.0 names only witnesses that have caught up."""
-    levels = (dict.fromkeys(r.witnesses or (), 2) if r.levels is None else r.levels for r in replies.values())
-    return dict(sorted(item for reply_levels in levels for item in reply_levels.items()))
+    """Return the highest level of each node."""
+    return dict(sorted(item for reply in replies.values() for item in reply.levels.items()))
 
 
 def _get_sites(status: api.RunStatus) -> tuple[str, str]:

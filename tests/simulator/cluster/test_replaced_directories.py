@@ -308,7 +308,7 @@ def test_only_the_site_removes_from_its_data_directory_if_no_server_has_a_direct
             consortium.rebuild_server("server-1")
             await scenario.restart_nodes("server-1")
             assert count_keys(scenario) == 0
-        # A server of release 0.3.0 reports no directory key, even while the site serves.
+        # A rebuilt server reports no directory key until the serving site has sent it again.
         with patch.object(confirmation, "sort_directories", return_value=[]) if is_serving else nullcontext():
             with pytest.raises(UnavailableError, match="nothing was removed"):
                 await consortium.start_steward(SITE, execute_run_removal, [run_id], directory)

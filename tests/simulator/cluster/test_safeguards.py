@@ -105,7 +105,8 @@ async def revert_both_sites(scenario):
 @require_safeguard(
     RecordExchanger._call_sites,
     "    return list_replies()",
-    "    return dict.fromkeys(calls, messages.Merged(record)) | list_replies()",
+    "    levels = dict.fromkeys(self._members.placement.servers, 2)\n"
+    "    return dict.fromkeys(calls, messages.Merged(record, levels)) | list_replies()",
 )
 async def ask_a_server_whose_sites_have_just_gone_silent(scenario):
     run_id = await scenario.submit_queued_run()

@@ -137,7 +137,7 @@ class CatchUp:
         """`has_withdrawals` says that `server` had lost no withdrawal when it sent them, which precedes the pull."""
         self.known_sites |= last_page.known_sites
         self.max_catalog_version = max(self.max_catalog_version, last_page.catalog_version)
-        if last_page.membership_version not in (None, self._members.membership.version):
+        if last_page.membership_version != self._members.membership.version:
             return
         pulls = self._last_pulls = self._pulls
         pulls.history.add_pull(server, last_page)

@@ -49,7 +49,7 @@ class ServerLink:
     server_status: messages.ServerStatus = _UNKNOWN_STATUS
     are_withdrawals_due: asyncio.Event = field(default_factory=asyncio.Event)
     stored_withdrawals: frozenset[messages.WithdrawalKey] | None = None
-    withdrawal_reply: tuple[int, bool | None] | None = None
+    withdrawal_reply: tuple[int, bool] | None = None
     """The site's membership version at the last exchange of withdrawals, and the reply's `is_complete`."""
     announced_progress: _Progress | None = None
     is_catalog_pending: bool = True
@@ -65,11 +65,6 @@ class ServerLink:
     @property
     def is_ready(self) -> bool:
         return self.server_status.is_ready and self.server_status.version == messages.NODE_VERSION
-
-    @property
-    def is_outdated(self) -> bool:
-        """A server of protocol version 2 holds every run, and withdrawals only as the notices of runs."""
-        return self.server_status is not _UNKNOWN_STATUS and self.server_status.version.protocol < 3
 
 
 RequestHandler = Callable[[ServerLink, messages.ServerToSite], Awaitable[messages.SiteToServer | None]]
@@ -156,7 +151,7 @@ class ServerLinks:
         """Send `message` to the servers that hold the run."""
         holders = self._members.placement.get_holders(run_id)
         for name, link in self.links.items():
-            if name in holders or link.is_outdated:
+            if name in holders:
                 self._notify_server(link, message)
                 if not self._is_needed(name):
                     link.connection.probe_peer()
@@ -183,7 +178,7 @@ class ServerLinks:
         holders = {run_id: self._members.placement.get_holders(run_id) for run_id in status.missing_results}
         for name, link in self.links.items():
             link_status = status
-            if holders and not link.is_outdated:
+            if holders:
                 link_status = replace(status, missing_results=tuple(r for r in holders if name in holders[r]))
             if link.is_catalog_outdated:
                 link_status = replace(link_status, is_catalog_outdated=True)
@@ -215,11 +210,11 @@ class ServerLinks:
         link.are_withdrawals_due.clear()
         keys, restrictions = self.catch_up.known_withdrawals, self.catch_up.restrictions.local_keys
         known_keys = keys | restrictions
-        version, is_complete = self._members.membership.version, None
+        version = self._members.membership.version
         with suppress(FedmatchError, OSError):  # The erasure thread logs it.
             # A command may have had a further withdrawal confirmed by the server's previous process.
             keys |= await asyncio.to_thread(read_withdrawal_keys, self._layout)
-        while not link.is_outdated:
+        while True:
             with suppress(UnavailableError):
                 message = messages.Withdrawals(keys, restrictions=restrictions)
                 if isinstance(reply := await link.connection.call(message), messages.Withdrawals):
@@ -227,7 +222,7 @@ class ServerLinks:
                     self._host.registry.suspended_digests |= {key.dataset_digest for key in reply.keys}
                     with suppress(FedmatchError, OSError):  # The erasure thread logs it, and tries again.
                         await asyncio.to_thread(self.catch_up.restrictions.add_reported_keys, reply.restrictions)
-                    is_complete = reply.is_complete
+                    is_complete = bool(reply.is_complete)
                     break
             await asyncio.sleep(_RETRY_SECONDS)
         if link.withdrawal_reply != (version, is_complete):
@@ -238,9 +233,9 @@ class ServerLinks:
 
     async def _replicate_continuously(self, link: ServerLink) -> None:
         def finish_pull(page: messages.Page) -> None:
-            version, is_complete = link.withdrawal_reply or (None, None)
+            version, is_complete = link.withdrawal_reply or (None, False)
             if not link.connection.is_closed and version == self._members.membership.version:
-                self.catch_up.add_pull(link.name, page, page.has_withdrawals if is_complete is None else is_complete)
+                self.catch_up.add_pull(link.name, page, is_complete)
             if self._get_progress(link) != link.announced_progress:
                 self._on_change()
 
@@ -296,7 +291,7 @@ class ServerLinks:
         link.announced_progress = progress
 
         def is_held(run_id: str) -> bool:
-            return link.is_outdated or link.name in self._members.placement.get_holders(run_id)
+            return link.name in self._members.placement.get_holders(run_id)
 
         with host.disk_timer.track_operation():
             page = await asyncio.to_thread(host.ledger.read_page, cursor, host.site, is_held)

@@ -90,7 +90,7 @@ def check_disks_allow_removals(layout: SiteLayout) -> None:
 def _confirm_directory(layout: SiteLayout, directory_id: bytes | None, consequence: str, *, requires_key: bool) -> bool:
     """Return whether a quorum has answered and, if `requires_key`, a reply has the key of `directory_id`.
 
-    Raise `UnavailableError` if another directory has served last. A rebuilt server or one of release 0.3.0 has no key.
+    Raise `UnavailableError` if another directory has served last. A rebuilt server has no key.
     """
     servers, key = ServerPool(layout.directory), get_site_key(read_identity(layout.directory).name)
     request = messages.Withdrawals(frozenset())
@@ -108,6 +108,5 @@ def _publish_keys(layout: SiteLayout, keys: messages.Withdrawals) -> bool:
     egress = Egress(layout.directory, site, DatasetRegistry(layout, site, 1), AuditLog(layout))
     message = egress.authorize_message(keys, "servers")
     replies = servers.broadcast_to_holders(get_site_key(site), message, messages.Withdrawals, messages.WITHDRAWALS_PATH)
-    # A server of release 0.3.0 answers without storing the restrictions.
     holders = {name for name, reply in replies.items() if reply.restrictions >= keys.restrictions}
     return all(has_majority(holders, group) for group in servers.members.placement.get_groups(get_site_key(site)))
