@@ -10,6 +10,7 @@ from pathlib import Path
 
 import anndata
 
+from fedmatch.checksums import append_checksum, has_valid_checksum
 from fedmatch.deploy.local import MANIFEST_NAME, LocalCluster
 from fedmatch.deploy.nodes import get_node_directory, get_start_arguments
 from fedmatch.deploy.ports import PortReservations
@@ -17,7 +18,7 @@ from fedmatch.pki.authority import create_authority, issue_node
 from fedmatch.pki.identity import CA_FILE
 from fedmatch.storage.continuity import write_stamp
 
-RELEASES = ("0.1.0", "0.2.0", "0.3.0")
+RELEASES = ("0.1.0", "0.2.0", "0.3.0", "0.4.0")
 
 
 @dataclass(frozen=True)
@@ -38,6 +39,13 @@ class Archive:
 
     - filtered: by the RNA site's column "gaps"
     - withdrawn: on the unpublished RNA dataset "cohort", from which the donor "patient-0" was then withdrawn
+
+    From 0.4.0 on, there are further unpublished datasets:
+
+    - "tumour" at both sites, with the succeeded run "tumour". The donor floor keeps all 303 RNA cells with the label
+      "Tumour" local, while the normal epithelium is shared
+    - "biopsies" at the protein site, from which "subject-0" was withdrawn. That covered "coded", a copy in which the
+      person is "code-0", and left "rescaled" undecided, a copy with other values in which the person is "case-0"
     """
 
     directory: Path
@@ -69,7 +77,7 @@ def extract_archive(directory, release="0.1.0"):
         file.extractall(directory, filter="tar")
     description = json.loads((directory / "archive.json").read_text())
     for path in directory.rglob("*.json"):
-        path.write_text(path.read_text().replace(description["directory"], json.dumps(str(directory))[1:-1]))
+        _replace_text(path, description["directory"], json.dumps(str(directory))[1:-1])
     for path in directory.rglob(".caught-up"):  # An upgrade keeps the disks, so no node is a copy.
         write_stamp(path.parent)
     _replace_ports(directory)
@@ -78,6 +86,14 @@ def extract_archive(directory, release="0.1.0"):
     return Archive(
         directory, description["run_ids"], description["versions"], list(map(tuple, description["links"])), release
     )
+
+
+def _replace_text(path, old, new):
+    content = path.read_bytes()
+    edited = content.replace(old.encode(), new.encode())
+    if has_valid_checksum(content):
+        edited = append_checksum(edited.rpartition(b',"crc32":')[0] + b"}")
+    path.write_bytes(edited)
 
 
 _RECENT_RESERVATIONS = deque(maxlen=8)

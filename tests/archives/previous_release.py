@@ -6,8 +6,8 @@ import subprocess
 import tarfile
 from pathlib import Path
 
-COMMIT = "fcf24d9"
-"""Release 0.3.0."""
+COMMIT = "4aa17ec"
+"""Release 0.4.0."""
 
 
 def extract_previous_release(directory):

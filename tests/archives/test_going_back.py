@@ -20,7 +20,8 @@ def test_going_back_with_the_mirror_keeps_a_later_withdrawal(tmp_path):
     cluster = archive.get_cluster()
     try:
         start_cluster(cluster)
-        run_command("site", "withdraw", "--directory", directory, "--dataset", "cohort", "--donor", "patient-1")
+        options = ("--dataset", "cohort", "--donor", "patient-1", "--absent-from", "tumour")
+        run_command("site", "withdraw", "--directory", directory, *options)
         expected_names = load_result(directory, run_id).obs_names.tolist()
     finally:
         cluster.stop_processes()

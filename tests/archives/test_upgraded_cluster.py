@@ -84,12 +84,12 @@ def prepare_datasets(archive):
 
 
 def test_datasets_prepared_again_serve_new_runs_and_leave_the_old_results(archive, client):
-    if archive.release == "0.3.0":  # Its datasets serve new runs unchanged.
+    if archive.release >= "0.3.0":  # Its datasets serve new runs unchanged.
         status = client.wait_for_run(client.submit_run(*SIDES).run_id, timeout_seconds=TIMEOUT_SECONDS)
         assert status.state == "succeeded", status.reason
     outdated_plan = client.plan_run(*SIDES)
     # A dataset of 0.3.0 is superseded only if its lineage calls change. The RNA dataset has too few genes for calls.
-    superseded_sides = ("protein",) if archive.release == "0.3.0" else SIDES
+    superseded_sides = {"0.3.0": ("protein",), "0.4.0": ()}.get(archive.release, SIDES)
     prepare_datasets(archive)
 
     def is_published(side):
@@ -100,7 +100,10 @@ def test_datasets_prepared_again_serve_new_runs_and_leave_the_old_results(archiv
     status = client.wait_for_run(client.submit_run(*SIDES).run_id, timeout_seconds=TIMEOUT_SECONDS)
     assert status.state == "succeeded", status.reason
     status = client.wait_for_run(client.submit_plan(outdated_plan).run_id, timeout_seconds=TIMEOUT_SECONDS)
-    assert (status.state, "submit the run again" in status.reason) == ("refused", True)
+    if superseded_sides:
+        assert (status.state, "submit the run again" in status.reason) == ("refused", True)
+    else:
+        assert status.state == "succeeded", status.reason
     for run_name, site in archive.list_results():
         actual = load_result(archive.get_node_directory(site), archive.run_ids[run_name])
         assert_same_export(actual, archive.read_export(run_name, site))

@@ -42,6 +42,7 @@ format_version = 2
 [dataset.table]
 min_metacell_donors = 1
 """
+TUMOUR_LINEAGES = "T,NK,B,myeloid,epithelial,endothelial,stromal"
 
 
 def run_command(*arguments, check=True):
@@ -64,6 +65,7 @@ def write_sources(directory):
         links = list(pd.read_csv(Path(simulated, "links.csv")).itertuples(index=False, name=None))
     frequent_genes = rna.var_names[np.argsort(-rna.X.getnnz(axis=0), kind="stable")[:150]]
     rna = rna[:, rna.var_names.isin([*frequent_genes, *(gene for _, gene in links)])].copy()
+    biopsies = protein[3::10].copy()
     protein, table, rna, cohort = protein[::2].copy(), protein[1::10], rna[::2].copy(), rna[1::2].copy()
     cohort.obs["donor"] = [f"patient-{code}" for code in cohort.obs["donor"].cat.codes]
     protein.X[7] = 0
@@ -74,7 +76,40 @@ def write_sources(directory):
     rna.write_h5ad(directory / "rna.h5ad")
     cohort.write_h5ad(directory / "cohort.h5ad")
     table.to_df().to_csv(directory / "protein.csv", index_label="cell")
+    write_biopsies(directory, biopsies)
+    write_tumours(directory)
     return links
+
+
+def write_biopsies(directory, biopsies):
+    """Write the same cells three times: with ids, with pseudonyms, and with further pseudonyms and other values."""
+    codes = biopsies.obs["donor"].cat.codes
+    for name, prefix, factor in (("biopsies", "subject", 1), ("coded", "code", 1), ("rescaled", "case", 3)):
+        copy = biopsies.copy()
+        copy.X, copy.obs["donor"] = factor * copy.X, [f"{prefix}-{code}" for code in codes]
+        copy.write_h5ad(directory / f"{name}.h5ad")
+
+
+def write_tumours(directory):
+    """Write a pair in which each RNA donor's carcinoma has a profile of its own, unlike the normal epithelium."""
+    with tempfile.TemporaryDirectory() as simulated:
+        run_command("simulate", "--cells", 2400, "--seed", 1, "--scenario", "tumour", "--output", simulated)
+        protein, rna = (anndata.read_h5ad(Path(simulated, f"{side}.h5ad")) for side in SIDES)
+    is_named = ~rna.var_names.str.startswith("GENE")
+    rna = rna[:, is_named | (np.arange(rna.n_vars) < 100)].copy()
+    counts, donors = rna.X.toarray(), rna.obs["donor"].cat.codes.to_numpy()
+    is_epithelial = (rna.obs["label"] == "Tumour").to_numpy()
+    is_clonal = is_epithelial & (np.arange(rna.n_obs) % 4 > 0)
+    rna.obs["label"] = np.where(is_epithelial & ~is_clonal, "Normal epithelium", rna.obs["label"])
+    genes, random = np.flatnonzero(rna.var_names.str.startswith("GENE")), np.random.default_rng(1)
+    profiles = random.lognormal(-1.2, 1.5, (donors.max() + 1, len(genes)))
+    counts[np.ix_(is_clonal, genes)] = random.poisson(profiles[donors[is_clonal]])
+    epithelial_genes = rna.var_names.get_indexer(["KRT8", "KRT18", "KRT19", "EPCAM"])
+    counts[np.ix_(is_clonal, epithelial_genes)] = random.poisson(4, (is_clonal.sum(), len(epithelial_genes)))
+    rna.X = type(rna.X)(counts)
+    for side, cells in zip(SIDES, (protein, rna), strict=True):
+        cells.obs["donor"] = [f"tumour-{code}" for code in cells.obs["donor"].cat.codes]
+        cells.write_h5ad(directory / f"tumour-{side}.h5ad")
 
 
 def find_free_port():
@@ -171,6 +206,36 @@ def withdraw_donor(root, client):
     return {"withdrawn": status.run_id}
 
 
+def match_tumours(root, client):
+    """Return the id of a run whose RNA dataset keeps most of its carcinoma local, because of the donor floor."""
+    datasets = {f"{side}_dataset": "tumour" for side in SIDES}
+    for side in SIDES:
+        directory = root / "nodes" / side
+        options = ("--directory", directory, "--side", side, "--name", "tumour", "--donor-column", "donor")
+        source = root / "sources" / f"tumour-{side}.h5ad"
+        run_command("site", "prepare", source, *options, "--lineages", TUMOUR_LINEAGES)
+        (directory / "policy.toml").write_text(POLICY.replace('["cells"]', '["cells", "tumour"]'))
+    wait_until(lambda: is_ready(client, **datasets))
+    status = client.wait_for_run(client.submit_run(*SIDES, **datasets).run_id)
+    assert status.state == "succeeded", status
+    for side in SIDES:
+        (root / "nodes" / side / "policy.toml").write_text(POLICY)
+    wait_until(lambda: is_ready(client))
+    return {"tumour": status.run_id}
+
+
+def withdraw_from_copies(root):
+    """Withdraw a donor from "biopsies". That covers the dataset "coded", and leaves "rescaled" undecided."""
+    directory = root / "nodes" / "protein"
+    for name in ("biopsies", "coded", "rescaled"):
+        options = ("--directory", directory, "--side", "protein", "--name", name, "--donor-column", "donor")
+        run_command("site", "prepare", root / "sources" / f"{name}.h5ad", *options, "--lineages", "none")
+    options = ("--directory", directory, "--dataset", "biopsies", "--donor", "subject-0")
+    run_command("site", "withdraw", *options, check=False)  # It exits with 2.
+    assert len(list(directory.glob("withdrawals/*"))) == 2
+    assert len(list(directory.glob("undecided-searches/*"))) == 1
+
+
 def interrupt_runs(client, processes):
     """Return the ids of a cancelled run, and of a run that the RNA site's exit has paused after a committed round."""
     shard = processes["shard-1"]
@@ -201,7 +266,7 @@ def write_outputs(root, run_ids):
         for side in SIDES:
             options = ("--directory", shutil.copytree(root / "nodes" / side, Path(copies, side)))
             run_command("site", "confirm-withdrawals", *options, "--yes")
-            exports = [(name, "h5ad") for name in ("released", "succeeded", "filtered", "withdrawn")]
+            exports = [(name, "h5ad") for name in ("released", "succeeded", "filtered", "withdrawn", "tumour")]
             exports += [("removed_by_steward", "h5ad")] if side == "rna" else []
             exports += [("released", "csv"), ("released", "parquet")] if side == "protein" else []
             for name, suffix in exports:
@@ -228,6 +293,8 @@ def write_archive(archive_path):
             client = fedmatch.Client(root)
             wait_until(lambda: is_ready(client))
             run_ids = complete_runs(root, client, links) | withdraw_donor(root, client)
+            run_ids |= match_tumours(root, client)
+            withdraw_from_copies(root)
             run_ids |= interrupt_runs(client, processes)
             versions = {name: client.get_status(run_id).version for name, run_id in run_ids.items()}
         finally:

@@ -13,14 +13,14 @@ from fedmatch.site.storage.catalog import find_registration, register_dataset, r
 from fedmatch.site.storage.datasets import list_stored_directories, open_dataset
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.tombstones import list_withdrawals
-from tests.archives.archive import RELEASES, extract_archive
+from tests.archives.archive import extract_archive
 from tests.datasets.preparation.fixtures import generate_counts
 from tests.site.sites import create_site, prepare_counts, remove_servers
 
 
 @pytest.mark.parametrize("is_repeated", [False, True])
 def test_lost_predecessor_fails_no_withdrawal_and_is_searched_when_it_returns(tmp_path, is_repeated):
-    archive = extract_archive(tmp_path / "archive", RELEASES[-1])
+    archive = extract_archive(tmp_path / "archive", "0.3.0")
     layout, run_id = remove_servers(load_layout(archive.get_node_directory("rna"))), archive.run_ids["released"]
     first = find_registration(layout, "cells")
     dataset = open_dataset(layout, first.info.digest)
