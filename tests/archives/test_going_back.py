@@ -30,5 +30,6 @@ def test_going_back_with_the_mirror_keeps_a_later_withdrawal(tmp_path):
     mirror_directory = load_layout(directory.rename(tmp_path / "upgraded")).mirror_directory
     options = ("--directory", directory)
     run_previous_command("restore", tmp_path / "rna.zip", *options, "--mirror", mirror_directory)
+    run_previous_command("site", "confirm-withdrawals", *options, "--yes")
     run_previous_command("site", "export", run_id, *options, "--output", tmp_path / "export.h5ad")
     assert anndata.read_h5ad(tmp_path / "export.h5ad").obs_names.tolist() == expected_names
