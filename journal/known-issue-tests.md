@@ -37,5 +37,9 @@ An independent review of the changed tests found these weaker than before.
 | The workload's steward confirms the withdrawals of a restored site, even if two servers only restarted | `xfail` in `tests/server/test_catch_up.py` |
 | `make faults` could succeed without the cluster `volumes` | Only with `--skip-volumes` |
 
-Two exceptions of the fault checker remain wider than necessary. After a site's first fault that can destroy both copies, a loss
-that any later fault finds is excused too. And after a withdrawal or a removal, an undelivered release may give any reason.
+Two exceptions of the fault checker were then wider than necessary, and both are removed.
+
+| Exception | Now |
+|---|---|
+| After a site's first fault that can destroy both copies, a loss that any later fault found was excused | The injector verifies the files before and after each fault. Only the fault that destroyed a file's last copy excuses it, and a damaged first copy counts only until its repair is due |
+| After a withdrawal or a removal, an undelivered release could give any reason | A refusal must name that erasure. The last remainder was that a scenario's release could stay pending for any reason; now a fault of one of its sites or of a server must overlap it |

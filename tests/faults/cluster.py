@@ -26,9 +26,9 @@ from fedmatch.site.storage.catalog import register_dataset
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.storage.files import write_file
 from fedmatch.transport.config import NodeConfig, ServerAddress, load_node_config, write_node_config
+from tests.faults import gate
 from tests.faults.defects import DEFECTS_FILE_NAME
 from tests.faults.disks import get_mirror_directory
-from tests.faults.gate import HELD_FILE_NAME
 from tests.faults.network import Network, get_relays_path
 from tests.faults.volumes import Volume, enter_mount_namespace
 
@@ -86,19 +86,9 @@ class RecordedNode:
         finally:
             resource.prlimit(self.process.pid, resource.RLIMIT_FSIZE, limits)
 
-    @contextmanager
-    def hold_messages(self, stage, message_type, first_round_index=1):
-        """Hold each `message_type` at `stage`, "request" or "reply". This needs the launcher "gate".
-
-        Yields a function that returns the run id of each message held so far.
-        """
-        path, held_path = self.directory / f"hold-{stage}", self.directory / HELD_FILE_NAME
-        held_path.write_text("")
-        write_file(path, f"{message_type} {first_round_index}".encode())
-        try:
-            yield lambda: held_path.read_text().split()
-        finally:
-            path.unlink()
+    def hold_messages(self, *arguments, **options):
+        """This needs the launcher "gate"."""
+        return gate.hold_messages(self.directory, *arguments, **options)
 
     def close(self):
         if self.process is not None:

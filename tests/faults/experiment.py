@@ -31,6 +31,10 @@ class Experiment(NamedTuple):
     has_releases: bool = True
     isolated_count: int = 0
     """How many of the first faults are injected one at a time."""
+    held_count: int = 0
+    """How many of the first faults, which must be kills and stops, hit a node at a held message of a round."""
+    pause_seconds: float = 0.0
+    """Between two runs of each client."""
 
 
 def run_experiment(experiment, directory):
@@ -47,7 +51,7 @@ def run_experiment(experiment, directory):
                 list_site_names(experiment.site_count),
                 experiment.server_count,
                 experiment.shard_count,
-                launcher="process_faults",
+                launcher="gated_process_faults" if experiment.held_count else "process_faults",
                 round_deadline_seconds=ROUND_DEADLINE_SECONDS,
             )
         )
@@ -88,6 +92,7 @@ def run_experiment(experiment, directory):
         job_count = 3 * experiment.concurrency // 2
         load_arguments = ["load", "--cluster", cluster.directory, "--seed", experiment.seed, "--jobs", job_count]
         load_arguments += ["--concurrency", experiment.concurrency, "--sample-size", experiment.sample_size]
+        load_arguments += ["--pause-seconds", experiment.pause_seconds]
         load_arguments += [] if experiment.has_releases else ["--no-releases"]
         writer = RecordWriter("injector", "injector", open_record("injector").fileno())
         client_writer = RecordWriter("injector", "client", open_record("injector-client").fileno())
@@ -100,9 +105,7 @@ def run_experiment(experiment, directory):
         print_stage(f"injecting {len(experiment.faults)} faults")
         injector.save_reference_state()
         load = start_tool("client", *load_arguments)
-        injector.inject_faults(
-            experiment.faults, experiment.seed, experiment.interval_seconds, experiment.isolated_count
-        )
+        injector.inject_faults(experiment)
         print_stage("waiting for the runs in flight")
         load.terminate()
         injector.confirm_withdrawals_until_exit(load)

@@ -6,12 +6,17 @@ import re
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from functools import partial
+
+import psutil
 
 from fedmatch.protocol.api import MAX_LIST_COUNT
 from tests.faults.catch_up_scenarios import CATCH_UP_SCENARIOS
 from tests.faults.disks import back_up_disks
+from tests.faults.fault_model import FaultModel
 from tests.faults.file_datasets import prepare_file_dataset
+from tests.faults.gate import list_held_messages
 from tests.faults.membership_faults import MEMBERSHIP_FAULTS, MEMBERSHIP_SCENARIOS, copy_membership_if_needed
 from tests.faults.node_faults import NODE_FAULTS, SHARD_LINK_FAULTS, Fault
 from tests.faults.researcher import Researcher
@@ -20,6 +25,7 @@ from tests.faults.steward import Steward
 from tests.faults.storage_faults import STORAGE_FAULTS
 from tests.faults.volume_faults import VOLUME_FAULTS, VOLUME_SCENARIOS
 from tests.faults.worker_faults import SITES_WITH_WORKERS, WORKER_FAULTS
+from tests.system.commands import wait_until
 
 
 def _list_kinds(node_faults, scenarios):
@@ -59,12 +65,19 @@ def is_in_round(node):
     return bool(times) and time.time() - float(times[-1]) < 0.1
 
 
+def _is_running(process):
+    try:
+        return psutil.Process(process.pid).status() not in (psutil.STATUS_STOPPED, psutil.STATUS_ZOMBIE)
+    except psutil.NoSuchProcess:
+        return False
+
+
 class Injector:
     def __init__(self, cluster, writer, client_writer, jobs, deadline_seconds):
         self._cluster, self._writer, self._client_writer = cluster, writer, client_writer
         self._jobs, self._deadline_seconds = jobs, deadline_seconds
         self._steward = Steward(cluster, writer)
-        self._active_faults, self._datasets = {}, {}
+        self._active_faults, self._datasets, self._model = {}, {}, FaultModel()
 
     def _create_researcher(self, timeout_seconds):
         deadline = time.monotonic() + timeout_seconds
@@ -96,17 +109,21 @@ class Injector:
         for node in self._cluster.nodes.values():
             back_up_disks(node)
 
-    def inject_faults(self, faults, seed, interval_seconds, isolated_count):
-        """Inject each (kind, role) of `faults`, the first `isolated_count` one at a time, until all have ended."""
-        generator, has_ended = random.Random(seed), threading.Event()
+    def inject_faults(self, experiment):
+        """Inject each (kind, role) of the experiment's faults, and wait until all have ended."""
+        generator, has_ended = random.Random(experiment.seed), threading.Event()
         with ThreadPoolExecutor(_MAX_CONCURRENT_FAULTS + 1) as executor:
-            exports = executor.submit(self._export_continuously, random.Random(seed), has_ended)
+            exports = executor.submit(self._export_continuously, random.Random(experiment.seed), has_ended)
             try:
-                for index, (kind, role) in enumerate(faults):
-                    time.sleep(generator.uniform(0, 2 * interval_seconds))
+                for index, (kind, role) in enumerate(experiment.faults):
+                    time.sleep(generator.uniform(0, 2 * experiment.interval_seconds))
                     fault_generator, dataset = random.Random(generator.random()), self._datasets.get(index)
-                    self._start_fault(kind, role, fault_generator, executor, index < isolated_count, dataset)
-                    if index < isolated_count:
+                    is_isolated = index < experiment.isolated_count
+                    if index < experiment.held_count:
+                        self._start_fault_at_held_message(kind, role, fault_generator, executor)
+                    else:
+                        self._start_fault(kind, role, fault_generator, executor, is_isolated, dataset)
+                    if is_isolated:
                         self._wait_for_faults()
                 self._wait_for_faults()
             finally:
@@ -129,6 +146,7 @@ class Injector:
         ended_names = [name for name, fault in self._active_faults.items() if fault.done()]
         for name in ended_names:
             self._active_faults.pop(name).result()
+            self._model.end_fault(name, time.monotonic())
         for node in self._cluster.nodes.values():
             if node.name not in self._active_faults and node.process.poll() is not None:
                 self._writer.write_event("exit", target=node.name, code=node.process.returncode)
@@ -150,37 +168,69 @@ class Injector:
     def _start_fault(self, kind, role, generator, executor, is_isolated, dataset):
         create_fault = partial(self._create_fault, kind, generator, is_isolated=is_isolated)
         if kind in _SCENARIOS:
-            nodes, job = self._select_scenario_nodes(_SCENARIOS[kind].server_count, dataset, generator.random())
+            nodes, job = self._select_scenario_nodes(kind, dataset, generator.random(), is_isolated)
             protein, rna, *servers = map(create_fault, nodes)
             researcher = self._create_researcher(_SCENARIOS[kind].timeout_seconds)
             future = executor.submit(_SCENARIOS[kind].inject, Scenario(protein, rna, servers, job, researcher, dataset))
         else:
-            nodes = self._select_nodes(partial(self._list_targets, kind, role), generator.random())
+            nodes = self._select_nodes(kind, partial(self._list_targets, kind, role), generator.random(), is_isolated)
             future = executor.submit(_SINGLE_NODE_FAULTS[kind][0], create_fault(nodes[0]))
+        self._add_fault(kind, nodes, future)
+
+    def _add_fault(self, kind, nodes, future):
         self._active_faults.update(dict.fromkeys((node.name for node in nodes), future))
+        self._model.start_fault(kind, nodes, time.monotonic())
+
+    def _start_fault_at_held_message(self, kind, role, generator, executor):
+        """Hit a site or a shard that holds a message of a round, or the server that waits for its reply."""
+        holders = self._cluster.list_nodes("shard" if role == "shard" else "site")
+
+        def find_target():
+            self.restart_exited_nodes()
+            names = (
+                sender if role == "server" else holder.name
+                for holder in holders
+                if holder.name not in self._active_faults
+                for _, sender in list_held_messages(holder.directory)
+            )
+            return next((self._cluster.nodes[name] for name in names if name not in self._active_faults), None)
+
+        with ExitStack() as stack:
+            for holder in holders:
+                stack.enter_context(holder.hold_messages("request", "Solve" if role == "shard" else "Step"))
+            node = wait_until(find_target)
+            start_time, process = time.time(), node.process
+            future = executor.submit(_SINGLE_NODE_FAULTS[kind][0], self._create_fault(kind, generator, node))
+            self._add_fault(kind, [node], future)
+            wait_until(lambda: future.done() or not _is_running(process))
+            self._writer.write_event("held-message", target=node.name, role=role, start_time=start_time)
 
     def _list_targets(self, kind, role):
         nodes = self._cluster.list_nodes(role)
         return [[node] for node in nodes if kind not in WORKER_FAULTS or node.name in SITES_WITH_WORKERS]
 
-    def _select_scenario_nodes(self, server_count, dataset, draw):
-        """Return the two sites of a job followed by `server_count` servers, and that job."""
-        jobs = [dataset.job] if dataset else self._jobs
+    def _select_scenario_nodes(self, kind, dataset, draw, is_isolated):
+        """Return the two sites of a job followed by the scenario's servers, and that job."""
+        jobs, server_count = [dataset.job] if dataset else self._jobs, _SCENARIOS[kind].server_count
 
         def list_groups():
             servers = self._cluster.list_nodes("server")
             server_groups = [servers] if server_count is None else list(itertools.combinations(servers, server_count))
             return [[*map(self._cluster.nodes.get, job[:2]), *group] for job in jobs for group in server_groups]
 
-        nodes = self._select_nodes(list_groups, draw)
+        nodes = self._select_nodes(kind, list_groups, draw, is_isolated)
         return nodes, next(job for job in jobs if job[:2] == (nodes[0].name, nodes[1].name))
 
-    def _select_nodes(self, list_groups, draw):
-        """Wait for a group of nodes that has no active fault and whose first node is in a round."""
+    def _is_within_model(self, kind, nodes):
+        return self._model.allows_fault(kind, nodes, len(self._cluster.list_nodes("server")), time.monotonic())
+
+    def _select_nodes(self, kind, list_groups, draw, is_isolated):
+        """Wait for a group of nodes that has no active fault, may have this one, and whose first node is in a round."""
         deadline = time.monotonic() + _TARGET_TIMEOUT_SECONDS
         while True:
             self.restart_exited_nodes()
             free_groups = [nodes for nodes in list_groups() if all(n.name not in self._active_faults for n in nodes)]
+            free_groups = [nodes for nodes in free_groups if is_isolated or self._is_within_model(kind, nodes)]
             targets = {node for node in {g[0] for g in free_groups} if time.monotonic() > deadline or is_in_round(node)}
             free_groups = [nodes for nodes in free_groups if nodes[0] in targets]
             if free_groups and len(set(self._active_faults.values())) < _MAX_CONCURRENT_FAULTS:

@@ -93,6 +93,7 @@ class Load:
             if self._ended_run_ids:
                 run_id = generator.choice(self._ended_run_ids[-200:])
                 researcher.call_client("status", run_id, lambda run_id=run_id: researcher.client.get_status(run_id))
+            time.sleep(self._options.pause_seconds)
 
     def _record_lists(self):
         while time.monotonic() < self._stop_time:
@@ -138,6 +139,7 @@ def main():
     parser.add_argument("--seconds", type=float, default=float("inf"))
     parser.add_argument("--drain-seconds", type=float, default=240.0)
     parser.add_argument("--concurrency", type=int, default=40)
+    parser.add_argument("--pause-seconds", type=float, default=0.0, help="between two runs of each client")
     parser.add_argument("--jobs", type=int, default=60, help="the number of distinct specs")
     parser.add_argument("--sample-size", type=int, default=DEFAULT_SAMPLE_SIZE, help="of every second job")
     parser.add_argument("--no-releases", action="store_true", help="request no labels or genes")

@@ -6,6 +6,7 @@ Times are wall-clock times of different hosts and are compared only with a toler
 
 import gzip
 import hashlib
+import lzma
 import os
 import threading
 import time
@@ -66,13 +67,13 @@ class Process:
 
 
 def load_record(directory):
-    """Return the processes of all .jsonl and .jsonl.gz files under `directory`, by start time.
+    """Return the processes of all .jsonl, .jsonl.gz and .jsonl.xz files under `directory`, by start time.
 
     A file may have been copied more than once; the longest copy of each process is used.
     """
     copies = []
-    for path in sorted([*directory.rglob("*.jsonl"), *directory.rglob("*.jsonl.gz")]):
-        data = gzip.decompress(path.read_bytes()) if path.suffix == ".gz" else path.read_bytes()
+    for path in sorted([*directory.rglob("*.jsonl"), *directory.rglob("*.jsonl.[gx]z")]):
+        data = {".jsonl": bytes, ".gz": gzip.decompress, ".xz": lzma.decompress}[path.suffix](path.read_bytes())
         process = None
         for line in data.splitlines():
             try:

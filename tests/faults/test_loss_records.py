@@ -191,3 +191,14 @@ def test_export_may_fail_only_for_a_loss_that_an_erasure_makes_final(steps, text
 def test_refusal_of_a_release_must_name_an_earlier_erasure(steps, state, text, violation_count):
     release = {"node": "client", "event": "release", "run": RUN_ID, "kind": "labels", "state": state, "text": text}
     assert len(list(exports.check_releases_are_delivered_and_kept(create_history(*steps, release)))) == violation_count
+
+
+@pytest.mark.parametrize(
+    ("steps", "violation_count"),
+    [([WITHDRAWAL], 1), ([{"event": "fault", "kind": "withdrawal-during-run"}], 1), ([create_loss("kill")], 0)],
+)
+def test_release_of_a_scenario_may_stay_pending_only_during_a_fault(steps, violation_count):
+    fields = {"event": "release", "run": RUN_ID, "kind": "labels", "state": "pending", "text": "", "time": 60}
+    history = create_history(*steps)
+    history.list_events("client", "release").append(fields | {"node": "injector", "start_time": 0})
+    assert len(list(exports.check_releases_are_delivered_and_kept(history))) == violation_count

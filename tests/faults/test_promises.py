@@ -1,11 +1,11 @@
-"""A short fault experiment, and proof that each check fails on a doctored copy of its record."""
+"""Each check fails on a doctored copy of a stored record."""
 
 import copy
 
 import pytest
 
 from fedmatch.cli.withdraw import _UNCONFIRMED_MESSAGE
-from tests.faults.checker import OPERATION_TOTALS, count_coverage, find_violations, list_mid_round_faults
+from tests.faults.checker import find_violations
 from tests.faults.checks import (
     CHECKS,
     answers,
@@ -20,30 +20,11 @@ from tests.faults.checks import (
     storage,
     withdrawals,
 )
-from tests.faults.experiment import Experiment, run_experiment
 from tests.faults.history import History
 from tests.faults.record import load_record
+from tests.faults.stored_record import RECORD_DIRECTORY
 from tests.faults.test_loss_records import format_backup_error
 
-FAULTS = [
-    ("kill", "server"),
-    ("kill", "site"),
-    ("stop", "shard"),
-    ("full-disk", "server"),
-    ("partition-outbound", "site"),
-    ("kill", "shard"),
-    ("corrupt-files", "site"),
-    ("partition-inbound", "server"),
-    ("full-disk", "site"),
-    ("old-disk", "server"),
-    ("stop", "site"),
-    ("empty-disk-and-mirror", "site"),
-    ("empty-disk", "server"),
-    ("old-disk", "site"),
-    ("withdrawal-during-run", "site"),
-    ("corrupt-single-copies", "site"),
-    ("restore-after-label-correction", "site"),
-]
 OTHER_DIGEST = "0" * 12
 LOST_RELEASE = {"event": "release", "kind": "other", "state": "delivered"}
 PENDING_RELEASE = LOST_RELEASE | {"state": "pending", "text": ""}
@@ -52,29 +33,12 @@ LATE_TIME = 4e9
 
 
 @pytest.fixture(scope="module")
-def record(tmp_path_factory):
-    experiment = Experiment(
-        FAULTS,
-        seed=0,
-        site_count=4,
-        server_count=2,
-        shard_count=2,
-        cell_count=4000,
-        concurrency=6,
-        interval_seconds=1.0,
-        sample_size=200,
-    )
-    return load_record(run_experiment(experiment, tmp_path_factory.mktemp("promises")))
+def record():
+    return load_record(RECORD_DIRECTORY)
 
 
-def test_promises_hold_under_faults(record):
-    history = History(record)
-    assert find_violations(history) == {}
-    totals = count_coverage(history)
-    assert totals["faults"] == len(FAULTS)
-    assert totals["sampled_summaries"] and totals["delivered_releases"]
-    assert all(totals[name] for name in OPERATION_TOTALS), totals
-    assert {fault["role"] for fault in list_mid_round_faults(history)} == {"site", "server", "shard"}
+def test_stored_record_has_no_violation(record):
+    assert find_violations(History(record)) == {}
 
 
 class RecordEditor:

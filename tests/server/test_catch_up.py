@@ -88,7 +88,9 @@ def restore_node(cluster, name, backup_path):
 
 
 def complete_run(cluster):
-    return cluster.wait_for_end(cluster.client.submit_run(*SIDES).run_id)
+    status = cluster.wait_for_end(cluster.client.submit_run(*SIDES).run_id)
+    assert status.state == "succeeded", status
+    return status
 
 
 def test_runs_go_on_with_one_server_down_until_both_sites_restart(cluster):
@@ -96,7 +98,7 @@ def test_runs_go_on_with_one_server_down_until_both_sites_restart(cluster):
     kill_nodes(cluster, "server-1", "rna")
     start_nodes(cluster, "rna")
     wait_for_sites(cluster, SERVERS[1:], SIDES)
-    assert complete_run(cluster).state == "succeeded"
+    complete_run(cluster)
     kill_nodes(cluster, "protein")
     start_nodes(cluster, "protein")
     wait_for_sites(cluster, SERVERS[1:], SIDES)
@@ -106,7 +108,7 @@ def test_runs_go_on_with_one_server_down_until_both_sites_restart(cluster):
     cluster.start_processes()
     assert cluster.wait_for_end(run_id).state == "succeeded"
     kill_nodes(cluster, "server-1", "server-2")
-    assert complete_run(cluster).state == "succeeded"
+    complete_run(cluster)
     assert len(cluster.client.list_runs()) == 4
 
 
@@ -250,7 +252,7 @@ def test_restored_site_stays_restored_until_it_has_pulled_every_server(cluster, 
     restore_node(cluster, "protein", tmp_path / "site.zip")
     start_nodes(cluster, "protein")
     wait_for_sites(cluster, SERVERS[1:], SIDES)
-    assert complete_run(cluster).state == "succeeded"
+    complete_run(cluster)
     assert load_result(layout.directory, run_id).n_obs
     check_site_is_current(layout)
     kill_nodes(cluster, "rna")

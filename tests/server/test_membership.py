@@ -21,8 +21,10 @@ from fedmatch.protocol.placement import Placement
 from fedmatch.storage.ledger import LEDGER_FILE_NAME
 from fedmatch.transport.config import NodeConfig
 from fedmatch.transport.servers import ServerPool
+from tests.faults.gate import hold_messages
 from tests.server.test_catch_up import call_until_available
 from tests.system.commands import run_command, run_json_command, wait_until
+from tests.system.gated_node import restart_with_gate
 
 SITES = ("protein-1", "rna-1")
 
@@ -106,8 +108,10 @@ def count_owners_of_a_burst(cluster):
     """Return how many of 40 simultaneous runs, each from its own client, each server owns."""
     clients = [Client(cluster.directory) for _ in range(40)]
     plans = [client.plan_run(*SITES) for client in clients]
+    site_directory = restart_with_gate(cluster, "rna-1")
     complete_run(clients[0])  # The sites have then seen that the shard serves all three servers.
-    with ThreadPoolExecutor(len(clients)) as executor:
+    # The balancer counts unfinished runs, so none may end during the burst.
+    with hold_messages(site_directory, "reply", "Step", 0), ThreadPoolExecutor(len(clients)) as executor:
         statuses = list(executor.map(Client.submit_plan, clients, plans))
     for plan in plans:
         clients[0].cancel_run(plan.run_id)

@@ -3,7 +3,6 @@
 import json
 import shutil
 import subprocess
-import time
 from pathlib import Path
 
 import anndata
@@ -16,7 +15,9 @@ from fedmatch.deploy.local import LocalCluster
 from fedmatch.errors import InputError, NotFoundError, UnavailableError
 from fedmatch.site.export import load_result
 from fedmatch.synthetic.truth import get_links
+from tests.faults.gate import hold_messages
 from tests.system.commands import run_command, run_json_command, wait_until
+from tests.system.gated_node import restart_with_gate
 
 SITES = ("protein-1", "rna-1")
 
@@ -84,22 +85,12 @@ def test_repeated_submit_starts_one_run(client):
 
 @pytest.mark.parametrize("name", ["protein-1", "rna-1", "server-1", "shard-1"])
 def test_kill_in_mid_run_gives_the_same_version(cluster, client, reference, name):
-    # The run advances only while the shard is resumed, so the kill always comes between its first and last round.
-    shard = cluster.find_process("shard-1")
-    shard.suspend()
-    run_id = client.submit_run(*SITES).run_id
-
-    def advance_briefly():
-        shard.resume()
-        time.sleep(0.003)
-        shard.suspend()
-        return client.get_status(run_id).rounds >= 1
-
-    wait_until(advance_briefly)
-    assert not client.get_status(run_id).is_terminal
-    kill_process(cluster, name)
-    if name != "shard-1":
-        shard.resume()
+    with hold_messages(restart_with_gate(cluster, "rna-1"), "request", "Accept") as list_held_runs:
+        run_id = client.submit_run(*SITES).run_id
+        wait_until(lambda: run_id in list_held_runs())
+        status = client.get_status(run_id)
+        assert (status.rounds, status.is_terminal) == (1, False)
+        kill_process(cluster, name)
     process = subprocess.Popen(cluster.processes[name].command, stderr=subprocess.DEVNULL)
     status = client.wait_for_run(run_id, timeout_seconds=120)
     assert (status.state, status.version) == ("succeeded", reference.version)

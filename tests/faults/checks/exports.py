@@ -2,6 +2,8 @@
 
 import math
 
+from tests.faults.history import RECOVERY_SECONDS
+
 
 def check_exports_equal_their_references(history):
     references = {}
@@ -61,9 +63,12 @@ def _describe_erasures(history, release):
 
 
 def _is_release_prevented(history, release):
-    """A refusal must name an erasure that has occurred. A scenario does not wait for a delivery."""
+    """A refusal must name an erasure that has occurred. A scenario's time may expire while a fault delays it."""
     if release["state"] == "pending":
-        return release["node"] == "injector"
+        nodes = {*history.get_sites(release["run"]), *(process.node for process in history.list_processes("server"))}
+        period = release["start_time"], release["time"]
+        is_delayed = not all(history.was_undisturbed(node, *period) for node in nodes)
+        return release["node"] == "injector" and (is_delayed or period[1] - period[0] < RECOVERY_SECONDS)
     return release["text"].startswith(tuple(_describe_erasures(history, release)))
 
 
