@@ -10,7 +10,7 @@ import pytest
 
 import fedmatch
 from fedmatch.deploy.consortium import start_cluster
-from fedmatch.errors import InputError, UnavailableError
+from fedmatch.errors import InputError, PolicyError, UnavailableError
 from fedmatch.protocol.records import RunRequest
 from fedmatch.protocol.spec import SIDES
 from fedmatch.site.export import load_result
@@ -55,17 +55,26 @@ def test_paused_run_ends(archive, client):
     assert status.state == "failed"
 
 
-def test_old_run_accepts_new_releases(archive, client):
-    run_id, genes = archive.run_ids["succeeded"], [gene for _, gene in archive.links[:2]]
+def test_old_run_accepts_a_label_transfer(archive, client):
+    run_id = archive.run_ids["succeeded"]
     policy_path = archive.get_node_directory("rna") / "policy.toml"
     policy = policy_path.read_text()
     policy_path.write_text(policy.replace("min_metacell_donors = 1", "min_metacell_donors = 5"))
     client.transfer_labels(run_id, "label")
-    client.impute_genes(run_id, genes)
     policy_path.write_text(policy)
-    result = load_result(archive.get_node_directory(SIDES[0]), run_id)
-    assert result.obs["match_label"].notna().any()
-    assert result.obsm["match_imputed"].columns.tolist() == genes
+    assert load_result(archive.get_node_directory("protein"), run_id).obs["match_label"].notna().any()
+
+
+def test_old_run_releases_genes_only_if_its_dataset_has_caps_and_noise(archive, client):
+    run_id, genes = archive.run_ids["succeeded"], [gene for _, gene in archive.links[:2]]
+    if archive.release < "0.3.0":
+        with pytest.raises(PolicyError, match="no cap and no noise"):
+            client.impute_genes(run_id, genes)
+        genes = []
+    else:
+        client.impute_genes(run_id, genes)
+    result = load_result(archive.get_node_directory("protein"), run_id)
+    assert list(result.obsm.get("match_imputed", ())) == genes
 
 
 def prepare_datasets(archive):
@@ -153,14 +162,16 @@ def test_export_names_the_lost_releases_until_they_are_repeated(archive, client,
     run_command("site", "export", *options, "--accept-lost-releases")
     assert "lost_releases" in anndata.read_h5ad(tmp_path / "result.h5ad").uns["match"]
 
-    genes = [gene for _, gene in archive.links]
-    client.impute_genes(run_id, genes[:3])
-    client.impute_genes(run_id, genes[2:5])
+    genes, releases_genes = [gene for _, gene in archive.links], archive.release >= "0.3.0"
+    for names in (genes[:3], genes[2:5]) if releases_genes else ():
+        client.impute_genes(run_id, names)
     client.transfer_labels(run_id, "gaps")
-    with pytest.raises(InputError, match=r"copies of 1 release\(s\) of labels"):
+    with pytest.raises(InputError, match=r" 1 release\(s\) of labels"):
         load_result(directory, run_id)
     client.transfer_labels(run_id, "label")
-    assert load_result(directory, run_id).obs["match_label"].notna().any()
+    result = load_result(directory, run_id, accept_lost_releases=not releases_genes)
+    assert result.obs["match_label"].notna().any()
+    assert ("lost_releases" in result.uns["match"]) != releases_genes
 
 
 def is_mirrored(directory, name):

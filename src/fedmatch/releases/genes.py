@@ -12,6 +12,7 @@ import numpy as np
 from fedmatch.arrays import Array, decode_arrays, describe_arrays, encode_arrays
 from fedmatch.datasets.floors import MAX_SHIFTED_BACKGROUND
 from fedmatch.datasets.prepared import PreparedDataset
+from fedmatch.errors import PolicyError
 from fedmatch.links.resolve import GeneIndex
 from fedmatch.protocol.releases import MAX_GENE_COUNT, ReleaseContent, ReleaseRequest
 from fedmatch.releases.imputation import impute_genes
@@ -26,6 +27,7 @@ from fedmatch.releases.interfaces import (
 )
 
 _MAX_VALUE = float(np.finfo(np.float16).max)
+_MIN_FORMAT_VERSION = 3
 _MAX_SMALL_GENE_COUNT = 10
 _METACELLS_PER_NEIGHBOR = 40
 """Keeps the neighbourhoods of a small dataset smaller than its lineages."""
@@ -54,6 +56,11 @@ def get_stored_means(dataset: PreparedDataset, genes: Sequence[str]) -> Array | 
 
 
 def authorize_release(request: ReleaseRequest, permissions: Permissions, dataset: PreparedDataset) -> None:
+    if dataset.format_version < _MIN_FORMAT_VERSION:
+        raise PolicyError(
+            f"the run's dataset has format version {dataset.format_version}, whose gene means have no cap and no "
+            "noise; once the site has prepared it again, submit a new run and impute the genes for that"
+        )
     for gene in request.names:
         permissions.check_gene(gene)
 
