@@ -189,5 +189,5 @@ def test_integer_index_mixed_categories_and_an_index_in_uns_are_accepted(objects
 def test_ambiguous_scale_names_only_the_parameter(objects):
     protein, rna = objects
     protein.X = np.vstack([protein.X[:1000], np.log1p(protein.X[1000:])])
-    with pytest.raises(InputError, match=r"state the scale with protein_scale$"):
+    with pytest.raises(InputError, match=r'pass protein_scale="\w+"\. [^-]*(z-scored[^-]*)*$'):
         fedmatch.match(protein, rna)

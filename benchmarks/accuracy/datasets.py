@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Iterable
 from typing import NamedTuple
 
+from fedmatch.datasets.sources.base import ValueScale
 from fedmatch.lineages.names import LINEAGES
 from fedmatch.protocol.spec import SIDES, Side
 
@@ -117,6 +118,14 @@ REAL_DATASETS = {
     "mimitou_shifted": RealDataset(Peer("MaxFuse", 0.47, 0.37), _MIMITOU_LINEAGES, arcsinh_cofactor=5),
 }
 
+STATED_SCALES: dict[tuple[str, Side], ValueScale] = {
+    ("mibi_breast", "protein"): "intensities",
+    ("mibi_dcis", "protein"): "log",
+    ("codex_pancreas", "protein"): "intensities",
+    ("codex_pancreas", "rna"): "log",
+    ("cytof_blood", "protein"): "scaled",
+}
+"""The files whose values do not prove their scale."""
 
 _DECLARED_NAMES = {
     "T/NK": ("T", "NK"),

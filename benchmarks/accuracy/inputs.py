@@ -15,9 +15,9 @@ import pandas as pd
 
 import fedmatch
 from benchmarks.accuracy.contamination import Dimming, LineageShare, dim_markers, set_lineage_share
-from benchmarks.accuracy.datasets import get_lineages, list_declared_lineages
+from benchmarks.accuracy.datasets import STATED_SCALES, get_lineages, list_declared_lineages
 from benchmarks.accuracy.independent_generator import simulate_independent_pair
-from benchmarks.accuracy.modifications import modify_table
+from benchmarks.accuracy.modifications import MODIFIED_SCALES, modify_table
 from fedmatch.arrays import Array
 from fedmatch.datasets.options import PrepareOptions
 from fedmatch.datasets.preparation.prepare import prepare_dataset
@@ -145,6 +145,8 @@ class InputCache:
                 donor_column=DONOR_COLUMN if site_input.has_donors else None,
                 min_metacell_donors=DEFAULT_MIN_DONOR_COUNT if site_input.has_donors else 1,
                 lineages=self._declare_lineages(site_input, labels),
+                value_scale=MODIFIED_SCALES.get(site_input.modification)
+                or STATED_SCALES.get((str(site_input.source), site_input.side)),
             )
             try:
                 dataset = prepare_dataset(path, output_directory / "dataset", options, thread_count=thread_count)

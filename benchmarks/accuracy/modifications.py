@@ -9,6 +9,7 @@ from scipy import sparse
 
 from benchmarks.accuracy.datasets import REAL_DATASETS
 from fedmatch.arrays import Array
+from fedmatch.datasets.sources.base import ValueScale
 
 _DETECTED_GENE_COUNT = 1000
 
@@ -77,6 +78,15 @@ VALUE_SCALES: dict[str, Callable[[Array, Context], Array]] = {
     "z-arcsinh": lambda values, context: _standardize(_apply_arcsinh(values, context)),
     "clr": lambda values, _: np.log1p(values) - np.log1p(values).mean(axis=1, keepdims=True),
 }
+MODIFIED_SCALES: dict[str | None, ValueScale] = {
+    "linear": "intensities",
+    "z-scored": "intensities",
+    "min-max": "intensities",
+    "arcsinh": "log",
+    "z-arcsinh": "scaled",
+    "clr": "scaled",
+}
+"""What a steward states for each of `VALUE_SCALES`."""
 REORDERINGS: dict[str, Modification] = {
     "shuffled-rows": lambda table, context: table[context.generator.permutation(table.n_obs)].copy(),
     "sorted-rows": lambda table, _: table[np.argsort(table.obs["label"].to_numpy(str), kind="stable")].copy(),

@@ -6,7 +6,7 @@ import warnings
 from collections.abc import Iterable
 from functools import partial
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, Literal, TypeAlias
+from typing import TYPE_CHECKING, Any, Literal, TypeAlias, get_args
 
 import anndata
 import msgspec
@@ -33,7 +33,7 @@ _PARAMETER_NAMES = {
     "--drop-feature": "drop_features",
     "--keep-feature": "keep_features",
     "--layer NAME": "protein_layer or rna_layer",
-    **{f"--value-scale, or with --{side}-scale in `match`": f"{side}_scale" for side in SIDES},
+    **{f"--{side}-scale {scale}": f'{side}_scale="{scale}"' for side in SIDES for scale in get_args(ValueScale)},
     "--compartment": "compartment",
     "--links": "links",
     "--protein-lineages": "protein_lineages",
@@ -107,7 +107,8 @@ def match(
     protein_layer, rna_layer : str, optional
         The matrix to read: ``"X"``, ``"raw"``, a layer or ``"obsm/KEY"``. By default it is inferred.
     protein_scale, rna_scale : {"counts", "intensities", "log", "scaled"}, optional
-        The scale of the values. By default it is inferred.
+        The scale of the values. Counts, large linear values and log-normalised counts need none; for others, an
+        `InputError` suggests one.
     compartment : {"cell", "nucleus", "cytoplasm", "membrane"}, optional
         The compartment to read, if the marker names have several.
     drop_features, keep_features : str or iterable of str

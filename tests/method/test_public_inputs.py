@@ -23,13 +23,13 @@ TRANSFORMATIONS = {
 }
 
 
-def prepare_file(path, output_directory, side):
-    return prepare_dataset(path, output_directory / side, PrepareOptions(side=side), thread_count=1)
+def prepare_file(path, output_directory, side, value_scale=None):
+    return prepare_dataset(path, output_directory / side, PrepareOptions(side, value_scale=value_scale), thread_count=1)
 
 
-def prepare_cells(cells, output_directory, side):
+def prepare_cells(cells, output_directory, side, value_scale=None):
     cells.write_h5ad(output_directory / f"{side}.h5ad")
-    return prepare_file(output_directory / f"{side}.h5ad", output_directory, side)
+    return prepare_file(output_directory / f"{side}.h5ad", output_directory, side, value_scale)
 
 
 def run_with_built_in_links(protein, rna):
@@ -47,7 +47,8 @@ def test_rescaled_markers_keep_their_accuracy(shared_data, mimitou_rna, tmp_path
     cells = anndata.read_h5ad(shared_data / "mimitou/protein.h5ad")
     values = csr_matrix(cells.X).toarray() + np.random.default_rng(0).random(cells.shape)
     cells.X = TRANSFORMATIONS[name](values).astype(np.float32)
-    datasets, names = (prepare_cells(cells, tmp_path, "protein"), mimitou_rna), []
+    value_scale = "log" if name in ("arcsinh", "dsb") else "intensities"
+    datasets, names = (prepare_cells(cells, tmp_path, "protein", value_scale), mimitou_rna), []
     for dataset in datasets:
         table = pd.read_csv(shared_data / f"mimitou/{dataset.side}_labels.csv", index_col="cell")
         names.append(table["label"][dataset.read_cell_names().to_pylist()].to_numpy()[dataset.cell_order])

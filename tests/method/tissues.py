@@ -21,6 +21,13 @@ from tests.method.harness import InProcessRun, compute_result
 BLOOD = ("T", "NK", "B", "myeloid")
 STROMA = ("endothelial", "stromal")
 TUMOUR = (*BLOOD, "epithelial", *STROMA)
+STATED_SCALES = {
+    ("mibi_breast", "protein"): "intensities",
+    ("mibi_dcis", "protein"): "log",
+    ("codex_pancreas", "protein"): "intensities",
+    ("codex_pancreas", "rna"): "log",
+    ("cytof_blood", "protein"): "scaled",
+}
 
 
 class Tissue(NamedTuple):
@@ -47,6 +54,7 @@ class Tissues:
         cells = edit_cells(cells).copy()
         cells.write_h5ad(path := output_directory / "source.h5ad")
         options = PrepareOptions(side, lineages=lineages, extra_genes=tuple(gene for _, gene in self.read_links(name)))
+        options = replace(options, value_scale=STATED_SCALES.get((name, side)))
         if site_secret:
             options = replace(options, donor_column="donor", min_metacell_donors=3)
         dataset = prepare_dataset(path, output_directory / "dataset", options, thread_count=1, site_secret=site_secret)

@@ -8,6 +8,7 @@ import pytest
 
 from fedmatch.datasets.preparation.pooling import pool_features
 from fedmatch.datasets.sources.formats import open_source
+from fedmatch.errors import InputError
 from fedmatch.releases.genes import get_stored_means
 from tests.datasets.preparation.fixtures import generate_counts, get_members, prepare_file, write_matrix
 
@@ -55,7 +56,8 @@ def prepare_case(tmp_path_factory):
         path = write_matrix(
             tmp_path_factory.mktemp("genes"), transform(generate_logarithms()), donor=DONORS.astype(str)
         )
-        dataset = prepare_file(path, "rna", donor_column="donor", min_metacell_donors=3, value_scale=value_scale)
+        options = {"donor_column": "donor", "min_metacell_donors": 3, "is_uncorrected": True}
+        dataset = prepare_file(path, "rna", value_scale=value_scale, **options)
         with open_source(path, "rna") as source:
             means = pool_features(dataset, source, np.arange(GENE_COUNT)[::-1])[::-1]
         members = get_members(dataset)[: dataset.shared_metacell_count]
@@ -70,14 +72,15 @@ def test_gene_of_one_cell_or_one_donor_is_released_like_an_absent_gene(prepare_c
     np.testing.assert_array_equal(prepare_case(name).means[[ABSENT, ONE_CELL, ONE_DONOR, WHOLE_DONOR]], 0)
 
 
-WITHIN_DONORS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a donor has several zero levels")
+def test_gene_of_one_donor_is_not_released_after_a_clipped_correction(prepare_case):
+    np.testing.assert_array_equal(prepare_case("corrected and clipped").means[UNLINKED_DONOR], 0)
 
 
-@pytest.mark.parametrize(
-    "name", ["corrected and clipped", pytest.param("corrected within donors", marks=WITHIN_DONORS)]
-)
-def test_gene_of_one_donor_is_not_released_after_other_corrections(prepare_case, name):
-    np.testing.assert_array_equal(prepare_case(name).means[UNLINKED_DONOR], 0)
+@pytest.mark.parametrize("transform", [TRANSFORMATIONS["corrected within donors"][1], standardize_genes, np.exp])
+def test_signed_or_dense_genes_need_a_declaration_under_a_donor_floor(tmp_path, transform):
+    path = write_matrix(tmp_path, transform(generate_logarithms()), donor=DONORS.astype(str))
+    with pytest.raises(InputError, match="--not-batch-corrected"):
+        prepare_file(path, "rna", donor_column="donor", min_metacell_donors=3, value_scale="log")
 
 
 @pytest.mark.parametrize("name", SHIFTS)

@@ -37,7 +37,12 @@ class Site:
         cells.write_h5ad(directory / "rna.h5ad")
         layout, value_scale = create_site(directory), "scaled" if absent_value else "log"
         options = PrepareOptions(
-            "rna", min_metacell_donors=3, donor_column="donor", value_scale=value_scale, extra_genes=GENES
+            "rna",
+            min_metacell_donors=3,
+            donor_column="donor",
+            value_scale=value_scale,
+            extra_genes=GENES,
+            is_uncorrected=True,
         )
         registration = register_dataset(layout, "cells", str(directory / "rna.h5ad"), options, thread_count=1)
         self.dataset = dataset = open_dataset(layout, registration.info.digest)

@@ -31,7 +31,7 @@ app.add_typer(governance.app)
 
 ValueScaleOption = Annotated[
     Literal["counts", "intensities", "log", "scaled"] | None,
-    typer.Option(help="The scale of the values. Default: inferred; `site inspect` shows it."),
+    typer.Option(help="The scale of the values, if `site inspect` shows it as ambiguous."),
 ]
 
 
@@ -53,10 +53,14 @@ def prepare_file(
         typer.Option(help="Remove each donor's offset; the default with --donor-column."),
     ] = None,
     value_scale: ValueScaleOption = None,
+    is_uncorrected: Annotated[
+        bool, typer.Option("--not-batch-corrected", help="State that signed or dense RNA values were not corrected.")
+    ] = False,
     layer: source_options.Layer = None,
     compartment: source_options.Compartment = None,
     decimal_mark: source_options.DecimalMark = None,
     id_column: source_options.IdColumn = None,
+    compensate: source_options.Compensate = None,
     drop_features: source_options.DropFeatures = None,
     keep_features: source_options.KeepFeatures = None,
     panel_path: source_options.PanelPath = None,
@@ -99,6 +103,7 @@ def prepare_file(
         compartment=compartment,
         decimal_mark=decimal_mark,
         id_column=id_column,
+        compensate=compensate,
         drop_features=drop_features,
         keep_features=keep_features,
         panel_path=panel_path,
@@ -114,6 +119,7 @@ def prepare_file(
         donor_column=donor_column,
         correct_donors=correct_donors,
         value_scale=value_scale,
+        is_uncorrected=is_uncorrected,
         extra_genes=tuple(gene for _, gene in read_links(links_path)) if links_path else (),
         source=source,
         lineages=declared_lineages,

@@ -32,6 +32,10 @@ Compartment = Annotated[
 DecimalMark = Annotated[
     Literal[".", ","] | None, _create_option("--decimal-mark", "Decimal mark of a text table, if it is ambiguous.")
 ]
+Compensate = Annotated[
+    bool | None,
+    _create_option("--compensate/--no-compensate", "Whether to apply an FCS file's spillover matrix."),
+]
 IdColumn = Annotated[str | None, _create_option("--id-column", "Table column with the cell ids.")]
 DropFeatures = Annotated[
     list[str] | None, _create_option("--drop-feature", "Name or glob of features to ignore; repeatable.")

@@ -53,7 +53,7 @@ def read_source_names(
 ) -> SourceNames:
     """Return the names in a file of `match`, whose --min-counts applies only to the RNA side."""
     try:
-        source = open_source(path, options.side, options.source)
+        source = open_source(path, options.side, options.source, value_scale=options.value_scale)
     except EmptyDropletsError as error:
         if options.side == "rna":
             raise

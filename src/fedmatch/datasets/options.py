@@ -21,7 +21,7 @@ class PrepareOptions(msgspec.Struct, frozen=True):
     min_metacell_donors: int = 1
     donor_column: str | None = None
     value_scale: ValueScale | None = None
-    """None infers the scale from the values."""
+    """None requires metadata or values that prove the scale."""
     extra_genes: tuple[str, ...] = ()
     """Genes to keep linkable in addition to those of the built-in link table."""
     source: SourceOptions = SourceOptions()
@@ -29,6 +29,8 @@ class PrepareOptions(msgspec.Struct, frozen=True):
     """Remove each donor's offset from the components. None does so if donors are known, and a donor floor always."""
     lineages: tuple[str, ...] | None = None
     """The lineages that the source contains. Empty for tissue outside the tables, and None without a declaration."""
+    is_uncorrected: bool = False
+    """The declaration that genes with negative values or without zeros are not batch-corrected, for a donor floor."""
 
     def __post_init__(self) -> None:
         minima = {"metacell_count": MIN_METACELL_COUNT, "min_metacell_size": 2, "min_metacell_donors": 1}

@@ -80,7 +80,7 @@ def _register_input(
             report_progress=lambda stage, fraction: report_progress(f"{side}: {stage}", fraction),
         )
     except InputError as error:
-        raise InputError(f"{side} input: {error}") from error
+        raise InputError(f"{side} input: {error}".replace("--value-scale", f"--{side}-scale")) from error
 
 
 def register_inputs(

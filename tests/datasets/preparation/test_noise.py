@@ -59,7 +59,7 @@ def test_pool_means_follow_the_documented_formula(tmp_path, monkeypatch, value_s
 
 def test_the_noise_keeps_the_scale_of_a_marker_gene_in_300_cells(tmp_path):
     write_site(describe_pair(300, 1, "balanced")[1], path := tmp_path / "rna.h5ad", thread_count=1)
-    options = PrepareOptions("rna", donor_column="donor", min_metacell_donors=3)
+    options = PrepareOptions("rna", donor_column="donor", min_metacell_donors=3, is_uncorrected=True)
     dataset = prepare_dataset(path, tmp_path / "dataset", options, thread_count=1)
     datasets = [replace(dataset, metacell_clusters=None)]
     datasets += [replace(dataset, noise_secret=bytes([index])) for index in range(100)]
@@ -83,7 +83,7 @@ def test_the_noise_of_four_unequal_donors_erases_no_marker_gene(tmp_path, cell_c
     values, donors = np.log1p(counts).astype(np.float32), np.arange(cell_count) % 4
     values[:, 0] = (types == 0) * np.log1p(np.random.default_rng(1).poisson(np.array([0.5, 1, 3, 9])[donors]))
     path = write_matrix(tmp_path, values, donor=donors.astype(str))
-    options = PrepareOptions("rna", donor_column="donor", min_metacell_donors=3, value_scale="log")
+    options = PrepareOptions("rna", donor_column="donor", min_metacell_donors=3, is_uncorrected=True, value_scale="log")
     dataset = prepare_dataset(path, tmp_path / "dataset", options, thread_count=1)
     dataset = replace(dataset, has_strict_floors=has_strict_floors)
     datasets = [replace(dataset, metacell_clusters=None)]
@@ -110,7 +110,9 @@ def test_difference_of_two_datasets_hides_a_removed_donor(tmp_path):
     effects = np.random.default_rng(6).normal(0, 0.3, (12, 300))
     values = (2 + np.log1p(generate_counts(len(DONORS), 300)[0]) + effects[DONORS]).astype(np.float32)
     genes = tuple(get_feature_names(300))
-    options = PrepareOptions("rna", donor_column="donor", min_metacell_donors=3, value_scale="log", extra_genes=genes)
+    options = PrepareOptions(
+        "rna", donor_column="donor", min_metacell_donors=3, is_uncorrected=True, value_scale="log", extra_genes=genes
+    )
     means = []
     for is_included in (DONORS >= 0, DONORS > 0):
         path = write_matrix(tmp_path, values[is_included], donor=DONORS[is_included].astype(str))

@@ -24,7 +24,7 @@ def generate_values(feature_count=30):
 
 def prepare_values(directory, values, side="protein", **options):
     path = write_matrix(directory, values, donor=DONORS.astype(str))
-    return prepare_file(path, side, donor_column="donor", **{"value_scale": "log"} | options)
+    return prepare_file(path, side, donor_column="donor", **{"value_scale": "log", "is_uncorrected": True} | options)
 
 
 def list_pools(dataset, feature):

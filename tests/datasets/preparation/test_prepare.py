@@ -140,9 +140,10 @@ def test_donor_correction_mixes_donors_within_types(tmp_path):
     donors = generator.integers(4, size=3000)
     values = np.log1p(counts) + generator.uniform(0, 3, (4, 30))[donors]
     path = write_matrix(tmp_path, values, donor=donors.astype(str))
-    assert compute_purity(prepare_file(path, "rna", donor_column="donor", correct_donors=False), donors) > 0.95
+    stated = {"donor_column": "donor", "value_scale": "log", "is_uncorrected": True}
+    assert compute_purity(prepare_file(path, "rna", correct_donors=False, **stated), donors) > 0.95
     for options in ({}, {"min_metacell_donors": 3}):
-        dataset = prepare_file(path, "rna", donor_column="donor", **options)
+        dataset = prepare_file(path, "rna", **stated, **options)
         assert compute_purity(dataset, donors) < 0.7
         assert compute_purity(dataset, labels) > 0.95
         assert dataset.metacell_count > 150

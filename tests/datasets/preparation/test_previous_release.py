@@ -27,7 +27,7 @@ from fedmatch.datasets.preparation.prepare import prepare_dataset
         ),
         (
             "mibi_breast",
-            PrepareOptions("protein", min_metacell_donors=3, donor_column="donor"),
+            PrepareOptions("protein", min_metacell_donors=3, donor_column="donor", value_scale="intensities"),
             "0507b6effac21d90e0d1c0d2735928651faaa89b084020cfa5cbd09bbb73afc1",
         ),
     ],

@@ -18,7 +18,7 @@ LOGARITHMS = pd.DataFrame(np.log1p(NORMALIZED), columns=GENES)
 @pytest.mark.parametrize("gene_count", [30, 200])
 @pytest.mark.parametrize("name", ["TCR_clonotype", "HbA1c"])
 def test_integers_among_normalized_genes_are_an_annotation(tmp_path, name, gene_count):
-    table = LOGARITHMS.iloc[:, -gene_count:].round(2).assign(**{name: np.arange(400) * 7 % 300})
+    table = LOGARITHMS.iloc[:, -gene_count:].assign(**{name: np.arange(400) * 7 % 300})
     with open_files([write_table(tmp_path, table)], "rna") as source:
         assert (list(source.feature_names), infer_value_scale(source)) == (GENES[-gene_count:], "log")
 
@@ -33,7 +33,7 @@ def test_unknown_column_does_not_decide_the_scale(tmp_path, genes, maximum, scal
     data = create_anndata(table)
     data.X = csr_matrix(data.X)
     paths = [write_table(tmp_path, table) if is_table else write_h5ad(tmp_path, data)]
-    with open_files(paths, "rna") as source, pytest.raises(AmbiguousScaleError, match=r"do not: 'HbA1c'\. Pass --drop"):
+    with open_files(paths, "rna") as source, pytest.raises(AmbiguousScaleError, match="--value-scale"):
         infer_value_scale(source)
     with open_files(paths, "rna", drop_features=("HbA1c",)) as source:
         assert infer_value_scale(source) == scale
@@ -48,7 +48,7 @@ def test_genes_of_unknown_name_are_kept(tmp_path, values):
 
 def test_integers_named_like_a_gene_do_not_decide_the_scale(tmp_path):
     path = write_table(tmp_path, LOGARITHMS, draw_columns(["CRP", "Ki67"], 90, int))
-    with open_files([path], "rna") as source, pytest.raises(AmbiguousScaleError, match="do not: 'CRP', 'Ki67'"):
+    with open_files([path], "rna") as source, pytest.raises(AmbiguousScaleError):
         infer_value_scale(source)
 
 

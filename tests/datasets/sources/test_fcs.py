@@ -137,7 +137,11 @@ def test_spillover_is_compensated_exactly_once(tmp_path, names, is_compensated, 
     signals = is_positive * generator.lognormal(9, 0.5, (2000, 6)) + generator.normal(50, 80, (2000, 6))
     spillover = np.eye(6) + coefficient * (np.eye(6, k=1) + np.eye(6, k=-2) / 2)
     path = write_spillover(tmp_path, signals if is_compensated else signals @ spillover, spillover, names)
-    np.testing.assert_allclose(read_contents(path)["values"], signals, atol=0.05)
+    if is_compensated:
+        with pytest.raises(InputError, match="pass --no-compensate"):
+            read_contents(path)
+    values = read_contents(path, compensate=False if is_compensated else None)["values"]
+    np.testing.assert_allclose(values, signals, atol=0.05)
 
 
 def test_spillover_between_absent_parameters_is_ignored(tmp_path):

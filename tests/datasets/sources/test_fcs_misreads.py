@@ -4,8 +4,10 @@ import numpy as np
 import pandas as pd
 import pytest
 
+from fedmatch.datasets.sources.formats import open_source
+from fedmatch.datasets.sources.scale import infer_value_scale
 from fedmatch.errors import InputError
-from tests.datasets.sources.reading import open_files, read_contents
+from tests.datasets.sources.reading import open_files, read_contents, read_dense
 from tests.datasets.sources.test_fcs import DETECTORS, VALUES, write_segments
 from tests.datasets.sources.writing import MARKERS, draw_intensities, write_fcs
 
@@ -17,8 +19,8 @@ SPILLOVER = np.eye(6) + 0.2 * np.eye(6, k=1)
 CHANNELS = [f"B{500 + 20 * index}_30-A" for index in range(6)]
 
 
-def write_events(directory, values, names=CHANNELS, detectors=CHANNELS, name="cells.fcs"):
-    keywords = {"spillover": ",".join(map(str, [len(names), *names, *SPILLOVER.ravel()]))}
+def write_events(directory, values, names=CHANNELS, detectors=CHANNELS, name="cells.fcs", spillover=SPILLOVER):
+    keywords = {"spillover": ",".join(map(str, [len(names), *names, *spillover.ravel()]))}
     return write_fcs(directory, pd.DataFrame(values, columns=detectors), stains=MARKERS, name=name, keywords=keywords)
 
 
@@ -30,18 +32,48 @@ def test_spillover_names_in_other_spellings(tmp_path, names):
 
 
 def test_unknown_spillover_names_are_reported_unless_compensated(tmp_path):
-    with open_files([write_events(tmp_path, SIGNALS, ["V1", *CHANNELS[1:]])]) as source:
+    with open_files([write_events(tmp_path, SIGNALS, ["V1", *CHANNELS[1:]])], compensate=False) as source:
         assert "the spillover matrix names 'V1'" in source.warnings[0]
     with open_files([write_events(tmp_path, SIGNALS, detectors=[f"Comp-{name}" for name in CHANNELS])]) as source:
         assert source.warnings == ()
 
 
-@pytest.mark.parametrize("is_compensated", [False, True])
-@pytest.mark.parametrize("autofluorescence", [1500, 20_000])
-def test_autofluorescence_does_not_hide_a_compensation(tmp_path, autofluorescence, is_compensated):
+@pytest.mark.parametrize("autofluorescence", [0, 1500, 20_000])
+def test_values_that_seem_compensated_need_a_declaration(tmp_path, autofluorescence):
     expected = SIGNALS + autofluorescence
-    path = write_events(tmp_path, expected if is_compensated else expected @ SPILLOVER)
-    np.testing.assert_allclose(read_contents(path)["values"], expected, atol=0.05)
+    np.testing.assert_allclose(
+        read_contents(write_events(tmp_path, expected @ SPILLOVER))["values"], expected, atol=0.05
+    )
+    with pytest.raises(InputError, match="pass --no-compensate"):
+        read_contents(path := write_events(tmp_path, expected))
+    np.testing.assert_allclose(read_contents(path, compensate=False)["values"], expected, atol=0.05)
+
+
+@pytest.mark.parametrize("compensate", [False, True])
+def test_small_spillover_needs_a_declaration(tmp_path, compensate):
+    spillover = np.eye(6) + 0.04 * np.eye(6, k=1)
+    path = write_events(tmp_path, SIGNALS @ spillover if compensate else SIGNALS, spillover=spillover)
+    with pytest.raises(InputError, match="pass --no-compensate"):
+        read_contents(path)
+    np.testing.assert_allclose(read_contents(path, compensate=compensate)["values"], SIGNALS, atol=0.05)
+
+
+@pytest.mark.parametrize("value_scale", ["intensities", "log"])
+@pytest.mark.parametrize("divisor", [1, 2000])
+def test_stated_scale_decides_the_compensation(tmp_path, value_scale, divisor):
+    path = write_events(tmp_path, SIGNALS @ SPILLOVER / divisor)
+    with open_source(path, "protein", value_scale=value_scale) as source:
+        interpretation = source.get_interpretation()
+    with open_source(path, "protein", stored=interpretation) as source:
+        expected = SIGNALS if value_scale == "intensities" else SIGNALS @ SPILLOVER
+        np.testing.assert_allclose(read_dense(source, 1000) * divisor, expected, atol=0.05)
+
+
+def test_file_that_stays_uncompensated_among_linear_ones_is_ambiguous(tmp_path):
+    events = SIGNALS @ SPILLOVER
+    paths = [write_events(tmp_path, events, name="a.fcs"), write_events(tmp_path, events[:3] / 1e4, name="b.fcs")]
+    with open_files(paths) as source, pytest.raises(InputError, match="on which the compensation depends"):
+        infer_value_scale(source)
 
 
 def test_transformed_values_are_not_compensated(tmp_path):
@@ -51,7 +83,7 @@ def test_transformed_values_are_not_compensated(tmp_path):
 
 def test_files_must_agree_on_their_compensation(tmp_path):
     paths = [write_events(tmp_path, SIGNALS, name="a.fcs"), write_events(tmp_path, SIGNALS @ SPILLOVER, name="b.fcs")]
-    with pytest.raises(InputError, match=r"a\.fcs seem compensated already, but those of .*b\.fcs"):
+    with pytest.raises(InputError, match=r"a\.fcs: .* may be compensated already"):
         open_files(paths)
 
 

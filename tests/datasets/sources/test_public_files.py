@@ -95,10 +95,10 @@ def test_cell_ranger(shared_data, name):
     [
         ("qupath_sample.qptiff.tsv.gz", (1093, 23, "intensities")),
         (MCMICRO, (11201, 9, "intensities")),
-        ("inform_comma_cell_seg_data.txt", (270, 4, "intensities")),
-        ("halo_tiny.csv.gz", (10, 6, "intensities")),
+        ("inform_comma_cell_seg_data.txt", (270, 4, "ambiguous")),
+        ("halo_tiny.csv.gz", (10, 6, "ambiguous")),
         ("cytof_data_02.fcs", (12217, 36, "intensities")),
-        ("codex_hpap071.h5ad", (1516, 24, "intensities")),
+        ("codex_hpap071.h5ad", (1516, 24, "ambiguous")),
         ("10x_v3_filtered_feature_bc_matrix.h5", (1107, 507, "counts")),
     ],
 )
@@ -115,8 +115,11 @@ def test_inspect_lists_links_and_dropped_columns(tmp_path):
 
 
 @pytest.mark.parametrize("donor", ["1", "29", "32"])
-def test_one_donor_of_a_standardized_cohort_keeps_its_scale(shared_data, tmp_path, donor):
+def test_one_donor_of_a_standardized_cohort_gets_the_suggestion_of_the_cohort(shared_data, tmp_path, donor):
     cells = anndata.read_h5ad(shared_data / "mibi_breast" / "protein.h5ad")
     cells[cells.obs["donor"] == donor].copy().write_h5ad(tmp_path / "donor.h5ad")
-    with open_source(tmp_path / "donor.h5ad", "protein") as source:
-        assert infer_value_scale(source) == "intensities"
+    with (
+        open_source(tmp_path / "donor.h5ad", "protein") as source,
+        pytest.raises(InputError, match="pass --value-scale intensities"),
+    ):
+        infer_value_scale(source)

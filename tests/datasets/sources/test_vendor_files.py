@@ -50,7 +50,7 @@ def remove_rules(monkeypatch):
     for name in (
         *(f"file_source.{name}" for name in ("classify_columns", "is_field_name", "check_orientation")),
         *(f"anndata_files.AnnDataFile._select_{name}" for name in ("table", "matrix", "name_column")),
-        "compensation.Compensation.is_applied",
+        "compensation.Compensation._may_be_applied",
     ):
         monkeypatch.setattr(f"fedmatch.datasets.sources.{name}", None)
 

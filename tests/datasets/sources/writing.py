@@ -54,3 +54,8 @@ def write_matrix_market(directory, values, lists, name="matrix.mtx"):
     for list_name, text in lists.items():
         (directory / list_name).write_text(text)
     return directory
+
+
+def write_matrices(directory, *matrices):
+    frames = (pd.DataFrame(matrix).add_prefix("Marker") for matrix in matrices)
+    return [write_h5ad(directory, create_anndata(frame), f"{index}.h5ad") for index, frame in enumerate(frames)]

@@ -6,7 +6,7 @@ from unittest.mock import Mock
 import pytest
 
 from fedmatch.datasets.options import PrepareOptions
-from fedmatch.datasets.preparation import prepare
+from fedmatch.datasets.sources import scale
 from fedmatch.datasets.sources.scale import AmbiguousScaleError
 from fedmatch.site.governance.policy import Policy
 from fedmatch.site.governance.prepare_command import format_prepare_command
@@ -26,7 +26,7 @@ def layout(tmp_path):
 def registration(request, layout, tmp_path, monkeypatch):
     path = write_matrix(tmp_path, generate_counts(600, seed=0)[0])
     registration = register_dataset(layout, "cells", str(path), PrepareOptions("protein"), thread_count=1)
-    monkeypatch.setattr(prepare, "infer_value_scale", Mock(side_effect=AmbiguousScaleError("ambiguous scale")))
+    monkeypatch.setattr(scale, "infer_value_scale", Mock(side_effect=AmbiguousScaleError("ambiguous scale", "log")))
     for root in layout.dataset_roots if request.param == "lost" else ():
         shutil.rmtree(root)
     return registration
@@ -53,7 +53,7 @@ def test_successor_and_printed_command_keep_the_inferred_scale_after_a_withdrawa
     site = Site(tmp_path)
     registration = site.prepare_cells("study", create_cohort())
     assert "--value-scale" not in format_prepare_command(site.layout, registration, Policy())
-    monkeypatch.setattr(prepare, "infer_value_scale", Mock(side_effect=AmbiguousScaleError("ambiguous scale")))
+    monkeypatch.setattr(scale, "infer_value_scale", Mock(side_effect=AmbiguousScaleError("ambiguous scale", "log")))
     site.withdraw_donor("study", "P1")
     assert site.count_cells("study") == REMAINING_COUNTS and site.is_usable("study")
     assert "--value-scale counts" in format_prepare_command(site.layout, registration, Policy())

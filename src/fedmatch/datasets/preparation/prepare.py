@@ -14,7 +14,6 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
-from scipy.sparse import csr_array
 
 from fedmatch.arrays import Array
 from fedmatch.datasets.floors import Floors
@@ -52,7 +51,7 @@ from fedmatch.datasets.prepared import Description, PreparedDataset, load_datase
 from fedmatch.datasets.sources.base import CellSource, Interpretation, ValueScale
 from fedmatch.datasets.sources.file_source import FileSource
 from fedmatch.datasets.sources.formats import open_source
-from fedmatch.datasets.sources.scale import check_cell_scales, infer_value_scale
+from fedmatch.datasets.sources.scale import determine_value_scale
 from fedmatch.errors import InputError
 from fedmatch.links.resolve import select_linkable_genes
 from fedmatch.numerics.clustering import cluster_rows
@@ -100,7 +99,11 @@ def prepare_dataset(
         try:
             linkable_indices = _get_linkable_indices(source, options, linkable_features)
             workers = Workers(thread_count, report_progress)
-            resolved = msgspec.structs.replace(options, value_scale=options.value_scale or inferred_scale)
+            resolved = msgspec.structs.replace(
+                options,
+                value_scale=options.value_scale or inferred_scale,
+                is_uncorrected=options.is_uncorrected or interpretation is not None,
+            )
             write_arrays = partial(
                 _write_arrays, source, directory, resolved, linkable_indices, site_secret, expected_digest, workers
             )
@@ -270,12 +273,8 @@ def _scan_cells(
     if (coordinates := source.read_coordinates()) is not None:
         store_arrays(coordinates=coordinates)
 
-    value_scale = options.value_scale or infer_value_scale(source)
+    value_scale = determine_value_scale(source, options)
     scan = scan_source(source, cell_names, value_scale, workers)
-    if options.value_scale is None:  # The blocks that the inference reads can miss a small sample.
-        offsets, features, values = scan.sample
-        shape = scan.sample.row_count, len(source.feature_names)
-        check_cell_scales(csr_array((values, features, offsets.astype(np.int32)), shape), source.side)
     distinct = find_distinct_cells(scan.cell_hashes, row_donors)
     if distinct.empty_count == source.cell_count:
         raise InputError("the matrix is empty: every value is zero")

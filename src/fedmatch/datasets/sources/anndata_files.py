@@ -185,6 +185,7 @@ class AnnDataFile(MatrixFile):
         self._variables = self._read_frames()
         self._matrix_key = self._choose("matrix", lambda: self._select_matrix(layer))
         self.details["matrix"] = self._matrix_key
+        self.has_log_metadata = self._matrix_key == "X" and "log1p" in self._list_elements("uns")
         if self._matrix_key.startswith("obsm/"):
             self.columns = [Column(name) for name in self._read_obsm_names()]
         else:

@@ -77,4 +77,4 @@ def _write_elements(data: anndata.AnnData, layer: str | None, file: h5py.File) -
     write_elem(file, "obsm", tables)
     names = {key: value for key, value in data.uns.items() if is_input_key(key) and "name" in key}
     lists = {key: value.tolist() for key, value in names.items() if isinstance(value, pd.Index | pd.Series)}
-    write_elem(file, "uns", names | lists)
+    write_elem(file, "uns", names | lists | ({"log1p": {}} if "log1p" in data.uns else {}))

@@ -70,6 +70,8 @@ class SourceOptions(msgspec.Struct, frozen=True):
     """Leave out cells with a lower sum of values. None keeps all, but refuses a matrix of mostly empty droplets."""
     samples: tuple[Sample, ...] = ()
     """If not empty, the source's path is the directory of these files."""
+    compensate: bool | None = None
+    """Whether to apply the spillover matrix of an FCS file. None refuses values that may not need it."""
 
     def get_marker_genes(self) -> dict[str, tuple[str, ...]]:
         return {row.marker: row.genes for row in self.panel if row.genes is not None}
@@ -127,8 +129,8 @@ class CellSource(ABC):
     cell_count: int
     column_names: tuple[str, ...]
     """Per-cell annotations that `read_column` accepts."""
-    declared_scale: ValueScale | None = None
-    """The scale that the format itself specifies."""
+    has_log_metadata = False
+    """Whether every file records that a logarithm was applied to the matrix."""
 
     def __init__(self) -> None:
         self.resources = ExitStack()

@@ -98,6 +98,7 @@ class CellFile(ABC):
     """Whether the format keeps features and annotations in the same kind of column."""
     is_reopened = True
     """Whether each read opens `path` again. The HDF5 pool checks its own files, and a Matrix Market one is copied."""
+    has_log_metadata = False
     columns: list[Column]
     annotation_names: tuple[str, ...] = ()
     """The annotations that the format keeps apart from `columns`."""

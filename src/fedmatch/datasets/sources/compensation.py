@@ -2,7 +2,6 @@
 
 import re
 from collections.abc import Mapping, Sequence
-from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
@@ -35,16 +34,28 @@ class Compensation(NamedTuple):
         compensated[:, self.column_indices] = multiply_matrices(events[:, self.column_indices], self.inverse)
         return compensated
 
-    def decide_use(self, blocks: Sequence[Array], value_scale: ValueScale | None) -> str:
-        """Return `APPLIED` if the events in `blocks` need the compensation, and otherwise why they do not."""
+    def decide_use(self, blocks: Sequence[Array], value_scale: ValueScale | None, compensate: bool | None) -> str:
+        """Return `APPLIED` if the events in `blocks` need the compensation, and otherwise why they do not.
+
+        The standard prescribes uncompensated values, but software often saves the matrix with compensated ones.
+        """
+        if compensate is False:
+            return _COMPENSATED
         events = np.concatenate([block[:, self.column_indices] for block in blocks]).astype(np.float64)
         # Compensation is linear, so it precedes a transformation and is invalid after one.
         if may_be_logarithms(np.nan_to_num(events), value_scale):
+            if compensate and value_scale:
+                raise InputError(f"--compensate requires linear values, but the stated scale is {value_scale}")
             return TRANSFORMED
-        return _COMPENSATED if self.is_applied(events) else APPLIED
+        if compensate is None and self._may_be_applied(events):
+            raise InputError(
+                "it has a spillover matrix, but its values may be compensated already; pass --no-compensate if they "
+                "are, as after an export from analysis software, and --compensate if they are the instrument's"
+            )
+        return APPLIED
 
-    def is_applied(self, events: Array) -> bool:
-        """Whether `events` are compensated already; software often keeps the matrix when it saves them.
+    def _may_be_applied(self, events: Array) -> bool:
+        """Whether `events` seem compensated, or no coefficient is large enough to tell.
 
         Compensating twice subtracts a dye's spillover from detectors that no longer hold it. Its brightest events then
         fall below the autofluorescence by about that amount, whereas a single compensation leaves them at or above it.
@@ -59,7 +70,7 @@ class Compensation(NamedTuple):
             is_negative = bright[:, detector] < -0.5 * self.spillover[dye, detector] * np.abs(bright[:, dye])
             negative_count += bool(2 * np.count_nonzero(is_negative) > len(bright))
         # Markers that are expressed together hide the effect, and a wrong coefficient imitates it in one pair.
-        return 3 * negative_count > len(pairs)
+        return 3 * negative_count >= len(pairs)
 
 
 def _invert_matrix(matrix: Array) -> Array:
@@ -75,16 +86,6 @@ def _invert_matrix(matrix: Array) -> Array:
         rows -= rows[:, [column]] * pivot_row
         rows[column] = pivot_row
     return rows[:, size:]
-
-
-def check_decisions(file_choices: Mapping[Path, Mapping[str, str]]) -> None:
-    """Raise InputError if only some of the linear files with a spillover matrix seem compensated."""
-    paths = {choices.get(DECISION_KEY): path for path, choices in file_choices.items()}
-    if APPLIED in paths and _COMPENSATED in paths:
-        raise InputError(
-            f"the values of {paths[_COMPENSATED]} seem compensated already, but those of {paths[APPLIED]} do not; "
-            "export all files as compensated values, without a spillover matrix"
-        )
 
 
 def _normalize_name(name: str) -> str:

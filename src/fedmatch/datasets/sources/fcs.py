@@ -173,8 +173,9 @@ class FcsFile(MatrixFile):
             )
         if compensation and self._events.row_count:
             blocks = map(densify, sample_blocks(self._events, _SAMPLE_BLOCK_SIZE))
+            stated = self.context.value_scale, self.context.options.compensate
             self.details[DECISION_KEY] = self._choose(
-                DECISION_KEY, lambda: compensation.decide_use(list(blocks), self.context.value_scale)
+                DECISION_KEY, lambda: compensation.decide_use(list(blocks), *stated)
             )
             self._events.compensation = compensation if self.details[DECISION_KEY] == APPLIED else None
 

@@ -58,7 +58,7 @@ from fedmatch.datasets.sources.columns import (
     classify_columns,
     describe_unused_markers,
 )
-from fedmatch.datasets.sources.compensation import APPLIED, DECISION_KEY, TRANSFORMED, check_decisions
+from fedmatch.datasets.sources.compensation import APPLIED, DECISION_KEY, TRANSFORMED
 from fedmatch.datasets.sources.file_states import FileStates
 from fedmatch.datasets.sources.hdf5_pool import Hdf5Pool
 from fedmatch.datasets.sources.headers import (
@@ -179,6 +179,7 @@ class FileSource(CellSource):
             header = headers.setdefault(header_key, Header(file))
             self._parts.append(_Part(file, sample, header, header.add_file(file)))
         self._headers = list(headers.values())
+        self.has_log_metadata = all(part.file.has_log_metadata for part in self._parts)
         self.format_name = ", ".join(dict.fromkeys(part.file.format_name for part in self._parts))
         self._details = {"files": str(len(self._parts))} if context.options.samples else {}
 
@@ -257,13 +258,10 @@ class FileSource(CellSource):
         resolve_unknown_roles(self._headers)
         if self.side == "protein":
             check_measurements(self._headers)
-        check_decisions({part.file.path: part.file.context.choices for part in self._parts})
         for header in self._headers:
             self._warnings += describe_unused_markers(header.columns, header.assignments, self.side)
         if measurement := "; ".join(filter(None, dict.fromkeys(measurements))):
             self._details["measurement"] = measurement
-        if re.search("mean|median|intensity|sum", measurement) and "transformed" not in measurement:
-            self.declared_scale = "intensities"
 
     def _collect_names(self, options: SourceOptions) -> None:
         self.dropped_features = {

@@ -1,364 +1,244 @@
-"""Inference of the transformation that the values of a file have already undergone."""
+"""The transformation that the values of a source have already undergone.
 
-import statistics
-from collections.abc import Iterable, Mapping
-from itertools import combinations
-from typing import Any, NamedTuple
+A scale follows from metadata, from a range that only one scale can have, or from an exact identity. The distribution of
+the values only suggests a scale, or refuses one.
+"""
+
+from collections.abc import Callable, Iterable
 
 import numpy as np
 from scipy.sparse import csr_array, vstack
 
 from fedmatch.arrays import Array
+from fedmatch.datasets.options import PrepareOptions
 from fedmatch.datasets.sources.base import CellSource, ValueScale
-from fedmatch.datasets.sources.cell_file import list_names
-from fedmatch.datasets.sources.genes import find_unknown_genes
-from fedmatch.datasets.sources.matrices import densify
 from fedmatch.errors import InputError
 from fedmatch.protocol.spec import Side
 
-__all__ = ["AmbiguousScaleError", "check_cell_scales", "infer_value_scale", "may_be_logarithms"]
-
-_SAMPLE_BLOCK_COUNT = 16
-_MAX_SAMPLE_ENTRIES = 2**22
+_SAMPLE_BLOCK_COUNT = 64
+_MAX_SAMPLE_BLOCK_ENTRIES = 2**16
+_SAMPLE_BLOCK_SIZES = (6, 64)
 _MAX_LOG_VALUE = 20
 """log2 of a million: above the logarithm of any count per million or 16-bit intensity."""
-_MAX_LINEAR_MEDIAN_FRACTION = 0.03
-"""Of the instrument's range. A biexponential axis has its zero at about 0.1."""
-_MAX_SCALED_PERCENTILE = 100
-_MIN_SCALED_NEGATIVE_SHARE = 0.25
-_TAIL_QUANTILES = (0.02, 0.97, 0.995)
-_AMBIGUOUS_TAILS = (0.23, 0.3)
-"""Of public and simulated panels, linear ones measured at least 0.32, and most of their logarithms at most 0.21."""
-_CLIPPING_QUANTILE = 0.994
-_AMBIGUOUS_CLIPPED_TAILS = (0.15, 0.48)
-"""Clipped at the 98th percentile, those panels measured 0.26 to 0.74, and their logarithms 0.06 to 0.45."""
-_MAX_EXCESS_DENSITY = 0.53
-"""Public linear panels with a long clipped tail measured up to 0.45."""
-_MAX_LOG_GAP = 0.9
-"""With 2% to 10% of positive cells, simulated logarithms measured up to 0.81, and most linear values over 0.9."""
-_MIN_RELATIVE_BACKGROUND = 0.25
-_MIN_TAIL_GROWTH = 1.25
-"""Seven of eight public linear panels measured more, and logarithms with a long tail and no offset up to 1.09."""
-_MIN_PROCESSED_TAIL_GROWTH = 0.8
-"""For centred or clipped values, which are small on any scale. Linear z-scores measured at least 0.87."""
-_MIN_CLIPPED_LEVEL_COUNT = 10
-_MAX_FILE_SAMPLE_ENTRIES = 2**19
-_MIN_SCALE_RATIO = 3
-_ADVICE = "state the scale with --value-scale, or with --{side}-scale in `match`"
-_MIN_TAIL_CELL_COUNT = 100
+_MAX_SCALED_VALUE = 100
+"""Above the 99th percentile of any z-scores or dsb values."""
+_MIN_CENTERED_NEGATIVE_SHARE = 1 / 3
+_MIN_LARGE_COLUMN_COUNT = 10
 _MAX_CHANNEL_VALUE = 4096
-_MIN_MEDIAN_CHANNEL_VALUE = 20
-_MIN_RELATIVE_MEDIAN = 0.3
-_MIN_CELLS_PER_ANNOTATION_VALUE = 20
-_MIN_GROUP_SIZE = 20
-"""The fewest cells whose values are evidence of a scale."""
-_MIN_EXCEEDING_CELL_COUNT = 3
-_MAX_MULTIPLE_ERROR = 0.05
-_MAX_COUNT_RATIO_ERROR = 0.01
-_LOG_BASES = (2, np.e, 10)
-_AMBIGUOUS_MULTIPLE_SHARES = (0.5, 0.9)
-_MIN_SINGLE_COUNT_SHARE = 0.25
-"""The share of ones among nonzero counts."""
+_MAX_LOG_TAIL = 0.23
+"""Of public and simulated panels, linear ones measured at least 0.32, and most of their logarithms at most 0.21."""
+_MIN_CONTRADICTING_CELL_COUNT = 5
+_LEVEL_COUNT = 5
+_MAX_SMALLEST_COUNT = 32
+_MAX_COUNT_ERROR = 0.02
+"""Allows for logarithms that were rounded to three decimals."""
+_MIN_FITTING_SHARE = 0.9
+_INVERSES: tuple[Callable[[Array], Array], ...] = (np.expm1, np.sinh, lambda x: 2**x - 1, lambda x: 10**x - 1)
+_DESCRIPTIONS: dict[ValueScale, str] = {
+    "intensities": "linear values, also z-scored or rescaled ones",
+    "log": "logarithms, arcsinh, CLR or dsb values",
+    "scaled": "z-scored logarithms",
+}
 
 
 class AmbiguousScaleError(InputError):
-    """The values do not show their scale."""
+    """Nothing proves the scale of the values."""
+
+    def __init__(self, cause: str, suggestion: ValueScale) -> None:
+        others = "; ".join(f"{scale} for {text}" for scale, text in _DESCRIPTIONS.items() if scale != suggestion)
+        super().__init__(
+            f"{cause}. If the values are all {_DESCRIPTIONS[suggestion]}, as their distribution suggests, pass "
+            f"--value-scale {suggestion}. The other scales are {others}"
+        )
+        self.suggestion = suggestion
 
 
-def _sample_blocks(source: CellSource, rows: range, entry_count: int) -> list[Any]:
-    """Return evenly spaced blocks of `rows`, which are often sorted by sample or cell type."""
-    block_size = max(1, entry_count // (_SAMPLE_BLOCK_COUNT * len(source.feature_names)))
-    starts = rows[:: max(block_size, len(rows) // _SAMPLE_BLOCK_COUNT)]
-    return [source.read_rows(start, min(start + block_size, rows.stop)) for start in starts]
+class _Cells:
+    """The non-empty rows of a sample, and the group of each: its file and donor."""
+
+    def __init__(self, matrix: csr_array, side: Side, groups: Array | None = None) -> None:
+        rows = np.flatnonzero(np.diff(matrix.indptr))
+        self.matrix, self.side, self.values = matrix, side, matrix.data
+        self.groups = np.zeros(len(rows), int) if groups is None else groups[rows]
+        self.maxima = np.maximum.reduceat(self.values, matrix.indptr[rows])
+        self.is_signed = np.logical_or.reduceat(self.values < 0, matrix.indptr[rows])
+        self.is_counts = ~self.is_signed & np.logical_and.reduceat(
+            self.values == np.rint(self.values), matrix.indptr[rows]
+        )
+
+    @property
+    def is_centered(self) -> bool:
+        """Randomised ion counts, before and after arcsinh, have many values between -1 and 0."""
+        is_shifted = self.side == "rna" or self.values.min() < -1
+        return bool(is_shifted and np.mean(self.values < 0) > _MIN_CENTERED_NEGATIVE_SHARE)
+
+    def has_group_with(self, is_selected: Array) -> bool:
+        """Whether most cells of some group are selected."""
+        counts = np.bincount(self.groups, is_selected)
+        is_majority = 2 * counts > np.bincount(self.groups)
+        return bool((is_majority & (counts >= _MIN_CONTRADICTING_CELL_COUNT)).any())
+
+    def exceed_logarithms(self) -> bool:
+        """Whether the values are too large for logarithms, and in more columns than annotations could account for."""
+        limit = _MAX_SCALED_VALUE if self.is_signed.any() else _MAX_LOG_VALUE
+        is_large = np.median(self.maxima) > limit or np.quantile(self.values, 0.99) > _MAX_SCALED_VALUE
+        column_count = np.count_nonzero(np.bincount(self.matrix.indices[self.values > _MAX_LOG_VALUE]))
+        return bool(is_large and column_count >= min(_MIN_LARGE_COLUMN_COUNT, self.matrix.shape[1] / 3))
+
+    def has_short_tails(self) -> bool:
+        """Whether the brightest cells of common markers hardly exceed the other positive ones, as after a logarithm."""
+        low, high, top = np.quantile(self.matrix.toarray(), (0.02, 0.97, 0.995), axis=0)
+        tails = (top - high)[high > low] / (high - low)[high > low]
+        return len(tails) > 0 and bool(np.quantile(tails, 0.25) < _MAX_LOG_TAIL)
+
+    def may_be_channel_values(self) -> bool:
+        """Whether the markers resemble positions on a logarithmic axis, which FlowJo exports as channel values."""
+        if self.side == "rna" or self.is_signed.any() or self.maxima.max() > _MAX_CHANNEL_VALUE:
+            return False
+        columns = (column[column > 0] for column in self.matrix.toarray().T if column.any())
+        medians, tops = np.transpose([np.quantile(values, (0.5, 0.995)) for values in columns])
+        return bool(np.mean(medians >= np.maximum(_MAX_LOG_VALUE, 0.3 * tops)) > 0.5) and self.has_short_tails()
+
+    def create_error(self, cause: str) -> AmbiguousScaleError:
+        maximum = self.maxima.max()
+        is_log = self.has_short_tails() if self.side == "protein" else 1 < maximum <= _MAX_LOG_VALUE
+        cause = f"the values range from {self.matrix.min():.3g} to {maximum:.3g}, and {cause}"
+        return AmbiguousScaleError(cause, ("scaled" if self.is_centered else "log") if is_log else "intensities")
 
 
-def _get_nonzero_values(blocks: list[Any]) -> Array:
-    values = np.concatenate([block.ravel() if isinstance(block, np.ndarray) else block.data for block in blocks])
-    return values[np.isfinite(values) & (values != 0)]
+def _measure_count_errors(levels: Array) -> Array:
+    """Return how far each row of the ascending `levels` is from distinct integer multiples of one unit."""
+    counts = (levels / levels[:, :1])[:, None] * np.arange(1, _MAX_SMALLEST_COUNT + 1)[:, None]
+    is_distinct = ~(np.diff(np.rint(counts)) == 0).any(axis=2)
+    return np.where(is_distinct, np.nanmax(np.abs(counts - np.rint(counts)), axis=2), 1).min(axis=1)
 
 
-def _is_centered(values: Array) -> bool:
-    # Randomised cytometry zeros lie between -1 and 0, before and after arcsinh.
-    is_shifted = values.min() < -1 or abs(values.mean(dtype=np.float64)) < 0.05 * values.std(dtype=np.float64)
-    return bool(is_shifted and np.mean(values < 0) > _MIN_SCALED_NEGATIVE_SHARE)
+def _compare_with_counts(matrix: csr_array) -> tuple[Array, Array]:
+    """Return a mask of the non-empty rows with three distinct values, and one of those that are logarithms of counts.
 
-
-def _measure_tail(matrix: Array) -> float | None:
-    """Return how far the brightest cells of a common marker exceed its other positive cells, relative to its range.
-
-    A logarithm shortens that tail, and no change of unit or offset does. Rare markers have long tails on any scale, so
-    the lower quartile of the markers decides.
+    The counts may have any factor, so the identity holds after a normalisation, and for any subset of the columns.
     """
-    low, high, top = np.quantile(matrix, _TAIL_QUANTILES, axis=0)
-    if len(matrix) < _MIN_TAIL_CELL_COUNT or not (high > low).any():
-        return None
-    return float(np.quantile((top - high)[high > low] / (high - low)[high > low], 0.25))
+    rows = [np.unique(row)[:_LEVEL_COUNT] for row in np.split(matrix.data, matrix.indptr[1:-1]) if len(row)]
+    is_tested = np.array([len(row) > 2 for row in rows])
+    levels = np.full((len(rows), _LEVEL_COUNT), np.nan)
+    for index, row in enumerate(rows):
+        levels[index, : len(row)] = row
+    # Small linear values nearly equal their logarithms, but fit better themselves.
+    tolerances = np.minimum(_measure_count_errors(levels) / 2, _MAX_COUNT_ERROR)
+    fits = (is_tested & (_measure_count_errors(invert(levels)) < tolerances) for invert in _INVERSES)
+    return is_tested, max(fits, key=np.count_nonzero)
 
 
-def _measure_clipped_tail(matrix: Array) -> tuple[float, float] | None:
-    """If markers are clipped, return the share of their range that the last decile below the limit spans.
-
-    The second result is its excess density: the ratio of the cell counts in its last and middle third, minus the ratio
-    of the previous decile's span to its own. A continuous tail is flat only if those spans are similar.
-    """
-    measures = []
-    for column in matrix.T[np.quantile(matrix, _CLIPPING_QUANTILE, axis=0) == matrix.max(axis=0)]:
-        values = column[(column > column.min()) & (column < column.max())]
-        if len(np.unique(values)) >= _MIN_CLIPPED_LEVEL_COUNT:
-            low, previous, high, top = np.quantile(values, (0.02, 0.8, 0.9, 1))
-            _, middle_count, last_count = np.histogram(values, np.linspace(high, top, 4))[0]
-            ratios = ((top - high) / (top - low), (high - previous) / (top - high)) if top > high else (0, 1)
-            measures.append((*ratios, middle_count, last_count))
-    if len(measures) <= matrix.shape[1] / 4:
-        return None
-    shares, span_ratios, middle_counts, last_counts = np.transpose(measures)
-    return float(np.median(shares)), float(last_counts.sum() / max(middle_counts.sum(), 1) - np.median(span_ratios))
-
-
-def _has_growing_tail(matrix: Array) -> bool:
-    """Whether the tail is heavier in the top 0.5% of the cells than in the next 2.5%, as linear values have it.
-
-    The spacings of the largest values, multiplied by their ranks, have a constant mean in an exponential tail.
-    """
-    tie_count = int(np.median(np.count_nonzero(matrix == matrix.max(axis=0), axis=0)))
-    clipped_count = tie_count if tie_count > 1 else 0
-    top_count = max(3, round(len(matrix) * (1 - _TAIL_QUANTILES[-1])))
-    spacings = np.diff(np.sort(-matrix, axis=0), axis=0) * np.arange(1, len(matrix))[:, None]
-    spacings = spacings[clipped_count : clipped_count + 6 * top_count]
-    if not spacings[top_count:].any():
+def _are_count_logarithms(cells: _Cells) -> bool:
+    """Whether the counts were normalised by cell or, as in Seurat's CLR, by marker, and then transformed."""
+    if cells.is_signed.any() or cells.maxima.max() > _MAX_LOG_VALUE:
         return False
-    spacings = spacings[:, spacings.any(axis=0)]
-    outer, inner = (np.median(part.mean(axis=0)) for part in np.split(spacings / spacings.sum(axis=0), [top_count]))
-    is_processed = clipped_count > 0 or _is_centered(matrix)
-    return bool(outer > (_MIN_PROCESSED_TAIL_GROWTH if is_processed else _MIN_TAIL_GROWTH) * inner)
+
+    def is_proof(is_tested: Array, is_fitting: Array) -> bool:
+        return bool(is_fitting.sum() >= max(3, _MIN_FITTING_SHARE * is_tested.sum()))
+
+    is_tested, is_fitting = _compare_with_counts(cells.matrix)
+    if is_proof(is_tested, is_fitting):
+        return not cells.has_group_with(is_tested & ~is_fitting)
+    return is_proof(*_compare_with_counts(csr_array(cells.matrix.T)))
 
 
-def _confirm_long_tail(matrix: Array, is_clipped: bool) -> bool:
-    """Whether a long tail shows that `matrix` is linear.
-
-    Logarithms have one too over a high background, and in rare markers, where it is the gap below the positive cells.
-    """
-    if matrix.max() > _MAX_LOG_VALUE:
-        return True
-    matrix = matrix[:, np.ptp(matrix, axis=0) > 0]
-    low, _, top = np.quantile(matrix, _TAIL_QUANTILES, axis=0)
-    return bool(np.mean(low > _MIN_RELATIVE_BACKGROUND * top) <= 0.5) and (is_clipped or _has_growing_tail(matrix))
-
-
-class _Tail(NamedTuple):
-    is_long: bool
-    is_decisive: bool
-
-
-def _classify_tail(matrix: Array) -> _Tail | None:
-    if (tail := _measure_tail(matrix)) is None:
-        return None
-    lower, upper = _AMBIGUOUS_TAILS
-    if clipped_tail := _measure_clipped_tail(matrix):
-        share, excess_density = clipped_tail
-        # A tail thins out. Otherwise the decile spans the gap to a rare population, which is wide on either scale.
-        has_gap = _AMBIGUOUS_CLIPPED_TAILS[1] <= share < _MAX_LOG_GAP and excess_density > _MAX_EXCESS_DENSITY
-        if has_gap and matrix.max() <= _MAX_LOG_VALUE:
-            return _Tail(is_long=True, is_decisive=False)
-        if tail < upper:
-            tail, (lower, upper) = share, _AMBIGUOUS_CLIPPED_TAILS
-    elif _is_centered(matrix):
-        # The tails of one standardised cohort's donors lie on both sides of any limit.
-        lower = upper = lower if matrix.max() > _MAX_LOG_VALUE else (lower + upper) / 2
-    is_decisive = tail <= lower or (tail >= upper and _confirm_long_tail(matrix, clipped_tail is not None))
-    return _Tail(tail > (lower + upper) / 2, is_decisive)
+def _check_shared_scale(cells: _Cells, scale: ValueScale) -> None:
+    if scale in ("counts", "intensities"):
+        is_other = ~cells.is_counts & (cells.maxima <= _MAX_LOG_VALUE)
+        # The dim cells of linear data are the end of a distribution, so similarly many cells are slightly brighter.
+        brighter_count = np.count_nonzero(~cells.is_counts & ~is_other & (cells.maxima <= 4 * _MAX_LOG_VALUE))
+        is_mixed = is_other.sum() >= max(_MIN_CONTRADICTING_CELL_COUNT, min(2 * brighter_count, len(is_other) / 3))
+    else:
+        # To base 2, the counts 1, 3 and 7 have integer logarithms.
+        is_linear = cells.maxima > np.where(cells.is_counts, 3, _MAX_LOG_VALUE)
+        is_other = ~cells.is_signed & (is_linear | (scale == "scaled"))
+        is_mixed = is_other.sum() >= _MIN_CONTRADICTING_CELL_COUNT
+    if is_mixed or cells.has_group_with(is_other):
+        raise cells.create_error(
+            f"the cells may have different value scales: {np.mean(is_other):.1%} of them do not fit the scale {scale}. "
+            "Save all samples on one scale"
+        )
 
 
-def _are_channel_values(markers: Iterable[Array]) -> bool:
-    """Whether integers with a short tail are the bins of a logarithmic axis, with medians far from zero."""
-    medians, tops = np.transpose([np.quantile(values, (0.5, _TAIL_QUANTILES[-1])) for values in markers if len(values)])
-    is_central = medians >= np.maximum(_MIN_MEDIAN_CHANNEL_VALUE, _MIN_RELATIVE_MEDIAN * tops)
-    return bool(np.mean(is_central) > 0.5)
-
-
-def _may_be_channel_values(matrix: Array) -> bool:
-    """Whether `matrix` has the range, the medians and the short tail of a logarithmic axis, at any precision."""
-    if matrix.min() < 0 or matrix.max() > _MAX_CHANNEL_VALUE:
-        return False
-    return _classify_tail(matrix) == _Tail(is_long=False, is_decisive=True) and _are_channel_values(matrix.T)
-
-
-def _have_equal_totals(blocks: list[Any]) -> bool:
-    totals = np.concatenate([np.ravel(block.sum(axis=1)) for block in blocks])
-    totals = totals[totals > 0]
-    return len(totals) >= _MIN_TAIL_CELL_COUNT // 2 and bool(np.allclose(totals, totals[0], rtol=1e-3))
-
-
-def _find_lowest_levels(blocks: list[Any]) -> Array:
-    """Return the two smallest distinct positive values, as [2, cell], of the cells that have two."""
-    rows = (row for block in blocks for row in densify(block))
-    levels = [values for row in rows if len(values := np.unique(row[row > 0])[:2]) == 2]
-    return np.array(levels, np.float64).reshape(-1, 2).T
-
-
-def _are_count_logarithms(blocks: list[Any]) -> bool:
-    """Whether the two smallest values of most cells are log(1 + x) and log(1 + 2 x), as for counts of 1 and 2."""
-    first, second = _find_lowest_levels(blocks)
-    if len(first) < _MIN_GROUP_SIZE:
-        return False
-    factors = np.log(_LOG_BASES)[:, None]
-    errors = np.abs(np.expm1(factors * second) / np.expm1(factors * first) - 2)
-    # Small linear values nearly fit too, but have the ratio 2 themselves.
-    is_logarithm = (errors < _MAX_COUNT_RATIO_ERROR) & (second / first < 2 - _MAX_MULTIPLE_ERROR)
-    return bool(is_logarithm.mean(axis=1).max() > 0.5)
-
-
-def _measure_multiple_share(blocks: list[Any]) -> float:
-    """Return the share of cells whose second smallest value is a multiple of the smallest, as in rescaled counts.
-
-    Small logarithms are nearly multiples too, but their exponentials are closer.
-    """
-    first, second = _find_lowest_levels(blocks)
-    if len(first) < _MIN_GROUP_SIZE:
-        return 0
-    multiples = np.maximum(np.rint(second / first), 2)
-    tolerances = np.minimum(np.abs(np.expm1(second) / np.expm1(first) - multiples), _MAX_MULTIPLE_ERROR)
-    share = float(np.mean((np.abs(second / first - multiples) < tolerances) & (first % 1 != 0)))
-    if np.median(first) > first.min():
-        return share
-    # A unit that most cells have in common may be a rounding step, so it is never decisive.
-    is_frequent = np.mean(_get_nonzero_values(blocks) == first.min()) >= _MIN_SINGLE_COUNT_SHARE
-    return min(share, _AMBIGUOUS_MULTIPLE_SHARES[1]) if is_frequent else 0
-
-
-class _Estimate(NamedTuple):
+def _prove_scale(cells: _Cells, has_log_metadata: bool) -> ValueScale:
+    if len(cells.values) == 0:
+        return "counts"
     scale: ValueScale
-    is_decisive: bool = True
+    if cells.is_counts.all() or cells.exceed_logarithms():
+        if cells.may_be_channel_values():
+            raise cells.create_error("they resemble FlowJo's channel values, which lie on a logarithmic axis")
+        scale = "counts" if cells.is_counts.all() else "intensities"
+    elif cells.is_centered and (has_log_metadata or cells.side == "rna"):
+        scale = "scaled"
+    # uns["log1p"] outlives an assignment to X, as of denoised fractions.
+    elif (has_log_metadata and 1 < cells.maxima.max() <= _MAX_LOG_VALUE) or _are_count_logarithms(cells):
+        scale = "log"
+    else:
+        raise cells.create_error("nothing shows whether they are all linear or all logarithms")
+    _check_shared_scale(cells, scale)
+    return scale
 
 
-def _estimate_scale(blocks: list[Any], side: Side, declared_scale: ValueScale | None) -> _Estimate:
-    if len(values := _get_nonzero_values(blocks)) == 0:
-        return _Estimate("counts")
-    matrix = np.nan_to_num(np.vstack(list(map(densify, blocks)))) if side == "protein" else None
-    tail = None if matrix is None else _classify_tail(matrix)
-    minimum, maximum = values.min(), values.max()
-    if minimum > 0 and np.array_equal(values, np.rint(values)):
-        if matrix is None or not tail or tail.is_long or declared_scale or maximum > _MAX_CHANNEL_VALUE:
-            return _Estimate("counts")
-        if _are_channel_values(matrix.T):
-            return _Estimate("log", tail.is_decisive)
-        # Binned arcsinh values start at zero, as do the counts of markers without any background.
-        return _Estimate("counts", not _are_channel_values(column[column > 0] for column in matrix.T))
-    # Compensation and background subtraction leave negative values in linear data too.
-    if np.percentile(values, 99) > _MAX_SCALED_PERCENTILE:
-        return _Estimate("intensities", matrix is None or bool(declared_scale) or not _may_be_channel_values(matrix))
-    if tail and tail.is_long:
-        return _Estimate("intensities", tail.is_decisive)
-    if side == "rna" and not declared_scale and minimum > 0 and maximum <= _MAX_LOG_VALUE:
-        share = _measure_multiple_share(blocks)
-        # Normalisation gives equal totals to linear values, but is sometimes repeated after the logarithm.
-        if share > _AMBIGUOUS_MULTIPLE_SHARES[0] or _have_equal_totals(blocks):
-            return _Estimate("intensities", share > _AMBIGUOUS_MULTIPLE_SHARES[1])
-    if _is_centered(values) or (minimum > 0 and maximum == 1):
-        return _Estimate("scaled", not tail or tail.is_decisive)
-    if tail:
-        return _Estimate("log", tail.is_decisive)
-    return _Estimate(declared_scale or ("log" if maximum <= _MAX_LOG_VALUE else "intensities"))
+def _convert_block(block: Array | csr_array) -> csr_array:
+    """The preparation reports values that are not finite."""
+    matrix = csr_array(block, copy=True)
+    matrix.data[~np.isfinite(matrix.data)] = 0
+    matrix.eliminate_zeros()
+    return matrix
+
+
+def _sample_cells(source: CellSource, donor_column: str | None) -> _Cells:
+    """Read evenly spaced blocks, and one of each file and donor that those miss."""
+    sizes = list(map(len, source.get_file_rows().values()))
+    groups = np.repeat(np.arange(len(sizes), dtype=np.int32), sizes)
+    if donor_column is not None:
+        donors = source.read_column(donor_column)
+        groups = groups * np.int32(len(donors.categories) + 1) + donors.codes + 1
+    block_size = int(np.clip(_MAX_SAMPLE_BLOCK_ENTRIES // len(source.feature_names), *_SAMPLE_BLOCK_SIZES))
+
+    def list_ranges(starts: Iterable[int]) -> list[range]:
+        return [range(start, min(start + block_size, source.cell_count)) for start in starts]
+
+    ranges = list_ranges(range(0, source.cell_count, max(block_size, source.cell_count // _SAMPLE_BLOCK_COUNT)))
+    sampled_counts = np.bincount(groups[np.concatenate(ranges)], minlength=groups.max() + 1)
+    missed_rows = np.flatnonzero((sampled_counts < _MIN_CONTRADICTING_CELL_COUNT)[groups])
+    ranges += list_ranges(missed_rows[np.unique(groups[missed_rows], return_index=True)[1]].tolist())
+    matrix = vstack([_convert_block(source.read_rows(rows.start, rows.stop)) for rows in ranges], format="csr")
+    rows, indices = np.unique(np.concatenate(ranges), return_index=True)
+    return _Cells(matrix[indices], source.side, groups[rows])
+
+
+def infer_value_scale(source: CellSource, donor_column: str | None = None) -> ValueScale:
+    """Return the scale that all files and donors of `source` have, or raise AmbiguousScaleError."""
+    cells = _sample_cells(source, donor_column)
+    scale = _prove_scale(cells, source.has_log_metadata)
+    if any((assumed == "log") != (scale in ("log", "scaled")) for assumed in source.get_assumed_scales()):
+        raise cells.create_error("only some files or channels show their scale, on which the compensation depends")
+    return scale
 
 
 def may_be_logarithms(events: Array, stated_scale: ValueScale | None) -> bool:
-    """Whether the fluorescence values `events` are neither stated nor inferred to be linear."""
-    scale, is_decisive = _Estimate(stated_scale) if stated_scale else _estimate_scale([events], "protein", None)
-    return scale in ("log", "scaled") or not is_decisive
+    """Whether the fluorescence values `events` are neither stated nor proved to be linear."""
+    try:
+        return (stated_scale or _prove_scale(_Cells(_convert_block(events), "protein"), False)) in ("log", "scaled")
+    except AmbiguousScaleError:
+        return True
 
 
-def _sample_rows(cells: csr_array, rows: Array) -> list[Any]:
-    return [cells[rows[:: 1 + len(rows) * cells.shape[1] // _MAX_SAMPLE_ENTRIES]]]
-
-
-def _create_mixed_scale_error(is_logarithm: Array, other_scale: str, side: Side) -> AmbiguousScaleError:
-    return AmbiguousScaleError(
-        f"the cells seem to have different value scales: {np.mean(is_logarithm):.1%} have logarithms, and the "
-        f"others {other_scale}. Save all samples on one scale; if they have one, {_ADVICE.format(side=side)}"
-    )
-
-
-def check_cell_scales(cells: csr_array, side: Side) -> None:
-    """Raise AmbiguousScaleError if some of `cells` are linear and others logarithms, as concatenated samples can be."""
-    rows = np.flatnonzero(np.diff(cells.indptr))
-    maxima = np.maximum.reduceat(cells.data, cells.indptr[rows])
-    is_fractional = np.logical_or.reduceat(cells.data != np.rint(cells.data), cells.indptr[rows])
-    if np.count_nonzero(is_fractional) < _MIN_GROUP_SIZE:
-        return
-    # A cell's logarithms can all be integers, after rounding or to base 2, but then hardly exceed those of others.
-    has_counts = np.count_nonzero(maxima > maxima[is_fractional].max() + 1) >= _MIN_EXCEEDING_CELL_COUNT
-    if has_counts and _estimate_scale(_sample_rows(cells, rows[is_fractional]), side, None).scale in ("log", "scaled"):
-        raise _create_mixed_scale_error(is_fractional, "counts", side)
-    is_small = maxima <= _MAX_LOG_VALUE
-    has_linear_genes = side == "rna" and np.count_nonzero(maxima > _MAX_LOG_VALUE) >= _MIN_EXCEEDING_CELL_COUNT
-    if has_linear_genes and _are_count_logarithms(_sample_rows(cells, rows[is_small])):
-        raise _create_mixed_scale_error(is_small, "linear values", side)
-
-
-def _check_file_scales(source: CellSource, files: Mapping[str, range]) -> None:
-    """Raise AmbiguousScaleError if `files` have different scales. Counts and intensities are normalised alike."""
-    # For each scale, the 99th percentile, the share of negative values and the path of each file.
-    groups: dict[str, list[tuple[float, float, str]]] = {}
-    for path, rows in files.items():
-        blocks = _sample_blocks(source, rows, _MAX_FILE_SAMPLE_ENTRIES)
-        if len(values := _get_nonzero_values(blocks)):
-            scale = _estimate_scale(blocks, source.side, None).scale
-            summary = float(np.percentile(np.abs(values), 99)), float(np.mean(values < 0)), path
-            groups.setdefault(scale if scale in ("log", "scaled") else "linear", []).append(summary)
-    typical_files = sorted((*statistics.median_low(group), scale) for scale, group in groups.items())
-    for (low, low_share, low_path, low_scale), (high, high_share, high_path, high_scale) in combinations(
-        typical_files, 2
-    ):
-        # The tail of one image varies with its cell types, so the markers' magnitudes or signs must differ too.
-        if (
-            source.side == "rna"
-            or high > _MIN_SCALE_RATIO * low
-            or abs(high_share - low_share) > _MIN_SCALED_NEGATIVE_SHARE
-        ):
-            raise AmbiguousScaleError(
-                f"the files seem to have different value scales: {low_scale} in {low_path}, and {high_scale} in "
-                f"{high_path}. Save all on one scale; if they have one, {_ADVICE.format(side=source.side)}"
-            )
-
-
-def _check_unknown_genes(source: CellSource, blocks: list[Any], scale: ValueScale) -> None:
-    """Raise AmbiguousScaleError if columns that may be annotations decide whether the genes are log-transformed."""
-    unknown = find_unknown_genes(source.feature_names)
-    matrix = np.nan_to_num(np.vstack(list(map(densify, blocks))))
-    if np.count_nonzero(fractions := matrix % 1) > np.count_nonzero(matrix) / 2:  # A serum level may be named CRP.
-        is_suspect = ~np.asarray(fractions.any(axis=0))
-        for index in np.flatnonzero(matrix.max(axis=0) > _MAX_LOG_VALUE):  # The cells of a donor share its level.
-            levels = matrix[matrix[:, index] > _MAX_LOG_VALUE, index]
-            is_suspect[index] |= len(levels) >= _MIN_CELLS_PER_ANNOTATION_VALUE * len(np.unique(levels))
-        unknown = sorted({*unknown, *np.flatnonzero(is_suspect).tolist()})
-    genes, others = np.delete(matrix, unknown, axis=1), matrix[:, unknown]
-    if np.count_nonzero(genes) <= np.count_nonzero(others):
-        return
-    known_scale = _estimate_scale([genes], "rna", source.declared_scale).scale
-    if (known_scale in ("log", "scaled")) == (scale in ("log", "scaled")):
-        return
-    is_outlier = (others < 0) | (others % 1 != 0) if known_scale == "counts" else others > genes.max()
-    if names := [source.feature_names[unknown[index]] for index in np.flatnonzero(is_outlier.any(axis=0))]:
-        raise AmbiguousScaleError(
-            f"the known genes have the scale {known_scale}, but these columns do not: {list_names(names)}. Pass "
-            f"--drop-feature for those that are no genes, or {_ADVICE.format(side='rna')}"
+def _check_uncorrected(cells: _Cells) -> None:
+    """Raise InputError unless the zeros and signs of the genes show that no batch correction has mixed the donors."""
+    is_dense = np.diff(cells.matrix.indptr)[np.diff(cells.matrix.indptr) > 0] == cells.matrix.shape[1]
+    if cells.is_signed.any() or cells.has_group_with(is_dense & ~cells.is_counts):
+        raise InputError(
+            "the genes have negative values or no zeros, as after a batch correction or denoising, which moves one "
+            "donor's values into the cells of others and so defeats min_metacell_donors. Select the counts or the "
+            "log-normalised values with --layer, or pass --not-batch-corrected if they were only scaled or centred"
         )
 
 
-def infer_value_scale(source: CellSource) -> ValueScale:
-    """Return "counts" or "intensities" for linear values, and "log" or "scaled" for logarithms."""
-    files = {path: rows for path, rows in source.get_file_rows().items() if rows}
-    if len(files) > 1:
-        _check_file_scales(source, files)
-    blocks = _sample_blocks(source, range(source.cell_count), _MAX_SAMPLE_ENTRIES)
-    scale, is_decisive = _estimate_scale(blocks, source.side, source.declared_scale)
-    scales = {scale, *source.get_assumed_scales()}
-    if not is_decisive or len({item in ("log", "scaled") for item in scales}) > 1:
-        raise AmbiguousScaleError(
-            "the values do not show whether they are linear (intensities) or logarithms (log, scaled); "
-            + _ADVICE.format(side=source.side)
-        )
-    if source.side == "rna":
-        _check_unknown_genes(source, blocks, scale)
-    check_cell_scales(vstack(list(map(csr_array, blocks)), format="csr"), source.side)
-    return scale
+def determine_value_scale(source: CellSource, options: PrepareOptions) -> ValueScale:
+    """Return the stated or proved scale, after every check that the values of a source to prepare must pass."""
+    if options.side == "rna" and options.min_metacell_donors > 1 and not options.is_uncorrected:
+        _check_uncorrected(_sample_cells(source, options.donor_column))
+    return options.value_scale or infer_value_scale(source, options.donor_column)
