@@ -10,7 +10,15 @@ from collections.abc import Sequence
 from functools import cache, lru_cache
 from typing import NamedTuple
 
-from fedmatch.links.table import Marker, get_marker, join_words, load_markers, normalize_letters
+from fedmatch.links.table import (
+    Marker,
+    get_marker,
+    index_genes,
+    is_gene_symbol,
+    join_words,
+    load_markers,
+    normalize_letters,
+)
 from fedmatch.links.tags import has_metal, is_isotype_control, normalize_cadmium, remove_tags
 
 MIN_FAMILY_SIZE = 3
@@ -31,6 +39,7 @@ _RELATIVE = re.compile(r"RECEPTOR|LIGAND|LIKE|BINDING|BP\d?|[RL][ABG]?\d?|P|PRO|
 # Before another name, Er and Pr are erbium and praseodymium, however their mass is written, and no hormone receptors.
 _ELEMENT_HOMONYM = re.compile(r"^[\W\d_]*[EP]r[\W\d_]+(?=[A-Za-z])")
 _MAX_NAME_WORD_COUNT = 8
+_ABSEQ_NAME = re.compile(r"([^|]+)[-_.]A[HM][SM]\d{4}[-_.]pAbO")
 
 
 class _Word(NamedTuple):
@@ -112,6 +121,23 @@ def names_state(name: str) -> bool:
     return is_isotype_control(name) or any(_STATE.fullmatch(word.text) for word in _split_words(name))
 
 
+def is_antibody_only(name: str) -> bool:
+    """Whether `name` is an isotype control, or a marker's CD number that is no gene's symbol, as CD45RA and CD56."""
+    if not re.match(r"CD\d", name):
+        return "isotype" in name.lower()
+    name = re.sub(r"[-.]\d$", "", name)  # The suffix of a duplicate.
+    return get_marker(name) is not None and not is_gene_symbol(name) and name.upper() not in index_genes("human")
+
+
+def _find_abseq_marker(name: str) -> Marker | None:
+    """Return the marker of BD's TARGET:CLONE|GENE after R replaced the "|" by a separator that both may contain."""
+    for separator in reversed(list(re.finditer(r"[-_.]", name))):
+        target, gene = name[: separator.start()], name[separator.end() :]
+        if (is_gene_symbol(gene) or get_marker(gene)) and (marker := find_marker(f"{target}|{gene}")):
+            return marker
+    return None
+
+
 @lru_cache(maxsize=2**12)
 def find_marker(name: str) -> Marker | None:
     """Return the marker of the channel `name`; None for unknown markers, controls and mixtures of markers."""
@@ -119,6 +145,8 @@ def find_marker(name: str) -> Marker | None:
         return marker
     if names_state(name):
         return None
+    if (match := _ABSEQ_NAME.fullmatch(name)) and (marker := _find_abseq_marker(match[1])):
+        return marker
     text = _ELEMENT_HOMONYM.sub("", remove_tags(name))
     fields = [words for field in _FIELD_SEPARATOR.split(text) if (words := _split_words(field))]
     if "::" in name:  # FlowJo writes "detector :: stain".

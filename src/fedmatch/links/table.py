@@ -30,7 +30,11 @@ _GREEK_LETTERS = {
     "\N{GREEK CAPITAL LETTER LAMDA}": "LAMBDA",
 }
 _GREEK_LETTER = re.compile("|".join(_GREEK_LETTERS))
-_GENE_DECORATION = re.compile(r"^(GRCH3[78]|HG19|HG38|MM10|MM39|GRCM3[89])[-_]+| \(\d+\)$|[-_]{2}CHR\w+$")
+# BD Rhapsody names a targeted gene SYMBOL|TRANSCRIPT|PRIMER, and R replaces those separators.
+TRANSCRIPT_SUFFIX = re.compile(r"[\W_](?:[NX][MR][\W_]\d{6}|ENS[A-Z]*T\d{11}).*")
+_GENE_DECORATION = re.compile(
+    rf"^(GRCH3[78]|HG19|HG38|MM10|MM39|GRCM3[89])[-_]+| \(\d+\)$|[-_]{{2}}CHR\w+$|{TRANSCRIPT_SUFFIX.pattern}"
+)
 _ENSEMBL_ID = re.compile(r"(ENS[A-Z]*G\d{11})(\.\d+)?")
 _MOUSE_GENE = re.compile(r"(mm\d\d|GRCm3\d)[-_]|ENSMUSG|H2[-.]|(?!GRCh|.*orf\d)[A-Z][A-Z\d]*[a-z]")
 _GENE_FILES: dict[Species, str] = {"human": "genes.csv", "mouse": "mouse_genes.csv"}
@@ -75,7 +79,7 @@ def normalize_marker_name(name: str) -> str:
 
 
 def normalize_gene_name(name: str) -> str:
-    """Return `name` in upper case, without a genome prefix, an Ensembl version or the suffix of a duplicate."""
+    """Return `name` in upper case, without a genome prefix, a transcript, an id's version or a duplicate's suffix."""
     name = _GENE_DECORATION.sub("", name.strip().upper())
     match = _ENSEMBL_ID.fullmatch(name)
     return match[1] if match else re.sub(r"[._]", "-", name)
@@ -106,6 +110,16 @@ def index_genes(species: Species) -> dict[str, Gene]:
         for gene in load_genes(species)
         for name in (gene.symbol, gene.ensembl_id, *gene.former_symbols)
     }
+
+
+def find_homologous_pair(names: Iterable[str]) -> tuple[str, str] | None:
+    """Return a human and a mouse name among `names` for one gene of the table, as a reference of both species has."""
+    found: dict[str, dict[Species, str]] = {}
+    for name in names:
+        species = infer_species([name])
+        if gene := index_genes(species).get(normalize_gene_name(name)):
+            found.setdefault(gene.symbol.upper(), {})[species] = name
+    return next(((pair["human"], pair["mouse"]) for pair in found.values() if len(pair) == 2), None)
 
 
 @cache

@@ -96,11 +96,19 @@ _PRODUCT = re.compile(
 # Clinical cytometry prefixes the site of staining: cyCD3, smIgM, nuTdT. The "c" of cPARP means cleaved.
 _STAINING_SITE = re.compile(r"(?<![A-Za-z0-9])(?:(?:cyt?|sm|nu|ic)(?=[A-Z][A-Za-z])|[csm](?=CD\d)|[cs](?=Ig))")
 _SPECIES_PREFIX = re.compile(r"(?<![A-Za-z0-9])(?:(?:hu|ms|mu)(?=[A-Z][A-Za-z])|(?:h|Hu|Ms|Mu|HU)(?=CD\d))")
+_ANTIBODY_TAG = re.compile(
+    r"[\W_]pAbO|total[\W_]?seq|^(adt|ab|cite|prot)[-_:.]|[-_.](adt|ab|prot|protein)$", re.IGNORECASE
+)
 _ISOTYPE_CONTROL = re.compile(
     r"isotype|(?<![a-z])(?:iso(?![a-z])|(?:mouse|rat|hamster|rabbit|goat|ms|rb|rt|gt|ham?|m|r)[\W_]*ig[gmae])|"
     r"ig[gm](?:\d[abc]?)?[\W_]*(?:k(?:appa)?[\W_]*)?(?:control|ctrl)|igg\d[abc]?(?![\W_]*\d)",
     re.IGNORECASE,
 )
+
+
+def has_antibody_tag(name: str) -> bool:
+    """Whether `name` has a prefix or suffix by which sequencing pipelines tell antibodies from genes."""
+    return _ANTIBODY_TAG.search(name) is not None
 
 
 def is_isotype_control(name: str) -> bool:
