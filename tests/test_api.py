@@ -81,6 +81,26 @@ def test_every_field_equals_the_commands(directory, objects, tmp_path):
         assert protein.obs[name].value_counts().min() > 0
 
 
+def test_cell_metadata_gives_donors_and_labels_to_the_command_and_the_function(directory, objects, tmp_path):
+    protein, rna = objects
+    table = rna.obs[["donor", "rna_type"]].set_axis(["person", "state"], axis=1)
+    table[::-1].to_csv(tmp_path / "cells.csv")
+    status = run_json_command(
+        *("match", "--protein", directory / "protein.h5ad", "--rna", directory / "rna.h5ad", "--output", tmp_path),
+        *("--rna-cell-metadata", tmp_path / "cells.csv", "--rna-donor-column", "person", "--transfer-label", "state"),
+    )
+    summary = fedmatch.match(
+        protein,
+        rna,
+        rna_cell_metadata=tmp_path / "cells.csv",
+        rna_donor_column="person",
+        transfer_labels=["state", "rna_type"],
+    )
+    assert summary.version == status["version"]
+    for labels in (protein.obs["match_label_state"], anndata.read_h5ad(tmp_path / "protein.h5ad").obs["match_label"]):
+        assert labels.astype(str).tolist() == protein.obs["match_label_rna_type"].astype(str).tolist()
+
+
 def test_layers_views_and_unusual_columns_give_the_same_matching(objects, default_version):
     protein, rna = objects
     rna.layers["counts"], rna.X = csc_matrix(rna.X), None

@@ -20,7 +20,7 @@ from fedmatch.lineages.declarations import parse_lineages
 from fedmatch.links.resolve import read_links, split_genes
 from fedmatch.protocol.releases import MAX_GENE_COUNT
 from fedmatch.protocol.spec import DEFAULT_SAMPLE_SIZE, SIDES, Side
-from fedmatch.results.annotate import check_target, copy_fields, read_export
+from fedmatch.results.annotate import TableContainer, check_target, copy_fields, read_export, select_table
 from fedmatch.site.export import WARNING_KEYS, load_result
 from fedmatch.storage.temporary import create_temporary_directory
 
@@ -32,6 +32,8 @@ _PARAMETER_NAMES = {
     "--accept-inconclusive": "accept_inconclusive=True",
     "--drop-feature": "drop_features",
     "--keep-feature": "keep_features",
+    "--rna-drop-feature": "rna_drop_features",
+    "--rna-keep-feature": "rna_keep_features",
     "--layer NAME": "protein_layer or rna_layer",
     **{f"--{side}-scale {scale}": f'{side}_scale="{scale}"' for side in SIDES for scale in get_args(ValueScale)},
     "--compartment": "compartment",
@@ -56,6 +58,8 @@ def match(
     rna_lineages: str | Iterable[str] | None = None,
     protein_donor_column: str | None = None,
     rna_donor_column: str | None = None,
+    protein_cell_metadata: str | os.PathLike[str] | None = None,
+    rna_cell_metadata: str | os.PathLike[str] | None = None,
     protein_where: Where | None = None,
     rna_where: Where | None = None,
     accept_inconclusive: bool = False,
@@ -69,6 +73,8 @@ def match(
     compartment: Compartment | None = None,
     drop_features: str | Iterable[str] = (),
     keep_features: str | Iterable[str] = (),
+    rna_drop_features: str | Iterable[str] = (),
+    rna_keep_features: str | Iterable[str] = (),
 ) -> "MatchSummary":
     """Match the cells of two AnnData objects in this process, and annotate both in place.
 
@@ -94,6 +100,8 @@ def match(
         if one object seems to have a lineage that the other lacks.
     protein_donor_column, rna_donor_column : str, optional
         The column of ``obs`` that identifies each cell's donor. Each donor's offset is then removed.
+    protein_cell_metadata, rna_cell_metadata : path, optional
+        A table with a row for each cell name. Its other columns can be named like those of ``obs``.
     protein_where, rna_where : str or (column, values), optional
         Match only the cells with one of these values, as in ``"cell_type=CD4,CD8"``. The model is fitted on all cells.
     accept_inconclusive : bool
@@ -113,6 +121,8 @@ def match(
         The compartment to read, if the marker names have several.
     drop_features, keep_features : str or iterable of str
         Names or glob patterns of markers to ignore, and of markers to use although they seem to be controls.
+    rna_drop_features, rna_keep_features : str or iterable of str
+        The same for genes, as in ``rna_drop_features="mm10*"`` for a reference of two species.
 
     Returns
     -------
@@ -146,9 +156,16 @@ def match(
         raise InputError(f"impute_genes takes at most {MAX_GENE_COUNT} genes, got {len(genes)}")
     protein_source = {
         "layer": protein_layer,
+        "cell_metadata": protein_cell_metadata and str(Path(protein_cell_metadata).absolute()),
         "compartment": compartment,
         "drop_features": _list_names(drop_features),
         "keep_features": _list_names(keep_features),
+    }
+    rna_source = {
+        "layer": rna_layer,
+        "cell_metadata": rna_cell_metadata and str(Path(rna_cell_metadata).absolute()),
+        "drop_features": _list_names(rna_drop_features),
+        "keep_features": _list_names(rna_keep_features),
     }
     options: dict[Side, PrepareOptions] = {
         "protein": _create_options(
@@ -165,7 +182,7 @@ def match(
             lineages=parse_lineages(rna_lineages, "rna_lineages"),
             donor_column=rna_donor_column,
             value_scale=rna_scale,
-            source={"layer": rna_layer},
+            source=rna_source,
         ),
     }
     with create_temporary_directory() as scratch_directory:
@@ -199,7 +216,7 @@ def match(
 
 
 def annotate(
-    data: anndata.AnnData,
+    data: anndata.AnnData | TableContainer,
     result_path: str | os.PathLike[str],
     run_id: str | None = None,
     *,
@@ -212,8 +229,8 @@ def annotate(
 
     Parameters
     ----------
-    data : AnnData
-        Any subset of the result's cells, in any order.
+    data : AnnData or SpatialData
+        Any subset of the result's cells, in any order. A SpatialData object gets it in the table with those cells.
     result_path : path
         An exported .h5ad file or, with `run_id`, a site's directory.
     run_id : str, optional
@@ -231,7 +248,7 @@ def annotate(
     result = read_export(Path(result_path)) if run_id is None else load_result(Path(result_path), run_id)
     for warning in filter(None, map(result.uns["match"].get, WARNING_KEYS)):
         warnings.warn(warning, stacklevel=2)
-    copy_fields(result, data, missing_label)
+    copy_fields(result, select_table(data, result), missing_label)
 
 
 def _check_objects(objects: dict[Side, anndata.AnnData]) -> None:

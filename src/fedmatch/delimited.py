@@ -38,9 +38,15 @@ class Layout(NamedTuple):
     """The first data rows."""
 
 
+def is_gzipped(path: Path) -> bool:
+    """Browsers and workflow systems add and remove the compression without renaming a file."""
+    with path.open("rb") as file:
+        return file.read(2) == b"\x1f\x8b"
+
+
 def open_binary(path: Path) -> IO[bytes]:
     """Open `path`, which may be gzipped."""
-    return cast(IO[bytes], gzip.open(path)) if path.suffix.lower() == ".gz" else path.open("rb")
+    return cast(IO[bytes], gzip.open(path)) if is_gzipped(path) else path.open("rb")
 
 
 def detect_encoding(path: Path) -> str:
@@ -92,6 +98,14 @@ def is_number(field: str) -> bool:
     return _NUMBER.fullmatch(field) is not None
 
 
+def _heads_named_values(row: Row, later_rows: list[Row]) -> bool:
+    """Whether `row` is the header of one column with row names. R's write.table gives those no field, like a title."""
+    if len(row.fields) != 1:
+        return row.fields[:-1] == [""]
+    values = [fields[1] if len(fields) == 2 else "" for _, fields in later_rows]
+    return any(values[:1]) and (is_number(values[0]) or values[0] in values[1:])
+
+
 def _find_header(path: Path, delimiter: str, required_columns: Collection[str]) -> Layout | None:
     with closing(read_rows(path, delimiter)) as all_rows:
         rows = list(islice(all_rows, _SAMPLE_ROW_COUNT))
@@ -100,6 +114,8 @@ def _find_header(path: Path, delimiter: str, required_columns: Collection[str]) 
     field_count = statistics.median_high(len(row.fields) for row in rows)
     for index, row in enumerate(rows):
         names = [field.lower() for field in row.fields if field]
+        if not required_columns and field_count == 2 and _heads_named_values(row, rows[index + 1 :]):
+            return Layout(delimiter, row, rows[index + 1 :])
         # A title or a comment fills few of the table's columns.
         if set(names).issuperset(required_columns) and (required_columns or len(names) > max(1, field_count / 2)):
             return Layout(delimiter, row, rows[index + 1 :]) if required_columns or field_count > 1 else None

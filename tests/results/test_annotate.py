@@ -1,3 +1,5 @@
+from types import SimpleNamespace
+
 import anndata
 import numpy as np
 import pandas as pd
@@ -28,6 +30,15 @@ def test_embedding_of_the_same_cells_is_not_copied():
     copy_fields(result, data)
     assert data.obsm["X_match"].tolist() == [[0, 1], [2, 3], [4, 5]]
     assert np.shares_memory(data.obsm["X_match"], result.obsm["X_match"])
+
+
+def test_spatialdata_object_is_annotated_in_the_table_with_the_cells(result_path):
+    tables = {name: anndata.AnnData(obs=pd.DataFrame(index=list(name))) for name in ("ax", "ca")}
+    fedmatch.annotate(SimpleNamespace(tables=tables), result_path)
+    assert tables["ca"].obs["match_pair"].tolist() == [2, 0]
+    assert "match_pair" not in tables["ax"].obs
+    with pytest.raises(InputError, match=r"2 of the tables .* pass data.tables\[NAME\]"):
+        fedmatch.annotate(SimpleNamespace(tables=tables | {"copy": tables["ca"].copy()}), result_path)
 
 
 def test_view_is_annotated_and_its_parent_is_not(result_path):

@@ -37,6 +37,8 @@ def inspect_file(
     panel_path: source_options.PanelPath = None,
     exclusions: source_options.Exclusions = None,
     min_counts: source_options.MinCounts = None,
+    metadata_path: source_options.MetadataPath = None,
+    accept_missing_chunks: source_options.AcceptMissingChunks = False,
     sheet_path: source_options.SheetPath = None,
     name_pattern: source_options.NamePattern = None,
 ) -> None:
@@ -69,6 +71,8 @@ def inspect_file(
         panel_path=panel_path,
         exclusions=exclusions,
         min_counts=min_counts,
+        metadata_path=metadata_path,
+        accept_missing_chunks=accept_missing_chunks,
         samples=samples,
     )
     with Console(stderr=True).status("Reading"), source_options.draft_panel_on_error(source, draft_path):

@@ -32,6 +32,8 @@ EPILOG = "Example: fedmatch match --protein codex.csv --rna rna.h5ad --output ma
 
 _LayerOption = Annotated[str | None, typer.Option(help=source_options.LAYER_HELP)]
 _Exclusions = Annotated[list[str] | None, typer.Option(metavar="COLUMN=V1,V2", help=source_options.EXCLUDE_HELP)]
+_MetadataPath = Annotated[Path | None, typer.Option(metavar="TABLE", help=source_options.METADATA_HELP)]
+_RnaFeatures = Annotated[list[str] | None, typer.Option(metavar="GLOB", help="The same for the RNA file.")]
 _DonorColumn = Annotated[
     str | None, typer.Option(metavar="COLUMN", help="The column of each cell's donor, whose offset is then removed.")
 ]
@@ -55,6 +57,8 @@ def match_datasets(
     rna_lineages: Lineages = None,
     protein_donor_column: _DonorColumn = None,
     rna_donor_column: _DonorColumn = None,
+    protein_cell_metadata: _MetadataPath = None,
+    rna_cell_metadata: _MetadataPath = None,
     shard_count: Annotated[int, typer.Option("--shards", min=1, max=64, help="Shard processes.")] = 1,
     seed: Seed = 0,
     sample_size: SampleSize = str(DEFAULT_SAMPLE_SIZE),
@@ -74,8 +78,11 @@ def match_datasets(
     compensate: source_options.Compensate = None,
     drop_features: source_options.DropFeatures = None,
     keep_features: source_options.KeepFeatures = None,
+    rna_drop_feature: _RnaFeatures = None,
+    rna_keep_feature: _RnaFeatures = None,
     panel_path: source_options.PanelPath = None,
     min_counts: source_options.MinCounts = None,
+    accept_missing_chunks: source_options.AcceptMissingChunks = False,
     as_json: JsonFlag = False,
 ) -> None:
     """Match two files that you hold, on site, server and shard processes that this command starts and stops.
@@ -102,9 +109,18 @@ def match_datasets(
         keep_features=keep_features,
         panel_path=panel_path,
         exclusions=protein_exclude,
+        metadata_path=protein_cell_metadata,
+        accept_missing_chunks=accept_missing_chunks,
     )
     rna_source = source_options.create_source_options(
-        layer=rna_layer, decimal_mark=decimal_mark, exclusions=rna_exclude, min_counts=min_counts
+        layer=rna_layer,
+        drop_features=rna_drop_feature,
+        keep_features=rna_keep_feature,
+        decimal_mark=decimal_mark,
+        exclusions=rna_exclude,
+        min_counts=min_counts,
+        metadata_path=rna_cell_metadata,
+        accept_missing_chunks=accept_missing_chunks,
     )
     protein_options = PrepareOptions(
         "protein",

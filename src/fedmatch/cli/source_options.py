@@ -18,6 +18,7 @@ def _create_option(name: str, help_text: str, **settings: Any) -> Any:
 
 
 LAYER_HELP = "The AnnData matrix to read: X, raw, a layer, obsm/KEY or a MuData modality. Default: inferred."
+METADATA_HELP = "Table with a row for each cell name; its other columns annotate the cells."
 EXCLUDE_HELP = "Leave out the cells with these values, such as doublets; repeatable."
 
 Files = Annotated[
@@ -48,6 +49,10 @@ Exclusions = Annotated[list[str] | None, _create_option("--exclude", EXCLUDE_HEL
 MinCounts = Annotated[
     int | None, _create_option("--min-counts", "Leave out cells with fewer counts, such as empty droplets.", min=0)
 ]
+MetadataPath = Annotated[Path | None, _create_option("--cell-metadata", METADATA_HELP, metavar="TABLE")]
+AcceptMissingChunks = Annotated[
+    bool, _create_option("--accept-missing-chunks", "Declare a Zarr store complete: its absent chunks are zeros.")
+]
 SheetPath = Annotated[
     Path | None,
     _create_option(
@@ -73,6 +78,7 @@ def create_source_options(
     keep_features: Sequence[str] | None = None,
     panel_path: Path | None = None,
     exclusions: Sequence[str] | None = None,
+    metadata_path: Path | None = None,
     **fields: Any,
 ) -> SourceOptions:
     """Convert command-line values; `fields` are further fields of `SourceOptions`."""
@@ -83,6 +89,7 @@ def create_source_options(
         keep_features=tuple(keep_features or ()),
         panel=read_panel(panel_path) if panel_path else (),
         exclusions=tuple(map(_parse_exclusion, exclusions or ())),
+        cell_metadata=str(metadata_path.absolute()) if metadata_path else None,
         **fields,
     )
 

@@ -1,5 +1,6 @@
 """A description of how an input file is interpreted, before it is prepared."""
 
+import re
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Literal, NamedTuple
@@ -58,6 +59,10 @@ def read_source_names(
         if options.side == "rna":
             raise
         raise InputError(str(error).rpartition(", or pass")[0]) from error
+    except InputError as error:
+        if options.side == "rna":
+            error.args = (re.sub(r"--(?=(drop|keep)-feature)", "--rna-", str(error)),)
+        raise
     with source:
         shared_labels = tuple(
             column

@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping
 from pathlib import Path
+from typing import Protocol
 
 import anndata
 import pandas as pd
@@ -32,6 +33,28 @@ def read_export(path: Path) -> anndata.AnnData:
     ):
         raise InputError(f"{path} is not an output of `fedmatch match` or `fedmatch site export`")
     return result
+
+
+class TableContainer(Protocol):
+    """A SpatialData object. fedmatch does not depend on its package."""
+
+    @property
+    def tables(self) -> Mapping[str, anndata.AnnData]: ...
+
+
+def select_table(data: anndata.AnnData | TableContainer, result: anndata.AnnData) -> anndata.AnnData:
+    """Return `data` itself, or its only table, or the only one whose cells are all in `result`."""
+    if isinstance(data, anndata.AnnData):
+        return data
+    if not hasattr(data, "tables"):
+        raise InputError(f"data must be an AnnData or a SpatialData object, got {type(data).__name__}")
+    names = list(data.tables)
+    matches = [name for name in names if len(names) == 1 or data.tables[name].obs_names.isin(result.obs_names).all()]
+    if len(matches) != 1:
+        raise InputError(
+            f"{len(matches)} of the tables {names} of data have only cells of the result; pass data.tables[NAME]"
+        )
+    return data.tables[matches[0]]
 
 
 def check_target(data: anndata.AnnData, name: str = "data") -> None:

@@ -2,7 +2,6 @@ import gc
 import gzip
 import io
 import weakref
-from pathlib import Path
 
 import numpy as np
 import pandas as pd
@@ -218,7 +217,7 @@ def test_arrow_gets_no_python_object_to_free(tmp_path, monkeypatch, encoding):
     open_csv, handlers = pyarrow.csv.open_csv, []
 
     def open_checked_csv(path, read_options, parse_options, convert_options):
-        assert isinstance(path, Path) and read_options.encoding == "utf8"
+        assert type(path) is pyarrow.OSFile and read_options.encoding == "utf8"
         handlers.append(weakref.ref(parse_options.invalid_row_handler))
         return open_csv(path, read_options, parse_options, convert_options)
 

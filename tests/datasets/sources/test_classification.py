@@ -338,10 +338,10 @@ def test_shape_with_the_prefix_of_the_markers_is_an_annotation(tmp_path):
 
 
 def test_channel_named_after_a_dye_requires_a_panel(tmp_path):
-    names = [f"{name}: Cell: Mean" for name in (*MARKERS, "TRITC_N1", "Cy5 baseline", "ITLN1 Cy5")]
+    names = [f"{name}: Cell: Mean" for name in (*MARKERS, "TRITC_Q1", "Cy5 baseline", "ITLN1 Cy5")]
     with pytest.raises(PanelRequiredError) as error:
         open_source(write_table(tmp_path, draw_intensities(names)), "protein")
-    assert [report.column for report in error.value.columns if report.role == "unknown"] == ["TRITC_N1: Cell: Mean"]
+    assert [report.column for report in error.value.columns if report.role == "unknown"] == ["TRITC_Q1: Cell: Mean"]
 
 
 def test_serum_level_is_told_from_a_rare_marker(tmp_path):

@@ -174,9 +174,11 @@ def test_fcs_logarithmic_amplification_is_undone(tmp_path):
     [
         ("slide.qptiff", "segment it first"),
         ("slide.OME.TIF", "segment it first"),
-        ("object.rds", "unsupported format"),
+        ("object.rds", "docs/r.md"),
+        ("object.loom", "unsupported format"),
+        ("a.csv.gz", "not UTF-8"),
         ("data.fcs", "FCS header"),
-        *((name, f"cannot read .*{name}") for name in ("a.h5ad", "a.h5", "a.mtx", "a.parquet", "a.csv.gz")),
+        *((name, f"cannot read .*{name}") for name in ("a.h5ad", "a.h5", "a.mtx", "a.parquet")),
     ],
 )
 def test_unreadable_files_are_refused(tmp_path, name, message):

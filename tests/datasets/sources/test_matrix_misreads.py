@@ -196,23 +196,13 @@ def write_chunked_donors(path, codes):
     return [file for file in files if file.exists()]
 
 
-def test_zarr_column_may_omit_a_chunk_only_within_a_run(tmp_path):
-    path, codes = tmp_path / "cells.zarr", [0] * 400
-    codes[-1] = 1
-    assert len(write_chunked_donors(path, codes)) == 1
-    with open_files([path], "rna") as source:
-        assert source.read_column("donor").codes.tolist() == codes
-    for codes in ([0] * 150 + [1] * 250, [0, 1, 1, 0] * 100):
-        write_chunked_donors(path, codes)[0].unlink()
-        with open_files([path], "rna") as source, pytest.raises(InputError, match="lacks the chunk obs/donor/codes"):
-            source.read_column("donor")
-
-
-@pytest.mark.xfail(strict=True, raises=MissingChunkError, reason="an omitted chunk of zeros looks like a lost one")
-def test_first_donor_may_end_at_a_chunk_boundary_of_a_zarr_column(tmp_path):
-    path, codes = tmp_path / "cells.zarr", [0] * 100 + [1] * 300
-    assert len(write_chunked_donors(path, codes)) == 3
-    with open_files([path], "rna") as source:
+@pytest.mark.parametrize("codes", [[0] * 399 + [1], [0] * 100 + [1] * 300])
+def test_zarr_column_may_omit_chunks_if_the_store_is_declared_complete(tmp_path, codes):
+    path = tmp_path / "cells.zarr"
+    assert len(write_chunked_donors(path, codes)) < 4
+    with open_files([path], "rna") as source, pytest.raises(MissingChunkError, match="--accept-missing-chunks"):
+        source.read_column("donor")
+    with open_files([path], "rna", accept_missing_chunks=True) as source:
         assert source.read_column("donor").codes.tolist() == codes
 
 
@@ -295,8 +285,9 @@ def test_dropped_zarr_feature_needs_no_chunk(tmp_path, is_frame, name):
         write_elem(group, "X", data.X, dataset_kwargs={"chunks": (400, 1), **sharding})
     for file in (path / f"obsm/protein/{name}").rglob("0") if is_frame else (path / "X").rglob("*6"):
         file.unlink()  # Version 2 of the library writes chunks of zeros.
-    with pytest.raises(InputError, match=r"lacks the chunk .* --drop-feature"):
+    with pytest.raises(InputError, match=r"lacks the chunk .* --accept-missing-chunks"):
         read_contents(path, "protein")
+    assert read_contents(path, "protein", keep_features=(name,), accept_missing_chunks=True)["values"][0][-1] == 0
     assert read_contents(path, "protein", drop_features=(name,))["features"] == MARKERS
 
 
@@ -329,13 +320,10 @@ def write_antibody_zarr(directory, other_names):
     return path
 
 
-def test_zarr_store_of_antibodies_may_have_an_unused_feature_type(tmp_path):
-    assert read_contents(write_antibody_zarr(tmp_path, []), "protein")["features"] == [*MARKERS, "IgG1_isotype"]
-
-
-@pytest.mark.xfail(strict=True, raises=InputError, reason="an omitted chunk of zeros looks like a lost one")
-def test_zarr_store_with_an_unknown_antibody_may_have_an_unused_feature_type(tmp_path):
-    assert "Clone7" in read_contents(write_antibody_zarr(tmp_path, ["Clone7"]), "protein")["features"]
+@pytest.mark.parametrize("names", [[], ["Clone7"]])
+def test_complete_zarr_store_may_have_an_unused_feature_type(tmp_path, names):
+    contents = read_contents(write_antibody_zarr(tmp_path, names), "protein", accept_missing_chunks=True)
+    assert contents["features"] == [*MARKERS, "IgG1_isotype", *names]
 
 
 @pytest.mark.parametrize("name", ["MS4A1", "NKG7", "ENSG00000156738"])

@@ -19,22 +19,25 @@ from fedmatch.datasets.sources.cell_file import Column, MatrixFile, ReadContext,
 from fedmatch.datasets.sources.columns import (
     MAX_USUAL_PANEL_SIZE,
     are_markers,
-    get_feature_side,
     may_be_genes,
     rank_name_column,
 )
-from fedmatch.datasets.sources.matrices import CsrMatrix, DenseMatrix, Matrix, densify, transpose_matrix
-from fedmatch.datasets.sources.vocabulary import find_coordinate_columns
-from fedmatch.datasets.sources.zarr_chunks import (
-    MissingChunkError,
-    check_chunks,
-    check_column_chunks,
-    check_coordinate_chunks,
+from fedmatch.datasets.sources.feature_types import (
+    GENE_TYPE,
+    TYPE_HEADER,
+    correct_type,
+    get_feature_side,
+    is_type_column,
+    merge_types,
 )
+from fedmatch.datasets.sources.matrices import CsrMatrix, DenseMatrix, Matrix, densify, transpose_matrix
+from fedmatch.datasets.sources.spatial_shapes import read_shape_centroids
+from fedmatch.datasets.sources.vocabulary import find_coordinate_columns
+from fedmatch.datasets.sources.zarr_chunks import check_chunks
+from fedmatch.delimited import MISSING_VALUES
 from fedmatch.errors import InputError
 from fedmatch.links.channels import find_marker
 from fedmatch.links.table import is_ensembl_id, is_gene_symbol
-from fedmatch.links.tags import is_isotype_control
 
 _SYMBOL_COLUMNS = (
     *("gene_symbols", "gene_symbol", "feature_name", "gene_names", "gene_name", "hgnc_symbol", "symbol"),
@@ -45,8 +48,8 @@ _MARKER_COLUMN = re.compile(
 )
 _MIN_GENE_SHARE = 0.75
 """The share of gene symbols from which a column lists genes. Many markers are named like their gene too."""
-_TYPE_COLUMNS = ("feature_types", "feature_type", "modality")
 _COORDINATE_KEYS = ("spatial", "X_spatial")
+_SHAPE_KEYS = ("region_key", "instance_key")
 _SIDE_KEYS = {
     "protein": re.compile(
         r"(?!X_(pca|umap|tsne))(?!.*(pca|umap|tsne)).*(prot|adt|cite|antibod|abseq|intensit)", re.IGNORECASE
@@ -57,7 +60,7 @@ _DERIVED_TABLE = re.compile(r"activit|atac|score|predict|imput", re.IGNORECASE)
 _RESULT_KEY = "match_imputed"
 """The partner's genes in an annotated object. Their symbols are the names of known markers too."""
 _MISSING_TEXTS = ("nan", "<NA>")
-"""What pandas makes of a missing value when it converts a column to text."""
+"""The missing values of release 0.4.0. `mask_missing_values` knows more."""
 _UNPROCESSED_KEY = re.compile(r"(protein|prot|adt)(_expression|_counts)?", re.IGNORECASE)
 
 
@@ -88,8 +91,14 @@ def _convert_to_categorical(values: Any) -> pd.Categorical:
 class _Frame:
     """A data frame that is stored as a group of columns, which are read on demand."""
 
-    def __init__(self, open_group: Callable[[], Any]) -> None:
+    def __init__(self, open_group: Callable[[], Any], reads_factors: bool) -> None:
         self._open_group, group = open_group, open_group()
+        # anndata 0.7 links codes to their categories by an attribute, which SeuratDisk does not write.
+        self._factor_names = {
+            name
+            for name in (group["__categories"] if "__categories" in group else ())
+            if name in group and (reads_factors or "categories" in group[name].attrs)
+        }
         self._index_name = _decode_text(np.ravel(group.attrs.get("_index", "_index"))[0])
         order = group.attrs.get("column-order", [key for key in group if key not in (self._index_name, "__categories")])
         self.listed_names = tuple(map(_decode_text, np.ravel(order)))
@@ -111,27 +120,35 @@ class _Frame:
             return element.asstr("utf-8")[:max_count]
         return element[:max_count].astype(object) if element.dtype.kind in "UT" else element[:max_count]
 
+    def is_text(self, name: str) -> bool:
+        element = self._open_group()[name]
+        arrays = (
+            [element[key] for key in ("categories", "values") if key in element] if _is_group(element) else [element]
+        )
+        return name in self._factor_names or any(_is_group(array) or array.dtype.kind in "SOUT" for array in arrays)
+
     def read_index(self, max_count: int | None) -> Any:
         return self._read_element(self._open_group()[self._index_name], max_count)
 
     def read_column(self, name: str | None = None) -> Any:
         """Return the column `name`, or the index."""
         element = self._open_group()[name or self._index_name]
-        if name and "categories" in element.attrs:  # The layout of anndata 0.7.
-            return pd.Categorical.from_codes(element[:], self._read_element(self._open_group()[f"__categories/{name}"]))
+        if name in self._factor_names:
+            categories = self._read_element(self._open_group()[f"__categories/{name}"])
+            return pd.Categorical.from_codes(np.maximum(element[:], -1), categories)  # R's missing code is -2**31.
         return self._read_element(element)
 
     def check_chunks(self, store_path: Path, name: str) -> None:
-        """Raise InputError if the column `name` of the Zarr store `store_path` seems incomplete."""
+        """Raise InputError if the column `name` of the Zarr store `store_path` lacks a chunk."""
         group = self._open_group()
         element = group[name]
         arrays = {key: element[key] for key in element} if _is_group(element) else {"values": element}
-        if "categories" in element.attrs:
+        if name in self._factor_names:
             arrays["categories"] = group[f"__categories/{name}"]
         has_one_category = "categories" in arrays and arrays["categories"].shape[0] == 1
         is_masked = "mask" in arrays and bool(arrays["mask"][:].all())
         for array in arrays.values():
-            check_column_chunks(store_path, array, has_one_category or is_masked or array.dtype == bool)
+            check_chunks(store_path, array, may_be_constant=has_one_category or is_masked or array.dtype == bool)
 
 
 class _LoadedFrame(_Frame):
@@ -142,6 +159,9 @@ class _LoadedFrame(_Frame):
     def count_rows(self) -> int:
         return len(self._frame)
 
+    def is_text(self, name: str) -> bool:
+        return bool(self._frame[name].dtype.kind == "O")
+
     def read_index(self, max_count: int | None) -> Any:
         return self._frame.index.values[:max_count]
 
@@ -150,13 +170,6 @@ class _LoadedFrame(_Frame):
 
     def check_chunks(self, store_path: Path, name: str) -> None:
         """A frame in memory has no chunks."""
-
-
-def _is_antibody_name(name: str) -> bool:
-    """Whether `name` is an isotype control, or a known marker that is not spelled as its gene (MS4A1 for CD20)."""
-    if (marker := find_marker(name)) is None:
-        return is_isotype_control(name)
-    return name == marker.name or not (name.isupper() and is_gene_symbol(name))
 
 
 def _get_shape(element: Any) -> tuple[int, ...]:
@@ -206,7 +219,8 @@ class AnnDataFile(MatrixFile):
 
     @property
     def _checks_chunks(self) -> bool:
-        return self._store is not None and not self.context.is_legacy
+        is_accepted = self.context.options.accept_missing_chunks or not self.context.has_current_rules
+        return self._store is not None and not is_accepted
 
     def _check_chunks(self) -> None:
         element = self._group[self._matrix_key]
@@ -222,14 +236,10 @@ class AnnDataFile(MatrixFile):
 
     def _read_strings(self, variables: _Frame, name: str | None = None) -> list[str]:
         values = variables.read_column(name)
-        strings = ["" if pd.isna(value) else _decode_text(value) for value in values]
         # Numbers give no feature a name or a type.
         if name and self._checks_chunks and values.dtype.kind not in "biuf":
-            # Zarr writes no codes if only the first category is used. The names can confirm such feature types.
-            has_protein_types = all(get_feature_side(value) == "protein" for value in strings)
-            if not (has_protein_types and all(map(_is_antibody_name, self._read_strings(variables)))):
-                variables.check_chunks(self.path, name)
-        return strings
+            variables.check_chunks(self.path, name)
+        return ["" if pd.isna(value) else _decode_text(value) for value in values]
 
     def _select_object(self, layer: str | None) -> str | None:
         """Select a modality or a table of a container, and return the rest of `layer`."""
@@ -242,7 +252,7 @@ class AnnDataFile(MatrixFile):
             name, rest = self._choose("table", lambda: self._select_table(names)), layer or ""
         self._table_key = self.details["table"] = f"{container}/{name}"
         if container == "mod" and "obs" in self._root:
-            self.format_name, self._shared_obs = "MuData", _Frame(lambda: self._root["obs"])
+            self.format_name, self._shared_obs = "MuData", _Frame(lambda: self._root["obs"], reads_factors=True)
         return rest or None
 
     def _select_table(self, names: list[str]) -> str:
@@ -253,7 +263,7 @@ class AnnDataFile(MatrixFile):
         return (matches or names)[0]
 
     def _open_frame(self, key: str) -> _Frame:
-        return _Frame(lambda: self._group[key])
+        return _Frame(lambda: self._group[key], self.context.has_current_rules)
 
     def _read_frames(self) -> dict[str, _Frame]:
         """Open obs, and return the variables of X and of raw.X."""
@@ -351,9 +361,17 @@ class AnnDataFile(MatrixFile):
         return list(map(_decode_text, read_elem(self._group["uns"][keys[0]])))
 
     def _read_types(self, variables: _Frame) -> list[str]:
-        for name in _TYPE_COLUMNS[: 1 if self.context.is_version_1 else None]:
-            if name in variables.names and any(map(get_feature_side, types := self._read_strings(variables, name))):
-                return types
+        def declares_types(name: str) -> bool:
+            if TYPE_HEADER.fullmatch(name):
+                return is_type_column(name, set(self._read_strings(variables, name)))
+            is_candidate = self.context.has_current_rules and variables.is_text(name)
+            return is_candidate and is_type_column(name, set(map(str, variables.read_column(name).tolist())))
+
+        columns = [self._read_strings(variables, name) for name in filter(declares_types, variables.names)]
+        columns = columns if "feature_types" in variables.names or not self.context.is_version_1 else []
+        if columns:
+            ids = self._read_strings(variables, "gene_ids" if "gene_ids" in variables.names else None)
+            return list(map(correct_type, merge_types(columns, len(ids)), ids, self._read_strings(variables)))
         if variables is self._variables["X"] or self.context.is_legacy:
             return [""] * variables.count_rows()
         return self._derive_raw_types(self._read_strings(variables))
@@ -371,7 +389,7 @@ class AnnDataFile(MatrixFile):
                 f"raw.var has no feature types that tell the genes {list_names(repeated_names)} from the antibodies of "
                 "the same names; add the column feature_types, or pass --layer X"
             )
-        return [types.get(name, "Gene Expression" if types else "") for name in names]
+        return [types.get(name, GENE_TYPE if types else "") for name in names]
 
     def _select_name_column(self, variables: _Frame, is_panel: bool) -> str:
         """Return the column with the features' names if the index holds ids, numbers or detectors, and else ""."""
@@ -404,9 +422,11 @@ class AnnDataFile(MatrixFile):
         if not column:
             return [Column(key, feature_type=feature_type) for key, feature_type in zip(keys, types, strict=True)]
         self.details["feature names"] = f"var[{column!r}]"
+        missing_names = MISSING_VALUES if self.context.has_current_rules else ("",)
+        names = ["" if name in missing_names else name.strip() for name in self._read_strings(variables, column)]
         return [
-            Column(name.strip() or key, detector=key if is_panel else "", feature_type=feature_type)
-            for key, name, feature_type in zip(keys, self._read_strings(variables, column), types, strict=True)
+            Column(name or key, detector=key if is_panel else "", feature_type=feature_type)
+            for key, name, feature_type in zip(keys, names, types, strict=True)
         ]
 
     def _open_matrix(self, dtype: type[np.floating]) -> Matrix:
@@ -440,10 +460,7 @@ class AnnDataFile(MatrixFile):
                 frame.check_chunks(self.path, frame.names[index])
 
     def load_matrix(self, feature_indices: list[int], id_index: int | None, coordinate_indices: list[int]) -> Matrix:
-        try:
-            self._check_matrix_columns(feature_indices)
-        except MissingChunkError as error:
-            raise MissingChunkError(f"{error}. Pass --drop-feature for a feature that is all zero") from error
+        self._check_matrix_columns(feature_indices)
         return super().load_matrix(feature_indices, id_index, coordinate_indices)
 
     def read_numbers(self, index: int) -> Array:
@@ -503,7 +520,7 @@ class AnnDataFile(MatrixFile):
                 return coordinates
             self.details["coordinates"] = key
             if self._checks_chunks and not frame and not _is_group(self._group[key]):
-                check_coordinate_chunks(self.path, self._group[key])
+                check_chunks(self.path, self._group[key], (0, 1))  # A third axis may well be zero.
             values = (
                 np.column_stack([self._read_checked_column(frame, name) for name in frame.names[:2]])
                 if frame
@@ -513,4 +530,10 @@ class AnnDataFile(MatrixFile):
                 return values[:, [0, 1]].astype(np.float64).reshape(self._obs.count_rows(), 2)
             except (IndexError, ValueError) as error:
                 raise InputError(f"{key} does not hold the numbers x and y for each cell") from error
-        return self._read_frame_coordinates(self._obs)
+        coordinates = self._read_frame_coordinates(self._obs)
+        attributes = self._group.attrs
+        if coordinates is None and attributes.get("region_key") and self._table_key and self.context.has_current_rules:
+            keys = (pd.Series(self._read_checked_column(self._obs, attributes[key])) for key in _SHAPE_KEYS)
+            if (coordinates := read_shape_centroids(self.path, self._root, *keys)) is not None:
+                self.details["coordinates"] = "centroids of the shapes"
+        return coordinates

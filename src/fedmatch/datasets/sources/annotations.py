@@ -10,11 +10,14 @@ import pyarrow as pa
 
 from fedmatch.datasets.sources.base import Exclusion
 from fedmatch.datasets.sources.cell_file import list_names
+from fedmatch.delimited import MISSING_VALUES
 from fedmatch.errors import InputError
 
 _INTEGER = re.compile(r"-?\d+")
 _FLOAT = re.compile(r"-?\d+(\.\d+|(\.\d+)?e[-+]\d\d?)")
 _BOOLEANS = {"true": "True", "false": "False"}
+_MISSING_TEXTS = (*MISSING_VALUES, "<NA>", "-2147483648")
+"""With pandas' text for a missing value, and the number that R stores for a missing integer."""
 
 
 class AbsentExclusionError(InputError):
@@ -26,6 +29,13 @@ class AbsentExclusionError(InputError):
 def encode_text(values: pa.Array) -> pd.Categorical:
     series = pa.chunked_array([values]).dictionary_encode().to_pandas()
     return series.array.reorder_categories(series.cat.categories.sort_values())
+
+
+def mask_missing_values(column: pd.Categorical) -> pd.Categorical:
+    """Return `column` with NaN in place of what R and pandas write for a missing value."""
+    values = column.categories
+    is_missing = values == -(2**31) if values.dtype.kind in "if" else values.isin(_MISSING_TEXTS)
+    return column.set_categories(values[~is_missing]) if is_missing.any() else column
 
 
 def _format_float(text: str) -> str:
@@ -89,7 +99,7 @@ def find_excluded_codes(
     for value in exclusion.values:
         matches = find_categories(column, value, ignores_case=is_legacy or exclusion.is_withdrawal)
         matches = matches or find_categories(column, value, ignores_case=True)
-        if not matches and value.casefold() in ("nan", "<na>") and column.isna().any():
+        if not matches and value.casefold() in map(str.casefold, _MISSING_TEXTS) and column.isna().any():
             matches = [-1]
         if not matches and not (allows_absent or exclusion.is_withdrawal):
             unknown_values.append(value)

@@ -72,6 +72,10 @@ class SourceOptions(msgspec.Struct, frozen=True):
     """If not empty, the source's path is the directory of these files."""
     compensate: bool | None = None
     """Whether to apply the spillover matrix of an FCS file. None refuses values that may not need it."""
+    accept_missing_chunks: bool = False
+    """Whether the user declares a Zarr store complete, so that each absent chunk has the fill value."""
+    cell_metadata: str | None = None
+    """The absolute path of a table with further annotations for each cell name."""
 
     def get_marker_genes(self) -> dict[str, tuple[str, ...]]:
         return {row.marker: row.genes for row in self.panel if row.genes is not None}

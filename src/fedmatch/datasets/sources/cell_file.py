@@ -25,6 +25,7 @@ from fedmatch.datasets.sources.matrices import (
 from fedmatch.errors import InputError
 from fedmatch.protocol.spec import Side
 
+CURRENT_RULES = {"rules": "0.5"}
 _SAMPLE_BLOCK_SIZE = 256
 _MAX_LISTED_NAMES = 10
 _MAX_FLOAT32_INTEGER = 2**24
@@ -64,6 +65,11 @@ class ReadContext(NamedTuple):
     """The decisions of `CellFile._choose` for one file; those of a stored dataset are present from the start."""
     value_scale: ValueScale | None
     """The scale that the user has stated."""
+
+    @property
+    def has_current_rules(self) -> bool:
+        """False to read the annotations and coordinates that release 0.4.0 read, for a dataset that it prepared."""
+        return CURRENT_RULES.items() <= self.choices.items()
 
 
 def list_names(names: Iterable[object]) -> str:

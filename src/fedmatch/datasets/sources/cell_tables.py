@@ -20,7 +20,16 @@ from fedmatch.arrays import Array
 from fedmatch.datasets.sources.cell_file import CellFile, Column, ReadContext
 from fedmatch.datasets.sources.matrices import Matrix, TemporaryDenseMatrix
 from fedmatch.datasets.sources.vocabulary import find_id_columns
-from fedmatch.delimited import MISSING_VALUES, Layout, Row, detect_layout, is_number, open_utf8_path, read_rows
+from fedmatch.delimited import (
+    MISSING_VALUES,
+    Layout,
+    Row,
+    detect_layout,
+    is_gzipped,
+    is_number,
+    open_utf8_path,
+    read_rows,
+)
 from fedmatch.errors import InputError
 
 _TEXT_BLOCK_BYTES = 2**22
@@ -147,8 +156,12 @@ class CellTable(CellFile):
     def _read_column(self, index: int, data_type: pa.DataType) -> pa.Array:
         if index in self._loaded and self._loaded[index].type == data_type:
             return self._loaded[index]
+        return self.read_all_rows(index, data_type).filter(self._is_cell)
+
+    def read_all_rows(self, index: int, data_type: pa.DataType) -> pa.Array:
+        """Return a column with the rows that are no cells. It does not require `load_matrix`."""
         parts = [batch[index] for batch in self._read_batches({index: data_type})]
-        return pa.chunked_array(parts, data_type).filter(self._is_cell).combine_chunks()
+        return pa.chunked_array(parts, data_type).combine_chunks()
 
     def read_numbers(self, index: int) -> Array:
         return self._read_column(index, pa.float64()).to_numpy(zero_copy_only=False)
@@ -380,7 +393,12 @@ class TextTable(CellTable):
         try:
             with (
                 open_utf8_path(self.path) as path,
-                pyarrow.csv.open_csv(path, read_options, parse_options, convert_options) as reader,
+                pyarrow.csv.open_csv(
+                    pa.input_stream(path, "gzip" if is_gzipped(path) else None),
+                    read_options,
+                    parse_options,
+                    convert_options,
+                ) as reader,
             ):
                 for batch in reader:
                     yield {index: _clean_text(batch[str(index)]) for index in column_types}

@@ -10,6 +10,15 @@ import numpy as np
 from fedmatch.arrays import Array
 from fedmatch.datasets.sources.base import Role, SourceOptions
 from fedmatch.datasets.sources.cell_file import Column, list_names, number_duplicates
+from fedmatch.datasets.sources.feature_types import (
+    ANTIBODY_TYPE,
+    GENE_TYPE,
+    OTHER_TYPES,
+    check_genes,
+    complete_feature_types,
+    find_sample_tags,
+    get_feature_side,
+)
 from fedmatch.datasets.sources.genes import SAMPLE_LEVEL_REASON, SPELLING_REASON, classify_genes, extract_symbols
 from fedmatch.datasets.sources.markers import Assignment, classify_markers
 from fedmatch.datasets.sources.vocabulary import (
@@ -29,11 +38,13 @@ from fedmatch.links.table import (
     normalize_gene_name,
     normalize_marker_name,
 )
+from fedmatch.links.tags import has_antibody_tag
 from fedmatch.protocol.spec import Side
 
 AXES: tuple[Role, Role] = ("x", "y")
 KEPT_REASON = "kept on request"
 PANEL_REASON = "panel file"
+_STATED_REASONS = (KEPT_REASON, PANEL_REASON)
 _DROPPED_REASON = "dropped on request"
 IMPUTED_REASON = "imputed, not measured"
 _MAX_CODE_COUNT = 20
@@ -43,12 +54,7 @@ _MIN_GENE_PANEL_SIZE = 50
 _MIN_SYMBOL_COUNT = 10
 _MAX_PANEL_SIZE = 1000
 """More markers than any antibody panel has."""
-_FEATURE_TYPES: dict[Side, tuple[str, ...]] = {
-    "rna": ("Gene Expression", "GEX", "RNA", "mRNA", "gene"),
-    "protein": ("Antibody Capture", "ADT", "Protein Expression", "protein", "prot", "antibody", "AB"),
-}
-_SIDES = {name.lower(): side for side, names in _FEATURE_TYPES.items() for name in names}
-_ANTIBODY_NAME = re.compile(r"\|pAbO|total[\W_]?seq|^(adt|ab|cite|prot)[_:]|[-_.](adt|ab|prot|protein)$", re.IGNORECASE)
+_FEATURE_TYPES = {"rna": GENE_TYPE, "protein": ANTIBODY_TYPE}
 
 SampleColumns = Callable[[list[int]], Array]
 
@@ -58,10 +64,6 @@ class Classification(NamedTuple):
     assignments: list[Assignment]
     measurement: str = ""
     """The compartments and statistics used, if the header names any."""
-
-
-def get_feature_side(feature_type: str) -> Side | None:
-    return _SIDES.get(feature_type.lower())
 
 
 def _is_numeric(column: Column) -> bool:
@@ -117,12 +119,10 @@ def _find_column_sides(columns: Sequence[Column]) -> list[Side | None] | None:
     sides = [get_feature_side(column.feature_type) for column in columns]
     if any(sides):
         return sides
-    is_antibody = [
-        bool(_ANTIBODY_NAME.search(column.name)) and not is_annotation_name(column.name) for column in columns
-    ]
+    is_antibody = [has_antibody_tag(column.name) and not is_annotation_name(column.name) for column in columns]
     if sum(is_antibody) > 1 and (
         _are_genes([column for column, value in zip(columns, is_antibody, strict=True) if not value])
-        or any(column.name.endswith("|pAbO") or _is_tagged_gene(column.name) for column in columns)
+        or any(column.name.endswith("pAbO") or _is_tagged_gene(column.name) for column in columns)
     ):
         return ["protein" if value else "rna" for value in is_antibody]
     return None
@@ -145,7 +145,7 @@ def _select_side(columns: Sequence[Column], column_sides: list[Side | None] | No
     if side not in column_sides:
         feature_types = sorted({column.feature_type for column in columns})
         raise InputError(
-            f"the {side} side requires features of type {_FEATURE_TYPES[side][0]!r}, "
+            f"the {side} side requires features of type {_FEATURE_TYPES[side]!r}, "
             f"but the file has only {', '.join(map(repr, feature_types))}"
         )
     return side
@@ -261,6 +261,8 @@ def classify_columns(
     """Assign a role to each of `columns`. If `side` is None, it is inferred."""
     if is_table:
         columns = _reveal_numeric_columns(columns, sample_columns)
+    else:
+        columns = complete_feature_types(columns, _are_genes([item for item in columns if not item.feature_type]))
     column_sides = _find_column_sides(columns)
     side = _select_side(columns, column_sides, side)
     assigned: dict[int, Assignment] = {}
@@ -270,12 +272,17 @@ def classify_columns(
         elif side == "protein" and column.name.startswith("imputed_") and not column.feature_type:
             # An export has a column imputed_GENE for each gene that the partner has released.
             assigned[index] = Assignment("ignore", column.name, IMPUTED_REASON)
-        elif column_sides and column_sides[index] != side:
-            is_annotation = not column.feature_type and is_annotation_among_genes(column.name)
-            feature_type = column.feature_type or _FEATURE_TYPES[column_sides[index] or side][0]
-            assigned[index] = Assignment(
-                "annotation" if is_annotation else "ignore", column.name, f"feature type {feature_type}"
-            )
+        elif column.feature_type in OTHER_TYPES or (
+            column.feature_type and column_sides and column_sides[index] != side
+        ):
+            assigned[index] = Assignment("ignore", column.name, f"feature type {column.feature_type}")
+        elif column_sides and (column_side := column_sides[index]) != side:
+            if is_annotation_among_genes(column.name):
+                assigned[index] = Assignment("annotation", column.name, "named like an annotation")
+            elif column_side is None:
+                assigned[index] = Assignment("unknown", column.name, "no feature type, and a gene or an antibody")
+            else:
+                assigned[index] = Assignment("ignore", column.name, f"feature type {_FEATURE_TYPES[column_side]}")
     numeric_names = [column.name if _is_numeric(column) and not column.feature_type else "" for column in columns]
     for role, axis in zip(AXES, find_coordinate_columns(numeric_names), strict=False):
         assigned |= {index: Assignment(role, columns[index].name, "coordinate") for index in axis}
@@ -295,5 +302,11 @@ def classify_columns(
         assigned |= zip(indices, assignments, strict=True)
         _check_panel_size(sum(assignment.role in ("feature", "unknown") for assignment in assignments))
     assignments = [assigned[index] for index in range(len(columns))]
+    antibodies = {i: item.name for i, item in enumerate(assignments) if item.role == "feature" and side == "protein"}
+    tags = find_sample_tags([name for index, name in antibodies.items() if columns[index].feature_type])
+    for index in (index for index, name in antibodies.items() if name in tags):
+        assignments[index] = Assignment("unknown", antibodies[index], "numbered like sample tags")
     _apply_options(columns, assignments, options)
+    if side == "rna":
+        check_genes([name for role, name, why in assignments if role == "feature" and why not in _STATED_REASONS])
     return Classification(side, assignments, measurement)

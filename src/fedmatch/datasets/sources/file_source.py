@@ -24,6 +24,7 @@ from fedmatch.datasets.sources.annotations import (
     encode_text,
     find_categories,
     find_excluded_codes,
+    mask_missing_values,
 )
 from fedmatch.datasets.sources.base import (
     CellSource,
@@ -36,12 +37,15 @@ from fedmatch.datasets.sources.base import (
     ValueScale,
 )
 from fedmatch.datasets.sources.cell_file import (
+    CURRENT_RULES,
     CellFile,
     ReadContext,
     combine_coordinates,
     list_names,
     number_duplicates,
 )
+from fedmatch.datasets.sources.cell_metadata import CellMetadata
+from fedmatch.datasets.sources.cell_tables import CellTable
 from fedmatch.datasets.sources.checks import (
     check_background_rows,
     check_droplets,
@@ -141,6 +145,7 @@ class FileSource(CellSource):
         """The rows that remain after exclusions; None for all."""
         self._warnings: list[str] = []
         self._states = FileStates()
+        self._metadata: CellMetadata | None = None
         try:
             arrays = TemporaryArrays(self.resources.enter_context(tempfile.TemporaryFile()))  # noqa: SIM115
             pool = self.resources.enter_context(closing(Hdf5Pool()))
@@ -154,7 +159,12 @@ class FileSource(CellSource):
                 self._restore_assignments(side, stored)
             self._collect_names(options)
             self._load_matrices()
+            if options.cell_metadata:
+                self._attach_metadata(open_file, Path(options.cell_metadata), context)
             self._exclude_cells(options)
+            if self._metadata:
+                with _report_errors(self._metadata.path):
+                    self._metadata.check_complete(self._rows)
             if stored is None:
                 self._check_cells()
         except BaseException:
@@ -166,7 +176,7 @@ class FileSource(CellSource):
         headers: dict[object, Header] = {}
         stored = self._stored if isinstance(self._stored, Interpretation) else None
         for file_index, sample in enumerate(context.options.samples or (Sample("", ""),)):
-            choices = dict(stored.file_choices[file_index]) if stored else {}
+            choices = dict(stored.file_choices[file_index] if stored else {} if self._stored else CURRENT_RULES)
             header_key: object = stored.header_indices[file_index] if stored and not stored.is_legacy else 0
             with _report_errors(self.path / sample.path):
                 file = open_file(self.path / sample.path, context._replace(choices=choices))
@@ -215,10 +225,8 @@ class FileSource(CellSource):
 
         Raises UnavailableError if a file has changed since it was opened, because no interpretation then gives those.
         """
-        for part in self._parts:
-            if part.file.is_reopened:
-                with _report_errors(part.file.path):
-                    self._states.check_unchanged(part.file.path)
+        with _report_errors(self.path):
+            self._states.check_all_unchanged()
         self._parts[0].file.context.hdf5_pool.check_unchanged()
         first, *others = (header.get_roles() for header in self._headers)
         return Interpretation(
@@ -334,6 +342,15 @@ class FileSource(CellSource):
             self._matrices.append(matrix)
         self._matrix: Matrix = StackedMatrix(self._matrices)
         self.cell_count = self._matrix.row_count
+
+    def _attach_metadata(self, open_file: OpenFile, path: Path, context: ReadContext) -> None:
+        names, options = self.read_cell_names(), SourceOptions(decimal_mark=context.options.decimal_mark)
+        with _report_errors(path):
+            self._states.check_unchanged(path)
+            if not isinstance(table := open_file(path, context._replace(options=options, choices={})), CellTable):
+                raise InputError("the cell metadata must be a CSV, TSV or Parquet table")
+            self._metadata = CellMetadata(table, names)
+        self.column_names = tuple(dict.fromkeys([*self.column_names, *self._metadata.columns]))
 
     def _match_exclusion(self, exclusion: Exclusion) -> Array:
         # An exclusion has always matched every spelling of its values, so `check_legacy_spellings` does not apply.
@@ -494,7 +511,11 @@ class FileSource(CellSource):
             value = part.sample.annotations.get(name, part.sample.name if name == SAMPLE_COLUMN else "")
             return pd.Categorical.from_codes(np.full(row_count, 0 if value else -1, np.int8), [value])
 
-        return self._read_parts(read_part)
+        if self._metadata and name in self._metadata.columns:
+            with _report_errors(self._metadata.path):
+                return [mask_missing_values(self._metadata.read_column(name))]
+        parts = self._read_parts(read_part)
+        return list(map(mask_missing_values, parts)) if self._parts[0].file.context.has_current_rules else parts
 
     def _join_column_parts(self, parts: list[pd.Categorical]) -> pd.Categorical:
         column = parts[0] if len(parts) == 1 else concatenate_annotations(parts, self._is_legacy)
@@ -514,6 +535,9 @@ class FileSource(CellSource):
             return combine_coordinates(axes), row_count
 
         parts = self._read_parts(read_part)
+        if self._metadata and all(values is None for values, _ in parts):
+            with _report_errors(self._metadata.path):
+                parts = [(self._metadata.read_coordinates(), 0)]
         if all(values is None for values, _ in parts):
             return None
         blocks = [np.full((row_count, 2), np.nan) if values is None else values for values, row_count in parts]

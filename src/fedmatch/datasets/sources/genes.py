@@ -15,7 +15,7 @@ from fedmatch.datasets.sources.vocabulary import (
     is_annotation_name,
     is_control_probe,
 )
-from fedmatch.links.table import get_marker, is_gene_symbol
+from fedmatch.links.table import TRANSCRIPT_SUFFIX, get_marker, is_gene_symbol
 
 SPELLING_REASON = "not spelled like the genes"
 SAMPLE_LEVEL_REASON = "constant within samples, unlike the genes"
@@ -37,8 +37,8 @@ _AFFIXED_NAMES = (
 
 
 def extract_symbols(names: Sequence[str]) -> list[str]:
-    """Return `names` without an Ensembl id beside the symbol, and without a prefix or suffix that many genes share."""
-    symbols = [_ENSEMBL_ID.sub("", name) or name for name in names]
+    """Return `names` without an id or a transcript beside the symbol, and without an affix that many genes share."""
+    symbols = [_ENSEMBL_ID.sub("", TRANSCRIPT_SUFFIX.sub("", name)) or name for name in names]
     for pattern in _AFFIXED_NAMES:
         matches = list(map(pattern.fullmatch, symbols))
         counts = Counter(match["affix"] for match in matches if match and is_gene_symbol(match["symbol"]))

@@ -5,7 +5,8 @@ from pathlib import Path
 from typing import NamedTuple
 
 from fedmatch.datasets.sources.cell_file import Column
-from fedmatch.datasets.sources.columns import count_feature_names, get_feature_side, rank_name_column
+from fedmatch.datasets.sources.columns import count_feature_names, rank_name_column
+from fedmatch.datasets.sources.feature_types import correct_type, get_feature_side, is_type_column, merge_types
 from fedmatch.datasets.sources.vocabulary import find_id_columns
 from fedmatch.delimited import MISSING_VALUES, read_rows
 from fedmatch.errors import InputError
@@ -16,7 +17,6 @@ _ROW_NUMBER_HEADER = re.compile(r"|x|v1|unnamed: 0|index|row([\W_]?(names?|numbe
 _IDENTIFIER = re.compile(r"(?<![ACGT])[ACGT]{8,32}(?![ACGT])|ENS[A-Z]*G\d{11}")
 _SEQUENCE_HEADER = re.compile(r"cdr[123]|fwr[1-4]|junction|clon[eo]|[tb]cr|vdj|guide|grna|spacer|_nt$", re.IGNORECASE)
 _FEATURE_HEADERS = ("gene_name", "gene_names", "gene_symbol", "gene_symbols", "symbol", "feature_name", "gene")
-_TYPE_HEADER = re.compile(r"(feature[\W_]?)?types?|modality|assay")
 
 
 class NameList(NamedTuple):
@@ -107,7 +107,10 @@ def describe_features(features: NameList, choices: dict[str, str], is_legacy: bo
         has_types = all(len(fields) > 2 for fields in rows)
         # The symbol follows the id, except in BD Rhapsody's and some GEO files.
         is_first = all(len(fields) > 1 and is_ensembl_id(fields[1]) > is_ensembl_id(fields[0]) for fields in rows[:9])
-        return [Column(row[:2][0 if is_first else -1], feature_type=row[2] if has_types else "") for row in rows]
+        return [
+            Column(row[:2][0 if is_first else -1], feature_type=correct_type(row[2], *row[:2]) if has_types else "")
+            for row in rows
+        ]
     headers = [name.lower() for name in header]
     if is_legacy:
         index = next(
@@ -117,12 +120,12 @@ def describe_features(features: NameList, choices: dict[str, str], is_legacy: bo
     if any(len(fields) != len(header) for fields in rows):
         raise InputError(f"a row of its list of features does not have the {len(header)} fields of the header")
     index = int(choices.setdefault("names", str(_select_name_column(features, headers))))
-    types = [""] * len(rows)
-    for position, name in enumerate(headers):
-        values = features.get_column(position)
-        if any(map(get_feature_side, values)) and (_TYPE_HEADER.fullmatch(name) or "Antibody Capture" in values):
-            types = values
+    columns = zip(headers, map(features.get_column, range(len(headers))), strict=True)
+    types = merge_types([values for name, values in columns if is_type_column(name, set(values))], len(rows))
     return [
-        Column(fields[0] if fields[index] in MISSING_VALUES else fields[index], feature_type=feature_type)
+        Column(
+            fields[0] if fields[index] in MISSING_VALUES else fields[index],
+            feature_type=correct_type(feature_type, fields[0], fields[index]),
+        )
         for fields, feature_type in zip(rows, types, strict=True)
     ]

@@ -1,6 +1,5 @@
 """Feature-barcode matrices: Cell Ranger's HDF5 files, and Matrix Market files with lists of features and cells."""
 
-import glob
 import io
 import re
 from collections.abc import Iterator
@@ -16,7 +15,8 @@ from scipy.io import mminfo, mmread
 from scipy.sparse import coo_array
 
 from fedmatch.datasets.sources import matrices
-from fedmatch.datasets.sources.cell_file import Column, MatrixFile, ReadContext, number_duplicates
+from fedmatch.datasets.sources.cell_file import Column, MatrixFile, ReadContext, list_names, number_duplicates
+from fedmatch.datasets.sources.feature_types import GENE_TYPE, correct_type
 from fedmatch.datasets.sources.name_lists import (
     NameList,
     describe_features,
@@ -27,11 +27,16 @@ from fedmatch.datasets.sources.name_lists import (
 from fedmatch.delimited import MISSING_VALUES, open_binary
 from fedmatch.errors import InputError
 
+_MAX_HEADER_BYTES = 2**20
 _ENTRY_BYTES = 12
 """The typical length of a line of a Matrix Market file."""
 # Cell Ranger, STARsolo and CITE-seq-Count; kallisto; Parse Biosciences; alevin.
 _FEATURE_FILES = ("features", "genes.names", "genes", "all_genes", "gene_names", "cols")
 _CELL_FILES = ("barcodes", "cell_metadata", "cells", "rows")
+_GENERIC_NAME = re.compile(r"matrix|features|barcodes|genes")
+_GENERIC_WORD = re.compile(
+    r"(cell|count|name|col|row|umi)s?|all|gene|metadata|sparse|expression|data|mtx|[ct]sv|txt|gz"
+)
 
 
 class TenxHdf5File(MatrixFile):
@@ -47,10 +52,14 @@ class TenxHdf5File(MatrixFile):
             raise InputError(f"expected one Cell Ranger feature-barcode matrix, found {len(groups)}")
         self._group_name = groups[0].name
         if "features" in self._group:
-            names, types = (self._group["features"][key].asstr("utf-8")[:] for key in ("name", "feature_type"))
+            features = self._group["features"]
+            names, types = (features[key].asstr("utf-8")[:] for key in ("name", "feature_type"))
+            types = list(
+                map(correct_type, types, names, features["id"].asstr("utf-8")[:] if "id" in features else names)
+            )
         else:
             names = self._group["gene_names"].asstr("utf-8")[:]
-            types = ["Gene Expression"] * len(names)
+            types = [GENE_TYPE] * len(names)
         self.columns = [Column(name, feature_type=value) for name, value in zip(names, types, strict=True)]
 
     @property
@@ -65,10 +74,15 @@ class TenxHdf5File(MatrixFile):
         return pa.array(self._group["barcodes"].asstr("utf-8")[:], pa.string())
 
 
+def list_visible_files(directory: Path, pattern: str) -> list[Path]:
+    """macOS adds a hidden file ._NAME for each file that it copies."""
+    return sorted(path for path in directory.glob(pattern) if not path.name.startswith("."))
+
+
 def _find_matrix(directory: Path, is_legacy: bool = False) -> Path:
-    paths = sorted(directory.glob("*.mtx"))
+    paths = list_visible_files(directory, "*.mtx")
     if not (paths and is_legacy):
-        paths += [path for path in sorted(directory.glob("*.mtx.gz")) if path.with_suffix("") not in paths]
+        paths += [path for path in list_visible_files(directory, "*.mtx.gz") if path.with_suffix("") not in paths]
     if len(paths) > 1:
         raise InputError("it has several files named *.mtx or *.mtx.gz; give the path of each matrix file to read")
     if not paths and any(directory.rglob("*.parquet")):
@@ -78,22 +92,40 @@ def _find_matrix(directory: Path, is_legacy: bool = False) -> Path:
     return paths[0]
 
 
+def _get_sample_label(path: Path) -> tuple[str, ...]:
+    """Return the words of the file's name that say neither what it holds nor its format."""
+    words = re.findall(r"[^\W_]+", _GENERIC_NAME.sub(" ", path.name.lower()))
+    return tuple(word for word in words if not _GENERIC_WORD.fullmatch(word))
+
+
 def _find_list(matrix_path: Path, names: tuple[str, ...]) -> Path:
-    """Return the list beside `matrix_path` that has one of `names`, after the same prefix or none."""
+    """Return the list beside `matrix_path` that has one of `names`: after the matrix's prefix, or else anywhere."""
+    files = sorted(list_visible_files(matrix_path.parent, "*"), key=lambda path: ".tsv" not in path.name)
+    matrix_paths = [path for path in files if ".mtx" in path.name.lower()]
+    lists = {path: match[1] for path in files if (match := re.fullmatch(r"(.*)\.(tsv|txt|csv)(\.gz)?", path.name))}
     stem = re.sub(r"(?i)\.mtx(\.gz)?$", "", matrix_path.name)
     prefixes = [stem.rpartition("matrix")[0], f"{stem}.", f"{stem}_"]
     expected_name = f"{prefixes[0]}{names[0]}.tsv"
     prefixes.sort(key=lambda prefix: not prefix and stem != "matrix")
     # Without its prefix, a list could be that of another sample's matrix.
-    if len(list(matrix_path.parent.glob("*.mtx*"))) == 1:
-        prefixes.append("")
-    for prefix in prefixes:
-        for name in names:
-            for path in sorted(
-                matrix_path.parent.glob(f"{glob.escape(prefix)}{name}.*"), key=lambda path: ".tsv" not in path.name
-            ):
-                if re.fullmatch(r"(tsv|txt|csv)(\.gz)?", path.name.removeprefix(f"{prefix}{name}.")):
-                    return path
+    for prefix, name in product([*prefixes, ""] if len(matrix_paths) == 1 else prefixes, names):
+        if paths := [path for path in lists if lists[path] == prefix + name]:
+            return paths[0]
+    label = _get_sample_label(matrix_path)
+    cell_lists = [path for path in lists if _CELL_FILES[0] in path.name.lower()]
+    other_labels = set(map(_get_sample_label, [*matrix_paths, *(cell_lists if names is _FEATURE_FILES else ())]))
+    for name in (*names, "cell" if names is _CELL_FILES else "gene"):
+        labels = {path: _get_sample_label(path) for path in lists if name in path.name.lower()}
+        paths = [path for path in labels if labels[path] == label]
+        # Samples can share a list of features that is named for none of them.
+        if not paths and names is _FEATURE_FILES:
+            paths = [path for path in labels if labels[path] not in other_labels]
+        if len({lists[path] for path in paths}) > 1:
+            raise InputError(
+                f"each of {list_names(path.name for path in paths)} can be its list; name one {expected_name}"
+            )
+        if paths:
+            return paths[0]
     raise InputError(f"there is no {expected_name} (or .gz) in {matrix_path.parent}")
 
 
@@ -117,7 +149,9 @@ class MatrixMarketFile(MatrixFile):
         self._matrix_path = _find_matrix(path, context.is_legacy) if path.is_dir() else path
         features = read_list(_find_list(self._matrix_path, _FEATURE_FILES), context.is_legacy)
         cells = read_list(_find_list(self._matrix_path, _CELL_FILES), context.is_legacy)
-        row_count, column_count, self._entry_count, layout, field, symmetry = mminfo(self._matrix_path)
+        with closing(open_binary(self._matrix_path)) as file:
+            header = file.read(_MAX_HEADER_BYTES)
+        row_count, column_count, self._entry_count, layout, field, symmetry = mminfo(io.BytesIO(header))
         if symmetry != "general" or field in ("complex", "pattern"):
             raise InputError(f"expected a general matrix of real numbers, found '{layout} {field} {symmetry}'")
         self._is_dense = layout == "array"
@@ -146,7 +180,8 @@ class MatrixMarketFile(MatrixFile):
 
     def _open_matrix(self, dtype: type[np.floating]) -> matrices.Matrix:
         if self._is_dense:
-            values = mmread(self._matrix_path)
+            with closing(open_binary(self._matrix_path)) as file:
+                values = mmread(file)
             return matrices.DenseMatrix(lambda: values.T if self._is_transposed else values, dtype)
         return matrices.TemporarySparseMatrix(self._read_parts(dtype), self._shape, self.context.temporary_arrays)
 

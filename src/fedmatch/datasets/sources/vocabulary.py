@@ -72,8 +72,9 @@ _CONTROL_CHANNELS = {
         "sample barcode": (
             r"mcb|^bc$|bc(?=[\W_]?\d)|barcodes?|hash(tag|ing)?|hto|cmo|sample[\W_]?tag|stabo|debarcode|"
             # The product numbers of TotalSeq's human and mouse hashtags.
-            r"^(total[\W_]?seq[\W_]?)?[a-c][\W_]?0(25[1-9]|26[0-5]|30[1-9]|31[0-5])$"
+            r"^(total[\W_]?seq[\W_]?)?[a-c][\W_]?0(25[1-9]|26[0-5]|30[1-9]|31[0-5])([\W_]+total[\W_]?seq\W?[a-c]?)?$"
         ),
+        "negative control": r"^(fitc|tritc|cy[357])[\W_]n(eg)?\d+|no[\W_]?primary",
         "secondary antibody": r"^anti[\W_]?(rabbit|mouse|rat|goat|chicken|sheep)[\W_\d]*$|secondary",
         "acquisition parameter": (
             r"time|(event|cell)[\W_]?length|(eq\d?[\W_]?)?beads?|beaddist|^eq\d?$|^center$|^offset$|^width$|^residual$|"

@@ -24,6 +24,7 @@ def _list_source_options(options: SourceOptions) -> Iterator[tuple[str, object]]
     yield "--decimal-mark", options.decimal_mark
     yield "--id-column", options.id_column
     yield "--min-counts", options.min_counts
+    yield "--cell-metadata", options.cell_metadata
     yield from (("--drop-feature", pattern) for pattern in options.drop_features)
     yield from (("--keep-feature", pattern) for pattern in options.keep_features)
     for exclusion in options.exclusions:
