@@ -5,6 +5,7 @@ from typing import NamedTuple
 import numpy as np
 from scipy.special import expit, softmax
 
+from fedmatch.lineages.names import FULL_MASK
 from fedmatch.method.parameters import METHOD
 from fedmatch.method.populations import compute_lineage_kernel, decode_populations
 
@@ -34,7 +35,7 @@ def compute_biases(dataset, state, directions, masks):
         kernel.sum(axis=1), 1
     ) ** METHOD.lineage_size_exponent
     biases = (METHOD.vote_weight * np.log(votes) + METHOD.link_weight * links)[:, state["partner_populations"]]
-    is_conflicting = (masks[:, None] & state["partner_lineages"] == 0) & (masks[:, None] > 0)
+    is_conflicting = (masks[:, None] & state["partner_lineages"] == 0) & (masks[:, None] % FULL_MASK > 0)
     for population in np.unique(state["partner_populations"]):
         pairs = state["partner_populations"] == population
         biases[:, pairs] -= METHOD.lineage_conflict_penalty * is_conflicting[:, pairs].mean(axis=1, keepdims=True)

@@ -5,6 +5,7 @@ import re
 import numpy as np
 import pytest
 
+from fedmatch.lineages.names import encode_lineages
 from fedmatch.lineages.overlap import read_overlap
 from fedmatch.lineages.unmatched import describe_unmatched_populations, read_unmatched_shares
 from tests.method.harness import compute_result
@@ -227,7 +228,11 @@ def test_a_filter_on_myeloid_cells_finds_the_unknown_ones_of_the_partner(tissues
     protein, rna = spleen
     is_myeloid = [find_cells(tissue, "Mono", "Mph", "Neutro", "DC", "pDC") for tissue in spleen]
     run = match_tissues(protein, rna, tissues.read_links(SPLEEN), protein=is_myeloid[0])
-    assert compute_partner_shares(run, "protein", rna, is_myeloid[1])[is_myeloid[0]].mean() > 0.85
+    # A pDC whose own markers rule out the myeloid lineage stays unmatched.
+    is_permitted = is_myeloid[0] & (protein.dataset.cell_lineage_masks & encode_lineages(["myeloid"]) > 0)
+    assert compute_partner_shares(run, "protein", rna, is_myeloid[1])[is_permitted].mean() > 0.85
+    assert compute_partner_shares(run, "protein", rna, ~is_myeloid[1])[is_myeloid[0]].mean() < 0.05
+    assert get_matched_share(run, "protein", is_permitted & (protein.labels == "pDC")) > 0.9
 
 
 def test_a_missing_erythroid_lineage_leaves_the_unknown_dendritic_cells_matched(tissues, spleen):

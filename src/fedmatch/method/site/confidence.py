@@ -8,6 +8,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fedmatch.arrays import Array, Arrays
+from fedmatch.lineages.names import FULL_MASK
 from fedmatch.lineages.reasons import LINEAGE_CONFLICT
 from fedmatch.method.parameters import METHOD
 from fedmatch.method.site.candidates import CANDIDATE_COUNT, ROW_MASK
@@ -110,7 +111,7 @@ def _judge_choices(
             similarity, index = choices[cell] // CANDIDATE_COUNT, choices[cell] % CANDIDATE_COUNT
             if similarity < min_similarity:
                 continue
-            if len(cell_masks) and cell_masks[cell] & masks[index] == 0:
+            if len(cell_masks) and cell_masks[cell] & masks[index] == 0 and cell_masks[cell] != FULL_MASK:
                 codes[cell] = LINEAGE_CONFLICT
             else:
                 code = (logits[index] + _SIMILARITY_SLOPE * similarity) >> _FRACTION_BIT_COUNT

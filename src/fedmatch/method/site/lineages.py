@@ -1,5 +1,7 @@
 """The part of a dataset that has a lineage at the partner. It needs only the masks that preparation has stored."""
 
+from typing import NamedTuple
+
 import numpy as np
 
 from fedmatch.arrays import Array, Arrays
@@ -10,6 +12,18 @@ from fedmatch.lineages.stored import LineageMasks
 from fedmatch.method.lineages import LineageHeader, create_header, encode_header
 from fedmatch.method.parameters import METHOD
 from fedmatch.method.site.dataset import CalledDataset
+
+_ELUSIVE_LINEAGES = encode_lineages(("myeloid", "stromal"))
+"""No marker is common to all their cells, so the tables miss some of their types, such as pDCs."""
+
+
+class RunMasks(NamedTuple):
+    """uint16[meta-cell]. All are zero if a dataset has no usable calls."""
+
+    permitted: Array
+    """The lineages that the partner of its cells may have."""
+    offered: Array
+    """The lineages of the partner's cells that may choose it. A cell that permits every lineage may choose any."""
 
 
 class LineageCalls:
@@ -56,13 +70,18 @@ class LineageCalls:
             reasons[: self._shared_count] = MATCHED
         return reasons
 
-    def compute_permitted_masks(self, partner: LineageHeader) -> Array:
-        """Return the lineages that each meta-cell's partner may have, or zeros if a dataset has no usable calls.
+    def compute_run_masks(self, partner: LineageHeader) -> RunMasks:
+        """An undeclared run keeps the unshared meta-cells, because the `partner` may hold their lineage undetected.
 
-        An undeclared run keeps the unshared meta-cells, because the `partner` may hold their lineage undetected.
+        An unknown meta-cell is offered only to those lineages of the dataset whose cells the tables can have missed.
         """
         masks = np.where(self.find_unshared_metacells(partner) == MATCHED, self.masks.permitted, np.uint16(FULL_MASK))
-        return masks * bool(self.header.is_callable and partner.is_callable)
+        if not (self.header.is_callable and partner.is_callable):
+            return RunMasks(0 * masks, 0 * masks)
+        shared, is_unknown = slice(self._shared_count), self.indices == UNKNOWN_INDEX
+        called = int(np.bitwise_or.reduce(self.masks.likely[shared][~is_unknown[shared]]))
+        missed = self.header.possible & (~called | _ELUSIVE_LINEAGES)
+        return RunMasks(masks, np.where(is_unknown, np.uint16(missed), masks))
 
     def summarize_overlap(self, partner: LineageHeader, is_selected: Array) -> Arrays:
         """Return the lineage arrays of the first summary. `is_selected` has an element for each meta-cell.

@@ -15,7 +15,7 @@ from fedmatch.method.site.cells import CellChoices, Part
 from fedmatch.method.site.confidence import compute_code_scores
 from fedmatch.method.site.dataset import CalledDataset, Selection
 from fedmatch.method.site.filters import find_confirmed_populations
-from fedmatch.method.site.lineages import LineageCalls
+from fedmatch.method.site.lineages import LineageCalls, RunMasks
 from fedmatch.method.site.restriction import Restriction
 from fedmatch.method.site.rounds import FAILED_STATE, Message, RoundModel, Steps, finish_round
 from fedmatch.numerics.segments import encode_segments
@@ -83,7 +83,7 @@ class SiteModel:
     def compute_result(self, final_state: Arrays) -> Arrays:
         """Return what the site stores of a succeeded run, in the compact encoding of `fedmatch.results.encoding`."""
         rounds = self._get_rounds(decode_header(final_state))
-        part = Part(rounds.restriction.create_graph(), rounds.restriction.reasons, rounds.masks)
+        part = Part(rounds.restriction.create_graph(), rounds.restriction.reasons, rounds.masks.permitted)
         final_state = final_state | {"partner_vectors": decode_directions(final_state, "partner_")}
         choices = CellChoices(self._dataset, part, rounds.get_pair_metacells(final_state), final_state, self._executor)
         pair_metacells = self.get_pair_metacells(final_state)
@@ -140,6 +140,6 @@ class SiteModel:
         calls = self._calls
         restriction = Restriction(self._dataset, calls.find_excluded_metacells(partner))
         metacells, is_selected = restriction.metacells, self._find_selected_metacells()
-        masks = calls.compute_permitted_masks(partner).take(metacells)
+        masks = RunMasks(*(values.take(metacells) for values in calls.compute_run_masks(partner)))
         is_selected, cell_mask = is_selected.take(metacells), self._selection.cells if self._selection else None
         return RoundModel(self._dataset, restriction, self._side, self._spec, masks, is_selected, cell_mask)

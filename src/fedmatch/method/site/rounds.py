@@ -27,6 +27,7 @@ from fedmatch.method.site.compactness import estimate_compactness
 from fedmatch.method.site.dataset import CalledDataset
 from fedmatch.method.site.filters import sample_filtered_cells
 from fedmatch.method.site.frame import Frame, standardize_links
+from fedmatch.method.site.lineages import RunMasks
 from fedmatch.method.site.pls import Block
 from fedmatch.method.site.projection import compute_directions, compute_scores, create_projection
 from fedmatch.method.site.restriction import Restriction
@@ -70,8 +71,8 @@ def finish_round(steps: Steps, assignment: Arrays) -> Arrays:
 class RoundModel:
     """`masks` and `is_selected` have an element for each meta-cell of `restriction`.
 
-    The masks are their permitted lineages, or zeros to ignore those. The partner's cells can be matched only to
-    selected meta-cells. `cell_mask` has the cells that the run's filter selects, and is None without a filter.
+    The partner's cells can be matched only to selected meta-cells. `cell_mask` has the cells that the run's filter
+    selects, and is None without a filter.
     """
 
     def __init__(
@@ -80,7 +81,7 @@ class RoundModel:
         restriction: Restriction,
         side: Side,
         spec: Spec,
-        masks: Array,
+        masks: RunMasks,
         is_selected: Array,
         cell_mask: Array | None,
     ) -> None:
@@ -157,7 +158,8 @@ class RoundModel:
     def _match_sample(self, round_index: int, state: Arrays) -> Steps:
         slots, masses = self._get_frame().draw_slots(round_index)
         summary = self._summarize_sample(slots, state) if round_index else self._summarize_first_sample(slots)
-        assignment = yield Message(summary | {"masses": masses, "lineages": self.masks[self._slot_order[slots]]}, True)
+        summary |= {"masses": masses, "lineages": self.masks.permitted[self._slot_order[slots]]}
+        assignment = yield Message(summary, True)
         return self._fit_pairs(round_index, slots, assignment) if assignment else FAILED_STATE
 
     def _fit_pairs(self, round_index: int, slots: Array, assignment: Arrays) -> Arrays:
@@ -203,7 +205,7 @@ class RoundModel:
         summary = encode_populations(shared_populations) | {
             "region_evidence": measure_region_evidence(shared_populations, sample),
             "compactness": encode_values(compactness, UNIT_SCALE, np.int8)[order],
-            "lineages": self.masks[order],
+            "lineages": self.masks.offered[order],
             "populations": structure.populations[order].astype(np.int8),
             "correlations": state["correlations"],
             "link_agreement": state["link_agreement"],

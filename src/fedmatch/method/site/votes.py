@@ -20,12 +20,15 @@ _VOTE_WEIGHT, _VOTE_FLOOR = np.float32(METHOD.vote_weight), np.float32(METHOD.vo
 
 
 def measure_conflicts(pair_masks: Array, pair_populations: Array, population_count: int) -> Array:
-    """Return, for each lineage mask but 0, the share of each partner population's pairs that have none of its bits."""
+    """Return, for each lineage mask, the share of each partner population's pairs that have none of its bits.
+
+    The empty and the full mask conflict with no pair.
+    """
     indices = pair_masks.astype(np.intp) * population_count + pair_populations
     counts = np.bincount(indices, minlength=(FULL_MASK + 1) * population_count).reshape(-1, population_count)
     masks = np.flatnonzero(counts.any(axis=1))
     is_disjoint = np.arange(FULL_MASK + 1)[:, None] & masks == 0
-    is_disjoint[0] = False
+    is_disjoint[[0, FULL_MASK]] = False
     return transform_rows(is_disjoint, divide_safely(counts[masks], counts.sum(axis=0)))
 
 
