@@ -1,5 +1,6 @@
 """A description of how an input file is interpreted, before it is prepared."""
 
+import re
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Literal, NamedTuple
@@ -53,11 +54,15 @@ def read_source_names(
 ) -> SourceNames:
     """Return the names in a file of `match`, whose --min-counts applies only to the RNA side."""
     try:
-        source = open_source(path, options.side, options.source)
+        source = open_source(path, options.side, options.source, value_scale=options.value_scale)
     except EmptyDropletsError as error:
         if options.side == "rna":
             raise
         raise InputError(str(error).rpartition(", or pass")[0]) from error
+    except InputError as error:
+        if options.side == "rna":
+            error.args = (re.sub(r"--(?=(drop|keep)-feature)", "--rna-", str(error)),)
+        raise
     with source:
         shared_labels = tuple(
             column

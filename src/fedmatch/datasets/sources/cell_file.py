@@ -25,6 +25,7 @@ from fedmatch.datasets.sources.matrices import (
 from fedmatch.errors import InputError
 from fedmatch.protocol.spec import Side
 
+CURRENT_RULES = {"rules": "0.5"}
 _SAMPLE_BLOCK_SIZE = 256
 _MAX_LISTED_NAMES = 10
 _MAX_FLOAT32_INTEGER = 2**24
@@ -65,6 +66,11 @@ class ReadContext(NamedTuple):
     value_scale: ValueScale | None
     """The scale that the user has stated."""
 
+    @property
+    def has_current_rules(self) -> bool:
+        """False to read the annotations and coordinates that release 0.4.0 read, for a dataset that it prepared."""
+        return CURRENT_RULES.items() <= self.choices.items()
+
 
 def list_names(names: Iterable[object]) -> str:
     names = list(names)
@@ -98,6 +104,7 @@ class CellFile(ABC):
     """Whether the format keeps features and annotations in the same kind of column."""
     is_reopened = True
     """Whether each read opens `path` again. The HDF5 pool checks its own files, and a Matrix Market one is copied."""
+    has_log_metadata = False
     columns: list[Column]
     annotation_names: tuple[str, ...] = ()
     """The annotations that the format keeps apart from `columns`."""

@@ -12,8 +12,8 @@ from fedmatch.site.commands.prepare import register_dataset
 from fedmatch.site.storage.catalog import Registration, find_registration
 from fedmatch.site.storage.layout import SiteLayout
 
-_FILE_FIELDS = ("samples",)
-"""The fields of `SourceOptions` that name files, and so belong to one batch."""
+_OWN_FIELDS = "samples", "cell_metadata", "compensate", "accept_missing_chunks"
+"""The fields of `SourceOptions` that name or describe the files of one batch."""
 
 
 def _inherit_options(current: Registration, options: PrepareOptions) -> PrepareOptions:
@@ -33,6 +33,7 @@ def _inherit_options(current: Registration, options: PrepareOptions) -> PrepareO
         min_metacell_size=max(options.min_metacell_size, earlier.min_metacell_size),
         min_metacell_donors=max(options.min_metacell_donors, earlier.min_metacell_donors),
         value_scale=options.value_scale,
+        is_uncorrected=options.is_uncorrected or earlier.is_uncorrected,
         lineages=earlier.lineages if options.lineages is None else options.lineages,
         source=options.source,
     )
@@ -54,9 +55,9 @@ def add_batch(layout: SiteLayout, name: str, source: str, options: PrepareOption
     Unless `options` say how to read the files, they are read like the last batch. Their scale is never inherited.
     """
     current = find_registration(layout, name)
-    options, files = _inherit_options(current, options), {key: getattr(options.source, key) for key in _FILE_FIELDS}
-    if inherits_reading := options.source == SourceOptions(**files):
-        options = replace(options, source=replace(current.list_origins()[-1].options, **files))
+    options, own_fields = _inherit_options(current, options), {key: getattr(options.source, key) for key in _OWN_FIELDS}
+    if inherits_reading := options.source == SourceOptions(**own_fields):
+        options = replace(options, source=replace(current.list_origins()[-1].options, **own_fields))
     while True:
         try:
             return register_dataset(layout, name, source, options, is_addition=True, **arguments)

@@ -16,7 +16,7 @@ from fedmatch.datasets.preparation.donors import read_donors
 from fedmatch.datasets.preparation.workers import Workers
 from fedmatch.datasets.sources.base import CellSource, Interpretation, ValueScale
 from fedmatch.datasets.sources.formats import list_source_files, open_source
-from fedmatch.datasets.sources.scale import infer_value_scale
+from fedmatch.datasets.sources.scale import determine_value_scale
 from fedmatch.datasets.store.files import is_copy_intact
 from fedmatch.datasets.store.manifest import Batch, Manifest, Origin, erase_sample_annotations
 from fedmatch.datasets.store.reader import StoredCells
@@ -216,7 +216,7 @@ class Staging:
             manifest = self.import_cells(
                 cells,
                 origin,
-                options.value_scale or inferred_scale or infer_value_scale(cells),
+                determine_value_scale(cells, replace(options, value_scale=options.value_scale or inferred_scale)),
                 options.donor_column,
                 omitted_donors=select_omitted(cells),
                 select_columns=select_columns,

@@ -59,10 +59,17 @@ def is_outdated(layout: SiteLayout, current: Registration, options: PrepareOptio
 
 
 def has_equal_options(current: Registration, options: PrepareOptions, manifest: Manifest) -> bool:
-    """The declared lineages may differ, and so may the sample sheet and the way in which the scale was determined."""
-    expected = replace(omit_samples(current.options), lineages=options.lineages, value_scale=options.value_scale)
+    """The declarations may differ, and so may the tables of annotations. The scale itself may not."""
+    expected = replace(
+        omit_samples(current.options),
+        lineages=options.lineages,
+        value_scale=options.value_scale,
+        is_uncorrected=options.is_uncorrected,
+    )
     exclusions = tuple(item for item in expected.source.exclusions if not item.is_withdrawal)
-    expected = replace(expected, source=replace(expected.source, exclusions=exclusions))
+    expected = replace(
+        expected, source=replace(expected.source, exclusions=exclusions, cell_metadata=options.source.cell_metadata)
+    )
     return expected == omit_samples(options) and current.value_scale == manifest.value_scale
 
 
