@@ -2,8 +2,8 @@
 
 from unittest.mock import patch
 
-from fedmatch.datasets.preparation import prepare
 from fedmatch.datasets.preparation.prepare import prepare_dataset
+from fedmatch.site.commands import prepare
 
 
 def use_earlier_rules():

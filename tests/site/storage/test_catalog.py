@@ -1,13 +1,15 @@
 import json
+import shutil
 
 import pytest
 
+from fedmatch.checksums import append_checksum
 from fedmatch.datasets.options import PrepareOptions
 from fedmatch.errors import InputError
+from fedmatch.site.commands.imports import restore_cells
 from fedmatch.site.commands.prepare import register_dataset
-from fedmatch.site.storage.catalog import find_registration, get_registration_path
-from fedmatch.site.storage.datasets import open_dataset
-from fedmatch.site.storage.sources import open_verified_source
+from fedmatch.site.storage.catalog import create_catalog_store, find_registration, get_registration_path
+from fedmatch.site.storage.cells import open_version_cells
 from fedmatch.synthetic.sites import SyntheticSite
 from tests.site.sites import create_site
 
@@ -21,7 +23,10 @@ def test_a_synthetic_source_without_a_generator_version_is_generated_as_it_was_p
     (layout.mirror_directory / "catalog" / path.name).unlink()
     path.write_text(json.dumps(fields))
     assert find_registration(layout, "synthetic") == registration
-    with open_verified_source(layout, registration, open_dataset(layout, registration.info.digest)) as source:
+    for root in layout.cell_roots:
+        shutil.rmtree(root)
+    restore_cells(layout, find_registration(layout, "synthetic"), thread_count=1)
+    with open_version_cells(layout, registration) as source:
         assert len(source.feature_names) == 5000
 
 
@@ -41,3 +46,15 @@ def test_only_a_corrected_declaration_supersedes_a_usable_dataset(tmp_path):
         register_source(site, "T", metacell_count=20)
     with pytest.raises(InputError, match="another name"):
         register_source(SyntheticSite("protein", 400, 2, 1), "T")
+
+
+def test_catalog_of_a_later_release_is_refused(tmp_path):
+    layout = create_site(tmp_path)
+    register_dataset(layout, "cells", SyntheticSite("protein", 400, 1, 1), PrepareOptions("protein"), thread_count=1)
+    fields = json.loads(get_registration_path(layout, "cells").read_text())
+    assert fields["format_version"] == 4
+    del fields["crc32"]
+    content = append_checksum(json.dumps(fields | {"format_version": 5}).encode())
+    create_catalog_store(layout).write_file("cells.json", content)
+    with pytest.raises(InputError, match="format version is 5"):
+        find_registration(layout, "cells")

@@ -41,12 +41,12 @@ def paths(tmp_path):
     )
 
 
-def register_files(layout, paths, populations, lineages=None, exclusions=()):
+def register_files(layout, paths, populations, lineages=None, **source_options):
     samples = (
         Sample(path.name, path.stem, {"population": name}) for path, name in zip(paths, populations, strict=True)
     )
     options = PrepareOptions(
-        "protein", source=SourceOptions(samples=tuple(samples), exclusions=exclusions), lineages=lineages
+        "protein", source=SourceOptions(samples=tuple(samples), **source_options), lineages=lineages
     )
     return register_dataset(layout, "cells", str(paths[0].parent), options, thread_count=1)
 
@@ -138,8 +138,8 @@ def test_printed_command_repeats_every_option(layout, paths):
 
 
 def test_printed_command_has_a_placeholder_for_each_file_that_is_not_stored(layout, paths):
-    registration = register_files(layout, paths, "AAB")
-    source = replace(registration.options.source, panel=(PanelRow("CD3", "feature"),))
-    registration = replace(registration, options=replace(registration.options, source=source, extra_genes=("CD3E",)))
+    panel = (PanelRow(anndata.read_h5ad(paths[0]).var_names[0], "feature"),)
+    registration = register_files(layout, paths, "AAB", panel=panel)
+    registration = replace(registration, options=replace(registration.options, extra_genes=("CD3E",)))
     command = format_prepare_command(layout, registration, Policy())
     assert "--links LINKS_FILE --panel PANEL_FILE --samples SAMPLE_SHEET" in command

@@ -10,17 +10,16 @@ import pytest
 from fedmatch.arrays import decode_arrays
 from fedmatch.cli.node import create_node
 from fedmatch.datasets.options import PrepareOptions
-from fedmatch.errors import InputError, PolicyError
+from fedmatch.datasets.store.source_files import read_state
+from fedmatch.errors import PolicyError
 from fedmatch.protocol.releases import ReleaseRequest
 from fedmatch.protocol.spec import CellFilter
 from fedmatch.releases.interfaces import ReleaseError
 from fedmatch.releases.kinds import KINDS
 from fedmatch.site.commands.prepare import register_dataset
-from fedmatch.site.storage import sources
 from fedmatch.site.storage.catalog import list_registrations
 from fedmatch.site.storage.columns import ColumnStore
 from fedmatch.site.storage.datasets import delete_columns, open_dataset
-from fedmatch.site.storage.fingerprints import read_source_state
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.sender import DatasetSender, apply_donor_floor
 
@@ -40,22 +39,24 @@ class Site:
         values = np.column_stack([background, np.transpose(is_expressed) * (1 + generator.random((CELL_COUNT, 4)))])
         self.cells, self.path = anndata.AnnData(values.astype(np.float32)), directory / "rna.h5ad"
         self.cells.var_names = [*(f"background{index}" for index in range(30)), *GENES]
-        self.write_columns(donor=donors.astype(str), type=np.array(["B", "NK", "T"])[types])
         create_node("site", directory / "site", "south", ["hub=https://127.0.0.1:8443"])
         self.layout = load_layout(directory / "site")
+        self.import_columns(donor=donors.astype(str), type=np.array(["B", "NK", "T"])[types])
+        digest = self.registration.info.digest
+        self.store = ColumnStore(self.layout, digest, "cells")
+
+    def import_columns(self, **columns):
+        self.cells.obs = self.cells.obs.assign(**columns)
+        self.cells.write_h5ad(self.path)
+        while not read_state([self.path]).is_settled:
+            time.sleep(0.01)
         options = PrepareOptions(
             "rna", min_metacell_donors=3, donor_column="donor", value_scale="log", extra_genes=GENES
         )
         self.registration = register_dataset(self.layout, "cells", str(self.path), options, thread_count=1)
-        digest = self.registration.info.digest
-        self.dataset, self.store = open_dataset(self.layout, digest), ColumnStore(self.layout, digest, "cells")
+        assert not self.registration.predecessors
+        self.dataset = open_dataset(self.layout, self.registration.info.digest)
         self.sender = DatasetSender(self.layout, self.registration, self.dataset)
-
-    def write_columns(self, **columns):
-        self.cells.obs = self.cells.obs.assign(**columns)
-        self.cells.write_h5ad(self.path)
-        while not read_source_state(str(self.path), PrepareOptions("rna").source).is_settled:
-            time.sleep(0.01)
 
     def compute_release(self, kind, *names, pair_metacells=slice(None)):
         request = ReleaseRequest("0" * 24, "0" * 64, "rna", kind, names)
@@ -71,17 +72,19 @@ def site(tmp_path):
 
 
 def test_released_gene_is_a_function_of_the_linked_one(site):
-    from_source = site.sender.pool_genes([*GENES, "background0"])[:-1]
-    np.testing.assert_array_equal(site.sender.pool_genes(GENES), from_source)
+    from_cells = site.sender.pool_genes([*GENES, "background0"])[:-1]
+    np.testing.assert_array_equal(site.sender.pool_genes(GENES), from_cells)
     dataset = site.dataset
     linked = dataset.linkable_values[dataset.linkable_features.index("dense")][: dataset.shared_metacell_count]
     is_pooled = linked != dataset.feature_backgrounds[dataset.feature_names.index("dense")]
     assert is_pooled.mean() > 0.9
-    np.testing.assert_array_equal(from_source[0, is_pooled], linked[is_pooled])
-    assert (from_source[0] <= linked).all()
-    assert from_source[0].min() >= site.cells[:, "dense"].X.min()
-    site.path.unlink()  # Only the first gene has a nonzero background, whose deficits are not stored.
-    np.testing.assert_array_equal(site.sender.pool_genes(GENES[1:]), from_source[1:])
+    np.testing.assert_array_equal(from_cells[0, is_pooled], linked[is_pooled])
+    assert (from_cells[0] <= linked).all()
+    assert from_cells[0].min() >= site.cells[:, "dense"].X.min()
+    for root in site.layout.cell_roots:
+        shutil.rmtree(root)
+    # Only the first gene has a nonzero background, whose deficits are not stored.
+    np.testing.assert_array_equal(site.sender.pool_genes(GENES[1:]), from_cells[1:])
 
 
 def test_genes_below_the_floors_release_nothing_and_the_others_do_not_depend_on_the_request(site):
@@ -98,33 +101,18 @@ def test_unknown_name_is_reported_without_a_path(site, kind):
     assert site.path.name not in str(error.value)
 
 
-def test_copy_of_the_donor_column_releases_nothing_even_if_the_original_is_edited(site):
-    site.write_columns(record=site.cells.obs["donor"], donor=np.arange(CELL_COUNT).astype(str))
+def test_copy_of_the_donor_column_releases_nothing(site):
+    site.import_columns(record=site.cells.obs["donor"])
     with pytest.raises(ReleaseError, match="'record' cannot be used"):
         site.compute_release("labels", "record")
 
 
-def test_source_is_hashed_once_after_each_change(site, monkeypatch):
-    calls, verify_source = [], sources._verify_source
-    monkeypatch.setattr(sources, "_verify_source", lambda *arguments: calls.append(verify_source(*arguments)))
-    site.compute_release("labels", "type")
-    assert not calls
-    site.write_columns(added=site.cells.obs["type"])
-    assert site.compute_release("labels", "added").label_names == ("B", "NK", "T")
-    site.compute_release("genes", "background0")
-    assert len(calls) == 1
-    site.cells.X[0, 0] += 1
-    site.write_columns()
-    with pytest.raises(InputError, match="differs"):
-        site.compute_release("labels", "type")
-
-
 def test_labels_do_not_depend_on_earlier_columns(site):
     cells = np.random.default_rng(1).choice(["no", "yes"], CELL_COUNT)
-    site.write_columns(infected=cells)
+    site.import_columns(infected=cells)
     first = site.compute_release("labels", "infected")
     cells[:5] = "yes"
-    site.write_columns(infected=cells, copy=cells)
+    site.import_columns(infected=cells, copy=cells)
     expected = site.compute_release("labels", "infected")
     delete_columns(site.layout, site.dataset.digest)
     assert site.compute_release("labels", "infected") == site.compute_release("labels", "copy") == expected != first
@@ -133,7 +121,7 @@ def test_labels_do_not_depend_on_earlier_columns(site):
 def test_filter_keeps_its_cells_while_a_transfer_follows_a_correction(site):
     site.sender.freeze_filter(FILTER)
     expected = site.cells.obs["type"].to_numpy()[site.dataset.cell_order] == "T"
-    site.write_columns(type=site.cells.obs["type"].astype(str).replace({"NK": "T"}))
+    site.import_columns(type=site.cells.obs["type"].astype(str).replace({"NK": "T"}))
     with pytest.raises(ReleaseError, match="has been edited"):
         site.sender.freeze_filter(FILTER)
     shutil.rmtree(site.layout.column_directories[0])
@@ -143,7 +131,7 @@ def test_filter_keeps_its_cells_while_a_transfer_follows_a_correction(site):
 
 def test_filter_stays_usable_after_an_edit_of_other_values(site):
     site.sender.freeze_filter(FILTER)
-    site.write_columns(type=site.cells.obs["type"].astype(str).replace({"NK": "B"}))
+    site.import_columns(type=site.cells.obs["type"].astype(str).replace({"NK": "B"}))
     fingerprint = site.registration.read_source_state().fingerprint
     assert not site.store.are_masks_current(FILTER, fingerprint)
     site.sender.freeze_filter(FILTER)

@@ -17,7 +17,7 @@ def test_other_content_under_a_taken_name_is_refused_before_the_preparation(tmp_
         return register_dataset(layout, "blood", source, PrepareOptions("protein"), thread_count=1)
 
     assert register_source(400, 1) == register_source(400, 1)
-    with mock.patch("fedmatch.datasets.preparation.prepare.prepare_dataset", side_effect=AssertionError):
+    with mock.patch("fedmatch.site.commands.prepare.prepare_dataset", side_effect=AssertionError):
         for arguments in ((500, 1), (400, 2)):
             with pytest.raises(InputError, match="use another name"):
                 register_source(*arguments)

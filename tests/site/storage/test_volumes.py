@@ -96,7 +96,9 @@ def test_command_before_the_first_start_records_the_volume(tmp_path, monkeypatch
         list(diagnose_node(site.directory, (), 0))
     else:
         paths, donor_column = [Path(registration.source)], registration.options.donor_column
-        prepare_file(site.directory, "rna", "new", paths, "none", 20, donor_column, thread_count=1)
+        prepare_file(
+            site.directory, "new", paths, "rna", ["none"], metacell_count=20, donor_column=donor_column, thread_count=1
+        )
     site.mount_point.rename(site.volume)
     site.is_mounted = False
     with pytest.raises(UnavailableError, match="is not mounted"):
