@@ -1,0 +1,68 @@
+# The cell store
+
+## Problem
+
+Release 0.4.0 reread the user's files for every release, filter, report and withdrawal. Those files are mutable, so each reread
+had to decide whether a file still held the prepared cells after rows were deleted, renamed, renumbered or moved to another
+file. Every rule for one such edit broke another, and a withdrawal without its source had no successor.
+
+## Format
+
+A prototype wrote 200,000 simulated cells with 81 million counts on one busy core; these are medians of three.
+
+| Format | Bytes per count | Write, s | Read, s | |
+|---|---|---|---|---|
+| Arrow IPC, zstd | 1.16 | 2.3 | 1.1 | Chosen |
+| Zarr 3 | 0.90 | 1.6 | 1.3 | Reads a missing chunk as zeros |
+| Parquet | 1.13 | 5.7 | 2.7 | |
+| npy | 4.01 | 0.5 | 0.3 | |
+
+### The order of reading
+
+The plan was to read one donor after the other, in batches of 2,048 cells, and to restore the input order in exports.
+
+| Option | Result |
+|---|---|
+| By donor | Not built. The source hash and the arrays in input order change, so no stored dataset would have its digest again, and every export needs a second permutation |
+| In input order, from batches of 2,048 cells | Not built. A reader needs one decoded batch for each interleaved donor: 20 GB for 500 donors with 2,500 counts a cell |
+| In input order, from segments that are cut at blocks of the input | Chosen. A block is the union of whole segments, and a preparation from the store has the digest of one from the file |
+
+The price is small segments when many donors are interleaved.
+
+MEASUREMENTS
+
+### A container instead of Arrow's file format
+
+Arrow's file format has an index too, but its writer and reader keep a descriptor, or a mapping, for each of hundreds of
+partitions; it parses a batch before any checksum could be compared; and it has one schema, so uint16 could not be chosen for
+each block. Each segment is therefore an IPC stream of its own, behind an index of checksums.
+
+The plan had those checksums in the manifest. They are in the file, whose name is the digest of the logical content, because a
+second import can compress the same cells to other bytes. It then restores a lost file without a write to the catalog.
+
+### What goes into which file
+
+The input rows are with the annotations, not with the values. Deleting one donor's rows from a source shifts all other rows, but
+leaves the other donors' large files and their digests unchanged, and an equal digest of values means exactly the same cells. A
+separate file with the order would have been a third kind to mirror, erase and back up.
+
+Annotations are stored as each cell's value, without a dictionary: zstd removes the repetition, and no partition can hold another
+donor's category.
+
+## Which import belongs to which batch
+
+The first rule took an import for a repetition if it named the same file or the same sample sheet. It would have dropped earlier
+patients in two ordinary cases: a sheet that grows with each batch, and a monthly export that overwrites one file. A repetition now
+needs one donor's exact cells, or a common file and a common donor, and `--add` never replaces the first batch.
+
+Repeated cell names, which 10x barcodes always give, could be refused, get `-1` only where they collide, or get a prefix throughout
+the batch. A refusal makes the usual case fail, and suffixes depend on cells that a withdrawal can delete. The prefix is fixed at the
+import.
+
+## Deleting files
+
+| Option | Result |
+|---|---|
+| A list of files to delete, written with each commit | Misses a withdrawn partition that returns with a restored disk |
+| Delete whatever no manifest lists | Destroys the store if the catalog is lost |
+| The same, but only under a name that is registered, removed, or marked by an unfinished first import | Chosen |
