@@ -16,6 +16,7 @@ from fedmatch.deploy.nodes import get_node_directory, get_start_arguments
 from fedmatch.deploy.ports import PortReservations
 from fedmatch.pki.authority import create_authority, issue_node
 from fedmatch.pki.identity import CA_FILE
+from fedmatch.site.storage.layout import load_layout
 from fedmatch.storage.continuity import write_stamp
 
 RELEASES = ("0.1.0", "0.2.0", "0.3.0", "0.4.0")
@@ -71,15 +72,39 @@ class Archive:
         return anndata.read_h5ad(self.directory / "expected" / f"{run_name}-{site}.h5ad")
 
 
-def extract_archive(directory, release="0.1.0"):
-    """Extract into `directory` and replace what depends on the machine or the date: paths, ports and certificates."""
-    with tarfile.open(Path(__file__).with_name(f"{release}.tar.xz")) as file:
+def _extract_files(directory, name):
+    """Return the archive's description."""
+    with tarfile.open(Path(__file__).with_name(f"{name}.tar.xz")) as file:
         file.extractall(directory, filter="tar")
     description = json.loads((directory / "archive.json").read_text())
     for path in directory.rglob("*.json"):
         _replace_text(path, description["directory"], json.dumps(str(directory))[1:-1])
     for path in directory.rglob(".caught-up"):  # An upgrade keeps the disks, so no node is a copy.
         write_stamp(path.parent)
+    return description
+
+
+def extract_site(directory, name):
+    """Return the layout of a protein site of release 0.4.0 without servers. Its sources are in `directory`/sources.
+
+    Each source has 100 cells of each of the donors P1 to P6, unless stated otherwise. The sites are:
+
+    - copies: "cohort"; "subset", with two thirds of its cells; "panel", with fewer markers and the ids SP1 to SP6;
+      "pools", in which A is P1 and P2, and so on; "anonymous", with two thirds of the cells and no donors; and
+      "unrelated", with other cells
+    - withdrawn: the same site after the withdrawal of P1 from "cohort"
+    - sheets: "files", with a file for each donor and the sample sheet sheet.csv. P1 has withdrawn
+    - swap: "blood" had P1 and P2 swapped. The source was corrected and prepared as "fixed", from which P1 withdrew, and
+      then as "blood" again
+    - deferred: P1 and P2 have withdrawn from "blood". Its first version was lost at the second withdrawal, and is back
+    """
+    _extract_files(directory, "0.4.0-sites")
+    return load_layout(directory / name)
+
+
+def extract_archive(directory, release="0.1.0"):
+    """Extract into `directory` and replace what depends on the machine or the date: paths, ports and certificates."""
+    description = _extract_files(directory, release)
     _replace_ports(directory)
     _renew_certificates(directory, description["roles"])
     _write_manifest(directory, description["roles"])

@@ -52,13 +52,13 @@ def list_donors(
 ) -> None:
     """List the site's persons with their ids and datasets; link two of them, or give a dataset its donors."""
     from fedmatch.site.donors.listing import list_persons
-    from fedmatch.site.storage.layout import load_layout
+    from fedmatch.site.migration.steps import load_migrated_layout
 
     if context.invoked_subcommand:
         return
     if directory is None:
         context.fail("Missing option '--directory'.")
-    persons = list_persons(load_layout(directory))
+    persons = list_persons(load_migrated_layout(directory))
     if as_json:
         print_json(persons)
         return
@@ -87,9 +87,9 @@ def link_donors(
     """State for good that two ids are one person. A dataset whose floors counted both is prepared again."""
     from fedmatch.site.donors.links import link_persons
     from fedmatch.site.governance.staleness import check_site_is_current
-    from fedmatch.site.storage.layout import load_layout
+    from fedmatch.site.migration.steps import load_migrated_layout
 
-    check_site_is_current(layout := load_layout(directory))
+    check_site_is_current(layout := load_migrated_layout(directory))
     link_persons(layout, _parse_id(first), _parse_id(second))
     print(f"{first} and {second} are one person.")
     apply_declarations(layout)
@@ -125,7 +125,19 @@ def assign_dataset_donors(
 ) -> None:
     """Prepare a dataset again with donors, without its source, so that withdrawals cover it and its earlier runs."""
     from fedmatch.site.governance.staleness import check_site_is_current
-    from fedmatch.site.storage.layout import load_layout
+    from fedmatch.site.migration.steps import load_migrated_layout
 
-    check_site_is_current(layout := load_layout(directory))
+    check_site_is_current(layout := load_migrated_layout(directory))
     assign_column(layout, name, donor_column, create_declaration(cohort, map_path, reassigns_donors, unrelated_names))
+
+
+@app.command("clear", epilog="Example: fedmatch site donors clear blood --directory site")
+def clear_dataset(name: Annotated[str, typer.Argument(metavar="DATASET")], directory: NodeDirectory) -> None:
+    """State that a dataset of an earlier release holds none of the withdrawn persons that it is suspected to hold."""
+    from fedmatch.site.migration.blocks import clear_datasets
+    from fedmatch.site.migration.steps import load_migrated_layout
+    from fedmatch.site.storage.catalog import find_registration
+
+    versions = find_registration(layout := load_migrated_layout(directory), name).list_versions()
+    was_suspected = clear_datasets(layout, {version.info.digest for version in versions})
+    print(f"Dataset {name} {'is no longer' if was_suspected else 'was not'} suspected to hold a withdrawn person.")

@@ -117,7 +117,7 @@ def show_dry_run(
     """Show every message that a run would send, without sending any. Exits with 6 if the site would refuse."""
     from fedmatch.site.governance.audit import summarize_entries
     from fedmatch.site.governance.dry_run import simulate_run
-    from fedmatch.site.storage.layout import load_layout
+    from fedmatch.site.migration.steps import load_migrated_layout
 
     validate_name(researcher)
     validate_name(partner)
@@ -126,8 +126,9 @@ def show_dry_run(
         releases.append(("labels", (label_column,)))
     if genes is not None:
         releases.append(("genes", parse_genes(genes)))
+    layout = load_migrated_layout(directory)
     with show_progress() as report_progress:
-        entries = simulate_run(load_layout(directory), dataset_name, researcher, partner, releases, report_progress)
+        entries = simulate_run(layout, dataset_name, researcher, partner, releases, report_progress)
     if as_json:
         print_json(entries)
         return

@@ -105,11 +105,11 @@ def prepare_file(
     from fedmatch.site.donors.registry import read_registry
     from fedmatch.site.governance.policy import Policy, load_policy
     from fedmatch.site.governance.staleness import check_site_is_current
+    from fedmatch.site.migration.steps import load_migrated_layout
     from fedmatch.site.storage.catalog import find_registration
     from fedmatch.site.storage.datasets import open_dataset
-    from fedmatch.site.storage.layout import load_layout
 
-    layout = load_layout(directory)
+    layout = load_migrated_layout(directory)
     registry = read_registry(layout)
     if not (reassigns_donors and registry.is_outdated):  # Such a site catches up only after this command.
         check_site_is_current(layout)
@@ -216,10 +216,10 @@ def detach_dataset_source(
     name: Annotated[str, typer.Argument(help="The dataset's name.")], directory: NodeDirectory
 ) -> None:
     """Keep a dataset as it was imported, and stop comparing it with its source files."""
-    from fedmatch.site.storage.layout import load_layout
+    from fedmatch.site.migration.steps import load_migrated_layout
     from fedmatch.site.storage.source_check import detach_source
 
-    detach_source(load_layout(directory), name)
+    detach_source(load_migrated_layout(directory), name)
     print(f"Dataset {name} no longer depends on its source. Make a new backup, which will include its cells.")
 
 

@@ -41,9 +41,9 @@ def withdraw_site_donor(
     from fedmatch.site.governance.erasure import complete_erasures
     from fedmatch.site.governance.withdrawal import withdraw_person
     from fedmatch.site.governance.withdrawal_scope import find_scope
-    from fedmatch.site.storage.layout import load_layout
+    from fedmatch.site.migration.steps import load_migrated_layout
 
-    layout = load_layout(directory)
+    layout = load_migrated_layout(directory, [donor] if donor else [])
     if donor and dataset_name and donor_column:
         _assign_missing_donors(layout, dataset_name, donor_column, is_dry_run)
     person = _find_person(layout, dataset_name, cohort, donor)
@@ -163,10 +163,10 @@ def confirm_site_withdrawals(
     """List the withdrawn donors. With --yes, let the site send data by its present policy without a catch-up."""
     from fedmatch.site.donors.registry import read_registry
     from fedmatch.site.governance.withdrawal import accept_registry
-    from fedmatch.site.storage.layout import load_layout
+    from fedmatch.site.migration.steps import load_migrated_layout
     from fedmatch.storage.continuity import write_stamp
 
-    registry = read_registry(layout := load_layout(directory))
+    registry = read_registry(layout := load_migrated_layout(directory))
     times = {person: item.time for item in reversed(registry.withdrawals) for person in registry.find_persons(item.ids)}
     print(f"This site knows of {len(times)} withdrawal(s).")
     for person in sorted(times, key=lambda person: (times[person], person)):

@@ -159,6 +159,11 @@ class PreparedDataset:
         return len(self.metacell_components)
 
     @property
+    def has_weak_floors(self) -> bool:
+        """Whether it has the donor floor of release 0.3.0."""
+        return self.format_version >= 3 and self.floors.min_donor_count > 1 and not self.has_strict_floors
+
+    @property
     def shared_cell_count(self) -> int:
         """The cells of the shared meta-cells. Publishing `cell_count` would reveal the number of local cells."""
         return int(self.metacell_offsets[self.shared_metacell_count])

@@ -34,6 +34,8 @@ from fedmatch.pki.identity import Identity, Role
 from fedmatch.pki.signatures import read_identity
 from fedmatch.protocol.versions import compute_digest
 from fedmatch.site.governance.erasure import complete_erasures, count_pending_erasures
+from fedmatch.site.migration.steps import migrate_site
+from fedmatch.site.migration.tombstones import REQUEST_DIRECTORY_NAME
 from fedmatch.site.storage.datasets import lock_datasets
 from fedmatch.site.storage.layout import SiteLayout, load_readable_layout
 from fedmatch.site.storage.records import list_site_records, list_site_run_ids
@@ -140,7 +142,7 @@ def _add_site_files(archive: zipfile.ZipFile, layout: SiteLayout, losses: list[s
                 continue
         _add_file(archive, f"mirror/{path}", mirror / path)
     losses += sorted(unreadable_paths - readable_paths)
-    for name in (layout.catalog_directory.name, "pending-withdrawals", *DIRECTORY_NAMES):
+    for name in (layout.catalog_directory.name, REQUEST_DIRECTORY_NAME, *DIRECTORY_NAMES):
         for path in _list_files(layout.directory / name):
             if name == layout.catalog_directory.name and not _is_readable(layout.directory / name / path):
                 losses += {f"{name}/{path}"} - readable_paths
@@ -282,6 +284,8 @@ def restore_backup(
     if manifest.role == "site":  # A surviving mirror has the only copy of whatever followed the backup.
         with suppress(FedmatchError, OSError):  # The serving site repeats the repair, and `check` reports its error.
             list(repair_site_files(layout))
+        with suppress(FedmatchError, OSError):  # So does every command that needs the registry.
+            migrate_site(layout)
     return manifest
 
 

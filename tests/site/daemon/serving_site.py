@@ -22,8 +22,8 @@ from fedmatch.site.daemon.selection import SelectionResolver
 from fedmatch.site.governance.audit import AuditLog
 from fedmatch.site.governance.egress import Egress
 from fedmatch.site.governance.policy import load_policy, write_policy
+from fedmatch.site.migration.steps import load_migrated_layout
 from fedmatch.site.storage.catalog import find_registration
-from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.records import SiteLedger
 from fedmatch.site.storage.runs import RunStorage
 from fedmatch.storage.replication import RecordVerifier
@@ -35,7 +35,7 @@ class ServingSite:
     """Create it on the event loop."""
 
     def __init__(self, directory, name):
-        self.layout = layout = load_layout(directory)
+        self.layout = layout = load_migrated_layout(directory)
         self.registry, self.jobs = DatasetRegistry(layout, name, 1), JobQueues(directory)
         self.host = SiteHost(
             name,

@@ -6,6 +6,7 @@ from pathlib import Path
 import anndata
 import numpy as np
 import pytest
+from fedmatch.site.storage.sources import open_verified_source
 
 from fedmatch.cli.governance import remove_site_dataset
 from fedmatch.cli.withdraw import withdraw_site_donor
@@ -23,7 +24,6 @@ from fedmatch.site.storage.datasets import list_stored_directories, open_dataset
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.records import read_site_record
 from fedmatch.site.storage.runs import RunStorage
-from fedmatch.site.storage.sources import open_verified_source
 from tests.archives.exports import assert_same_export
 from tests.datasets.preparation.fixtures import generate_counts
 from tests.site.governance.crash_states import collect_crash_states

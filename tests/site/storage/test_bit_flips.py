@@ -16,11 +16,11 @@ from fedmatch.site.governance.audit import read_audit_entries
 from fedmatch.site.governance.inventory import list_dataset_statuses
 from fedmatch.site.governance.policy import Policy
 from fedmatch.site.governance.withdrawal import resume_withdrawals
+from fedmatch.site.migration.checksums import add_dataset_checksums
 from fedmatch.site.storage.catalog import find_registration, list_all_registrations
 from fedmatch.site.storage.columns import ColumnStore
 from fedmatch.site.storage.datasets import delete_columns, get_dataset_directories, open_dataset
 from fedmatch.site.storage.layout import load_layout
-from fedmatch.site.storage.migration import migrate_dataset
 from fedmatch.site.storage.records import read_site_record
 from fedmatch.site.storage.replays import create_loss_error, write_replay_failures
 from fedmatch.site.storage.restores import end_restored_state
@@ -94,7 +94,7 @@ class Site:
 def site(tmp_path_factory):
     site = Site(tmp_path_factory.mktemp("bit-flips"))
     for registration in list_all_registrations(site.layout):
-        migrate_dataset(site.layout, registration.info.digest)
+        add_dataset_checksums(site.layout, registration.info.digest)
     delete_columns(site.layout, site.digest)
     for tombstone in (
         DatasetRemoval((RegistrationKey("other", "0" * 64, 0.0),)),
@@ -203,6 +203,6 @@ def test_migration_keeps_the_intact_one_of_two_manifests_without_a_checksum(site
     flip_bit(paths[copy_index], content.index(prefix) + len(prefix))
     assert not old_site.is_dataset_intact()
     assert old_site.read_outputs() == site.expected
-    migrate_dataset(old_site.layout, site.digest)
+    add_dataset_checksums(old_site.layout, site.digest)
     assert [path.read_bytes() for path in paths] == [append_checksum(content)] * 2
     assert old_site.read_outputs() == site.expected

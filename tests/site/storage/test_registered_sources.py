@@ -17,11 +17,11 @@ from fedmatch.protocol.spec import CellFilter
 from fedmatch.site.commands.prepare import register_dataset, restore_dataset
 from fedmatch.site.governance.policy import Policy
 from fedmatch.site.governance.prepare_command import format_prepare_command
+from fedmatch.site.migration.checksums import add_dataset_checksums
 from fedmatch.site.storage.catalog import find_registration
 from fedmatch.site.storage.columns import ColumnStore
 from fedmatch.site.storage.datasets import open_dataset
 from fedmatch.site.storage.layout import load_layout
-from fedmatch.site.storage.migration import migrate_dataset
 from fedmatch.site.storage.sender import DatasetSender, apply_donor_floor
 from tests.archives.archive import extract_archive
 from tests.datasets.preparation.fixtures import generate_counts, write_matrix
@@ -94,7 +94,7 @@ def test_later_registration_wins_over_a_restored_copy(layout, paths, copy):
 
 def test_table_of_the_previous_release_is_prepared_again_after_it_gained_a_numeric_column(tmp_path):
     layout = load_layout(extract_archive(tmp_path, "0.3.0").get_node_directory("protein"))
-    migrate_dataset(layout, find_registration(layout, "table").info.digest)
+    add_dataset_checksums(layout, find_registration(layout, "table").info.digest)
     registration = find_registration(layout, "table")
     header, *rows = Path(registration.source).read_text().splitlines()
     scores = np.random.default_rng(0).random(len(rows))

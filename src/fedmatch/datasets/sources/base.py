@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from abc import ABC, abstractmethod
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import ExitStack
 from typing import TYPE_CHECKING, Literal, NamedTuple, Self
 
@@ -15,6 +15,8 @@ if TYPE_CHECKING:
     from scipy.sparse import csr_array
 
     from fedmatch.arrays import Array
+    from fedmatch.datasets.sources.cell_file import CellFile
+    from fedmatch.datasets.sources.markers import Assignment
     from fedmatch.protocol.spec import Side
 
 
@@ -120,7 +122,7 @@ class Interpretation(ColumnRoles, frozen=True, omit_defaults=True):
 class StoredNames(NamedTuple):
     """The names in a dataset of format version 1, whose source was read by other rules."""
 
-    linkable_features: tuple[str, ...]
+    classify_columns: Callable[[CellFile, Side], list[Assignment]]
     cell_names: pa.Array
 
 

@@ -78,7 +78,6 @@ from fedmatch.datasets.sources.matrices import Matrix, RowSubset, StackedMatrix,
 from fedmatch.datasets.sources.panel import ColumnReport, PanelRequiredError
 from fedmatch.datasets.sources.samples import SAMPLE_COLUMN
 from fedmatch.datasets.sources.unmeasured import find_unmeasured_markers, is_batch_name, measure_detection
-from fedmatch.datasets.sources.version_1 import classify_stored_columns
 from fedmatch.datasets.sources.vocabulary import is_field_name
 from fedmatch.datasets.sources.zarr_chunks import MissingChunkError
 from fedmatch.errors import InputError, convert_read_error
@@ -244,7 +243,7 @@ class FileSource(CellSource):
         with _report_errors(self.path):
             if isinstance(stored, StoredNames):
                 file = self._parts[0].file
-                self._headers[0].assignments = classify_stored_columns(file, side, stored.linkable_features)
+                self._headers[0].assignments = stored.classify_columns(file, side)
             else:
                 for part, index in zip(self._parts, stored.header_indices or (0,), strict=False):
                     if not part.header.assignments:

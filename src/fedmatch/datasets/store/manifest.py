@@ -55,6 +55,7 @@ class Origin(msgspec.Struct, frozen=True, omit_defaults=True):
     """The absolute path of the source. None for a synthetic one, whose parameters the registration holds."""
     options: SourceOptions
     interpretation: Interpretation | None = None
+    """None if no reading of the source gives exactly the batch, as can happen with a migrated one."""
     sheet_path: str | None = None
     files: tuple[SourceFile, ...] = ()
     """Empty once the source is detached: it is then neither compared nor imported again."""

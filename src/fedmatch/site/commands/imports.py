@@ -65,7 +65,7 @@ def list_compared_paths(origin: Origin) -> list[Path]:
 
 
 @contextmanager
-def _detect_changes(origin: Origin) -> Iterator[list[Path]]:
+def detect_changes(origin: Origin) -> Iterator[list[Path]]:
     digest = read_state(paths := list_compared_paths(origin)).digest
     try:
         yield paths
@@ -159,12 +159,16 @@ class Staging:
         donor_column: str | None,
         *,
         omitted_donors: Collection[str] = (),
+        donors: Donors | None = None,
         select_columns: SelectColumns = list,
         feature_names: tuple[str, ...] | None = None,
         reserved_bytes: int = 0,
     ) -> Manifest:
-        """Stage `cells` as one batch, without any check of the donors. `feature_names` orders the features."""
-        donors = _select_donors(cells, donor_column, omitted_donors)
+        """Stage `cells` as one batch, without any check of the donors.
+
+        `feature_names` orders the features, and `donors` replaces the values of `donor_column`.
+        """
+        donors = donors or _select_donors(cells, donor_column, omitted_donors)
         feature_names = _order_features(cells, feature_names or cells.feature_names)
         column_names = [name for name in select_columns(cells.column_names) if name != donor_column]
         self.require_space(estimate_batch_size(cells, len(column_names)) + reserved_bytes)
@@ -206,7 +210,7 @@ class Staging:
         """
         origin = Origin(source if isinstance(source, str) else None, options.source, sheet_path=sheet_path)
         with ExitStack() as stack:
-            paths = stack.enter_context(_detect_changes(origin))
+            paths = stack.enter_context(detect_changes(origin))
             path = self._materialize_source(source, stack)
             cells = stack.enter_context(
                 open_source(path, options.side, options.source, stored=interpretation, value_scale=options.value_scale)

@@ -3,7 +3,6 @@
 import shutil
 import time
 from collections.abc import Callable, Collection, Sequence
-from contextlib import suppress
 from fnmatch import fnmatchcase
 from functools import partial
 
@@ -36,6 +35,7 @@ from fedmatch.site.commands.versions import (
 from fedmatch.site.donors.declaration import Declaration
 from fedmatch.site.donors.imports import DonorAdmission
 from fedmatch.site.donors.registry import list_withdrawals
+from fedmatch.site.migration.steps import migrate_site
 from fedmatch.site.storage.catalog import (
     Registration,
     ReportProgress,
@@ -47,7 +47,7 @@ from fedmatch.site.storage.catalog import (
     write_registration,
 )
 from fedmatch.site.storage.cells import delete_unreferenced_cells, get_manifest
-from fedmatch.site.storage.datasets import lock_datasets, lock_withdrawals, open_dataset, stage_dataset
+from fedmatch.site.storage.datasets import lock_datasets, lock_withdrawals, stage_dataset
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.secret import load_site_secret
 from fedmatch.site.storage.supersessions import is_marked_superseded
@@ -105,24 +105,11 @@ def prepare_cells(
         )
 
 
-def _has_earlier_rules(layout: SiteLayout, current: Registration, dataset: PreparedDataset) -> bool:
-    """Return whether `current` may be `dataset` under the floor rules of release 0.3.0."""
-    with suppress(DamagedDatasetError):
-        stored = open_dataset(layout, current.info.digest)
-        if stored.has_strict_floors or stored.source_hash != dataset.source_hash:
-            return False
-    return dataset.has_strict_floors
-
-
 def _prepare_version(
     layout: SiteLayout, staging: Staging, name: str, plan: Plan, current: Registration | None
 ) -> PreparedDataset:
     dataset = prepare_cells(layout, staging, name, plan)
-    if current is None or plan.may_replace or dataset.digest == current.info.digest:
-        return dataset
-    if _has_earlier_rules(layout, current, dataset):
-        dataset = prepare_cells(layout, staging, name, plan, current.info.digest)
-    if dataset.digest != current.info.digest:
+    if current and not plan.may_replace and dataset.digest != current.info.digest:
         raise create_name_error(name)
     return dataset
 
@@ -142,6 +129,7 @@ def register_version(
     report_note: Callable[[str], None] = lambda note: None,
 ) -> Registration:
     """Prepare and commit the plan for the name's current registration. Start again if that changes meanwhile."""
+    migrate_site(layout, thread_count=thread_count)
     while True:
         current = read_registration(layout, name)
         admission = DonorAdmission(layout, name, current, declaration)

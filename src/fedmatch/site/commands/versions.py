@@ -50,6 +50,9 @@ def _detach_overwritten_batch(old: Batch, new: Batch) -> Batch:
 
 def is_outdated(layout: SiteLayout, current: Registration, options: PrepareOptions) -> bool:
     """Return whether `current` is unusable, or has a lower floor than `options`."""
+    with suppress(DamagedDatasetError):
+        if open_dataset(layout, current.info.digest).has_weak_floors:
+            return True
     return (
         current.options.min_metacell_size < options.min_metacell_size
         or current.options.min_metacell_donors < options.min_metacell_donors

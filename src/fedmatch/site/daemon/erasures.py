@@ -19,6 +19,7 @@ from fedmatch.site.donors.registry import read_registry
 from fedmatch.site.donors.tokens import read_withdrawal_keys
 from fedmatch.site.governance.erasure import complete_erasures, is_redacted, redact_result
 from fedmatch.site.governance.withdrawal import repeat_withdrawals
+from fedmatch.site.migration.steps import migrate_site
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.runs import RunStorage
 from fedmatch.site.storage.scratch import remove_scratch_directories
@@ -185,6 +186,7 @@ class ErasureWorker:
         if keys != self._failed_keys or time.monotonic() >= self._retry_time:
             self._failed_keys, self._retry_time = keys, time.monotonic() + _CLEANUP_INTERVAL_SECONDS
             try:
+                migrate_site(self._layout)
                 repeat_withdrawals(self._layout, keys)
             finally:
                 self._catch_up.attempted_withdrawals |= keys

@@ -13,11 +13,11 @@ from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.datasets.verified import DamagedDatasetError, VerifiedDataset
 from fedmatch.errors import FedmatchError, NotFoundError
 from fedmatch.site.governance.erasure import is_redacted
+from fedmatch.site.migration.steps import migrate_site
 from fedmatch.site.storage.catalog import Registration, list_all_registrations
 from fedmatch.site.storage.dataset_loss import record_preparation_failure
 from fedmatch.site.storage.datasets import get_dataset_directories, open_copies, repair_dataset
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.site.storage.migration import migrate_dataset
 
 _LOGGER = logging.getLogger(__name__)
 _POLL_SECONDS = 1.0
@@ -128,6 +128,8 @@ class IntegrityMonitor:
             state.next_repair_time = time.monotonic() + (state.retry_delay_seconds or _SCRUB_INTERVAL_SECONDS)
 
     def _repair_dataset(self, registration: Registration, state: _State) -> None:
+        if registration.manifest is None:  # The files of an old dataset, or its source, may have come back.
+            migrate_site(self._layout, thread_count=self._thread_count)
         try:
             repair_dataset(self._layout, state.directories, self._open_dataset(state))
         except DamagedDatasetError as error:
@@ -138,7 +140,6 @@ class IntegrityMonitor:
             state.is_lost = False  # A copy cannot be written. Runs can still read the other one.
             raise
         state.is_lost = False
-        migrate_dataset(self._layout, registration.info.digest)
 
     def _restore_dataset(self, digest: str) -> None:
         """Try the cells of each name that has `digest`. The catalog is read again: it may have been removed."""

@@ -20,6 +20,7 @@ from fedmatch.site.daemon.integrity import IntegrityMonitor
 from fedmatch.site.donors.registry import list_withdrawals
 from fedmatch.site.governance.inventory import list_required_actions
 from fedmatch.site.governance.policy import Policy, Rules, load_policy
+from fedmatch.site.migration.blocks import describe_block
 from fedmatch.site.storage.catalog import Registration, create_catalog_store, find_run_registration, list_registrations
 from fedmatch.site.storage.datasets import get_unpublished_directory, list_unpublished_digests
 from fedmatch.site.storage.layout import SiteLayout
@@ -188,6 +189,8 @@ class DatasetRegistry:
                 f"a donor has been withdrawn from dataset {info.name}; submit a new run once the site's steward has "
                 "prepared its successor",
             )
+        if describe_block(self._layout, info.digest):
+            raise RejectionError("unavailable", f"dataset {info.name} waits for the completion of a donor's withdrawal")
         if info.digest in self.overcounting_digests:
             raise PolicyError(f"the floors of dataset {info.name} count one person twice; {_REMEDY}")
         if (dataset := self._monitor.get_dataset(info.digest)) is None:

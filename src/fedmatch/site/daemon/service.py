@@ -10,7 +10,7 @@ from typing import Any, TypeVar
 
 from msgspec.structs import replace
 
-from fedmatch.errors import InputError
+from fedmatch.errors import FedmatchError, InputError
 from fedmatch.method.self_test import check_kernels
 from fedmatch.pki.signatures import read_identity
 from fedmatch.protocol import messages
@@ -29,13 +29,15 @@ from fedmatch.site.daemon.workers.pool import WorkerPool
 from fedmatch.site.governance.audit import AuditLog
 from fedmatch.site.governance.egress import Egress
 from fedmatch.site.governance.message_rules import get_message_rule
+from fedmatch.site.migration.steps import migrate_site
+from fedmatch.site.migration.successors import replace_weak_floors
 from fedmatch.site.storage.layout import SiteLayout, load_layout
 from fedmatch.site.storage.records import SiteLedger
 from fedmatch.site.storage.replays import write_replay_failures
 from fedmatch.site.storage.runs import RunStorage
 from fedmatch.site.storage.stores import list_stores
 from fedmatch.storage.replication import RecordVerifier
-from fedmatch.system import get_default_thread_count
+from fedmatch.system import count_cores, get_default_thread_count
 from fedmatch.transport.events import wait_for_event
 
 _LOGGER = logging.getLogger(__name__)
@@ -265,5 +267,10 @@ async def serve_site(directory: Path) -> None:
     if not layout.config.servers:
         raise InputError(f"the configuration in {directory} lists no servers")
     ledger = SiteLedger(layout)
+    try:
+        migrate_site(layout, thread_count=layout.config.thread_count)
+        replace_weak_floors(layout, layout.config.thread_count or count_cores())
+    except (FedmatchError, OSError) as error:  # The site still serves its results, and tries again.
+        _LOGGER.error("cannot migrate the site: %s", error)
     site = await ledger.retry_until_available(lambda: _Site(layout, ledger))
     await site.serve()

@@ -14,6 +14,7 @@ from fedmatch.datasets.preparation.workers import Workers
 from fedmatch.datasets.sources.base import CellSource
 from fedmatch.datasets.store.manifest import Manifest
 from fedmatch.datasets.verified import DamagedDatasetError
+from fedmatch.protocol.spec import Side
 from fedmatch.site.donors.hashes import MIN_VALUE_COUNT, CellHashes, hash_cells
 from fedmatch.site.donors.records import ErasedCells
 from fedmatch.site.donors.registry import Registry
@@ -123,11 +124,11 @@ def _read_prepared_features(layout: SiteLayout, digest: str) -> tuple[str, ...]:
 
 
 def _list_candidates(
-    layout: SiteLayout, registry: Registry, source: CellSource, workers: Workers
+    layout: SiteLayout, registry: Registry, side: Side, source_features: set[str], workers: Workers
 ) -> dict[tuple[str, ...], list[_Candidate]]:
     """Return the site's cells by the features on which they can be compared. Stored hashes save reading the values."""
-    candidates, source_features = defaultdict(list), set(source.feature_names)
-    for version in (item for item in list_all_registrations(layout) if item.info.side == source.side):
+    candidates = defaultdict(list)
+    for version in (item for item in list_all_registrations(layout) if item.info.side == side):
         name, digest, manifest = version.info.name, version.info.digest, version.manifest
         features = _read_prepared_features(layout, digest)
         read_cells = partial(_read_prepared_cells, layout, registry, version)
@@ -143,16 +144,33 @@ def _list_candidates(
     }
 
 
-def find_copies(
-    layout: SiteLayout, registry: Registry, source: CellSource, donor_indices: Array, workers: Workers
+def compare_with_site(
+    layout: SiteLayout,
+    registry: Registry,
+    side: Side,
+    feature_names: Sequence[str],
+    compute_hashes: Callable[[tuple[str, ...]], CellHashes | None],
+    donor_indices: Array,
+    workers: Workers,
 ) -> list[Copy]:
-    """Compare `source` with every dataset that can be read, and with the hashes of the withdrawn cells."""
+    """`compute_hashes` returns the hashes of the cells over the given features, or None if they are unknown."""
     copies = []
-    for features, candidates in _list_candidates(layout, registry, source, workers).items():
-        cells = hash_cells(source, features, workers)
+    for features, candidates in _list_candidates(layout, registry, side, set(feature_names), workers).items():
+        if (cells := compute_hashes(features)) is None:
+            continue
         for name, digest, read_cells, is_erased in candidates:
             with suppress(DamagedDatasetError):
                 stored = read_cells()
                 for index, stored_index, count, is_exact in compare_hashes(cells, donor_indices, *stored[:2]):
                     copies.append(Copy(index, name, digest, stored.donors[stored_index], count, is_exact, is_erased))
     return copies
+
+
+def find_copies(
+    layout: SiteLayout, registry: Registry, source: CellSource, donor_indices: Array, workers: Workers
+) -> list[Copy]:
+    """Compare `source` with every dataset that can be read, and with the hashes of the withdrawn cells."""
+    compute_hashes = partial(hash_cells, source, workers=workers)
+    return compare_with_site(
+        layout, registry, source.side, source.feature_names, compute_hashes, donor_indices, workers
+    )

@@ -23,6 +23,7 @@ from fedmatch.site.donors.registry import list_withdrawals, read_registry
 from fedmatch.site.donors.rows import record_erased_cells
 from fedmatch.site.governance.audit import list_audited_erasures, write_erasure_entry
 from fedmatch.site.governance.removal import list_runs, select_dataset_runs
+from fedmatch.site.migration.sheets import erase_withdrawn_rows
 from fedmatch.site.storage.catalog import (
     create_catalog_store,
     delete_registration,
@@ -271,6 +272,7 @@ def complete_erasures(layout: SiteLayout) -> None:
         _delete_withdrawn_partitions,
         _delete_unregistered_partitions,
         *(partial(_redact_dataset, digest=digest) for digest in _list_withdrawn_digests(layout)),
+        erase_withdrawn_rows,
         _audit_erasures,
     ]
     errors = []

@@ -16,6 +16,8 @@ from fedmatch.site.governance.erasure import list_removed_digests
 from fedmatch.site.governance.policy import Policy
 from fedmatch.site.governance.prepare_command import format_prepare_command
 from fedmatch.site.governance.removal import list_runs, select_dataset_runs
+from fedmatch.site.migration.blocks import describe_block
+from fedmatch.site.migration.checksums import have_conflicting_manifests
 from fedmatch.site.storage.catalog import Registration, list_all_registrations, list_registrations
 from fedmatch.site.storage.dataset_loss import is_awaiting_redaction, was_erased
 from fedmatch.site.storage.datasets import (
@@ -29,7 +31,6 @@ from fedmatch.site.storage.datasets import (
     open_dataset,
 )
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.site.storage.migration import have_conflicting_manifests
 from fedmatch.site.storage.supersessions import is_marked_superseded
 
 _State = Literal["published", "private", "withdrawn", "superseded", "unregistered"]
@@ -60,6 +61,8 @@ def _get_source_name(registration: Registration) -> str:
 def _find_obstacle(layout: SiteLayout, registration: Registration, policy: Policy) -> str | None:
     """Return why the current dataset `registration` has to be prepared again, and how. This reads no large array."""
     info, command = registration.info, format_prepare_command(layout, registration, policy)
+    if reason := describe_block(layout, info.digest):
+        return reason
     if is_marked_superseded(layout, registration.key):
         return (
             "it was superseded after the site's backup, so its source or options are outdated; repeat the last "

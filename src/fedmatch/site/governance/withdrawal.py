@@ -14,6 +14,7 @@ from fedmatch.site.donors.records import (
 )
 from fedmatch.site.donors.registry import read_registry
 from fedmatch.site.donors.tokens import GENERATION_SCOPE, read_withdrawal_keys, select_reported_ids
+from fedmatch.site.migration.tokens import resolve_old_keys
 from fedmatch.site.storage.catalog import find_registration
 from fedmatch.site.storage.datasets import lock_withdrawals
 from fedmatch.site.storage.layout import SiteLayout
@@ -67,7 +68,7 @@ def repeat_withdrawals(layout: SiteLayout, keys: Collection[WithdrawalKey]) -> N
         if generation or registry.is_outdated:
             raise InputError(OUTDATED_REGISTRY_MESSAGE)
         if keys:
-            ids = select_reported_ids(layout, keys, registry.ids)
+            ids = select_reported_ids(layout, keys, registry.ids) + resolve_old_keys(layout, registry, keys)
             write_tombstone(layout, PersonWithdrawal(tuple(ids), tuple(keys)))
 
 

@@ -69,22 +69,6 @@ class Registration(msgspec.Struct, frozen=True):
     def list_keys(self) -> list[RegistrationKey]:
         return [replace(self.key, registered_at=time) for time in (*self.earlier_times, self.registered_at)]
 
-    def drop_deleted_samples(self) -> "Registration":
-        """Return it without the missing files, if they may be withdrawn or excluded. The source's hash decides."""
-        return self.select_existing_samples() if self.options.source.exclusions else self
-
-    def select_existing_samples(self) -> "Registration":
-        options, interpretation = self.options.source, self.interpretation
-        if not isinstance(self.source, str):
-            return self
-        indices = [index for index, sample in enumerate(options.samples) if Path(self.source, sample.path).exists()]
-        if not indices:
-            return self
-        options = replace(options, samples=tuple(options.samples[index] for index in indices))
-        if interpretation is not None:
-            interpretation = interpretation.select_files(indices)
-        return replace(self, options=replace(self.options, source=options), interpretation=interpretation)
-
     def list_origins(self) -> list[Origin]:
         if self.manifest and self.manifest.batches:
             return [batch.origin for batch in self.manifest.batches]

@@ -10,6 +10,7 @@ from fedmatch.protocol.prefixes import expand_run_id
 from fedmatch.protocol.records import RunRecord
 from fedmatch.results.stored import StoredResult
 from fedmatch.results.version_1 import resolve_pair_slots
+from fedmatch.site.migration.blocks import describe_block
 from fedmatch.site.storage.dataset_loss import explain_dataset_loss
 from fedmatch.site.storage.datasets import open_dataset, read_withdrawn_rows
 from fedmatch.site.storage.layout import SiteLayout, load_readable_layout
@@ -62,4 +63,7 @@ def load_stored_result(directory: Path, run_id: str) -> StoredResult:
     record = _read_succeeded_record(layout, run_id)
     digest = record.request.spec.get_dataset(record.request.get_side(read_identity(directory).name))
     with explain_dataset_loss(layout, digest):
-        return read_stored_result(layout, record, open_dataset(layout, digest))
+        dataset = open_dataset(layout, digest)
+        if reason := describe_block(layout, digest):
+            raise UnavailableError(reason)
+        return read_stored_result(layout, record, dataset)

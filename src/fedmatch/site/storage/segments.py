@@ -16,21 +16,22 @@ def encode_line(entry: msgspec.Struct) -> bytes:
     return append_checksum(msgspec.json.encode(entry))
 
 
-def _is_intact(line: bytes) -> bool:
+def _verify_line(line: bytes) -> bytes | None:
+    """Return None for a corrupt line. One of release 0.1.0 or 0.2.0 gets the checksum that the migration stores."""
     if has_valid_checksum(line):
-        return True
+        return line
     if has_invalid_checksum(line):
-        return False
-    try:  # Releases 0.1.0 and 0.2.0 wrote no checksum.
-        return bool(msgspec.json.decode(line, type=dict[str, object]))
+        return None
+    try:
+        return append_checksum(line) if msgspec.json.decode(line, type=dict[str, object]) else None
     except (msgspec.DecodeError, UnicodeDecodeError):
-        return False
+        return None
 
 
 def _read_lines(path: Path) -> Lines | None:
     """Return the intact lines, or None if there are none and the content is not a first line torn by a crash."""
     content = path.read_bytes()
-    lines = tuple(dict.fromkeys(filter(_is_intact, content.splitlines())))
+    lines = tuple(dict.fromkeys(filter(None, map(_verify_line, content.splitlines()))))
     is_torn = b"\n" not in content and content[:1] in b"{\0"
     return lines if lines or is_torn else None
 

@@ -52,7 +52,8 @@ def check_source_is_unchanged(layout: SiteLayout, version: Registration) -> None
 
 
 def has_source(origin: Origin) -> bool:
-    return bool(origin.files) and all(map(_is_present, origin.files))
+    """Return whether the batch can be imported again, unless its files have changed."""
+    return bool(origin.files and origin.interpretation) and all(map(_is_present, origin.files))
 
 
 def _is_reimportable(layout: SiteLayout, origin: Origin) -> bool:

@@ -7,6 +7,7 @@ from typing import Any, NamedTuple
 
 from fedmatch.datasets.prepared import MANIFEST_NAME
 from fedmatch.datasets.verified import DamagedDatasetError
+from fedmatch.site.migration.checksums import add_new_copies
 from fedmatch.site.storage.catalog import create_catalog_store, list_all_registrations
 from fedmatch.site.storage.cells import create_cell_store, list_referenced_names
 from fedmatch.site.storage.columns import create_column_store
@@ -18,7 +19,6 @@ from fedmatch.site.storage.datasets import (
     open_copies,
 )
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.site.storage.migration import add_new_copies
 from fedmatch.site.storage.mirror import MirroredStore
 from fedmatch.site.storage.records import SiteLedger
 from fedmatch.site.storage.releases import create_release_store

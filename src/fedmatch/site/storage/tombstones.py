@@ -50,6 +50,7 @@ DIRECTORY_NAMES = (
     "row-donors",
     "deferred-searches",
     "undecided-searches",
+    "suspicions",
 )
 """`REMOVED_RUNS`, and the `directory_name` of each subclass of `Tombstone`."""
 

@@ -1,5 +1,6 @@
 """Adds the checksums and copies that releases up to 0.3.0 did not write. Each step can be killed and repeated."""
 
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -7,6 +8,7 @@ from msgspec.structs import replace
 
 from fedmatch.checksums import append_checksum, has_valid_checksum
 from fedmatch.datasets.prepared import MANIFEST_NAME, PreparedDataset
+from fedmatch.datasets.verified import DamagedDatasetError
 from fedmatch.errors import InputError
 from fedmatch.site.donors.registry import list_withdrawals
 from fedmatch.site.storage.catalog import (
@@ -17,12 +19,13 @@ from fedmatch.site.storage.catalog import (
     write_registration,
 )
 from fedmatch.site.storage.columns import create_column_store
-from fedmatch.site.storage.datasets import get_dataset_directories, lock_datasets, open_copies
+from fedmatch.site.storage.content import write_copies
+from fedmatch.site.storage.datasets import get_dataset_directories, lock_datasets, open_copies, repair_dataset
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.mirror import MirroredStore
 from fedmatch.site.storage.runs import RunStorage
-from fedmatch.site.storage.sources import open_verified_source
-from fedmatch.storage.files import write_file
+from fedmatch.site.storage.segments import create_audit_store
+from fedmatch.storage.files import lock_file, write_file
 
 
 def add_new_copies(layout: SiteLayout) -> None:
@@ -38,6 +41,22 @@ def add_new_copies(layout: SiteLayout) -> None:
                 store.repair_file(name)
 
 
+def _starts_without_checksum(path: Path) -> bool:
+    with suppress(FileNotFoundError), path.open("rb") as file:
+        return not has_valid_checksum(file.readline().rstrip())
+    return False
+
+
+def seal_audit_segments(layout: SiteLayout) -> None:
+    """Rewrite the segments of releases 0.1.0 and 0.2.0 with the checksums that reading gives their lines."""
+    store = create_audit_store(layout)
+    for name in store.list_names():
+        if any(map(_starts_without_checksum, store.get_paths(name))):
+            with lock_file(store.lock_path):  # It excludes the serving site's appends.
+                if lines := store.read_file(name):
+                    write_copies(store.get_paths(name), store.encode_copy(lines))
+
+
 def have_conflicting_manifests(directories: list[Path]) -> bool:
     """Return whether the copies of a manifest differ, and no checksum tells which one is intact."""
     copies = {(directory / MANIFEST_NAME).read_bytes() for directory in directories}
@@ -51,13 +70,15 @@ def _is_manifest_of(dataset: PreparedDataset, registration: Registration) -> boo
 
 
 def _reproduces_source_hash(layout: SiteLayout, registration: Registration, dataset: PreparedDataset) -> bool:
-    if dataset.interpretation is None:
-        return False
-    try:
-        with open_verified_source(layout, replace(registration, interpretation=dataset.interpretation), dataset):
-            return True
-    except InputError:
-        return False
+    from fedmatch.datasets.preparation.workers import Workers  # The readers take a second to import.
+    from fedmatch.site.migration.sources import open_verified_source
+
+    if dataset.interpretation is None or not isinstance(registration.source, str):
+        return dataset.interpretation is not None
+    version = replace(registration, interpretation=dataset.interpretation)
+    with suppress(InputError), open_verified_source(layout, version, dataset, Path(registration.source), Workers()):
+        return True
+    return False
 
 
 def _select_intact_manifest(layout: SiteLayout, digest: str, directories: list[Path]) -> bytes:
@@ -95,7 +116,7 @@ def _list_migrated_registrations(layout: SiteLayout, digest: str) -> list[Regist
     interpretation = None if list_withdrawals(layout, digest) else dataset.interpretation
 
     def add_interpretation(version: Registration) -> Registration:
-        is_missing = version.interpretation is None and _is_manifest_of(dataset, version)
+        is_missing = not (version.interpretation or version.manifest) and _is_manifest_of(dataset, version)
         return replace(version, interpretation=interpretation) if is_missing else version
 
     store, registrations = create_catalog_store(layout), []
@@ -107,8 +128,13 @@ def _list_migrated_registrations(layout: SiteLayout, digest: str) -> list[Regist
     return registrations
 
 
-def migrate_dataset(layout: SiteLayout, digest: str) -> None:
-    """Give the manifests and the registrations of the dataset `digest` their checksums. Both copies must exist."""
+def add_dataset_checksums(layout: SiteLayout, digest: str) -> None:
+    """Give the dataset `digest` its second copy, and its manifests and registrations their checksums."""
+    directories = get_dataset_directories(layout, digest)
+    try:
+        repair_dataset(layout, directories, open_copies(directories))
+    except DamagedDatasetError:  # The import prepares it again.
+        return
     _add_manifest_checksums(layout, digest)
     if _list_migrated_registrations(layout, digest):
         with lock_datasets(layout):

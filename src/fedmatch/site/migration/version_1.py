@@ -1,4 +1,4 @@
-"""The columns from which a dataset of format version 1 was prepared, so that releases of its runs can reread them.
+"""The columns from which a dataset of format version 1 was prepared, so that its source can be imported.
 
 The rules here are frozen. On the protein side, the dataset's feature names select the columns; on the RNA side, it
 stores only the names of the linkable genes. version_1_markers.txt lists the normalised marker names of that version.
