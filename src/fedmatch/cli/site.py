@@ -206,6 +206,8 @@ def _print_batches(registration: "Registration") -> None:
         cell_count = sum(partition.cell_count for partition in batch.partitions)
         prefix = f", with {batch.name_prefix} before each cell name" if batch.name_prefix else ""
         print(f"Batch {number}: {cell_count:,} cells from {batch.origin.path}{prefix}.")
+    for name, error in (item for batch in batches for item in batch.unreadable_columns.items()):
+        print_warning(f"column {name!r} was not imported: {error}")
     interpretations = filter(None, (batch.origin.interpretation for batch in batches))
     for warning in dict.fromkeys(text for item in interpretations for text in item.warnings):
         print_warning(warning)

@@ -120,6 +120,8 @@ def test_selected_partitions_give_their_cells_in_input_order(
         assert list(stored.read_column("donor")) == donors[rows].tolist()
         for name in cells.column_names[:-1]:
             assert format_values(stored.read_column(name)) == format_values(cells.read_column(name)[rows])
+        with pytest.raises(InputError, match="'unreadable' was not imported: unreadable"):
+            stored.read_column("unreadable")
         assert list(stored.read_column("integer").categories) == [9, 10, 2**60 + 1]
 
 

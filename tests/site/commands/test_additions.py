@@ -3,7 +3,8 @@
 import pytest
 
 from fedmatch.errors import InputError, NotFoundError
-from tests.site.commands.steward import create_cells
+from fedmatch.site.storage.catalog import get_registration_path
+from tests.site.commands.steward import NAME, create_cells
 
 
 @pytest.fixture
@@ -95,3 +96,13 @@ def test_batch_is_read_like_the_last_one(steward):
     features = first.var_names != "FEATURE3"
     steward.assert_stored_cells(first[2:, features], second[1:, features])
     assert steward.open_cells().column_names == ("donor", "type")
+
+
+def test_catalog_lists_the_features_no_more_often_for_further_batches(steward, first):
+    path = get_registration_path(steward.layout, NAME)
+    expected = path.read_text().count("FEATURE3")
+    for first_donor in (4, 7):
+        version = steward.add_files(
+            steward.write_source(create_cells(first_donor, 3), "next.h5ad"), value_scale="counts"
+        )
+    assert path.read_text().count("FEATURE3") == expected and "FEATURE3" in version.manifest.feature_names

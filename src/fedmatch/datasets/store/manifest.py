@@ -72,6 +72,8 @@ class Batch(msgspec.Struct, frozen=True, omit_defaults=True):
     has_coordinates: bool
     file_row_counts: tuple[int, ...] = ()
     """The input rows of each of `origin.options.samples`."""
+    unreadable_columns: dict[str, str] = {}
+    """The error of each annotation that is not stored, because it could not be read."""
     name_prefix: str = ""
     """Precedes each cell name, if an earlier batch has some of the source's names."""
 

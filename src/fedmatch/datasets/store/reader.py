@@ -149,8 +149,9 @@ class StoredCells(CellSource):
         super().__init__()
         self.manifest, self.side, self.feature_names = manifest, manifest.side, manifest.feature_names
         self.cell_count = manifest.cell_count
-        names = [manifest.donor_column, *(name for batch in manifest.batches for name in batch.column_names)]
-        self.column_names = tuple(name for name in dict.fromkeys(names) if name is not None)
+        names = [manifest.donor_column or "", *(name for batch in manifest.batches for name in batch.column_names)]
+        unusable_names = {""}.union(*(batch.unreadable_columns for batch in manifest.batches))
+        self.column_names = tuple(name for name in dict.fromkeys(names) if name not in unusable_names)
         self._batches = [_BatchReader(batch, directories) for batch in manifest.batches]
         self._blocks: list[tuple[_BatchReader, int, int]] = []
         """The batch and the range of input rows of each block that has a cell."""
@@ -212,6 +213,9 @@ class StoredCells(CellSource):
         return np.concatenate(parts)
 
     def read_column(self, name: str) -> pd.Categorical:
+        for batch in self.manifest.batches:
+            if name in batch.unreadable_columns:
+                raise InputError(f"column {name!r} was not imported: {batch.unreadable_columns[name]}")
         if name not in self.column_names:
             available = ", ".join(map(repr, self.column_names)) or "none"
             raise InputError(f"the dataset has no annotation column {name!r}; available columns: {available}")

@@ -171,18 +171,18 @@ def _write_values(
 
 def _write_annotations(
     source: CellSource, files: Sequence[_File], column_names: Sequence[str], donors: Donors, workers: Workers
-) -> tuple[str, ...]:
-    """Return the `column_names` that are readable. No other column may prevent the use of a file."""
+) -> dict[str, str]:
+    """Return the error of each unreadable column. One that nobody may ever use must not prevent the import."""
     _write_field(files, ROWS_FIELD, lambda rows: pa.array(rows, pa.int32()), donors, workers)
-    written_names = []
+    errors = {}
     for name in column_names:
         try:
             column = source.read_column(name)
-        except InputError:
+        except InputError as error:
+            errors[name] = str(error)
             continue
         _write_field(files, get_column_field(name), _create_column_reader(column), donors, workers)
-        written_names.append(name)
-    return tuple(written_names)
+    return errors
 
 
 def write_batch(
@@ -200,7 +200,8 @@ def write_batch(
     values_files = [_File(directories, VALUES_SUFFIX, index, features_digest) for index in indices]
     annotation_files = [_File(directories, ANNOTATIONS_SUFFIX, index, None) for index in indices]
     block_row_counts, has_coordinates = _write_values(source, values_files, feature_names, donors, workers)
-    written_names = _write_annotations(source, annotation_files, column_names, donors, workers)
+    errors = _write_annotations(source, annotation_files, column_names, donors, workers)
+    written_names = tuple(name for name in column_names if name not in errors)
     finished_files = [
         (first.finish_file(), second.finish_file())
         for first, second in zip(values_files, annotation_files, strict=True)
@@ -217,7 +218,7 @@ def write_batch(
         Partition(donors.names[index], cell_counts[index], values[0], annotations[0], tuple(sample_paths[index]))
         for index, (values, annotations) in enumerate(finished_files)
     )
-    return Batch(origin, partitions, block_row_counts, written_names, has_coordinates, file_row_counts)
+    return Batch(origin, partitions, block_row_counts, written_names, has_coordinates, file_row_counts, errors)
 
 
 def estimate_batch_size(source: CellSource, column_count: int) -> int:

@@ -26,6 +26,7 @@ from fedmatch.protocol.records import RunRequest
 from fedmatch.protocol.spec import Side
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.mirror import MirroredStore
+from fedmatch.site.storage.shared_values import extract_shared_values, resolve_reference
 from fedmatch.site.storage.tombstones import DatasetRemoval, RegistrationKey, read_tombstones
 from fedmatch.synthetic.sites import SyntheticSite
 
@@ -102,6 +103,7 @@ def get_registration_path(layout: SiteLayout, name: str) -> Path:
 
 class _Header(msgspec.Struct, frozen=True):
     format_version: int = 3
+    shared_values: list[Any] = []
 
 
 def _upgrade_object(fields: dict[str, Any]) -> dict[str, Any]:
@@ -112,9 +114,11 @@ def _upgrade_object(fields: dict[str, Any]) -> dict[str, Any]:
 
 
 def _decode_registration(data: bytes) -> Registration:
-    if (version := msgspec.json.decode(data, type=_Header).format_version) > CATALOG_FORMAT_VERSION:
+    header = msgspec.json.decode(data, type=_Header)
+    if (version := header.format_version) > CATALOG_FORMAT_VERSION:
         raise ValueError(f"its format version is {version}; this release reads up to {CATALOG_FORMAT_VERSION}")
-    return msgspec.convert(json.loads(data, object_hook=_upgrade_object), Registration)
+    fields = json.loads(data, object_hook=lambda item: resolve_reference(_upgrade_object(item), header.shared_values))
+    return msgspec.convert(fields, Registration)
 
 
 class _FileTimes(msgspec.Struct, frozen=True):
@@ -169,11 +173,8 @@ def write_registration(layout: SiteLayout, registration: Registration) -> None:
     store, file_name = create_catalog_store(layout), get_registration_path(layout, registration.info.name).name
     previous_time = _get_write_time(data) if (data := store.read_file(file_name)) else 0.0
     written_at = max(time.time(), math.nextafter(max(previous_time, registration.registered_at), math.inf))
-    fields = {
-        "format_version": CATALOG_FORMAT_VERSION,
-        **msgspec.structs.asdict(registration),
-        "written_at": written_at,
-    }
+    fields, values = extract_shared_values(msgspec.to_builtins(registration))
+    fields = {"format_version": CATALOG_FORMAT_VERSION, **fields, "written_at": written_at, "shared_values": values}
     store.write_file(file_name, append_checksum(msgspec.json.format(msgspec.json.encode(fields))))
 
 
