@@ -7,12 +7,12 @@ from fedmatch.site.governance import inventory
 from fedmatch.site.governance.erasure import complete_erasures
 from fedmatch.site.governance.policy import Policy
 from fedmatch.site.governance.removal import list_runs, remove_dataset, remove_runs
-from fedmatch.site.governance.withdrawal import withdraw_donor
 from fedmatch.site.storage import stores
 from fedmatch.site.storage.catalog import delete_registration, find_registration, list_registrations, write_registration
-from fedmatch.site.storage.datasets import get_dataset_directories, open_dataset
+from fedmatch.site.storage.datasets import get_dataset_directories
 from fedmatch.site.storage.layout import load_layout
 from tests.archives.archive import extract_archive
+from tests.site.sites import commit_withdrawal
 
 
 @pytest.fixture
@@ -23,8 +23,7 @@ def layout(tmp_path):
 @pytest.fixture(params=["removal", "withdrawal", "incomplete withdrawal"])
 def pending_erasures(request, layout, monkeypatch):
     """Erase from the dataset "cells" when its verification starts. The returned list is empty afterwards."""
-    registration, erasures = find_registration(layout, "cells"), [request.param]
-    digest = registration.info.digest
+    digest, erasures = find_registration(layout, "cells").info.digest, [request.param]
 
     def erase_and_get_directories(_, verified_digest):
         directories = get_dataset_directories(layout, verified_digest)
@@ -33,7 +32,7 @@ def pending_erasures(request, layout, monkeypatch):
                 remove_runs(layout, [record.run_id for record in list_runs(layout)])
                 remove_dataset(layout, "cells")
             else:
-                withdraw_donor(layout, registration, open_dataset(layout, digest).donor_names[0])
+                commit_withdrawal(layout, "cells")
             if request.param == "incomplete withdrawal":
                 return get_dataset_directories(layout, digest)
             complete_erasures(layout)
@@ -54,8 +53,8 @@ def test_check_reports_no_loss(layout, pending_erasures):
 
 
 def test_loss_after_a_withdrawal_is_reported(layout, tmp_path):
-    digest = (registration := find_registration(layout, "cells")).info.digest
-    withdraw_donor(layout, registration, open_dataset(layout, digest).donor_names[0])
+    digest = find_registration(layout, "cells").info.digest
+    commit_withdrawal(layout, "cells")
     complete_erasures(layout)
     for directory in get_dataset_directories(layout, digest):
         (directory / "cell_order.npy").unlink()

@@ -115,8 +115,10 @@ def _check_datasets(layout: "SiteLayout", person: "DonorId", is_dry_run: bool) -
     """
     from fedmatch.site.commands.prepare import restore_dataset
     from fedmatch.site.donors.registry import read_registry
+    from fedmatch.site.governance.erasure import count_intact_copies
     from fedmatch.site.governance.withdrawal_scope import find_scope
     from fedmatch.site.storage.catalog import find_version
+    from fedmatch.site.storage.datasets import get_dataset_directories
     from fedmatch.site.storage.source_check import check_source_is_unchanged
 
     if read_registry(layout).has_withdrawn_person([person]):
@@ -124,9 +126,9 @@ def _check_datasets(layout: "SiteLayout", person: "DonorId", is_dry_run: bool) -
     scope = find_scope(layout, person)
     for registration in scope.registrations:
         check_source_is_unchanged(layout, registration)
-    for version in scope.versions:
-        if version.cell_count is None and not is_dry_run:
-            with suppress(FedmatchError, OSError):
+    for version in () if is_dry_run else scope.versions:
+        with suppress(FedmatchError, OSError):
+            if not count_intact_copies(get_dataset_directories(layout, version.digest)):
                 restore_dataset(layout, find_version(layout, version.name, version.digest), thread_count=count_cores())
 
 

@@ -1,14 +1,25 @@
 """Declarations after an import: links, a donor column, and corrected ids."""
 
 import json
+from types import SimpleNamespace
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
 
 from fedmatch.errors import InputError, NotFoundError
+from fedmatch.protocol.instructions import RejectionError
+from fedmatch.site.daemon.erasures import ErasureWorker
+from fedmatch.site.daemon.registry import DatasetRegistry
+from fedmatch.site.donors.links import link_persons
+from fedmatch.site.donors.records import DonorId
 from fedmatch.site.donors.registry import read_registry
+from fedmatch.site.governance.inventory import list_dataset_statuses
+from fedmatch.site.governance.policy import load_policy
 from fedmatch.site.storage.catalog import find_registration
 from fedmatch.site.storage.datasets import open_dataset
+from fedmatch.site.storage.records import read_site_record
+from tests.site.donors.runs import OPEN_POLICY, store_run
 from tests.site.governance.cohorts import (
     ALL_COUNTS,
     REMAINING_COUNTS,
@@ -179,3 +190,20 @@ def test_edited_source_stops_a_withdrawal_before_anything_is_erased(site, cohort
     site.run_command("prepare", *options, "--reassign-donors")
     site.withdraw_donor("blood", "P1")
     assert site.count_cells("blood", 0) == site.count_cells("blood") == REMAINING_COUNTS
+
+
+@pytest.mark.parametrize("min_donor_count", [1, 3])
+def test_dataset_that_counts_a_person_twice_sends_nothing_under_a_donor_floor(site, cohort, min_donor_count):
+    site.layout.policy_path.write_text(OPEN_POLICY.replace("donors = 1", f"donors = {min_donor_count}"))
+    digest = site.prepare_cells("blood", cohort, min_metacell_donors=3).info.digest
+    request = read_site_record(site.layout, store_run(site.layout, "blood", digest)).request
+    host = SimpleNamespace(registry=DatasetRegistry(site.layout, "north", 1))
+    link_persons(site.layout, DonorId.create("default", "P1"), DonorId.create("default", "P4"))
+    ErasureWorker(site.layout, host, Mock(), lambda: None)._read_tombstones()
+    (status,) = list_dataset_statuses(site.layout, load_policy(site.layout.policy_path))
+    if min_donor_count == 1:
+        assert host.registry.authorize_run(request, is_finished=True).digest == digest and status.problem is None
+    else:
+        assert "repeat `fedmatch site donors link`" in status.problem
+        with pytest.raises(RejectionError, match="count one person twice"):
+            host.registry.authorize_run(request, is_finished=True)

@@ -1,7 +1,11 @@
-"""Enumerates what a kill can leave of a directory, without killing a process."""
+"""What a kill can leave of a directory."""
 
+import itertools
 import os
 import shutil
+import signal
+import traceback
+import warnings
 from contextlib import ExitStack
 from unittest.mock import patch
 
@@ -36,3 +40,31 @@ def collect_crash_states(directory, output_directory, run_command):
             stack.enter_context(patch.object(os, name, wrap_operation(getattr(os, name))))
         run_command()
     return copies
+
+
+def run_until_killed(run_command, operation_count):
+    """Call `run_command` in a child that is killed before file operation `operation_count`; return whether it was."""
+    with warnings.catch_warnings(action="ignore", category=DeprecationWarning):  # The child uses no inherited thread.
+        pid = os.fork()
+    if pid:
+        code = os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1])
+        assert code in (0, -signal.SIGKILL)
+        return code != 0
+    counter = itertools.count(1)
+
+    def wrap_operation(operation):
+        def call_operation(*arguments, **options):
+            if next(counter) == operation_count:
+                os.kill(os.getpid(), signal.SIGKILL)
+            return operation(*arguments, **options)
+
+        return call_operation
+
+    try:
+        for name in _OPERATIONS:
+            setattr(os, name, wrap_operation(getattr(os, name)))
+        run_command()
+        os._exit(0)
+    finally:
+        traceback.print_exc()
+        os._exit(1)

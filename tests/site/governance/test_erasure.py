@@ -10,15 +10,15 @@ from fedmatch.site.export import load_result
 from fedmatch.site.governance import erasure
 from fedmatch.site.governance.erasure import complete_erasures, count_pending_erasures
 from fedmatch.site.governance.removal import remove_dataset, remove_runs
-from fedmatch.site.governance.withdrawal import withdraw_donor
 from fedmatch.site.storage.annotations import read_annotations
 from fedmatch.site.storage.catalog import find_registration
-from fedmatch.site.storage.datasets import get_dataset_directories, open_dataset
+from fedmatch.site.storage.datasets import get_dataset_directories
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.stores import repair_stored_files
 from fedmatch.site.storage.tombstones import DatasetRemoval, write_tombstone
 from tests.archives.archive import extract_archive
 from tests.archives.exports import assert_same_export
+from tests.site.sites import commit_withdrawal
 
 
 @pytest.fixture
@@ -44,7 +44,7 @@ def test_restored_original_replaces_a_corrupt_redacted_dataset(archive, layout, 
     registration = find_registration(layout, "cells")
     digest = registration.info.digest
     backup = shutil.copytree(get_dataset_directories(layout, digest)[0], tmp_path / "backup")
-    withdraw_donor(layout, registration, open_dataset(layout, digest).donor_names[0])
+    commit_withdrawal(layout, "cells")
     complete_erasures(layout)
     expected = load_result(layout.directory, archive.run_ids["released"])
     data_copy, mirror_copy = get_dataset_directories(layout, digest)
@@ -63,7 +63,7 @@ def test_source_columns_of_a_run_are_read_after_the_donor_was_deleted_from_the_s
         return columns["label"].tolist()
 
     cells = anndata.read_h5ad((registration := find_registration(layout, "cells")).source)
-    withdraw_donor(layout, registration, donor := cells.obs["donor"].iloc[0])
+    commit_withdrawal(layout, "cells", donor := cells.obs["donor"].iloc[0])
     complete_erasures(layout)
     (cells := cells[cells.obs["donor"] != donor].copy()).write_h5ad(registration.source)
     assert read_labels() == cells.obs["label"].tolist()

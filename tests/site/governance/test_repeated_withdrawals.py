@@ -1,85 +1,160 @@
-"""A restored site repeats a withdrawal from its tokens, which the servers return in any order."""
+"""A restored site repeats its withdrawals from their keys, which the servers return in any order."""
 
+import re
 import shutil
 from contextlib import closing
 from types import SimpleNamespace
 
-import numpy as np
 import pytest
+from msgspec.structs import replace
 
-from fedmatch.datasets.sources.base import Exclusion, SourceOptions
+from fedmatch.errors import InputError, UnavailableError
+from fedmatch.protocol.messages import Withdrawals
 from fedmatch.site.daemon.catch_up import CatchUp
 from fedmatch.site.daemon.erasures import ErasureWorker
 from fedmatch.site.daemon.restrictions import RestrictionTracker
-from fedmatch.site.governance.confirmation import read_withdrawal_keys
+from fedmatch.site.donors.registry import list_withdrawals
+from fedmatch.site.donors.tokens import GENERATION_SCOPE, PERSON_SCOPE, read_withdrawal_keys
+from fedmatch.site.governance import staleness
 from fedmatch.site.governance.erasure import complete_erasures
-from fedmatch.site.governance.removal import remove_dataset
-from fedmatch.site.governance.restriction_keys import Kind, create_dataset_restriction
-from fedmatch.site.governance.withdrawal import repeat_withdrawal
-from fedmatch.site.storage.catalog import list_registrations
+from fedmatch.site.governance.withdrawal import repeat_withdrawals
 from fedmatch.site.storage.layout import load_layout
+from fedmatch.site.storage.restores import end_restored_state
+from fedmatch.site.storage.secret import load_site_secret
 from fedmatch.storage.ledger import Ledger
+from fedmatch.transport.config import ServerAddress
 from fedmatch.transport.membership import MembershipStore
-from tests.site.governance.cohorts import CELL_COUNT, REMAINING_COUNTS, get_persons
+from tests.site.governance.cohorts import (
+    ALL_COUNTS,
+    REMAINING_COUNTS,
+    SWAPPED_IDS,
+    create_other_cohort,
+    rename_donors,
+)
 
 
-def withdraw_and_restore(site):
-    """Return the keys of the withdrawal of P1 from the dataset "study", which the site has then lost."""
-    backup = load_layout(shutil.copytree(site.layout.directory, site.directory / "backup"))
-    site.withdraw_donor("study", "P1")
+def copy_site(site):
+    """Like a backup, the copy has the site's secret."""
+    load_site_secret(site.layout)
+    end_restored_state(layout := load_layout(shutil.copytree(site.layout.directory, site.directory / "backup")))
+    return layout
+
+
+def restore_site(site, backup):
+    """Return the keys at the servers."""
     keys, site.layout = read_withdrawal_keys(site.layout), backup
-    return keys
+    return sorted(keys)
 
 
-def repeat_withdrawals(site, keys):
+def apply_keys(site, keys):
     for key in keys:
-        repeat_withdrawal(site.layout, key.dataset_digest, key.token)
+        repeat_withdrawals(site.layout, [key])
         complete_erasures(site.layout)
 
 
-def test_every_specimen_is_erased_again_without_the_named_dataset(site, cohort):
-    cohort.obs["specimen"] = cohort.obs["donor"] + np.where(np.arange(CELL_COUNT) < 600, "-a", "-b")
-    site.prepare_cells("study", cohort)
-    site.prepare_cells("sections", cohort, donor_column="specimen")
-    keys = withdraw_and_restore(site)
-    remove_dataset(site.layout, "study")
-    repeat_withdrawals(site, sorted(keys))
-    assert site.count_cells("sections") == REMAINING_COUNTS
+@pytest.mark.parametrize("order", [1, -1])
+def test_restored_site_repeats_several_withdrawals_without_its_steward(site, cohort, monkeypatch, order):
+    site.prepare_cells("blood", cohort)
+    backup = copy_site(site)
+    for donor in ("P0", "P1"):
+        site.withdraw_donor("blood", donor)
+    keys = restore_site(site, backup)
+    monkeypatch.setattr(staleness, "_ask_holders", lambda *_: [Withdrawals(frozenset(keys))])
+    with pytest.raises(UnavailableError, match="it lacks"):
+        staleness.check_site_is_current(site.layout)
+    apply_keys(site, keys[::order])
+    assert site.count_cells("blood") == [0, 0, 200, 200, 200, 200]
+    assert site.read_stored_cells("blood") == site.read_cells("blood")
+    staleness.check_site_is_current(site.layout)
 
 
-@pytest.mark.parametrize("is_reversed", [False, True])
-def test_id_of_a_pool_does_not_erase_its_other_member_in_a_repetition(site, cohort, is_reversed):
-    cohort.obs["pool"] = [f"pool{person // 2}" for person in get_persons(cohort)]
-    site.prepare_source("study", path := site.write_source("study", cohort))
-    options = SourceOptions(exclusions=(Exclusion("donor", ("P0",)),))
-    site.prepare_source("cases", path, donor_column="pool", source=options)
-    keys = withdraw_and_restore(site)
-    repeat_withdrawals(site, sorted(keys, reverse=is_reversed))
-    assert site.count_cells("study") == REMAINING_COUNTS
-    assert read_withdrawal_keys(site.layout) == keys
+def test_person_is_erased_from_a_backup_without_the_named_dataset_and_the_link(site, cohort):
+    site.prepare_cells("blood", cohort)
+    backup = copy_site(site)
+    site.run_command("remove-dataset", "blood")
+    site.prepare_cells("biopsies", rename_donors(create_other_cohort()), cohort="trial", donor_map={"S1": ["P1"]})
+    site.withdraw_donor("biopsies", "S1")
+    apply_keys(site, [key for key in restore_site(site, backup) if key.dataset_digest == PERSON_SCOPE])
+    assert site.count_cells("blood") == REMAINING_COUNTS
+    site.prepare_cells("relapses", rename_donors(create_other_cohort(2)), cohort="trial")
+    assert site.count_cells("relapses") == REMAINING_COUNTS
 
 
-def test_tokens_are_restored_after_the_steward_has_named_another_dataset(site, cohort):
-    site.prepare_cells("study", cohort)
-    site.prepare_cells("copy", cohort[:, 1:])
-    keys = withdraw_and_restore(site)
-    site.withdraw_donor("copy", "P1")
-    repeat_withdrawals(site, sorted(keys))
-    assert site.count_cells("study", 0) == site.count_cells("copy", 0) == REMAINING_COUNTS
-    assert read_withdrawal_keys(site.layout) >= keys
+@pytest.mark.parametrize("order", [1, -1])
+def test_key_of_a_pool_does_not_withdraw_its_other_member(site, cohort, order):
+    site.prepare_cells("blood", cohort)
+    pooled = rename_donors(cohort, ["A", "A", "P2", "P3", "P4", "P5"])
+    site.prepare_cells("pooled", pooled, donor_map={"A": ["P0", "P1"]})
+    backup = copy_site(site)
+    site.withdraw_donor("blood", "P1")
+    apply_keys(site, (keys := restore_site(site, backup))[::order])
+    assert (site.count_cells("blood"), site.count_cells("pooled")) == (REMAINING_COUNTS, [0, 0, 200, 200, 200, 200])
+    assert sorted(read_withdrawal_keys(site.layout)) == keys
 
 
-def test_withdrawal_is_repeated_before_the_removal_of_its_dataset(site, cohort):
-    removal = create_dataset_restriction(Kind.DATASET_REMOVAL, site.prepare_cells("study", cohort).key)
-    (key,) = withdraw_and_restore(site)
+def test_notice_of_a_run_alone_erases_the_cells_of_its_dataset(site, cohort):
+    digest = site.prepare_cells("blood", cohort).info.digest
+    backup = copy_site(site)
+    site.withdraw_donor("blood", "P1")
+    apply_keys(site, [key for key in restore_site(site, backup) if key.dataset_digest == digest])
+    assert site.count_cells("blood") == REMAINING_COUNTS
+
+
+def test_keys_reveal_no_id_and_differ_between_sites(site, cohort, tmp_path):
+    keys = []
+    for item in site, type(site)(tmp_path / "other"):
+        item.prepare_cells("blood", cohort)
+        item.withdraw_donor("blood", "P1")
+        keys += (key for key in read_withdrawal_keys(item.layout) if key.dataset_digest == PERSON_SCOPE)
+    assert len(set(keys)) == 2
+
+
+@pytest.fixture
+def outdated_site(site, cohort):
+    """It was restored from before the correction of a swap, after which P1 has withdrawn."""
+    site.prepare_cells("blood", rename_donors(cohort, SWAPPED_IDS))
+    backup = copy_site(site)
+    site.prepare_cells("blood", cohort, reassigns_donors=True)
+    site.withdraw_donor("blood", "P1")
+    site.server_keys = restore_site(site, backup)
+    return site
+
+
+def test_site_that_has_lost_a_reassignment_sends_and_erases_nothing_until_it_is_repeated(outdated_site, monkeypatch):
+    site, keys = outdated_site, outdated_site.server_keys
     layout, tracker = site.layout, RestrictionTracker(site.layout, lambda: None)
     with closing(Ledger(layout.data_directory)) as ledger:
-        catch_up = CatchUp(layout, "north", ledger, MembershipStore(layout.directory, layout.config), tracker)
-    catch_up.reported_withdrawals.add(key)
-    tracker.add_reported_keys([removal.encode_key()])
-    assert tracker.has_unapplied_keys
-    host = SimpleNamespace(registry=SimpleNamespace(suspended_digests=set()))
-    ErasureWorker(layout, host, catch_up, lambda: None)._repeat_withdrawal(key)
-    tracker.follow_files(is_caught_up=False, is_confirmed=False)
-    assert read_withdrawal_keys(layout) == {key}
-    assert not list_registrations(layout) and not tracker.has_unapplied_keys
+        config = replace(layout.config, servers=(ServerAddress("hub", "https://127.0.0.1:8443"),))
+        catch_up = CatchUp(layout, "north", ledger, MembershipStore(layout.directory, config), tracker)
+        catch_up.reported_withdrawals.update(keys)
+        host = SimpleNamespace(registry=SimpleNamespace(suspended_digests=set()))
+        with pytest.raises(InputError, match="--reassign-donors"):
+            ErasureWorker(layout, host, catch_up, lambda: None)._repeat_withdrawals(set(keys))
+        catch_up.set_local_withdrawals(read_withdrawal_keys(layout))
+        catch_up.store_progress(has_applied_withdrawals=True)
+        assert not catch_up.has_withdrawals
+    (site.directory / "blood.h5ad").rename(path := site.directory / "corrected.h5ad")
+    with pytest.raises(InputError, match="--reassign-donors"):
+        site.withdraw_donor("blood", "P1")
+    assert site.count_cells("blood") == ALL_COUNTS and not list_withdrawals(layout)
+    monkeypatch.setattr(staleness, "_ask_holders", lambda *_: [Withdrawals(frozenset(keys))])
+    layout.policy_path.write_text("format_version = 2\nmin_metacell_donors = 1\n")
+    options = "--name", "blood", "--side", "protein", "--donor-column", "donor", "--lineages", "none"
+    site.run_command("prepare", path, *options, "--reassign-donors")
+    repeat_withdrawals(layout, keys)
+    complete_erasures(layout)
+    assert site.count_cells("blood", 0) == site.count_cells("blood") == REMAINING_COUNTS
+    staleness.check_site_is_current(layout)
+
+
+def test_confirmation_lists_the_persons_and_accepts_a_lost_reassignment(outdated_site, capsys):
+    site, keys = outdated_site, outdated_site.server_keys
+    with pytest.raises(InputError):
+        repeat_withdrawals(site.layout, keys)
+    site.run_command("remove-dataset", "blood")
+    site.run_command("confirm-withdrawals", "--yes")
+    assert "has lost a --reassign-donors" in capsys.readouterr().out
+    assert [key.dataset_digest for key in read_withdrawal_keys(site.layout)] == [GENERATION_SCOPE]
+    repeat_withdrawals(site.layout, keys)
+    site.run_command("confirm-withdrawals")
+    assert re.findall(r"  donor (.*)", capsys.readouterr().out) == ["'P1' of cohort default"]

@@ -32,7 +32,6 @@ def test_removal_deletes_only_its_own_masks_of_a_shared_digest(tmp_path):
 
 def test_dataset_without_a_successor_is_not_listed_as_published(tmp_path):
     site = Site(tmp_path)
-    site.prepare_source("blood", path := site.write_source("cells", create_cohort()))
-    path.unlink()
+    site.prepare_cells("blood", create_cohort(), min_metacell_donors=6)
     site.withdraw_donor("blood", "P1")
     assert [item.state for item in list_dataset_statuses(site.layout, Policy(datasets=("blood",)))] == ["withdrawn"]

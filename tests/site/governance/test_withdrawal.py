@@ -1,37 +1,28 @@
-"""Withdrawals at a site that is not serving."""
+"""Withdrawals from the datasets and results of a site that is not serving."""
 
 import shutil
-from pathlib import Path
 
 import anndata
 import numpy as np
 import pytest
 from fedmatch.site.storage.sources import open_verified_source
 
-from fedmatch.cli.governance import remove_site_dataset
 from fedmatch.cli.withdraw import withdraw_site_donor
 from fedmatch.errors import InputError, NotFoundError, UnavailableError
 from fedmatch.numerics.derived import DerivedArrays
-from fedmatch.protocol.instructions import RejectionError
-from fedmatch.site.daemon.registry import DatasetRegistry
 from fedmatch.site.donors.registry import list_withdrawals
 from fedmatch.site.export import load_result
 from fedmatch.site.governance.audit import read_audit_entries
 from fedmatch.site.governance.erasure import complete_erasures, count_pending_erasures
-from fedmatch.site.governance.withdrawal import resume_withdrawals, withdraw_donor
 from fedmatch.site.storage.catalog import find_registration
-from fedmatch.site.storage.datasets import list_stored_directories, open_dataset, read_withdrawn_rows
+from fedmatch.site.storage.datasets import list_stored_directories, open_dataset
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.records import read_site_record
 from fedmatch.site.storage.runs import RunStorage
 from tests.archives.exports import assert_same_export
-from tests.datasets.preparation.fixtures import generate_counts
 from tests.site.governance.crash_states import collect_crash_states
-from tests.site.sites import create_site, prepare_counts, remove_servers
+from tests.site.sites import remove_servers
 from tests.system.commands import run_command
-
-CELL_COUNT = 1200
-DONORS = np.array([f"P{index % 8}" for index in range(CELL_COUNT)])
 
 
 @pytest.fixture
@@ -120,24 +111,9 @@ def test_killed_withdrawal_never_exports_the_donor_and_is_completed(archive, lay
         except UnavailableError as error:
             assert "site withdraw" in str(error)
             assert count_pending_erasures(state)
-        resume_withdrawals(state)
         complete_erasures(state)
         assert_donors_are_erased(archive, state, is_withdrawn)
         assert [entry.kind for entry in read_audit_entries(state)].count("withdrawal") == 1
-
-
-def test_pending_request_stops_exports_and_messages_of_every_dataset(archive, layout):
-    record = read_site_record(layout, archive.run_ids["released"])
-    registry = DatasetRegistry(layout, "rna", 1)
-    registry.authorize_run(record.request, is_finished=True)
-    layout.pending_withdrawal_directory.mkdir()
-    (layout.pending_withdrawal_directory / ("0" * 64)).write_text('["other","P1","donor"]')
-    with pytest.raises(InputError, match="damaged"):
-        resume_withdrawals(layout)
-    with pytest.raises(UnavailableError, match="site withdraw"):
-        load_result(layout.directory, record.run_id)
-    with pytest.raises(RejectionError, match="withdrawal"):
-        registry.authorize_run(record.request, is_finished=True)
 
 
 def test_restored_data_and_mirror_are_erased_again(archive, layout, donors, tmp_path):
@@ -161,70 +137,3 @@ def test_invalid_withdrawal_changes_nothing(archive, layout, donors):
         withdraw_site_donor(archive.get_node_directory("protein"), "table", donors.iloc[0])
     assert not list_withdrawals(layout)
     assert not count_pending_erasures(layout)
-
-
-@pytest.fixture
-def new_layout(tmp_path):
-    return remove_servers(create_site(tmp_path))
-
-
-def read_donors(layout, name):
-    return set(open_dataset(layout, find_registration(layout, name).info.digest).donor_names)
-
-
-def test_withdrawal_covers_the_same_cells_elsewhere_but_not_another_person_with_the_id(new_layout, capsys):
-    counts = generate_counts(CELL_COUNT)[0]
-    prepare_counts(new_layout, "blood", counts, donor=DONORS)
-    renamed = prepare_counts(new_layout, "renamed", counts[::-1], donor=np.char.add("X", DONORS)[::-1])
-    prepare_counts(new_layout, "other", generate_counts(CELL_COUNT, seed=1)[0], donor=DONORS)
-    withdraw_site_donor(new_layout.directory, "blood", "P3")
-    assert "Dataset other has other cells under the same id" in capsys.readouterr().out
-    assert [withdrawal.dataset_name for withdrawal in list_withdrawals(new_layout)] == ["blood", "renamed"]
-    np.testing.assert_array_equal(
-        read_withdrawn_rows(new_layout, renamed.info.digest), np.flatnonzero(DONORS[::-1] == "P3")
-    )
-    assert "P3" in read_donors(new_layout, "other")
-    assert "P3" not in read_donors(new_layout, "blood")
-    assert "XP3" not in read_donors(new_layout, "renamed")
-
-
-def test_search_of_a_killed_withdrawal_is_resumed(new_layout, tmp_path):
-    counts = generate_counts(CELL_COUNT)[0]
-    registration = prepare_counts(new_layout, "blood", counts, donor=DONORS)
-    prepare_counts(new_layout, "reversed", counts[::-1], donor=DONORS[::-1])
-    directories = collect_crash_states(
-        new_layout.directory, tmp_path / "states", lambda: withdraw_donor(new_layout, registration, "P3")
-    )
-    states = [state for state in map(load_layout, directories) if count_pending_erasures(state)]
-    assert {len(list_withdrawals(state)) for state in states} == {0, 1, 2}
-    for state in states:
-        resume_withdrawals(state)
-        complete_erasures(state)
-        assert sorted(withdrawal.dataset_name for withdrawal in list_withdrawals(state)) == ["blood", "reversed"]
-        assert not count_pending_erasures(state)
-
-
-def test_withdrawn_donor_never_returns(new_layout):
-    counts = generate_counts(CELL_COUNT)[0]
-    prepare_counts(new_layout, "blood", counts, donor=DONORS)
-    withdraw_site_donor(new_layout.directory, "blood", "P3")
-    remove_site_dataset("blood", new_layout.directory)
-    new_counts = generate_counts(CELL_COUNT, seed=1)[0]
-    for name, donor_column, columns in (("a", "patient", {"patient": DONORS}), ("b", None, {"donor": DONORS})):
-        registration = prepare_counts(new_layout, name, new_counts, donor_column, **columns)
-        assert open_dataset(new_layout, registration.info.digest).cell_count == np.count_nonzero(DONORS != "P3")
-    for donor_column in ("donor", None):
-        with pytest.raises(InputError, match="150 cells of the source"):
-            prepare_counts(new_layout, "c", counts, donor_column, donor=np.char.add("X", DONORS))
-    assert len(list_stored_directories(new_layout)) == 2
-
-
-def test_successor_accepts_its_source_with_and_without_the_donor(new_layout):
-    path = Path(prepare_counts(new_layout, "blood", generate_counts(CELL_COUNT)[0], donor=DONORS).source)
-    withdraw_site_donor(new_layout.directory, "blood", "P3")
-    successor = open_dataset(new_layout, find_registration(new_layout, "blood").info.digest)
-    for _ in range(2):
-        with open_verified_source(new_layout, find_registration(new_layout, "blood"), successor) as source:
-            assert source.cell_count == np.count_nonzero(DONORS != "P3")
-        data = anndata.read_h5ad(path)
-        data[data.obs["donor"] != "P3"].copy().write_h5ad(path)

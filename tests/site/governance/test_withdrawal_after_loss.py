@@ -1,92 +1,90 @@
-"""Withdrawals at a site that has lost both copies of a dataset."""
+"""Withdrawals at a site that has lost both copies of a dataset, or its catalog."""
 
-import numpy as np
+import shutil
+
 import pytest
 
 from fedmatch.cli.governance import remove_site_dataset
-from fedmatch.cli.withdraw import withdraw_site_donor
-from fedmatch.errors import InputError, UnavailableError
-from fedmatch.site.commands.prepare import register_dataset, restore_dataset
-from fedmatch.site.donors.registry import list_withdrawals
+from fedmatch.errors import UnavailableError
 from fedmatch.site.export import load_result
 from fedmatch.site.governance.erasure import complete_erasures, count_pending_erasures
-from fedmatch.site.governance.withdrawal import resume_withdrawals
-from fedmatch.site.storage.catalog import find_registration
-from fedmatch.site.storage.datasets import list_stored_directories, open_dataset
-from fedmatch.site.storage.layout import load_layout
-from tests.archives.archive import extract_archive
-from tests.datasets.preparation.fixtures import generate_counts
-from tests.site.sites import create_site, prepare_counts, remove_servers
+from fedmatch.site.storage.catalog import create_catalog_store
+from fedmatch.site.storage.cells import create_cell_store
+from fedmatch.site.storage.datasets import list_stored_directories
+from tests.site.donors.runs import count_stored_matches, store_run
+from tests.site.governance.cohorts import ALL_COUNTS, REMAINING_COUNTS, create_other_cohort
 
 
-@pytest.mark.parametrize("is_repeated", [False, True])
-def test_lost_predecessor_fails_no_withdrawal_and_is_searched_when_it_returns(tmp_path, is_repeated):
-    archive = extract_archive(tmp_path / "archive", "0.3.0")
-    layout, run_id = remove_servers(load_layout(archive.get_node_directory("rna"))), archive.run_ids["released"]
-    first = find_registration(layout, "cells")
-    dataset = open_dataset(layout, first.info.digest)
-    donors, expected_count = dataset.donor_names[:2], np.count_nonzero(dataset.cell_donors[:] > 1)
-    withdraw_site_donor(layout.directory, "cells", donors[0])
-    register_dataset(layout, "cells", first.source, first.options, thread_count=1)
-    directories = list_stored_directories(layout)[first.info.digest]
-    backups = [directory.rename(tmp_path / f"backup-{index}") for index, directory in enumerate(directories)]
-    withdraw_site_donor(layout.directory, "cells", donors[1])
-    assert not count_pending_erasures(layout)
-    for backup, directory in zip(backups, directories, strict=True):
-        backup.rename(directory)
-    assert count_pending_erasures(layout)
-    with pytest.raises(UnavailableError, match="site withdraw"):
-        load_result(layout.directory, run_id)
-    if is_repeated:
-        withdraw_site_donor(layout.directory, "cells", donors[1])
-    else:
-        resume_withdrawals(layout)
-        complete_erasures(layout)
-    assert load_result(layout.directory, run_id).n_obs == expected_count
-    assert not count_pending_erasures(layout)
-
-
-@pytest.fixture
-def layout(tmp_path):
-    layout = remove_servers(create_site(tmp_path))
-    prepare_counts(layout, "blood", generate_counts(1200)[0], donor=[f"P{index % 8}" for index in range(1200)])
-    return layout
-
-
-def corrupt_both_copies(layout, digest, pattern):
-    for directory in list_stored_directories(layout)[digest]:
+def corrupt_both_copies(site, digest, pattern):
+    for directory in list_stored_directories(site.layout)[digest]:
         for path in directory.glob(pattern):
             path.write_bytes(b"corrupt")
 
 
-def test_corrupt_predecessor_is_reported_because_its_files_may_hold_the_donor(layout, capsys):
-    digest = find_registration(layout, "blood").info.digest
-    withdraw_site_donor(layout.directory, "blood", "P0")
-    corrupt_both_copies(layout, digest, "*.json")
-    with pytest.raises(InputError, match="could not be searched"):
-        withdraw_site_donor(layout.directory, "blood", "P1")
-    assert str(layout.directory) not in capsys.readouterr().out
-    remove_site_dataset(digest, layout.directory)
-    withdraw_site_donor(layout.directory, "blood", "P1")
+@pytest.mark.parametrize("is_repeated", [False, True])
+def test_lost_predecessor_fails_no_withdrawal_and_is_erased_when_it_returns(site, cohort, tmp_path, is_repeated):
+    digest = site.prepare_cells("blood", cohort).info.digest
+    run_id = store_run(site.layout, "blood", digest)
+    site.withdraw_donor("blood", "P0")
+    directories = list_stored_directories(site.layout)[digest]
+    backups = [directory.rename(tmp_path / f"backup-{index}") for index, directory in enumerate(directories)]
+    site.withdraw_donor("blood", "P1")
+    assert not count_pending_erasures(site.layout)
+    for backup, directory in zip(backups, directories, strict=True):
+        backup.rename(directory)
+    assert count_pending_erasures(site.layout)
+    with pytest.raises(UnavailableError, match="site withdraw"):
+        load_result(site.layout.directory, run_id)
+    if is_repeated:
+        site.withdraw_donor("blood", "P1")
+    else:
+        complete_erasures(site.layout)
+    assert load_result(site.layout.directory, run_id).n_obs == count_stored_matches(site.layout, run_id) == 800
+    assert not count_pending_erasures(site.layout)
 
 
-def test_withdrawal_from_an_unreadable_dataset_names_it_and_is_resumed(layout):
-    registration = find_registration(layout, "blood")
-    corrupt_both_copies(layout, registration.info.digest, "*")
-    with pytest.raises(UnavailableError, match=r"dataset blood .* prepares it again") as error:
-        withdraw_site_donor(layout.directory, "blood", "P0")
-    assert str(layout.directory) not in str(error.value)
-    restore_dataset(layout, registration, thread_count=1)
-    resume_withdrawals(layout)
-    assert [withdrawal.donor for withdrawal in list_withdrawals(layout)] == ["P0"]
+@pytest.mark.parametrize("donor", ["P1", "P2"])
+def test_withdrawal_from_a_lost_dataset_without_a_successor_blocks_no_other(site, cohort, donor):
+    digest = site.prepare_cells("study", cohort, min_metacell_donors=6).info.digest
+    site.prepare_cells("other", create_other_cohort(), cohort="trial")
+    site.withdraw_donor("study", "P1")
+    for directory in list_stored_directories(site.layout)[digest]:
+        shutil.rmtree(directory)
+    site.withdraw_donor("study", donor)
+    assert site.is_usable("other") and site.count_cells("other") == ALL_COUNTS
+    assert {f"P{row % 6}" for _, row in site.read_stored_cells("study")}.isdisjoint({"P1", donor})
+    assert not count_pending_erasures(site.layout)
 
 
-def test_dataset_that_cannot_be_redacted_gets_a_successor_and_names_the_remedy(layout):
-    digest = find_registration(layout, "blood").info.digest
-    corrupt_both_copies(layout, digest, "cell_components.npy")
+@pytest.mark.parametrize("pattern", ["*", "cell_components.npy"])
+def test_lost_dataset_is_prepared_again_first_so_that_the_other_donors_keep_their_results(site, cohort, pattern):
+    digest = site.prepare_cells("blood", cohort).info.digest
+    run_id = store_run(site.layout, "blood", digest)
+    (site.directory / "blood.h5ad").unlink()
+    corrupt_both_copies(site, digest, pattern)
+    site.withdraw_donor("blood", "P1")
+    assert load_result(site.layout.directory, run_id).n_obs == 1000
+    assert site.count_cells("blood", 0) == site.count_cells("blood") == REMAINING_COUNTS
+
+
+@pytest.mark.parametrize("pattern", ["*.json", "cell_components.npy"])
+def test_dataset_that_cannot_be_redacted_gets_a_successor_and_names_the_remedy(site, cohort, pattern, capsys):
+    digest = site.prepare_cells("blood", cohort).info.digest
+    site.withdraw_donor("blood", "P0")
+    corrupt_both_copies(site, digest, pattern)
     with pytest.raises(UnavailableError, match=f"dataset blood .*site remove-dataset {digest}") as error:
-        withdraw_site_donor(layout.directory, "blood", "P0")
-    assert str(layout.directory) not in str(error.value)
-    assert find_registration(layout, "blood").info.digest != digest
-    remove_site_dataset(digest, layout.directory)
-    assert not count_pending_erasures(layout)
+        site.withdraw_donor("blood", "P1")
+    assert str(site.layout.directory) not in str(error.value) + capsys.readouterr().out
+    assert site.count_cells("blood") == [0, 0, 200, 200, 200, 200] and site.is_usable("blood")
+    remove_site_dataset(digest, site.layout.directory)
+    assert not count_pending_erasures(site.layout)
+
+
+def test_withdrawal_finds_the_cells_of_a_dataset_that_the_catalog_has_lost(site, cohort):
+    registration = site.prepare_cells("blood", cohort)
+    run_id = store_run(site.layout, "blood", registration.info.digest)
+    create_catalog_store(site.layout).delete_file("blood.json")
+    site.withdraw_donor("blood", "P1")
+    remaining = registration.manifest.select_partitions(lambda partition: partition.donor != "P1")
+    assert set(create_cell_store(site.layout).list_names()) == {f"blood/{name}" for name in remaining.list_file_names()}
+    assert load_result(site.layout.directory, run_id).n_obs == 1000

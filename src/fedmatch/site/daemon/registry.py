@@ -179,6 +179,8 @@ class DatasetRegistry:
             if is_finished and dataset.format_version == 1 and dataset.options.donor_column:
                 rules = replace(rules, min_metacell_donors=1)  # `apply_donor_floor` pools the release up to the floor.
             _check_floors(rules, info.name, dataset)
+            if info.digest in self.overcounting_digests and policy.get_rules(info.name).min_metacell_donors > 1:
+                raise PolicyError(f"the floors of dataset {info.name} count one person twice; {_REMEDY}")
         return dataset
 
     def _open_dataset(self, info: DatasetInfo, spec: Spec) -> PreparedDataset:
@@ -191,8 +193,6 @@ class DatasetRegistry:
             )
         if describe_block(self._layout, info.digest):
             raise RejectionError("unavailable", f"dataset {info.name} waits for the completion of a donor's withdrawal")
-        if info.digest in self.overcounting_digests:
-            raise PolicyError(f"the floors of dataset {info.name} count one person twice; {_REMEDY}")
         if (dataset := self._monitor.get_dataset(info.digest)) is None:
             raise RejectionError("unavailable", f"dataset {info.name} is lost and has to be prepared again")
         if dataset.format_version < min(spec.algorithm_version, FORMAT_VERSION):

@@ -158,7 +158,7 @@ def _explain_failed_redaction(layout: SiteLayout, digest: str) -> Iterator[None]
         ) from error
 
 
-def _count_intact_copies(directories: Sequence[Path]) -> int:
+def count_intact_copies(directories: Sequence[Path]) -> int:
     """Read the dataset in `directories` completely, and return the lowest number of intact copies of an array."""
     try:
         files = open_copies(directories).files.values()
@@ -170,7 +170,7 @@ def _count_intact_copies(directories: Sequence[Path]) -> int:
 def _install_redacted_copies(layout: SiteLayout, digest: str, outdated_directories: Sequence[Path]) -> None:
     """Raise `DamagedDatasetError` unless the redacted dataset is intact afterwards."""
     directories = get_dataset_directories(layout, digest)
-    if (copy_count := _count_intact_copies(directories)) == len(directories):
+    if (copy_count := count_intact_copies(directories)) == len(directories):
         return
     for directory in sorted(outdated_directories, key=lambda path: path.name):
         with suppress(DamagedDatasetError), create_scratch_directory(layout) as scratch_directory:
@@ -180,7 +180,7 @@ def _install_redacted_copies(layout: SiteLayout, digest: str, outdated_directori
             write_redacted_dataset(dataset, read_withdrawn_rows(layout, digest), scratch_directory / digest)
             with stage_dataset(layout, scratch_directory / digest) as install_copies:
                 install_copies(directories[0].name)
-            if _count_intact_copies(directories) < len(directories):
+            if count_intact_copies(directories) < len(directories):
                 raise UnavailableError(f"a redacted copy of dataset {digest} has failed its verification")
             return
     if not copy_count:

@@ -70,7 +70,10 @@ def _find_obstacle(layout: SiteLayout, registration: Registration, policy: Polic
         )
     if list_withdrawals(layout, info.digest):
         return f"a donor has been withdrawn and it has no successor yet; repeat `fedmatch site withdraw`, or {command}"
-    if info.digest in read_registry(layout).overcounting_digests:
+    if (
+        info.digest in read_registry(layout).overcounting_digests
+        and policy.get_rules(info.name).min_metacell_donors > 1
+    ):
         return f"its floors count one person twice; repeat `fedmatch site donors link`, or {command}"
     dataset = open_dataset(layout, info.digest)
     if (format_version := registration.dataset_format_version) < FORMAT_VERSION:
