@@ -4,7 +4,7 @@ from functools import partial
 import pytest
 
 from fedmatch.errors import InputError
-from fedmatch.site.commands.prepare import register_dataset
+from fedmatch.site.commands.prepare import prepare_successor
 from fedmatch.site.daemon.restrictions import RestrictionTracker
 from fedmatch.site.governance.inventory import list_required_actions
 from fedmatch.site.governance.policy import load_policy
@@ -42,9 +42,7 @@ def test_superseded_registration_gets_no_automatic_successor(sites):
     layout, original = sites.rna.layout, sites.rna.prepare_dataset("cells")
     mark_superseded(layout, original.key)
     with pytest.raises(InputError, match="changed after the site's backup"):
-        register_dataset(
-            layout, "cells", original.source, original.options, thread_count=1, predecessor_digest=original.info.digest
-        )
+        prepare_successor(layout, "cells", thread_count=1)
 
 
 @pytest.mark.parametrize("change", ["source", "floor"])
@@ -64,7 +62,6 @@ def test_withdrawn_dataset_is_superseded_only_once_its_successor_is_replaced(tmp
     assert restriction in read_dataset_restrictions(site.layout)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the source of a successor is compared")
 def test_withdrawn_dataset_is_superseded_by_a_successor_with_other_options(tmp_path):
     site = Site(tmp_path)
     prepare_source = partial(site.prepare_source, "blood", min_metacell_donors=3)

@@ -1,11 +1,11 @@
 """Completing erasures deletes nothing that is still needed, and disturbs no other command."""
 
 import shutil
+from pathlib import Path
 
 import anndata
 import pytest
 
-from fedmatch.errors import InputError
 from fedmatch.site.export import load_result
 from fedmatch.site.governance import erasure
 from fedmatch.site.governance.erasure import complete_erasures, count_pending_erasures
@@ -67,9 +67,8 @@ def test_source_columns_of_a_run_are_read_after_the_donor_was_deleted_from_the_s
     complete_erasures(layout)
     (cells := cells[cells.obs["donor"] != donor].copy()).write_h5ad(registration.source)
     assert read_labels() == cells.obs["label"].tolist()
-    cells[1:].copy().write_h5ad(registration.source)
-    with pytest.raises(InputError, match="lacks cells"):
-        read_labels()
+    Path(registration.source).unlink()
+    assert read_labels() == cells.obs["label"].tolist()
 
 
 def test_completed_erasures_do_not_take_the_lock_that_a_backup_holds(archive, layout, monkeypatch):

@@ -2,7 +2,7 @@
 
 import re
 import shutil
-from contextlib import closing
+from contextlib import closing, nullcontext, suppress
 from types import SimpleNamespace
 
 import pytest
@@ -47,8 +47,10 @@ def restore_site(site, backup):
 
 
 def apply_keys(site, keys):
-    for key in keys:
-        repeat_withdrawals(site.layout, [key])
+    """The keys arrive one by one. One of an unknown dataset waits for a person's key."""
+    for count in range(1, len(keys) + 1):
+        with suppress(InputError) if count < len(keys) else nullcontext():
+            repeat_withdrawals(site.layout, keys[:count])
         complete_erasures(site.layout)
 
 

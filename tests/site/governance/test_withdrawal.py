@@ -5,7 +5,6 @@ import shutil
 import anndata
 import numpy as np
 import pytest
-from fedmatch.site.storage.sources import open_verified_source
 
 from fedmatch.cli.withdraw import withdraw_site_donor
 from fedmatch.errors import InputError, NotFoundError, UnavailableError
@@ -37,7 +36,7 @@ def donors(archive):
 
 def assert_donors_are_erased(archive, layout, is_withdrawn):
     """The files hold nothing of the cells `is_withdrawn`, and the other cells keep their matches."""
-    digest = find_registration(layout, "cells").info.digest
+    digest = find_registration(layout, "cells").list_versions()[0].info.digest
     dataset = open_dataset(layout, digest)
     assert {path.name for path in list_stored_directories(layout)[digest]} == {dataset.directory.name}
     is_erased = is_withdrawn[dataset.cell_order]
@@ -91,7 +90,8 @@ def test_donors_leave_an_old_dataset_and_its_results(archive, layout, donors):
         withdraw_site_donor(layout.directory, "cells", donor)
     assert_donors_are_erased(archive, layout, donors.isin([first, second]).to_numpy())
     entries = [entry for entry in read_audit_entries(layout) if entry.kind == "withdrawal"]
-    assert [entry.has_run(archive.run_ids["released"]) for entry in entries] == [True, True]
+    has_runs = sorted(entry.has_run(archive.run_ids["released"]) for entry in entries)
+    assert has_runs == [False, True, True]  # The successor loses the second donor too, and has no run.
     assert first not in repr(entries)
     assert "Donor withdrawn" in run_command("site", "audit", "--directory", layout.directory).stdout
 

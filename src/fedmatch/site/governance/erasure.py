@@ -130,10 +130,10 @@ def redact_result(layout: SiteLayout, record: RunRecord) -> None:
     storage = RunStorage(layout)
     for digest in map(record.request.spec.get_dataset, SIDES):
         if list_withdrawals(layout, digest):
-            storage.delete_checkpoints(record.run_id)
             if storage.has_result(record.run_id):
                 cell_order, rows = open_dataset(layout, digest).cell_order, read_withdrawn_rows(layout, digest)
                 storage.redact_result(record.run_id, np.flatnonzero(np.isin(cell_order, rows)))
+            storage.delete_checkpoints(record.run_id)  # Until its redaction, a result of release 0.1.0 needs one.
 
 
 def _list_outdated_directories(layout: SiteLayout, digest: str) -> list[Path]:

@@ -41,7 +41,8 @@ def resolve_old_keys(layout: SiteLayout, registry: Registry, keys: Collection[Wi
             secret = open_copies(list_stored_directories(layout).get(attribution.digest, ())).create_view().secret
             ids += _resolve_tokens(attribution, secret, keys)
             unresolved_digests.discard(attribution.digest)
-    if unresolved_digests and not ids and PERSON_SCOPE not in digests:
+    has_person_key = PERSON_SCOPE in digests.union(key.dataset_digest for key in registry.reported_keys)
+    if unresolved_digests and not ids and not has_person_key:
         raise InputError(
             "a donor was withdrawn after the site's backup, from a dataset whose donors the site lacks; see `fedmatch "
             "site confirm-withdrawals`"
