@@ -31,7 +31,7 @@ from fedmatch.datasets.store.segments import (
 )
 from fedmatch.errors import InputError
 
-_MAX_READ_AHEAD_COUNT = 3
+_MAX_READ_AHEAD_COUNT = 2
 """The blocks that threads decode while they would otherwise wait for another thread's block."""
 
 
@@ -129,7 +129,7 @@ class _BlockCache:
         return future
 
     def get_block(self, index: int) -> csr_array:
-        window = range(index - _MAX_READ_AHEAD_COUNT, index + 2 * _MAX_READ_AHEAD_COUNT)
+        window = range(index - 1, index + 2 + _MAX_READ_AHEAD_COUNT)
         with self._lock:
             self._futures = {key: future for key, future in self._futures.items() if key in window}
         future = self._request_block(index)
