@@ -4,6 +4,15 @@ from pathlib import Path
 import pytest
 
 SHARED_DATA_DIRECTORY = Path(__file__).absolute().parents[2] / "shared" / "data"
+QUICK_PACKAGES = {"lineages", "links", "numerics", "pki", "protocol", "releases", "results", "storage", "synthetic"}
+"""Their tests start no node."""
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_collection_modifyitems(items):
+    for item in items:
+        if item.path.parent.parent == Path(__file__).parent and item.path.parent.name in QUICK_PACKAGES:
+            item.add_marker("quick")
 
 
 @pytest.fixture(scope="session")

@@ -149,7 +149,8 @@ def test_superseded_dataset_starts_no_run_and_removed_one_is_deleted_again(clust
     assert "superseded after the site's backup" in cluster.wait_for_end(cluster.client.submit_plan(plan).run_id).reason
     prepare_dataset(cluster, "rna", "T,NK,B")
     cluster.start_processes()
-    assert complete_run(cluster).rounds > 0
+    # The declaration omits lineages, so the run starts but need not pass its verdict.
+    assert cluster.wait_for_end(cluster.client.submit_run(*SIDES).run_id).rounds > 0
 
     run_ids = [status.run_id for status in cluster.client.list_runs()]
     run_command("site", "remove-run", *run_ids, "--directory", layout.directory)
