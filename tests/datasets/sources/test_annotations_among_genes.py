@@ -1,10 +1,12 @@
-"""A numeric annotation of unknown name must not decide the scale of the genes."""
+"""A numeric annotation must neither count as a gene nor decide the scale of the genes."""
 
 import numpy as np
 import pandas as pd
 import pytest
 from scipy.sparse import csr_matrix
 
+from fedmatch.datasets.sources.base import PanelRow
+from fedmatch.datasets.sources.panel import PanelRequiredError
 from fedmatch.datasets.sources.scale import AmbiguousScaleError, infer_value_scale
 from fedmatch.links.table import get_linkable_genes
 from tests.datasets.sources.reading import open_files
@@ -23,10 +25,13 @@ def test_integers_among_normalized_genes_are_an_annotation(tmp_path, name, gene_
         assert (list(source.feature_names), infer_value_scale(source)) == (GENES[-gene_count:], "log")
 
 
-@pytest.mark.parametrize("is_table", [False, True])
 @pytest.mark.parametrize(
-    ("genes", "maximum", "scale"),
-    [(LOGARITHMS, 60, "log"), (pd.DataFrame(COUNTS.clip(0, 15), None, GENES), 9, "counts")],
+    ("genes", "maximum", "scale", "is_table"),
+    [
+        (LOGARITHMS, 60, "log", False),
+        (LOGARITHMS, 60, "log", True),
+        (pd.DataFrame(COUNTS.clip(0, 15), None, GENES), 9, "counts", False),
+    ],
 )
 def test_unknown_column_does_not_decide_the_scale(tmp_path, genes, maximum, scale, is_table):
     table = genes.join(draw_columns(["HbA1c"], maximum) * (np.arange(400) % 3 == 0)[:, None])
@@ -46,70 +51,52 @@ def test_genes_of_unknown_name_are_kept(tmp_path, values):
         assert list(source.feature_names) == list(table)
 
 
-def test_integers_named_like_a_gene_do_not_decide_the_scale(tmp_path):
-    path = write_table(tmp_path, LOGARITHMS, draw_columns(["CRP", "Ki67"], 90, int))
-    with open_files([path], "rna") as source, pytest.raises(AmbiguousScaleError):
-        infer_value_scale(source)
+def assert_panel_is_required(directory, table, names):
+    with pytest.raises(PanelRequiredError, match="are genes") as error:
+        open_files([write_table(directory, table)], "rna")
+    assert [report.column for report in error.value.columns if report.role == "unknown"] == names
+    for role, expected in (("annotation", GENES), ("feature", [*GENES, *names])):
+        panel = tuple(PanelRow(name, role) for name in names)
+        with open_files([directory / "cells.csv"], "rna", panel=panel) as source:
+            assert sorted(source.feature_names) == sorted(expected)
 
 
+def test_integers_named_like_a_gene_require_a_panel(tmp_path):
+    assert_panel_is_required(tmp_path, LOGARITHMS.join(draw_columns(["CRP", "Ki67"], 90, int)), ["CRP", "Ki67"])
+
+
+@pytest.mark.parametrize("table", [pd.DataFrame(COUNTS, columns=GENES), LOGARITHMS.round(1), LOGARITHMS])
 @pytest.mark.parametrize(
     "levels",
     [
         np.repeat([3, 48, 0, 112], 100),
         np.repeat([0, 2, 1, 3, 0], 80),
+        np.repeat([0, 1, 2, 3], 100),
         np.tile([3, 48, 0, 112], 100),
+        np.tile([0, 2, 1, 3], 100),
         np.full(400, 7),
+        np.repeat([0, 3.2], 200),
+        np.repeat([1.5, 3.2, 8.5, 2.2, 6.1, 0.4, 7.7, 1.1], 50),
     ],
 )
-def test_clinical_column_among_counts_is_an_annotation(tmp_path, levels):
-    paths = [write_table(tmp_path, pd.DataFrame(COUNTS, columns=GENES).assign(LDHA=levels))]
-    with open_files(paths, "rna") as source:
-        assert (list(source.feature_names), infer_value_scale(source)) == (GENES, "counts")
-        assert "read as annotations: 'LDHA'; pass --keep-feature" in source.warnings[-1]
-    with open_files(paths, "rna", keep_features=("LDHA",)) as source:
-        assert "LDHA" in source.feature_names
+def test_clinical_score_named_like_a_gene_requires_a_panel(tmp_path, table, levels):
+    assert_panel_is_required(tmp_path, table.assign(LDHA=levels), ["LDHA"])
 
 
-@pytest.mark.parametrize("rank", [0, 20, 100])
-def test_gene_by_which_the_cells_are_sorted_is_kept(tmp_path, rank):
+@pytest.mark.parametrize("annotation", ["P1", 41])
+def test_gene_beyond_an_annotation_requires_a_panel(tmp_path, annotation):
     table = pd.DataFrame(COUNTS, columns=GENES)
-    table = table.sort_values(table.sum().sort_values(ascending=False).index[rank])
+    assert_panel_is_required(tmp_path, table.assign(patient=annotation, LDHA=COUNTS[::-1, 0]), ["LDHA"])
+
+
+def test_annotation_between_large_blocks_of_genes_requires_no_panel(tmp_path):
+    table = pd.DataFrame(COUNTS, columns=GENES)
+    table.insert(90, "patient", "P1")
     with open_files([write_table(tmp_path, table)], "rna") as source:
         assert list(source.feature_names) == GENES
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="consecutive integers in shuffled rows resemble counts")
-def test_clinical_score_of_shuffled_cells_is_an_annotation(tmp_path):
-    table = pd.DataFrame(COUNTS, columns=GENES).assign(LDHA=np.tile([0, 2, 1, 3], 100))
-    with open_files([write_table(tmp_path, table)], "rna") as source:
-        assert list(source.feature_names) == GENES
-
-
-@pytest.mark.parametrize("decimal_count", [2, 6])
-@pytest.mark.parametrize("levels", [[1.5, 3.2], [0, 3.2], [8.5, 6.1, 3.2, 1.5], [1.5, 3.2, 8.5, 2.2, 6.1]])
-def test_clinical_column_among_logarithms_is_an_annotation_in_any_order(tmp_path, levels, decimal_count):
-    table = LOGARITHMS.round(decimal_count).assign(LDHA=np.repeat(levels, 400 // len(levels)))
-    with open_files([write_table(tmp_path, table)], "rna") as source:
-        assert list(source.feature_names) == GENES
-
-
-@pytest.mark.parametrize("rank", [0, 20, 100])
-@pytest.mark.parametrize("table", [LOGARITHMS.round(1), pd.DataFrame(np.log1p(COUNTS), columns=GENES)])
-def test_logarithmic_gene_by_which_the_cells_are_sorted_is_kept(tmp_path, table, rank):
-    table = table.iloc[:, :128]
-    table = table.sort_values(table.sum().sort_values(ascending=False).index[rank])
-    with open_files([write_table(tmp_path, table)], "rna") as source:
-        assert list(source.feature_names) == GENES[:128]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="cells that are sorted by a gene's counts look the same")
-def test_ascending_clinical_score_among_counts_is_an_annotation(tmp_path):
-    table = pd.DataFrame(COUNTS, columns=GENES).assign(LDHA=np.repeat([0, 1, 2, 3], 100))
-    with open_files([write_table(tmp_path, table)], "rna") as source:
-        assert list(source.feature_names) == GENES
-
-
-@pytest.mark.parametrize("name", ["...1", "X.1"])
+@pytest.mark.parametrize("name", ["...1", "X.1", "V1"])
 def test_row_numbers_of_r_are_no_gene(tmp_path, name):
     table = pd.DataFrame(COUNTS, columns=GENES)
     table.insert(0, name, np.arange(len(table)) + 1)

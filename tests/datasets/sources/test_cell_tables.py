@@ -171,7 +171,7 @@ def test_ids_that_restart_in_each_image_are_prefixed(tmp_path):
 
 def test_integer_codes_among_intensities_are_annotations(tmp_path):
     frame = pd.DataFrame(
-        np.random.default_rng(0).random((60, 6)), columns=["ITLN1", "pS6", "ERTR7", "Nephrin", "CD3", "CD4"]
+        np.random.default_rng(0).random((60, 6)), columns=["CD14", "CD19", "CD20", "CD56", "CD3", "CD4"]
     )
     frame.assign(kmeans20=np.arange(60) % 20, CD8=0).to_csv(tmp_path / "cells.csv")
     with open_source(tmp_path / "cells.csv", "protein") as source:

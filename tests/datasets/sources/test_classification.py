@@ -6,7 +6,7 @@ import pandas as pd
 import pytest
 
 from fedmatch.datasets.inspection import inspect_source
-from fedmatch.datasets.sources.base import SourceOptions
+from fedmatch.datasets.sources.base import PanelRow, SourceOptions
 from fedmatch.datasets.sources.formats import open_source
 from fedmatch.datasets.sources.panel import PanelRequiredError
 from tests.datasets.sources.reading import read_dense
@@ -67,15 +67,23 @@ CONVENTIONS = {
     "scores": ("{}", ["{}_score", "distance_to_{}"], ["row", "col"]),
 }
 DISCRETE_COLUMNS = {
-    "gates": dict.fromkeys(("CD3+", "CD4+ICOS+", "CD8a_pos", "CD20 Positive Classification", "FOXP3"), 2),
+    "gates": dict.fromkeys(("CD3+", "CD4+ICOS+", "CD8a_pos", "CD20 Positive Classification"), 2),
     "clusters": dict.fromkeys(("kmeans", "leiden", "spatial_kmeans", "RCN", "foo"), 9),
 }
 
 
 def assert_panel_is_read(path, expected, side="protein"):
-    with open_source(path, side) as source:
+    """A marker outside the table is stated in a panel if its column has no convention."""
+    options = SourceOptions(panel=(PanelRow(NOVEL_MARKER, "feature"),) if NOVEL_MARKER in expected else ())
+    with open_source(path, side, options) as source:
         np.testing.assert_allclose(read_dense(source, 100), expected, rtol=1e-6)
-    assert len(inspect_source(path, side, SourceOptions())[0].links) == len(MARKERS)
+    assert len(inspect_source(path, side, options)[0].links) == len(MARKERS)
+
+
+def list_unknown_columns(path):
+    with pytest.raises(PanelRequiredError) as error:
+        open_source(path, "protein")
+    return [report.column for report in error.value.columns if report.role == "unknown"]
 
 
 def write_h5ad(directory, *parts):
@@ -95,12 +103,18 @@ def test_every_format_gives_one_column_for_each_marker(tmp_path, convention, wri
 @pytest.mark.parametrize("write_file", [write_table, write_h5ad])
 @pytest.mark.parametrize("kind", DISCRETE_COLUMNS)
 def test_discrete_columns_among_intensities_are_annotations(tmp_path, kind, write_file):
-    expected = draw_intensities(PANEL)
+    expected = draw_intensities(MARKERS)
     codes = [draw_columns([name], level_count, int) for name, level_count in DISCRETE_COLUMNS[kind].items()]
     path = write_file(tmp_path, expected, *codes)
     assert_panel_is_read(path, expected)
     with open_source(path, "protein") as source:
         assert list(source.read_column(codes[0].columns[0])) == codes[0].iloc[:, 0].astype(str).tolist()
+
+
+@pytest.mark.parametrize("write_file", [write_table, write_h5ad])
+def test_known_marker_with_the_values_of_a_gate_requires_a_panel(tmp_path, write_file):
+    path = write_file(tmp_path, draw_intensities(MARKERS), draw_columns(["FOXP3"], 2, int))
+    assert list_unknown_columns(path) == ["FOXP3"]
 
 
 def test_boolean_gates_are_annotations(tmp_path):
@@ -109,13 +123,13 @@ def test_boolean_gates_are_annotations(tmp_path):
 
 
 def test_metadata_among_counts_are_annotations(tmp_path):
-    counts = draw_intensities(PANEL).astype(int)
+    counts = draw_intensities(MARKERS).astype(int)
     metadata = draw_columns(["nCount_ADT", "nFeature_ADT", "nCount_RNA", "RNA_snn_res.0.8", "individual"], 9, int)
-    metadata["Hosp"] = np.arange(CELL_COUNT) // 100 + 1
     path = write_table(tmp_path, counts, metadata)
     assert_panel_is_read(path, counts)
     with open_source(path, "protein") as source:
         assert source.column_names == tuple(metadata)
+    assert list_unknown_columns(write_table(tmp_path, counts.assign(Hosp=np.arange(CELL_COUNT) // 100))) == ["Hosp"]
 
 
 def test_marker_that_is_zero_in_the_first_rows_is_kept(tmp_path):
@@ -124,10 +138,33 @@ def test_marker_that_is_zero_in_the_first_rows_is_kept(tmp_path):
     assert_panel_is_read(write_table(tmp_path, expected), expected)
 
 
-@pytest.mark.parametrize(
-    "name",
-    ["Ki67", "S100", "B220", "pS6", "Rb IgG", "H3K27me3", "ID2", "Caspase 3", "Nephrin", "GM-CSF Ra", "156Gd_p38"],
-)
+UNLISTED_MARKERS = ["ITLN1", "pS6", "H3K27me3", "ID2", "Caspase 3", "Nephrin", "GM-CSF Ra"]
+
+
+@pytest.mark.parametrize("position", [0, 3, len(MARKERS)])
+@pytest.mark.parametrize("write_file", [write_table, write_fcs])
+def test_name_position_and_values_make_no_marker(tmp_path, write_file, position):
+    values = draw_intensities([*MARKERS[:position], *UNLISTED_MARKERS, *MARKERS[position:]])
+    assert list_unknown_columns(write_file(tmp_path, values)) == UNLISTED_MARKERS
+
+
+def test_variables_and_stains_are_markers_by_the_metadata(tmp_path):
+    values = draw_intensities([*MARKERS, *UNLISTED_MARKERS])
+    detectors = [f"Nd{142 + index}Di" for index in range(values.shape[1])]
+    for path in (write_h5ad(tmp_path, values), write_fcs(tmp_path, values, detectors=detectors, stains=list(values))):
+        with open_source(path, "protein") as source:
+            assert source.feature_names == tuple(values)
+
+
+@pytest.mark.parametrize("write_file", [write_table, write_h5ad, write_fcs])
+def test_derived_copy_of_an_unlisted_marker_is_no_feature(tmp_path, write_file):
+    names = [*MARKERS, "phospho.S6", NOVEL_MARKER]
+    path = write_file(tmp_path, draw_intensities([*names, *(f"{name}_lag" for name in names)]))
+    with open_source(path, "protein", SourceOptions(keep_features=("phospho.S6", NOVEL_MARKER))) as source:
+        assert list(source.feature_names) == names
+
+
+@pytest.mark.parametrize("name", ["Ki67", "S100", "B220", "Rb IgG", "156Gd_p38"])
 @pytest.mark.parametrize("write_file", [write_table, write_h5ad, write_fcs])
 def test_markers_that_resemble_other_columns_are_kept(tmp_path, name, write_file):
     with open_source(write_file(tmp_path, draw_intensities([*MARKERS, name])), "protein") as source:
@@ -161,7 +198,7 @@ def test_two_antibodies_against_one_marker_are_both_kept(tmp_path):
     ],
 )
 def test_best_coordinates_are_selected(tmp_path, names, x, y):
-    positions, expected = draw_columns(names), draw_intensities(PANEL)
+    positions, expected = draw_columns(names), draw_intensities(MARKERS)
     path = write_table(tmp_path, positions, expected)
     assert_panel_is_read(path, expected)
     with open_source(path, "protein") as source:
@@ -212,8 +249,8 @@ def test_naming_convention_overrides_the_words_of_a_name(tmp_path, template, nam
 @pytest.mark.parametrize(
     ("write_file", "markers", "name"),
     [
-        (write_table, ["Opal 520", "Opal 570", "ITLN1"], "wobble"),
-        (write_table, ["CD3", "m_1", "m_2", "m_3"], "PFS"),
+        (write_table, ["Opal 520", "Opal 570"], "wobble"),
+        (write_table, ["CD3", "marker_1", "marker_2"], "PFS"),
         (write_table, MARKERS, "ECOG"),
         (write_fcs, MARKERS, "Gain"),
     ],
@@ -250,7 +287,7 @@ def test_skewed_score_beside_the_markers_requires_a_panel(tmp_path, names, facto
 
 @pytest.mark.parametrize(
     ("template", "marker", "detectors"),
-    [("{} KO525-A", "ITLN1 PB450-A", ["Violet610-A", "YG 586/15-A"]), ("{}", "CENP-A", []), ("{}-A", "ITLN1-A", [])],
+    [("{} KO525-A", "ITLN1 PB450-A", ["Violet610-A", "YG 586/15-A"]), ("{}-A", "ITLN1-A", [])],
 )
 def test_unlisted_detectors_are_told_from_unlisted_markers(tmp_path, template, marker, detectors):
     expected = draw_intensities([*map(template.format, MARKERS), marker])
@@ -293,7 +330,7 @@ def test_pulse_height_is_dropped_for_unlisted_dyes(tmp_path):
 
 @pytest.mark.parametrize(
     ("name", "gene"),
-    [("CCR7 PB450-A", "CCR7"), ("cyCD79a", "CD79A"), ("nuTdT", "DNTT"), ("smIgM", "IGHM"), ("cleavedPARP", None)],
+    [("CCR7 PB450-A", "CCR7"), ("cyCD79a", "CD79A"), ("nuTdT", "DNTT"), ("smIgM", "IGHM")],
 )
 def test_staining_sites_and_unlisted_dyes_do_not_prevent_links(tmp_path, name, gene):
     summary, _ = inspect_source(write_table(tmp_path, draw_intensities([*MARKERS, name])), None, SourceOptions())
@@ -348,9 +385,8 @@ def test_serum_level_is_told_from_a_rare_marker(tmp_path):
     expected = draw_intensities(MARKERS)
     expected.loc[8:, "CD56"] = -0.125
     levels = pd.DataFrame({"CEA": np.repeat([2.5, 7.5, 1.25, 40], CELL_COUNT // 4)})
-    assert_panel_is_read(write_table(tmp_path, expected, levels), expected)
-    with pytest.raises(PanelRequiredError, match="'CEA'"):
-        open_source(write_table(tmp_path, expected, levels.sample(frac=1, random_state=0, ignore_index=True)), None)
+    for column in (levels, levels.sample(frac=1, random_state=0, ignore_index=True)):
+        assert list_unknown_columns(write_table(tmp_path, expected, column)) == ["CEA"]
 
 
 @pytest.mark.parametrize(
@@ -358,7 +394,9 @@ def test_serum_level_is_told_from_a_rare_marker(tmp_path):
     [("Er|170|CD20", ("MS4A1",)), ("Pr (ITLN1)", None), ("Er_156Gd", ("ESR1",)), ("ER (SP1)", ("ESR1",))],
 )
 def test_element_without_an_adjacent_mass_is_not_linked(tmp_path, name, genes):
-    summary, _ = inspect_source(write_fcs(tmp_path, draw_intensities(["CD3", name, "CD4"])), None, SourceOptions())
+    summary, _ = inspect_source(
+        write_fcs(tmp_path, draw_intensities(["CD3", name, "CD4"])), None, SourceOptions(keep_features=(name,))
+    )
     assert summary.links.get(name) == genes
 
 
@@ -384,7 +422,8 @@ def test_element_symbols_are_not_linked_as_hormone_receptors(tmp_path, template)
     [("152Sm_{}", "194Pt_Cis_2"), ("152Sm_{}", "102Pd_BAR"), ("Mean.{}", "Mean.G"), ("{}", "Brightfield")],
 )
 def test_convention_or_position_alone_requires_a_panel(tmp_path, write_file, template, name):
-    names = [template.format(marker) for marker in (*MARKERS, "AMACR", "IkBa", "Synapto", "CD45")]
+    unlisted = () if template == "{}" else ("AMACR", "IkBa", "Synapto")
+    names = [template.format(marker) for marker in (*MARKERS, *unlisted, "CD45")]
     with pytest.raises(PanelRequiredError) as error:
         open_source(write_file(tmp_path, draw_intensities([*names[:3], name, *names[3:]])), "protein")
     assert [report.column for report in error.value.columns if report.role == "unknown"] == [name]
@@ -398,7 +437,9 @@ def test_codes_named_like_the_markers_require_a_panel(tmp_path):
 
 def test_upper_case_cadmium_is_not_linked(tmp_path):
     names = ["ND142_CD19", "SM152_CD4", "ER170_CD116", "CD116_ITLN2", "CD111_CD45"]
-    summary, _ = inspect_source(write_table(tmp_path, draw_intensities(names)), None, SourceOptions())
+    summary, _ = inspect_source(
+        write_table(tmp_path, draw_intensities(names)), None, SourceOptions(keep_features=("CD116_ITLN2",))
+    )
     assert list(summary.features) == names
     assert [summary.links.get(name) for name in names[2:]] == [("CSF2RA",), None, ("PTPRC",)]
 

@@ -12,7 +12,7 @@ from fedmatch.errors import InputError
 from tests.datasets.sources.reading import read_contents, read_dense
 from tests.datasets.sources.writing import CELL_COUNT, MARKERS, draw_columns, draw_intensities, write_fcs, write_table
 
-VALUES = draw_intensities([*MARKERS, "ITLN1"]).astype(np.float32)
+VALUES = draw_intensities([*MARKERS, "CD20"]).astype(np.float32)
 
 
 def open_files(paths, sheet_path=None, name_pattern=None, **options):
@@ -23,7 +23,7 @@ def open_files(paths, sheet_path=None, name_pattern=None, **options):
 @pytest.fixture
 def paths(tmp_path):
     """Files that differ in the order of their columns, in their annotations and in having any cells."""
-    first = VALUES.assign(ITLN1=0, X=1.0, Y=2.0, label="T", CellID=range(CELL_COUNT))
+    first = VALUES.assign(CD20=1, X=1.0, Y=2.0, label="T", CellID=range(CELL_COUNT))
     return [
         write_table(tmp_path, first, name="P1_roi1.csv"),
         write_table(tmp_path, first[:0], name="P1_roi2.csv"),
@@ -34,7 +34,7 @@ def paths(tmp_path):
 def test_files_are_stacked_in_the_order_of_their_names(paths):
     with open_files(paths[::-1], name_pattern="{donor}_*.csv") as source:
         assert source.feature_names == tuple(VALUES)
-        np.testing.assert_allclose(read_dense(source, 64), pd.concat([VALUES.assign(ITLN1=0), 2 * VALUES]), rtol=1e-6)
+        np.testing.assert_allclose(read_dense(source, 64), pd.concat([VALUES.assign(CD20=1), 2 * VALUES]), rtol=1e-6)
         last_and_first = slice(CELL_COUNT - 1, CELL_COUNT + 1)
         assert source.read_cell_names()[last_and_first].to_pylist() == ["P1_roi1_399", "P2_roi1_0"]
         np.testing.assert_array_equal(source.read_coordinates()[last_and_first], [[1, 2], [np.nan, np.nan]])
@@ -108,7 +108,7 @@ def test_corrected_panel_states_roles_names_and_genes(tmp_path):
     options = SourceOptions(panel=read_panel(tmp_path / "panel.csv"))
     assert options.get_marker_genes() == {"CD4": (), "Wobble": ("ACTB", "VIM")}
     with open_source(path, "protein", options) as source:
-        assert source.feature_names == ("CD3", "CD4", "CD8a", "CD14", "CD56", "ITLN1", "Wobble")
+        assert source.feature_names == ("CD3", "CD4", "CD8a", "CD14", "CD56", "CD20", "Wobble")
         assert source.details["coordinates"] == "'east', 'north'"
     with pytest.raises(InputError, match="the panel has unknown columns: '=wobble"):
         open_source(write_table(tmp_path, VALUES), "protein", options)

@@ -11,10 +11,3 @@ def test_text_keeps_its_final_quote(tmp_path):
     table = draw_intensities(MARKERS)
     names = [f'cell "{index}"' for index in range(len(table))]
     assert read_contents(write_table(tmp_path, table.assign(cell_id=names)), "protein")["names"] == names
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy of an unknown marker counts as another marker")
-def test_derived_copy_of_an_unknown_marker_is_no_feature(tmp_path):
-    names = [*MARKERS, "phospho.S6"]
-    table = draw_intensities([*names, *(f"{name}_lag" for name in names)])
-    assert read_contents(write_table(tmp_path, table), "protein")["features"] == names

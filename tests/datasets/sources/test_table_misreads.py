@@ -93,7 +93,7 @@ def test_clone_is_no_sample_barcode(tmp_path):
 @pytest.mark.parametrize("name", ["GEP18", "TIS18", "PAM50", "Iso", "FMO"])
 def test_appended_symbol_of_no_gene_is_unknown(tmp_path, name):
     with pytest.raises(PanelRequiredError, match=f"are markers: '{name}'$"):
-        read_contents(write_table(tmp_path, VALUES, draw_intensities(["ITLN1", name])))
+        read_contents(write_table(tmp_path, VALUES, draw_intensities([name])))
 
 
 @pytest.mark.parametrize("name", ["feature_name", "target", "gene"])
@@ -167,7 +167,7 @@ def test_genes_with_a_genome_suffix_are_linkable(template):
 IMPUTED_NAMES = ["imputed_CD3E", "imputed_CD8A", "imputed_FCGR3A"]
 
 
-@pytest.mark.parametrize("markers", [MARKERS, ["m_1", "m_2", "m_3"]])
+@pytest.mark.parametrize("markers", [MARKERS, ["marker_1", "marker_2", "marker_3"]])
 @pytest.mark.parametrize("index", [0, 2, 6])
 def test_imputed_columns_of_an_export_are_no_markers(tmp_path, markers, index):
     values = draw_intensities([*markers[:index], *IMPUTED_NAMES, *markers[index:]])

@@ -21,9 +21,9 @@ def test_zero_filled_markers_in_sparse_or_small_sources(tmp_path, cell_count, ze
         open_files(write_matrices(tmp_path, *np.split(values, bounds)))
 
 
-def test_single_marker_that_a_file_lacks_is_reported(tmp_path):
-    with open_files(write_matrices(tmp_path, INTENSITIES, INTENSITIES * (np.arange(20) != 3))) as source:
-        assert "zero throughout some files: 'Marker3'" in source.warnings[0]
+def test_single_marker_that_a_file_lacks_is_refused(tmp_path):
+    with pytest.raises(InputError, match=r"not measured there: 'Marker3'\."):
+        open_files(write_matrices(tmp_path, INTENSITIES, INTENSITIES * (np.arange(20) != 3)))
 
 
 def draw_sparse_markers(generator, zero_share):
@@ -45,7 +45,7 @@ def test_zero_filled_markers_in_shuffled_sparse_cells(tmp_path, zero_share):
 @pytest.mark.parametrize(("column", "category_count"), [("panel", 3), ("staining_batch", 6), ("PatientID", 60)])
 def test_annotation_reveals_zero_filled_markers(tmp_path, column, category_count, is_table):
     def open_cells():
-        frame, batches = pd.DataFrame(values).add_prefix("CD1"), [f"P{row % category_count}" for row in range(3000)]
+        frame, batches = pd.DataFrame(values).add_prefix("Marker"), [f"P{row % category_count}" for row in range(3000)]
         if is_table:
             return open_files([write_table(tmp_path, frame.assign(**{column: batches}))])
         return open_files([write_h5ad(tmp_path, create_anndata(frame, **{column: batches}))])
@@ -54,7 +54,9 @@ def test_annotation_reveals_zero_filled_markers(tmp_path, column, category_count
     with open_cells() as source:
         assert len(source.feature_names) == 20
     values[::3, 1::4] = 0
-    with pytest.raises(InputError, match=r"not measured there: 'CD11', 'CD15', 'CD19', 'CD113', 'CD117'\."):
+    with pytest.raises(
+        InputError, match=r"not measured there: 'Marker1', 'Marker5', 'Marker9', 'Marker13', 'Marker17'"
+    ):
         open_cells()
 
 
@@ -67,3 +69,18 @@ def test_cell_types_with_exclusive_sparse_markers_are_no_batches(tmp_path):
     for paths in ([write_h5ad(tmp_path, data)], write_matrices(tmp_path, values)):
         with open_files(paths) as source:
             assert len(source.feature_names) == 24
+
+
+@pytest.mark.parametrize("column", ["donor", "batch"])
+@pytest.mark.parametrize(("zero_share", "names"), [(0, ["Marker1"]), (0.4, ["Marker1", "Marker2", "Marker3"])])
+def test_common_marker_that_a_dissimilar_batch_lacks_is_refused(tmp_path, column, zero_share, names):
+    generator = np.random.default_rng(0)
+    values = pd.DataFrame(draw_sparse_markers(generator, zero_share)).add_prefix("Marker")
+    batches = np.arange(3000) % 3
+    values.loc[batches == 0] *= generator.random((1000, 24)) < 0.3
+    values.loc[batches == 0, names] = 0
+    path = write_h5ad(tmp_path, create_anndata(values, **{column: batches}))
+    with pytest.raises(InputError, match=f"not measured there: {str(names)[1:-1]}\\. Pass"):
+        open_files([path])
+    with open_files([path], keep_features=tuple(names)) as source:
+        assert len(source.feature_names) == 24

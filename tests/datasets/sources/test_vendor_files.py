@@ -63,11 +63,12 @@ def test_vendor_file_is_read_as_expected_or_refused(tmp_path, monkeypatch, name)
         with pytest.raises(InputError, match=expected.refusal):
             open_source(expected.path, expected.requested_side)
         return
-    if expected.unknown_columns:
+    roles = dict.fromkeys(expected.unlisted_markers, "feature") | dict.fromkeys(expected.unknown_columns, "annotation")
+    if roles:
         with pytest.raises(PanelRequiredError) as error:
             open_source(expected.path, expected.requested_side)
-        assert tuple(row.column for row in error.value.columns if row.role == "unknown") == expected.unknown_columns
-    options = SourceOptions(panel=tuple(PanelRow(column, "annotation") for column in expected.unknown_columns))
+        assert [row.column for row in error.value.columns if row.role == "unknown"] == list(roles)
+    options = SourceOptions(panel=tuple(PanelRow(*item) for item in roles.items()))
     with open_source(expected.path, expected.requested_side, options) as source:
         assert_source_is_expected(source, expected)
         stored, cell_names = source.get_interpretation(), source.read_cell_names()

@@ -48,6 +48,8 @@ class Expected:
     species: str = "human"
     unknown_columns: tuple = ()
     """The annotations that only a panel file can tell from markers."""
+    unlisted_markers: tuple = ()
+    """The markers that only a panel file can tell from annotations."""
 
 
 class Table:
@@ -339,6 +341,7 @@ def create_codex_with_neighborhoods(table):
     table.add_uniform(0, 1, "CD8+ T", "Enterocyte", "B")
     table.write_csv(index=True)
     table.expected.unknown_columns = ("CD8+ T", "Enterocyte", "B")
+    table.expected.unlisted_markers = ("aDefensin5", "ITLN1")
 
 
 @register_case
@@ -348,6 +351,7 @@ def create_steinbock_objects(table):
     links = "MPO=MPO SMA=ACTA2 HLADR=HLA-DRA/HLA-DRB1/HLA-DRB5 B2M=B2M Ido1=IDO1 LAG3=LAG3 PDGFRb=PDGFRB GrzB=GZMB "
     links += "CarbonicAnhydrase=CA9 Ecad=CDH1 CD303=CLEC4C cleavedPARP=PARP1 TCF7=TCF7 VISTA=VSIR"
     table.add_markers("{}", parse_links(links), lambda: table.draw_intensities(0.8))
+    table.expected.unlisted_markers = ("CarbonicAnhydrase", "cleavedPARP")
     table.add_optional("HistoneH3")
     table.add_intensities("DNA1", "DNA2", "ArAr80", "ICSK1", "ICSK2")
     table.add_integers(10, 200, "area")
@@ -430,6 +434,7 @@ def create_cosmx_protein_matrix(table):
     links += "Her2=ERBB2 IL-1b=IL1B iNOS=NOS2 Ki-67=MKI67 p53=TP53 PD-L2=PDCD1LG2 STING=STING1/TMEM173 Tim-3=HAVCR2"
     table.add_markers("{}", parse_links(links))
     table.add_marker("NF-kB p65", "RELA")
+    table.expected.unlisted_markers = ("NF-kB p65",)
     for channel in ("CD45", "PanCK"):
         table.add_optional(f"Channel-{channel}")
     table.add_intensities("Channel-DNA", "Channel-Membrane")
@@ -719,6 +724,8 @@ def create_brain_panel_with_clinical_columns(table):
         table.columns[column] = table.rng.uniform(1, maximum, 6).round(1)[donors]
     table.columns["Case"] = donors + 1001
     table.expected.annotations = ("Case",)
+    table.expected.unlisted_markers = ("PSD95", "VGLUT1", "PV")
+    table.expected.unknown_columns = ("PMI", "MMSE", "Braak", "OS")
     table.write_csv(sep=";", decimal=",", encoding="utf-8-sig")
 
 

@@ -19,7 +19,7 @@ from fedmatch.datasets.sources.feature_types import (
     find_sample_tags,
     get_feature_side,
 )
-from fedmatch.datasets.sources.genes import SAMPLE_LEVEL_REASON, SPELLING_REASON, classify_genes, extract_symbols
+from fedmatch.datasets.sources.genes import SPELLING_REASON, check_gene_columns, classify_genes, extract_symbols
 from fedmatch.datasets.sources.markers import Assignment, classify_markers
 from fedmatch.datasets.sources.vocabulary import (
     find_coordinate_columns,
@@ -211,12 +211,11 @@ def describe_unused_markers(columns: Sequence[Column], assignments: Sequence[Ass
     warnings = []
     if unused:
         warnings.append(f"these columns are named like known markers, but are not used: {', '.join(unused.values())}")
-    for reason in (SPELLING_REASON, SAMPLE_LEVEL_REASON):
-        if names := [item.name for item in assignments if item.reason == reason]:
-            warnings.append(
-                f"these columns are {reason}, and are read as annotations: {list_names(names)}; pass "
-                "--keep-feature for a gene"
-            )
+    if names := [item.name for item in assignments if item.reason == SPELLING_REASON]:
+        warnings.append(
+            f"these columns are {SPELLING_REASON}, and are read as annotations: {list_names(names)}; pass "
+            "--keep-feature for a gene"
+        )
     return warnings
 
 
@@ -292,8 +291,7 @@ def classify_columns(
     indices = [index for index in range(len(columns)) if index not in assigned]
     candidates, measurement = [columns[index] for index in indices], ""
     if side == "rna":
-        assignments = classify_genes(candidates, is_table, lambda subset: sample_columns([indices[i] for i in subset]))
-        assigned |= zip(indices, assignments, strict=True)
+        assigned |= zip(indices, classify_genes(candidates, is_table), strict=True)
     elif indices:
         _check_panel_size(len(candidates) - _count_compound_names(candidates))
         # Cytometry files, like tables, hold instrument parameters and results beside the markers.
@@ -306,6 +304,8 @@ def classify_columns(
     tags = find_sample_tags([name for index, name in antibodies.items() if columns[index].feature_type])
     for index in (index for index, name in antibodies.items() if name in tags):
         assignments[index] = Assignment("unknown", antibodies[index], "numbered like sample tags")
+    if side == "rna" and is_table:
+        check_gene_columns(assignments, sample_columns)
     _apply_options(columns, assignments, options)
     if side == "rna":
         check_genes([name for role, name, why in assignments if role == "feature" and why not in _STATED_REASONS])

@@ -77,7 +77,7 @@ from fedmatch.datasets.sources.markers import Assignment
 from fedmatch.datasets.sources.matrices import Matrix, RowSubset, StackedMatrix, TemporaryArrays, read_blocks
 from fedmatch.datasets.sources.panel import ColumnReport, PanelRequiredError
 from fedmatch.datasets.sources.samples import SAMPLE_COLUMN
-from fedmatch.datasets.sources.unmeasured import find_unmeasured_markers, is_batch_name, measure_detection
+from fedmatch.datasets.sources.unmeasured import find_unmeasured_markers, is_batch_name
 from fedmatch.datasets.sources.version_1 import classify_stored_columns
 from fedmatch.datasets.sources.vocabulary import is_field_name
 from fedmatch.datasets.sources.zarr_chunks import MissingChunkError
@@ -277,7 +277,8 @@ class FileSource(CellSource):
         }
         if unknown_names := self._get_column_names("unknown"):
             raise PanelRequiredError(
-                f"cannot tell whether these columns of {self.path} are markers: {list_names(unknown_names)}",
+                f"cannot tell whether these columns of {self.path} are "
+                f"{'genes' if self.side == 'rna' else 'markers'}: {list_names(unknown_names)}",
                 self.describe_columns(),
             )
         for header in self._headers:
@@ -421,19 +422,10 @@ class FileSource(CellSource):
         kept_names = {
             item.name for header in self._headers for item in header.assignments if item.reason == KEPT_REASON
         }
-
-        def get_names(indices: Iterable[int]) -> list[str]:
-            names = (self.feature_names[index] for index in indices)
-            return [name for name in names if kept_names.isdisjoint({name, re.sub(r" \(\d+\)$", "", name)})]
-
         with _report_errors(self.path):
-            detection = measure_detection(self._matrix, self.get_file_rows().values())
-            if names := get_names(detection.find_zero_markers()):
-                self._warnings.append(
-                    f"these markers are zero throughout some files: {list_names(names)}; pass --drop-feature if they "
-                    "were not measured there"
-                )
-            if names := get_names(find_unmeasured_markers(self._matrix, detection, self._read_batch_codes())):
+            indices = find_unmeasured_markers(self._matrix, self.get_file_rows().values(), self._read_batch_codes())
+            names = [self.feature_names[index] for index in indices]
+            if names := [name for name in names if kept_names.isdisjoint({name, re.sub(r" \(\d+\)$", "", name)})]:
                 raise InputError(
                     "these markers are zero throughout a batch of cells, so they seem not measured there: "
                     f"{', '.join(map(repr, names))}. Pass --drop-feature for each, --exclude for the batch, or "

@@ -1,4 +1,7 @@
-"""The roles of the numeric columns of an RNA file. A column is a gene unless its name or its values contradict that."""
+"""The roles of the numeric columns of an RNA file. A column is a gene unless its name contradicts that.
+
+In a table, the position or the values of a column can make its role "unknown".
+"""
 
 import re
 from collections import Counter
@@ -18,15 +21,9 @@ from fedmatch.datasets.sources.vocabulary import (
 from fedmatch.links.table import TRANSCRIPT_SUFFIX, get_marker, is_gene_symbol
 
 SPELLING_REASON = "not spelled like the genes"
-SAMPLE_LEVEL_REASON = "constant within samples, unlike the genes"
 _MAX_SCORE_COUNT = 64
-"""The number of columns at each end of a gene table whose values are checked."""
-_MIN_FRACTION_SHARE = 0.8
-"""Rounding to one decimal leaves 0.9 of the nonzero values fractional."""
-_MIN_INTEGER_COUNT = 10
-_MIN_CELLS_PER_LEVEL = 20
-_MAX_LEVEL_COUNT_RATIO = 4
-"""The factor by which a gene may have fewer distinct values than the median of those in at most as many cells."""
+"""The number of columns at each end of a gene table that are checked."""
+_MIN_CELLS_PER_LEVEL = 30
 _MIN_AFFIX_SHARE = 0.1
 _APPENDED_WORD = re.compile(r"[._]([A-Za-z]{5,})(?![A-Za-z\d])")
 _ENSEMBL_ID = re.compile(r"[\W_]*ENS[A-Z]*G\d{11}(\.\d+)?[\W_]*")
@@ -54,103 +51,52 @@ def extract_symbols(names: Sequence[str]) -> list[str]:
     return symbols
 
 
-def find_unknown_genes(names: Sequence[str]) -> list[int]:
-    """Return the indices of the `names` that have no Ensembl id, protein-coding symbol or marker's name."""
-    return [
-        index
-        for index, (name, symbol) in enumerate(zip(names, extract_symbols(names), strict=True))
-        if not (_ENSEMBL_ID.search(name) or is_gene_symbol(symbol) or get_marker(symbol))
-    ]
+def _find_unlike_columns(values: Array) -> tuple[Array, Array]:
+    """Return masks of the columns with numbers that the others cannot have, and of those that look like a score."""
+    nonzero_counts, maxima = np.count_nonzero(values, axis=0), values.max(axis=0)
+    is_tested = nonzero_counts >= _MIN_CELLS_PER_LEVEL
+    fraction_shares = np.count_nonzero(values % 1, axis=0) / np.maximum(nonzero_counts, 1)
 
+    def select_rare(is_selected: Array, is_possible: Array) -> Array:
+        return is_tested & is_selected & (4 * np.count_nonzero(is_tested & is_possible) < np.count_nonzero(is_tested))
 
-def _find_integer_columns(
-    indices: list[int], names: Sequence[str], sample_columns: Callable[[list[int]], Array]
-) -> list[int]:
-    """Return the columns at both ends of the normalised genes `indices` that have unknown `names` and only integers."""
-    outer = [
-        indices[position]
-        for position in find_unknown_genes(names)
-        if not _MAX_SCORE_COUNT <= position < len(indices) - _MAX_SCORE_COUNT
-    ]
-    if not outer:
-        return []
-    reference = indices[:: 1 + len(indices) // _MAX_SCORE_COUNT]
-    sampled = list(dict.fromkeys(outer + reference))
-    values = np.nan_to_num(sample_columns(sampled))
-    nonzero_counts, fraction_counts = np.count_nonzero(values, axis=0), np.count_nonzero(values % 1, axis=0)
-    is_reference = np.isin(sampled, reference) & (nonzero_counts > 0)
-    is_normalized = fraction_counts > _MIN_FRACTION_SHARE * nonzero_counts
-    if np.count_nonzero(is_reference & is_normalized) <= np.count_nonzero(is_reference) / 2:
-        return []
-    is_integer = (fraction_counts == 0) & (nonzero_counts >= _MIN_INTEGER_COUNT)
-    return [outer[position] for position in np.flatnonzero(is_integer[: len(outer)])]
-
-
-def _find_score_columns(indices: list[int], sample_columns: Callable[[list[int]], Array]) -> list[int]:
-    """Return the columns at both ends of the genes `indices` that are negative or fractional, unlike the others."""
-    if len(indices) < 3 * _MAX_SCORE_COUNT:
-        return []
-    outer = indices[:_MAX_SCORE_COUNT] + indices[-_MAX_SCORE_COUNT:]
-    inner = indices[_MAX_SCORE_COUNT : -_MAX_SCORE_COUNT : len(indices) // _MAX_SCORE_COUNT]
-    outer_values, inner_values = np.hsplit(np.nan_to_num(sample_columns(outer + inner)), [len(outer)])
-    is_signed = (outer_values < 0).any(axis=0) & (inner_values >= 0).all()
-    is_fractional = (np.count_nonzero(outer_values % 1, axis=0) > len(outer_values) / 2) & (inner_values % 1 == 0).all()
-    return [outer[position] for position in np.flatnonzero(is_signed | is_fractional)]
-
-
-def _has_constant_runs(values: Array, genes: Array) -> bool:
-    """Whether the positive `values`, a column of `genes`, lie in long runs that sorting by them does not explain."""
-    steps = np.diff(values)
-    steps = steps[steps != 0]
-    run_count, positive_count = len(steps) + 1, np.count_nonzero(values > 0)
-    if positive_count < _MIN_CELLS_PER_LEVEL * run_count:
-        return False
-    is_sorted = 3 * max(np.count_nonzero(steps > 0), np.count_nonzero(steps < 0)) > 2 * len(steps)
-    # The levels of a few samples can ascend by chance, but sorting does not reduce the number of a gene's values.
-    positive_counts = np.count_nonzero(genes > 0, axis=0)
-    references = genes.T[(positive_counts >= _MIN_CELLS_PER_LEVEL) & (positive_counts <= positive_count)]
-    level_count = np.median([len(np.unique(column)) for column in references])
-    return bool(not is_sorted or level_count > _MAX_LEVEL_COUNT_RATIO * run_count)
-
-
-def _has_isolated_levels(values: Array) -> bool:
-    """Whether many cells share each positive value, and mostly no cell has one less, as it would among counts."""
-    levels, counts = np.unique(values[values > 0], return_counts=True)
-    is_isolated = ~np.isin(levels - 1, values)
-    return bool(counts.sum() >= _MIN_CELLS_PER_LEVEL * len(levels) and 2 * counts[is_isolated].sum() > counts.sum())
-
-
-def _find_sample_level_columns(indices: list[int], sample_columns: Callable[[list[int]], Array]) -> list[int]:
-    """Return the columns at both ends of the genes `indices` that have one value for each sample, as serum CRP has."""
-    outer = list(dict.fromkeys(indices[:_MAX_SCORE_COUNT] + indices[-_MAX_SCORE_COUNT:]))
-    if not outer:
-        return []
-    values = np.nan_to_num(sample_columns(outer))
-    # A batch correction turns the zeros of a gene into one value for each sample.
-    if np.mean((values == 0).any(axis=0)) <= 0.5:
-        return []
-    has_counts = (
-        2 * np.count_nonzero((values % 1 == 0).all(axis=0) & (values == 1).any(axis=0)) > values.any(axis=0).sum()
+    is_signed = (values < 0).any(axis=0)
+    is_impossible = (
+        select_rare(is_signed, is_signed)
+        | select_rare(fraction_shares > 0.5, fraction_shares > 0)
+        | select_rare(fraction_shares == 0, fraction_shares < 0.8)  # Rounding to one decimal leaves 0.9.
     )
-    return [
-        index
-        for index, column in zip(outer, values.T, strict=True)
-        if _has_constant_runs(column, values) or (has_counts and _has_isolated_levels(column))
-    ]
+    # The highest level of a gene is rare, unless it is a single count, and neighbouring cells have different levels.
+    is_bounded = np.count_nonzero(values == maxima, axis=0) >= np.maximum(_MIN_CELLS_PER_LEVEL, nonzero_counts / 5)
+    is_bounded &= maxima > np.median(values.min(axis=0, where=values > 0, initial=np.inf)[values.any(axis=0)])
+    is_constant = nonzero_counts >= _MIN_CELLS_PER_LEVEL * (np.count_nonzero(np.diff(values, axis=0), axis=0) + 1)
+    return is_impossible, select_rare(is_bounded | is_constant, is_bounded | is_constant)
 
 
-def _resembles_expression(values: Array) -> bool:
-    """Whether `values` are counts from zero or, as after any normalisation of sparse counts, mostly their minimum."""
-    if len(values) == 0 or not np.isfinite(values).all():
-        return False
-    if (values % 1 == 0).all():
-        return bool(values.min() == 0)
-    return bool(np.median(values) == values.min() < values.max())
+def check_gene_columns(assignments: list[Assignment], sample_columns: Callable[[list[int]], Array]) -> None:
+    """Change the role of the outer genes of a table that may be annotations, as a serum level named CRP is."""
+    genes = [index for index, item in enumerate(assignments) if item.role == "feature"]
+    if not genes:
+        return
+    # The blocks of genes between annotations. A misjudged name can split the genes, but leaves large blocks.
+    blocks = np.cumsum(
+        [item.role not in ("feature", "ignore") and item.reason != SPELLING_REASON for item in assignments]
+    )
+    sizes = np.bincount(blocks[genes])
+    large_blocks = np.flatnonzero((sizes > _MAX_SCORE_COUNT) | (sizes == sizes.max()))
+    outer = list(dict.fromkeys(genes[:_MAX_SCORE_COUNT] + genes[-_MAX_SCORE_COUNT:]))
+    masks = _find_unlike_columns(np.nan_to_num(sample_columns(outer)))
+    for index, is_impossible, is_score in zip(outer, *masks, strict=True):
+        name = assignments[index].name
+        if is_impossible and not (is_gene_symbol(name) or get_marker(name) or _ENSEMBL_ID.search(name)):
+            assignments[index] = Assignment("annotation", name, "no known gene, and numbers that the genes lack")
+        elif is_impossible or is_score:
+            assignments[index] = Assignment("unknown", name, "values unlike the other genes")
+        elif not large_blocks[0] <= blocks[index] <= large_blocks[-1]:
+            assignments[index] = Assignment("unknown", name, "separated from the other genes by annotations")
 
 
-def classify_genes(
-    columns: Sequence[Column], is_table: bool, sample_columns: Callable[[list[int]], Array]
-) -> list[Assignment]:
+def classify_genes(columns: Sequence[Column], is_table: bool) -> list[Assignment]:
     """Return the assignment of each of the numeric `columns`."""
     symbols = extract_symbols([column.name for column in columns])
     has_plain_symbols = sum(not re.search("[._][A-Za-z]", symbol) for symbol in symbols) > 0.9 * len(symbols)
@@ -183,21 +129,4 @@ def classify_genes(
             )
         return Assignment("feature", name, "gene")
 
-    assignments = list(map(assign_role, columns, symbols))
-    # Only the values tell CAR_transgene from HALLMARK_HYPOXIA.
-    indices = [
-        index
-        for index, (item, symbol) in enumerate(zip(assignments, symbols, strict=True))
-        if item.reason == SPELLING_REASON and re.fullmatch(r"[\w.-]+", symbol) and not symbol.islower()
-    ]
-    for index, values in zip(indices, sample_columns(indices).T if indices else (), strict=True):
-        if _resembles_expression(values):
-            assignments[index] = Assignment("feature", columns[index].name, "gene")
-    gene_indices = [index for index, item in enumerate(assignments) if is_table and item.role == "feature"]
-    for index in _find_sample_level_columns(gene_indices, sample_columns):
-        assignments[index] = Assignment("annotation", columns[index].name, SAMPLE_LEVEL_REASON)
-    for index in _find_score_columns(gene_indices, sample_columns):
-        assignments[index] = Assignment("annotation", columns[index].name, "negative or fractional, unlike the genes")
-    for index in _find_integer_columns(gene_indices, [columns[index].name for index in gene_indices], sample_columns):
-        assignments[index] = Assignment("annotation", columns[index].name, "integers, unlike the genes")
-    return assignments
+    return list(map(assign_role, columns, symbols))

@@ -1,8 +1,7 @@
 """The roles of the numeric columns of a protein file.
 
-A column is a marker only on evidence: a name in the marker table, the format's own declaration, or else the known
-markers' naming convention or position, which in a table its name, reporter and values must not contradict. Without
-evidence for any role, its role is "unknown".
+A column is a marker only by the marker table, by the file's metadata, or by the header convention of the known markers.
+Its position and its values never make it one. Without evidence for any role, or against it, its role is "unknown".
 """
 
 import re
@@ -20,7 +19,6 @@ from fedmatch.datasets.sources.vocabulary import (
     find_control_reason,
     has_unknown_word,
     is_annotation_name,
-    is_cell_type_name,
     may_name_control,
     split_words,
 )
@@ -34,6 +32,7 @@ from fedmatch.links.tags import (
     has_fluorophore,
     has_reporter,
     has_unconjugated_metal,
+    is_isotype_control,
     is_metal,
     remove_tags,
 )
@@ -42,7 +41,6 @@ _MIN_SAMPLE_SIZE = 30
 _MIN_KNOWN_MARKER_COUNT = 2
 """With fewer known markers, there is nothing to compare an unknown column with."""
 _MAX_GATE_LEVEL_COUNT = 4
-_MAX_NAME_WORD_COUNT = 4
 _MIN_BARCODE_CHANNEL_COUNT = 3
 _BARCODE_CARRIERS = frozenset({"PTPRC", "ATP1B3", "B2M", "HLA-A", "ITGB1", "SLC3A2"})
 """The genes of the ubiquitous surface proteins that live-cell barcodes bind."""
@@ -50,24 +48,11 @@ _GATE_NAME = re.compile(r"[^\W_]\s?\+|[^\W_]\s?-$|(?<![a-z])(pos|neg|hi|lo|high|
 _PULSE_SHAPE = re.compile(r"[-._ ]([HW]|Height|Width)(?=$|\s*::)")
 _PULSE_AREA = re.compile(r"[-._ ](A|Area)(?=$|\s*::)")
 _PULSE_SUFFIX = re.compile(r"-[AHW](?=$|\s*::)")
-_NUMBERED_SYMBOL = re.compile(r"([A-Z]{2,6}|[A-Z][a-z]{2,4})-?\d+[A-Za-z]?\d*|[A-Z]{3,6}-[A-Z]")
-# A numbered symbol (ITLN1, Olig2, CENP-A), a phosphoprotein, a histone mark, a receptor, or a protein's suffix.
-_PROTEIN_NAME = re.compile(
-    rf"{_NUMBERED_SYMBOL.pattern}|"
-    r"p[-._]?[A-Z][A-Za-z\d]{1,4}|H\d[A-Z]\d+[a-z]+\d?|[A-Z][A-Z\d-]+[- ]R[abg]?\d?|"
-    r"(?i:.*[a-z]{3}(in|ins|ase|gen|kine|can|globulin|receptor|factor)([-._ ]\w{1,4})?)"
-)
-# Also acronyms and other names with a digit, as scores and covariates have too: AMACR, EMT, G2M.
-_SYMBOL = re.compile(
-    rf"{_PROTEIN_NAME.pattern}|[A-Za-z]*[A-Z][A-Za-z]*[-._ ]?\d.*|[a-z]{{1,6}}\d[a-z\d]*|"
-    r"[a-z]?[-._]?(?![A-Za-z]{9})[A-Z]{2}[A-Za-z\d._/-]*( \S{1,3})*"
-)
-_MAX_DIMMING_FACTOR = 10
-"""How far the maximum of an unknown marker may lie below that of the dimmest known one."""
+_SYMBOL_WORD = re.compile(r"(?<!\S)[A-Z]{2}[A-Z\d]+(?!\S)")
 _PLACEHOLDER_NAME = re.compile(
     r"(marker|protein|prot|antibody|ab|adt|antigen|target|feature|ch(annel)?)[\W_]?\d+", re.I
 )
-_UNLISTED_SYMBOL_REASON = "a symbol of no gene, outside the range of the markers"
+_OTHER_MEASUREMENT = "other measurement"
 _STATISTIC_ORDER = ("mean", "intensity", None, "median", "sum")
 _TRANSFORMATION_ORDER = (None, "raw", "transformed")
 
@@ -85,50 +70,17 @@ class _Profile(NamedTuple):
     size: int
     distinct_count: int
     nonzero_count: int
-    nonmodal_count: int
-    """The number of values other than the most frequent one."""
-    change_count: int
-    singleton_count: int
-    """The number of values that occur once."""
-    spike_count: int
-    """The number of values that exceed two equal neighbours."""
     is_integral: bool
-    is_increasing: bool
-    is_skewed: bool
-    """Whether the upper tail is the longer one, as that of a marker usually is."""
-    minimum: float
-    maximum: float
+    has_shared_levels: bool
+    """Whether the cells share a few values, as those of their samples. A rare marker has one, and many single ones."""
 
 
 def _summarize_values(values: Array) -> _Profile:
     values = values[np.isfinite(values)]
-    if len(values) == 0:
-        return _Profile(0, 0, 0, 0, 0, 0, 0, False, False, False, 0, 0)
-    lower, median, upper = np.sort(values)[[len(values) // 50, len(values) // 2, -1 - len(values) // 50]]
     _, frequencies = np.unique(values, return_counts=True)
-    return _Profile(
-        len(values),
-        len(frequencies),
-        int(np.count_nonzero(values)),
-        len(values) - int(frequencies.max()),
-        int(np.count_nonzero(np.diff(values))),
-        int(np.count_nonzero(frequencies == 1)),
-        int(np.count_nonzero((values[:-2] == values[2:]) & (values[1:-1] > values[2:]))),
-        np.array_equal(values, np.rint(values)),
-        bool(np.count_nonzero(np.diff(values) > 0) > 0.95 * len(values)),
-        bool(upper - median > 1.5 * (median - lower)),
-        float(values.min()),
-        float(values.max()),
-    )
-
-
-def _remove_number(name: str) -> str:
-    return re.sub(r"[\W_]?\d+$", "", name)
-
-
-def _remove_annotation_words(name: str) -> str:
-    words = re.findall(r"[^\s_:.]+", remove_tags(name))
-    return " ".join(word for word in words if word.isdigit() or not is_annotation_name(word))
+    is_shared = len(values) - frequencies.max(initial=0) > 10 * len(frequencies) >= 20 * np.sum(frequencies == 1)
+    is_integral = np.array_equal(values, np.rint(values))
+    return _Profile(len(values), len(frequencies), int(np.count_nonzero(values)), is_integral, bool(is_shared))
 
 
 @dataclass
@@ -140,18 +92,12 @@ class _Candidate:
     is_known: bool
     """Whether its name identifies a marker of the table, and nothing else."""
 
-    @property
-    def convention(self) -> tuple[str, str]:
-        return self.measurement.qualifiers, self.channel.affix
-
 
 class _Panel:
     """What the known markers of a file have in common, as the reference for its other columns."""
 
     def __init__(self, candidates: Sequence[_Candidate], is_table: bool) -> None:
-        is_reference = [item.is_known and not _GATE_NAME.search(item.column.label) for item in candidates]
-        self._positions = np.flatnonzero(is_reference).tolist()
-        known = [candidates[index] for index in self._positions]
+        known = [item for item in candidates if item.is_known and not _GATE_NAME.search(item.column.label)]
         self._markers = {item.channel.marker for item in known}
         self._has_reference = len(self._markers) >= _MIN_KNOWN_MARKER_COUNT
         reference = known if self._has_reference else candidates
@@ -165,7 +111,6 @@ class _Panel:
         qualified = {item.measurement.channel for item in reference if item.measurement.qualifiers in self.qualifiers}
         plain = [item for item in known if not item.measurement.qualifiers and item.values.distinct_count > 2]
         self._is_qualified = len(qualified) >= MIN_FAMILY_SIZE and not plain
-        self._is_affixed = bool(known) and all(item.channel.affix for item in known)
         self._is_tagged = bool(known) and all(remove_tags(item.column.label) != item.column.label for item in known)
         self._has_stains = sum(item.column.has_stain for item in known) > len(known) / 2
         self._has_pulses = sum(bool(_PULSE_SUFFIX.search(item.column.label)) for item in known) > len(known) / 2
@@ -175,47 +120,21 @@ class _Panel:
         self._is_continuous = sum(item.values.distinct_count > item.values.nonzero_count / 2 for item in varying) > (
             len(varying) * 2 / 3
         )
-        self._is_skewed = sum(item.values.is_skewed for item in varying) > len(varying) * 2 / 3
-        self._channels = {item.measurement.channel.lower() for item in candidates}
-        self._minimum = min((item.values.minimum for item in reference), default=0)
-        self._maximum = max((item.values.maximum for item in reference), default=0)
-        self._lowest_maximum = min((item.values.maximum for item in varying), default=0)
+        self._labels = {item.column.label.lower() for item in candidates}
         # A matrix that holds areas or coordinates was converted from a table without selecting its columns.
-        self._annotation_positions = [
-            position
-            for position, item in enumerate(candidates)
-            if not item.is_known
-            and is_annotation_name(item.column.label)
-            and not find_control_reason(item.column.label)
-        ]
-        self._is_table = is_table or bool(self._annotation_positions)
-        labels = [item.column.label for item in candidates if not item.is_known]
-        self._stems = Counter(map(_remove_number, labels))
-        stems = Counter(_remove_number(label) for label in labels if re.search(r"\D[012]$", label))
-        self._series = {stem for stem, count in stems.items() if count > 1}
+        labels = [item.column.label for item in candidates if not item.is_known and not item.column.label.isdigit()]
+        self._is_table = is_table or any(is_annotation_name(name) and not find_control_reason(name) for name in labels)
 
     def _is_gate(self, item: _Candidate) -> bool:
-        values = item.values
-        if not values.is_integral or values.distinct_count > _MAX_GATE_LEVEL_COUNT:
-            return False
-        if _GATE_NAME.search(item.column.label) or (self._is_qualified and not item.measurement.qualifiers):
-            return True
-        is_measured = item.measurement.statistic or item.column.detector or item.column.feature_type
-        return self._is_fractional and values.distinct_count > 1 and values.size >= _MIN_SAMPLE_SIZE and not is_measured
+        """Whether the name of a column with a few integers is that of a gate, or unlike the measurements'."""
+        is_named = _GATE_NAME.search(item.column.label) or (self._is_qualified and not item.measurement.qualifiers)
+        return bool(is_named) and item.values.is_integral and item.values.distinct_count <= _MAX_GATE_LEVEL_COUNT
 
-    def _describe_codes(self, values: _Profile) -> str | None:
-        """Return why `values` cannot be a measurement like those of the known markers, or None."""
-        if values.size < _MIN_SAMPLE_SIZE or values.nonzero_count == 0:
-            return None
-        if values.is_increasing:
-            return "increasing values"
-        if values.change_count < values.nonzero_count / 20 and values.nonzero_count > values.size / 4:
-            return "constant in consecutive rows"
-        if self._is_fractional and values.is_integral:
-            return "integers among fractional intensities"
-        if self._is_continuous and values.distinct_count < values.nonzero_count / 10:
-            return "few distinct values"
-        return None
+    def _has_codes(self, values: _Profile) -> bool:
+        """Whether `values` are integers, which a measurement with the known markers' fractions cannot give."""
+        return (
+            self._is_fractional and values.is_integral and values.size >= _MIN_SAMPLE_SIZE and values.nonzero_count > 0
+        )
 
     def _shares_convention(self, item: _Candidate) -> bool:
         is_tagged = self._is_tagged and remove_tags(item.column.label) != item.column.label
@@ -233,9 +152,8 @@ class _Panel:
         has_pulse = self._has_pulses and _PULSE_SUFFIX.search(item.column.label)
         if is_stained or has_pulse or has_reporter(item.column.detector) or has_reporter(item.column.label):
             return "labelled channel"
-        # "Iso" or "FMO" alone names no antibody, and may as well be a gate's threshold.
-        is_antibody = names_state(item.column.label) and not re.fullmatch(r"[A-Za-z]{,3}", item.column.label)
-        return "modified protein or isotype control" if is_antibody else None
+        # "Iso" alone names no antibody, and may as well be a gate's threshold.
+        return "isotype control" if is_isotype_control(item.column.label) and len(item.column.label) > 3 else None
 
     def _is_empty_channel(self, item: _Candidate, name: str) -> bool:
         """Whether `name` is only a detector's, while other channels are named for a marker."""
@@ -253,64 +171,39 @@ class _Panel:
             return is_dye
         return is_dye and len(self._markers) >= MIN_FAMILY_SIZE and "opal" not in name.lower()
 
-    def _is_derived(self, name: str) -> bool:
-        """Whether `name` joins a marker that has its own column to an ordinary word, as CD4_high does."""
-        has_marker = any(get_marker(word) in self._markers for word in split_words(name))
-        return has_marker and re.search(r"(?<![A-Za-z])[a-z]+$|^[a-z]+(?![A-Za-z])", name) is not None
-
-    def _may_name_protein(self, name: str) -> bool:
-        """Whether `name`, although it has a word for annotations, may be a protein's, as "Surface IgM" is."""
-        words = split_words(remove_tags(name))
-        parts = [*words, _remove_annotation_words(name).lower()]
-        is_derived = any(part in self._channels or get_marker(part) in self._markers for part in parts)
-        return len(words) <= _MAX_NAME_WORD_COUNT and has_unknown_word(name) and not is_derived
-
-    def _may_describe_marker(self, name: str) -> bool:
-        """Whether `name` joins a cell type to a protein without a column of its own, as "CD138 plasma cells" does."""
-        markers = set(filter(None, map(get_marker, [*split_words(name), *re.split(r"[\s_]+", name)])))
-        has_protein = bool(markers - self._markers) if markers else _PROTEIN_NAME.fullmatch(name.partition(" ")[0])
-        return bool(has_protein) and is_cell_type_name(name)
-
-    def _is_adjacent(self, position: int) -> bool:
-        """Whether no annotation lies between the column at `position` and the range of the known markers."""
-        start, stop = min(position, self._positions[-1]), max(position, self._positions[0])
-        return not any(start < other < stop for other in self._annotation_positions)
-
-    def _is_positioned_as_marker(self, position: int, name: str) -> bool:
-        """Whether the column lies between two known markers, or beside them with a symbol in its `name`."""
-        if {position - 1, position + 1} <= set(self._positions):
-            return True
-        rest = _remove_annotation_words(name)
-        has_symbol = bool(get_marker(rest) or _SYMBOL.fullmatch(rest))
-        return has_symbol and self._has_reference and not self._is_qualified and self._is_adjacent(position)
-
-    def _resembles_markers(self, values: _Profile) -> bool:
-        """Whether `values` have the known markers' long upper tail, if those have one, and are not far smaller."""
-        is_bright = values.maximum * _MAX_DIMMING_FACTOR >= self._lowest_maximum
-        return is_bright and (values.is_skewed or not self._is_skewed)
+    def _assign_annotation_role(self, item: _Candidate, name: str) -> Assignment:
+        """`name` has a word for annotations, as some proteins have too: "Surface IgM", "CD138 plasma cells"."""
+        words = {*split_words(remove_tags(name)), *re.split(r"[\s_]+", name.lower()), item.measurement.channel.lower()}
+        markers = set(filter(None, map(get_marker, words)))
+        is_derived = markers & self._markers or (words - {item.column.label.lower()}) & self._labels
+        if has_unknown_word(remove_tags(name)) and not is_derived and not self._has_codes(item.values):
+            is_measured = item.measurement.compartment and item.measurement.statistic and name != item.column.label
+            if is_measured or (self._is_tagged and has_reporter(item.column.label)):
+                return Assignment("feature", name, "named like the known markers")
+            has_symbol = markers or not all(map(is_annotation_name, _SYMBOL_WORD.findall(name)))
+            if self._shares_convention(item) or (has_symbol and not self._is_qualified):
+                return Assignment("unknown", name, "named like an annotation, but also like a marker")
+        return Assignment("annotation", item.column.label, "named like an annotation")
 
     def _may_be_control_image(self, name: str) -> bool:
         """Whether `name` has a dye and no protein, although no known marker's name has a dye: "Cy5_N1"."""
         if not self._has_reference or self._has_reporters or not has_fluorophore(name) or names_state(name):
             return False
         rest = remove_tags(name).strip(" _-.()")
-        return bool(rest) and not _PROTEIN_NAME.fullmatch(rest)
+        return bool(rest) and not is_gene_symbol(rest)
 
     def _assign_known_role(self, item: _Candidate, name: str) -> Assignment:
-        values = item.values
         if self._is_gate(item):
             return Assignment("annotation", item.column.label, "gate")
         # BC96 is also a clone of CD25.
         is_carrier = item.channel.marker is not None and not _BARCODE_CARRIERS.isdisjoint(item.channel.marker.genes)
         if is_carrier and find_control_reason(name) == "sample barcode" and not item.column.feature_type:
             return Assignment("ignore", name, "sample barcode")
-        # A serum level or a pathologist's score is named after its protein too. The zeros of a rare marker also have
-        # one value for each sample if each was normalised separately, but its positive cells interrupt them.
-        if self._is_continuous and values.singleton_count <= values.distinct_count / 2:
-            if 10 * values.spike_count < values.change_count < values.nonmodal_count / 10:
-                return Assignment("annotation", item.column.label, "constant in consecutive rows")
-            if values.minimum > 0 and values.distinct_count < values.nonmodal_count / 50:
-                return Assignment("unknown", name, "few distinct values")
+        # A gate, a serum level or a pathologist's score is named after its protein too.
+        is_measured = item.measurement.statistic or item.column.detector or item.column.feature_type
+        is_gate = self._has_codes(item.values) and 1 < item.values.distinct_count <= _MAX_GATE_LEVEL_COUNT
+        if not is_measured and (is_gate or (self._is_continuous and item.values.has_shared_levels)):
+            return Assignment("unknown", name, "few distinct values")
         return Assignment("feature", name, "known marker")
 
     def _describe_mismatch(self, item: _Candidate, name: str) -> str | None:
@@ -319,17 +212,18 @@ class _Panel:
             return "unknown name, with an isotope that few antibodies carry"
         if may_name_control(name):
             return "may be a control channel"
-        return self._describe_codes(item.values)
+        is_discrete = self._has_codes(item.values) or (self._is_continuous and item.values.has_shared_levels)
+        return "integers or few distinct values" if is_discrete else None
 
-    def assign_role(self, position: int, item: _Candidate) -> Assignment:
-        assignment = self._propose_role(position, item)
+    def assign_role(self, item: _Candidate) -> Assignment:
+        assignment = self._propose_role(item)
         is_declared = item.is_known or item.column.feature_type or _PLACEHOLDER_NAME.fullmatch(assignment.name)
         if assignment.role != "feature" or is_declared or not (self._is_table and self._has_reference):
             return assignment
         reason = self._describe_mismatch(item, assignment.name)
         return Assignment("unknown", assignment.name, reason) if reason else assignment
 
-    def _propose_role(self, position: int, item: _Candidate) -> Assignment:
+    def _propose_role(self, item: _Candidate) -> Assignment:
         label = item.column.label
         is_qualified = item.is_known or item.measurement.qualifiers in self.qualifiers
         name = item.measurement.channel if is_qualified or not item.measurement.qualifiers else label
@@ -347,57 +241,20 @@ class _Panel:
         is_declared = item.column.feature_type or (has_reporter(item.column.detector) and item.column.has_stain)
         is_numbered = name.isdigit() and (is_qualified or not self._is_table or not self._has_reference)
         if is_annotation_name(name.partition(" - ")[0]) and not is_declared and not is_numbered:
-            if self._may_name_protein(name) and self._resembles_markers(item.values):
-                is_measured = is_qualified and item.measurement.compartment and item.measurement.statistic
-                if is_measured or (self._is_tagged and has_reporter(label)):
-                    return Assignment("feature", name, "named like the known markers")
-                is_possible = self._shares_convention(item) or self._is_positioned_as_marker(position, name)
-                if is_possible and not self._describe_codes(item.values):
-                    return Assignment("unknown", name, "named like an annotation, but otherwise like a marker")
-            if self._may_describe_marker(name) and not self._is_gate(item) and not self._describe_codes(item.values):
-                return Assignment("unknown", name, "a marker with its cell type, or a score of that cell type")
-            return Assignment("annotation", label, "named like an annotation")
-        is_placeholder = _PLACEHOLDER_NAME.fullmatch(label)
-        if self._is_gate(item) and not is_placeholder and (self._is_table or _GATE_NAME.search(label)):
+            return self._assign_annotation_role(item, name)
+        if self._is_gate(item) and not _PLACEHOLDER_NAME.fullmatch(label):
             return Assignment("annotation", label, "gate or code")
         if (is_qualified or not self._is_qualified) and (reason := self._describe_convention(item)):
             if self._may_be_control_image(name) and not item.column.feature_type:
                 return Assignment("unknown", name, "named after a dye, unlike the known markers")
             return Assignment("feature", name, reason)
-        return self._compare_with_markers(position, item, name)
-
-    def _compare_with_markers(self, position: int, item: _Candidate, name: str) -> Assignment:
-        values, is_symbol = item.values, _SYMBOL.fullmatch(name) is not None
-        is_between = self._has_reference and self._positions[0] < position < self._positions[-1]
-        if self._is_qualified or ((self._is_affixed or self._has_detectors) and not is_symbol and not is_between):
-            return Assignment("annotation", item.column.label, "not named like the known markers")
-        if (self._is_table or (self._has_reference and not is_symbol)) and (reason := self._describe_codes(values)):
-            is_doubtful = is_symbol and values.distinct_count > 50 and not values.is_increasing
-            return Assignment("unknown" if is_doubtful else "annotation", name, reason)
+        if self._is_qualified:
+            return Assignment("annotation", label, "not named like the known markers")
         if not self._is_table:
-            return Assignment("feature", name, "numeric column")
-        if self._is_derived(name):
-            return Assignment("unknown", name, "may be derived from a marker")
-        if _remove_number(name) in self._series and values.minimum < 0 and self._has_reference:
-            return Assignment("unknown", name, "may be an axis of an embedding")
-        if not self._has_reference:
-            if (is_symbol and (len(name) > 3 or values.is_skewed)) or self._stems[
-                _remove_number(name)
-            ] >= MIN_FAMILY_SIZE:
-                return Assignment("feature", name, "named like a protein, or numbered like other columns")
-            return Assignment("unknown", name, "unknown name, and too few known markers to compare it with")
-        if values.minimum < 0 <= self._minimum:
-            return Assignment("unknown", name, "negative values, unlike the known markers")
-        # Scores are appended to the markers, so outside their range an acronym or a numbered series is no evidence.
-        is_protein = _PROTEIN_NAME.fullmatch(name) and _remove_number(name) not in self._series
-        if is_symbol if is_between else is_protein and self._is_adjacent(position) and self._resembles_markers(values):
-            if not is_between and _NUMBERED_SYMBOL.fullmatch(name) and not is_gene_symbol(name):
-                return Assignment("unknown", name, _UNLISTED_SYMBOL_REASON)
-            return Assignment("feature", name, "named like a protein")
-        is_count_like = values.is_integral and values.distinct_count <= 50
-        if is_between and values.maximum <= 3 * self._maximum and not is_count_like:
-            return Assignment("feature", name, "between known markers, with similar values")
-        return Assignment("unknown", name, "unknown name")
+            return Assignment("feature", name, "variable of the matrix")
+        if self._has_codes(item.values):
+            return Assignment("annotation", name, "integers among fractional intensities")
+        return Assignment("unknown", name, "not in the marker table")
 
 
 def describe_measurement(column: Column) -> dict[str, str]:
@@ -484,18 +341,10 @@ def _select_measurements(
         if selected and assignments[selected[0]].role == "feature":
             selections.append(selected)
         for index in set(indices) - set(selected):
-            assignments[index] = Assignment("ignore", candidates[index].column.label, "other measurement")
+            assignments[index] = Assignment("ignore", candidates[index].column.label, _OTHER_MEASUREMENT)
     if compartment and not selections:
         raise InputError(f"it has no measurements of the compartment {compartment!r}")
     return selections
-
-
-def _resolve_unlisted_symbols(assignments: list[Assignment]) -> None:
-    """A symbol of no gene, such as ERTR7, is a marker if it lies between two markers, known or not."""
-    indices = [index for index, item in enumerate(assignments) if item.role == "feature"]
-    for index in range(indices[0], indices[-1]) if indices else ():
-        if assignments[index].reason == _UNLISTED_SYMBOL_REASON:
-            assignments[index] = Assignment("feature", assignments[index].name, "named like a protein")
 
 
 def _resolve_repetitions(
@@ -511,7 +360,29 @@ def _resolve_repetitions(
             if len(plain) != 1:
                 assignments[index] = Assignment("unknown", assignments[index].name, "several columns for one marker")
             elif index != plain[0]:
-                assignments[index] = Assignment("ignore", candidates[index].column.label, "other measurement")
+                assignments[index] = Assignment("ignore", candidates[index].column.label, _OTHER_MEASUREMENT)
+
+
+def _resolve_copies(candidates: Sequence[_Candidate], assignments: list[Assignment]) -> None:
+    """Ignore an unlisted marker's columns that extend its name as the known markers' unused ones do: "NAME_lag"."""
+    known = [(item, assignment) for item, assignment in zip(candidates, assignments, strict=True) if item.is_known]
+    used_labels = {item.channel.marker: item.column.label for item, (role, _, _) in known if role == "feature"}
+    templates = Counter(
+        item.column.label.partition(label)[::2]
+        for item, (_, _, reason) in known
+        if reason == _OTHER_MEASUREMENT
+        and (label := used_labels.get(item.channel.marker))
+        and label in item.column.label
+    )
+    copies = {
+        prefix + item.column.label + suffix
+        for (prefix, suffix), count in templates.items()
+        for item, (role, _, _) in zip(candidates, assignments, strict=True)
+        if count >= MIN_FAMILY_SIZE and role in ("feature", "unknown") and (prefix or suffix)
+    }
+    for index, item in enumerate(candidates):
+        if not item.is_known and item.column.label in copies:
+            assignments[index] = Assignment("ignore", item.column.label, _OTHER_MEASUREMENT)
 
 
 def _resolve_barcodes(candidates: Sequence[_Candidate], assignments: list[Assignment], indices: list[int]) -> None:
@@ -552,13 +423,13 @@ def classify_markers(
         if item.column.label == "AR" and any(is_annotation_name(n.column.label) for n in neighbors if n is not item):
             item.is_known = sum(neighbor.is_known for neighbor in neighbors) > 1
     panel = _Panel(candidates, is_table)
-    assignments = [panel.assign_role(position, item) for position, item in enumerate(candidates)]
-    _resolve_unlisted_symbols(assignments)
+    assignments = [panel.assign_role(item) for item in candidates]
     for item, assignment in zip(candidates, assignments, strict=True):
         if assignment.name == item.column.label:  # Its qualifiers, if any, are part of its name.
             item.measurement = Measurement(assignment.name)
     selections = _select_measurements(candidates, assignments, compartment)
     _resolve_repetitions(candidates, assignments, selections)
+    _resolve_copies(candidates, assignments)
     for indices in selections:
         _resolve_barcodes(candidates, assignments, indices)
     selected = (item for item, assignment in zip(candidates, assignments, strict=True) if assignment.role == "feature")

@@ -42,7 +42,8 @@ class _Evidence(NamedTuple):
 
 
 _RUN_EVIDENCE = (_Evidence(2, 0.95), _Evidence(3, 0.7), _Evidence(4, 0.2, 0.6, 0.85))
-_ANNOTATION_EVIDENCE = (*_RUN_EVIDENCE, _Evidence(4, _MIN_REPORTED_DETECTION_RATE, 0.6, 0.85))
+_ANNOTATION_EVIDENCE = (_Evidence(1, 0.75, 0), _Evidence(3, 0.5, 0), _Evidence(4, 0.1, 0.6, 0.85))
+"""A named batch that lacks a common marker need not resemble the others. Real images lacked two at 0.63."""
 _JOINT_EVIDENCE = (_Evidence(3, 0.95),)
 _SPARSE_JOINT_EVIDENCE = (_Evidence(4, 0.2, 0.8, 0.9),)
 
@@ -60,13 +61,6 @@ class Detection(NamedTuple):
             if min(count, total_count - count) >= min_cell_count:
                 yield nonzero_counts / count, (nonzero_totals - nonzero_counts) / (total_count - count)
 
-    def find_zero_markers(self) -> list[int]:
-        """Return the markers that a batch lacks although most other cells have them."""
-        is_zero = np.zeros(self.nonzero_counts.shape[1], bool)
-        for member_rates, other_rates in self.compare_batches(_MIN_SMALL_BATCH_SIZE):
-            is_zero |= (member_rates == 0) & (other_rates > 0.5)
-        return np.flatnonzero(is_zero).tolist()
-
 
 def _count_detections(batches: Iterable[Array]) -> Detection:
     """Each of `batches` is a mask of the zeros in some cells."""
@@ -77,12 +71,6 @@ def _count_detections(batches: Iterable[Array]) -> Detection:
 def _sample_zeros(matrix: Matrix, block_size: int) -> Array:
     is_zero: Array = np.concatenate(list(map(densify, sample_blocks(matrix, block_size)))) == 0
     return is_zero[~is_zero.all(axis=1)]
-
-
-def measure_detection(matrix: Matrix, files: Iterable[range]) -> Detection:
-    """Count the nonzero values in a sample of each of `files`, which are rows of `matrix`."""
-    subsets = (RowSubset(matrix, np.arange(rows.start, rows.stop)) for rows in files if rows)
-    return _count_detections(_sample_zeros(subset, _FILE_BLOCK_SIZE) for subset in subsets)
 
 
 def _find_zero_runs(is_zero: Array, min_length: int) -> Array:
@@ -171,7 +159,7 @@ def _compare_annotated_batches(matrix: Matrix, marker_count: int, annotations: I
     blocks = (densify(block) != 0 for block in read_blocks(matrix, marker_count))
     parts = [(np.packbits(is_detected, axis=1), is_detected.sum(axis=1)) for is_detected in blocks]
     bits, detected_counts = map(np.concatenate, zip(*parts, strict=True))
-    if np.count_nonzero((detected_counts > 0) & (detected_counts < marker_count - 1)) < _MIN_CELL_COUNT:
+    if np.count_nonzero((detected_counts > 0) & (detected_counts < marker_count)) < _MIN_CELL_COUNT:
         return set()
     bits = bits[detected_counts > 0]
     markers: set[int] = set()
@@ -190,14 +178,16 @@ def _compare_annotated_batches(matrix: Matrix, marker_count: int, annotations: I
     return markers
 
 
-def find_unmeasured_markers(matrix: Matrix, files: Detection, annotations: Iterable[Array]) -> list[int]:
+def find_unmeasured_markers(matrix: Matrix, files: Iterable[range], annotations: Iterable[Array]) -> list[int]:
     """Return the columns that are zero throughout a file, a batch, consecutive rows, or rows with the same zeros.
 
     Each of `annotations` has the code of each row's batch.
     """
     is_zero = _sample_zeros(matrix, _SAMPLE_BLOCK_SIZE)
     min_count = min(_MIN_CELL_COUNT, max(_MIN_SMALL_BATCH_SIZE, len(is_zero) // 10))
-    markers = _find_absent_markers(files, _MIN_SMALL_BATCH_SIZE, _RUN_EVIDENCE)
+    subsets = (RowSubset(matrix, np.arange(rows.start, rows.stop)) for rows in files if rows)
+    detection = _count_detections(_sample_zeros(subset, _FILE_BLOCK_SIZE) for subset in subsets)
+    markers = _find_absent_markers(detection, _MIN_SMALL_BATCH_SIZE, _ANNOTATION_EVIDENCE)
     markers |= _compare_annotated_batches(matrix, is_zero.shape[1], annotations)
     for column in is_zero.T:
         for is_member, evidence in (

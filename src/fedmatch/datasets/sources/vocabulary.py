@@ -15,8 +15,8 @@ _ANNOTATION_WORD = re.compile(
     r"homogeneity|contrast|correlation|completeness|thickness|surface|"
     # Position and neighbourhood
     r"centroid|position|location|coords?|coordinates?|bbox|bounding|spatial|pixels?|px|voxels?|[xyz](min|max)|"
-    r"distances?|dist|neighbou?rs?|neighbou?rhoods?|niche|nearest|delaunay|voronoi|smoothed|density|touching|border|"
-    r"image(row|col)|depth|"
+    r"distances?|dist|proximity|neighbou?rs?|neighbou?rhoods?|niche|nearest|delaunay|voronoi|smoothed|density|touching|"
+    r"border|image(row|col)|depth|"
     # Identifiers and experimental design
     r"ids?|idx|index|number|num|uuid|cellid|imageid|objectid|sampleid|unnamed|parent|children|metadata|ident|"
     r"samples?|patients?|donors?|subjects?|individual|participant|animal|specimen|biopsy|case|cohort|batch|slide|"
@@ -160,7 +160,7 @@ def has_unknown_word(name: str) -> bool:
 
 def is_annotation_among_genes(name: str, is_table: bool = True) -> bool:
     """Stricter than `is_annotation_name`, because many gene symbols are short words."""
-    if is_table and re.fullmatch(r"\.\.\.\d+|X\.\d+", name):  # R's names for unnamed columns, such as row numbers.
+    if is_table and re.fullmatch(r"\.\.\.\d+|X\.\d+|V1", name):  # R's names for unnamed columns, such as row numbers.
         return True
     if re.fullmatch(
         r"[A-Z][A-Za-z]*\d[A-Za-z\d.-]*|[A-Z][A-Za-z]{1,2}(?<!FOV)(?<!ROI)(?<!ID)(?i:(?<!age)(?<!sex)(?<!day))", name
@@ -181,11 +181,6 @@ def find_axis_homonyms(names: Sequence[str]) -> set[str]:
     axes = {match[0]: (match[1], int(match[2])) for match in matches if match}
     stems = {stem for stem, number in axes.values() if number in (0, 2) and (stem, 1) in axes.values()}
     return {name for name, (stem, _) in axes.items() if stem not in stems}
-
-
-def is_cell_type_name(name: str) -> bool:
-    """Whether only its last word, "cells", makes `name` that of an annotation."""
-    return split_words(name)[-1:] == ["cells"] and not _has_annotation_word(name)
 
 
 def is_control_probe(name: str) -> bool:
