@@ -211,3 +211,11 @@ def test_ambiguous_scale_names_only_the_parameter(objects):
     protein.X = np.vstack([protein.X[:1000], np.log1p(protein.X[1000:])])
     with pytest.raises(InputError, match=r'pass protein_scale="\w+"\. [^-]*(z-scored[^-]*)*$'):
         fedmatch.match(protein, rna)
+
+
+def test_unknown_column_names_the_parameters(objects):
+    protein, rna = objects
+    protein.X = protein.X + 0.5
+    protein.var_names = [*protein.var_names[:-2], "Area", "wobble"]
+    with pytest.raises(InputError, match=r"are markers: .*'wobble'.*\. Pass keep_features for a marker"):
+        fedmatch.match(protein, rna)

@@ -145,6 +145,7 @@ def match(
     """
     # `annotate` needs neither the readers nor the method, which take seconds to import.
     from fedmatch.datasets.sources.anndata_objects import write_input
+    from fedmatch.datasets.sources.panel import PanelRequiredError
     from fedmatch.deploy.in_process import match_in_process
 
     objects: dict[Side, anndata.AnnData] = {"protein": protein, "rna": rna}
@@ -205,6 +206,8 @@ def match(
         except (InputError, RunError) as error:
             names = _PARAMETER_NAMES | {str(paths[side]): f"the {side} AnnData" for side in SIDES}
             message = re.sub("|".join(map(re.escape, names)), lambda found: names[found[0]], str(error))
+            if isinstance(error, PanelRequiredError):
+                message += ". Pass keep_features for a marker, and else drop_features"
             raise (RunError if isinstance(error, RunError) else InputError)(message) from None
     if summary.warning:
         warnings.warn(summary.warning, stacklevel=2)

@@ -19,6 +19,8 @@ from fedmatch.errors import InputError, convert_read_error
 
 MISSING_VALUES = ("", "NA", "N/A", "n/a", "#N/A", "NaN", "nan", "NULL", "null")
 """What R, pandas, databases and spreadsheets write for an empty field."""
+NO_BREAK_SPACE = "\N{NO-BREAK SPACE}"
+"""Text that is pasted into a spreadsheet has it in place of a space."""
 _DELIMITERS = ",\t;|"
 _SAMPLE_ROW_COUNT = 200
 _ENCODING_SAMPLE_BYTES = 2**16
@@ -148,4 +150,5 @@ def read_records(path: Path, required_columns: Collection[str]) -> Iterator[tupl
             continue
         if any(fields[len(names) :]):
             raise InputError(f"{path}, line {line_number}: {len(fields)} fields, but the header has {len(names)}")
-        yield line_number, {name: field for name, field in zip_longest(names, fields, fillvalue="") if name}
+        items = zip_longest(names, fields, fillvalue="")
+        yield line_number, {name: field.replace(NO_BREAK_SPACE, " ") for name, field in items if name}

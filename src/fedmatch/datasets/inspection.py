@@ -11,7 +11,7 @@ from fedmatch.datasets.options import PrepareOptions
 from fedmatch.datasets.sources.base import SourceOptions, ValueScale
 from fedmatch.datasets.sources.checks import EmptyDropletsError
 from fedmatch.datasets.sources.formats import open_source
-from fedmatch.datasets.sources.panel import ColumnReport
+from fedmatch.datasets.sources.panel import ColumnReport, PanelRequiredError
 from fedmatch.datasets.sources.scale import AmbiguousScaleError, infer_value_scale
 from fedmatch.errors import InputError
 from fedmatch.links.channels import identify_channels
@@ -60,6 +60,8 @@ def read_source_names(
             raise
         raise InputError(str(error).rpartition(", or pass")[0]) from error
     except InputError as error:
+        if options.side == "rna" and isinstance(error, PanelRequiredError):  # --panel applies to the protein file.
+            raise InputError(f"{error}. Pass --rna-keep-feature for a gene, and else --rna-drop-feature") from error
         if options.side == "rna":
             error.args = (re.sub(r"--(?=(drop|keep)-feature)", "--rna-", str(error)),)
         raise

@@ -5,6 +5,7 @@ import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet
 import pytest
+from msgspec.structs import replace
 
 from fedmatch.datasets.sources.base import Exclusion
 from fedmatch.datasets.sources.donor_values import check_spellings
@@ -182,3 +183,24 @@ def test_imputed_columns_alone_are_read_only_as_genes_or_on_request(tmp_path):
         read_contents(path, "protein")
     assert read_contents(path, "protein", keep_features=("imputed_*",))["features"] == IMPUTED_NAMES
     assert read_contents(path, "rna")["features"] == IMPUTED_NAMES
+
+
+def test_text_keeps_its_own_quotes(tmp_path):
+    names = [f'cell "{index}"' for index in ROWS]
+    path = write_table(tmp_path, VALUES.assign(cell_id=names))
+    with open_files([path]) as source:
+        assert source.read_cell_names().to_pylist() == names
+        stored = replace(source.get_interpretation(), file_choices=({},))
+    with open_files([path], stored=stored) as source:  # As release 0.4.0 read it.
+        assert source.read_cell_names().to_pylist() == [name.rstrip('"') for name in names]
+    path.write_text('CD3, CD4, cell_id\n1.5, 2, "a b"\n2.5, 3, c\n')
+    assert read_contents(path)["names"] == ["a b", "c"]
+
+
+def test_no_break_space_is_a_space(tmp_path):
+    table = VALUES.assign(
+        label=["T cell", "T\N{NO-BREAK SPACE}cell"] * 200, **{"Dye\N{NO-BREAK SPACE}A": VALUES["CD3"]}
+    )
+    (tmp_path / "panel.csv").write_text("column,role,marker\nDye A,marker,Opal\N{NO-BREAK SPACE}520\n", "utf-8")
+    with open_files([write_table(tmp_path, table)], panel=read_panel(tmp_path / "panel.csv")) as source:
+        assert (source.feature_names[-1], list(source.read_column("label").categories)) == ("Opal 520", ["T cell"])

@@ -22,6 +22,7 @@ from fedmatch.datasets.sources.matrices import Matrix, TemporaryDenseMatrix
 from fedmatch.datasets.sources.vocabulary import find_id_columns
 from fedmatch.delimited import (
     MISSING_VALUES,
+    NO_BREAK_SPACE,
     Layout,
     Row,
     detect_layout,
@@ -401,16 +402,20 @@ class TextTable(CellTable):
                 ) as reader,
             ):
                 for batch in reader:
-                    yield {index: _clean_text(batch[str(index)]) for index in column_types}
+                    yield {index: self._clean_text(batch[str(index)]) for index in column_types}
         except pa.ArrowInvalid as error:
             message = re.sub(
                 r"CSV column #(\d+)", lambda match: f"column {self.columns[int(match[1])].name!r}", str(error)
             )
             raise InputError(message) from error
 
-
-def _clean_text(values: pa.Array) -> pa.Array:
-    if values.type != pa.string():
-        return values
-    values = pc.utf8_trim(values, ' \t"\N{NO-BREAK SPACE}')
-    return pc.if_else(pc.is_in(values, pa.array(MISSING_VALUES)), None, values)
+    def _clean_text(self, values: pa.Array) -> pa.Array:
+        if values.type != pa.string():
+            return values
+        if self.context.has_current_rules:
+            # Arrow keeps the quotes of a field that starts with a space.
+            values = pc.replace_substring_regex(values, r'^[ \t]+"(.*)"\s*$', r"\1")
+            values = pc.utf8_trim(pc.replace_substring(values, NO_BREAK_SPACE, " "), " \t")
+        else:
+            values = pc.utf8_trim(values, f' \t"{NO_BREAK_SPACE}')
+        return pc.if_else(pc.is_in(values, pa.array(MISSING_VALUES)), None, values)

@@ -27,6 +27,7 @@ from fedmatch.datasets.sources.vocabulary import (
     is_annotation_among_genes,
     is_annotation_name,
 )
+from fedmatch.delimited import NO_BREAK_SPACE
 from fedmatch.errors import InputError
 from fedmatch.links.channels import identify_channels
 from fedmatch.links.measurements import parse_header
@@ -226,8 +227,9 @@ def find_columns(pattern: str, columns: Sequence[Column], assignments: Sequence[
 
 
 def index_panel_names(keys: Sequence[str]) -> dict[str, int]:
-    """Return the index of each of `keys` by its spelling in a panel file, which keeps no surrounding whitespace."""
-    return {key.strip(): index for index, key in enumerate(keys)} | {key: index for index, key in enumerate(keys)}
+    """Return the index of each of `keys` by its spelling in a panel file, which keeps only inner, plain spaces."""
+    indices = {key: index for index, key in enumerate(keys)}
+    return {key.replace(NO_BREAK_SPACE, " ").strip(): index for key, index in indices.items()} | indices
 
 
 def _apply_options(columns: Sequence[Column], assignments: list[Assignment], options: SourceOptions) -> None:

@@ -348,7 +348,8 @@ class FileSource(CellSource):
         names, options = self.read_cell_names(), SourceOptions(decimal_mark=context.options.decimal_mark)
         with _report_errors(path):
             self._states.check_unchanged(path)
-            if not isinstance(table := open_file(path, context._replace(options=options, choices={})), CellTable):
+            table = open_file(path, context._replace(options=options, choices=dict(CURRENT_RULES)))
+            if not isinstance(table, CellTable):
                 raise InputError("the cell metadata must be a CSV, TSV or Parquet table")
             self._metadata = CellMetadata(table, names)
         self.column_names = tuple(dict.fromkeys([*self.column_names, *self._metadata.columns]))

@@ -60,7 +60,7 @@ def _find_unlike_columns(values: Array) -> tuple[Array, Array]:
     def select_rare(is_selected: Array, is_possible: Array) -> Array:
         return is_tested & is_selected & (4 * np.count_nonzero(is_tested & is_possible) < np.count_nonzero(is_tested))
 
-    is_signed = (values < 0).any(axis=0)
+    is_signed = values.min(axis=0) < 0
     is_impossible = (
         select_rare(is_signed, is_signed)
         | select_rare(fraction_shares > 0.5, fraction_shares > 0)
