@@ -45,6 +45,18 @@ class Overlap(NamedTuple):
     def common_lineages(self) -> tuple[str, ...]:
         return tuple(name for name in self.sites["protein"].lineages if name in self.sites["rna"].lineages)
 
+    def find_rare_counterparts(self, side: Side, min_ratio: float) -> dict[str, float]:
+        """Return the shares of `side` in the common lineages that are `min_ratio` times rarer at the partner.
+
+        A lineage without any meta-cell there is not rare: the partner may hold it among its unknown ones.
+        """
+        shares, partner_shares = self.sites[side].shares, self.sites[PARTNER_SIDES[side]].shares
+        return {
+            name: shares[name]
+            for name in self.common_lineages
+            if 0 < min_ratio * partner_shares.get(name, 0) <= shares.get(name, 0)
+        }
+
     def get_excluded_shares(self, side: Side) -> dict[str, float]:
         """Return what the run leaves out of the meta-cells that the filter of `side` selects, as far as it is known."""
         site = self.sites[side]

@@ -74,6 +74,12 @@ class MethodParameters:
     # Lineages; see journal/method-lineages.md
     max_unshared_share: float = 0.1
     """From this share of meta-cells without a lineage at the partner on, an undeclared run is inconclusive."""
+    trace_ratio: float = 12
+    """A lineage that is this many times rarer at the partner counts towards that share. Real pairs have up to 7.4."""
+    rare_ratio: float = 6
+    rare_doubtful_support: float = 0.82
+    """Replaces `doubtful_support` for a lineage that is `rare_ratio` times rarer at the partner. Doublets and spillover
+    imitate so few cells, but mostly with a lower support."""
     max_unchecked_share: float = 0.35
     """An undeclared run warns if more of a site's meta-cells are unknown. Real images have up to 0.25."""
     max_unconfirmed_share: float = 0.25

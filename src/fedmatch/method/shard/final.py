@@ -6,6 +6,8 @@ from fedmatch.arrays import Array, Arrays
 from fedmatch.assignment.solver import UNIT, VECTOR_NORM, Assignment, find_best_dots, solve_assignment
 from fedmatch.assignment.tasks import ScanPool
 from fedmatch.errors import InputError
+from fedmatch.lineages.names import FULL_MASK, encode_lineages
+from fedmatch.lineages.overlap import Overlap
 from fedmatch.method.directions import decode_directions
 from fedmatch.method.parameters import METHOD
 from fedmatch.method.populations import (
@@ -22,7 +24,7 @@ from fedmatch.method.shard.selection import measure_offers
 from fedmatch.method.wire import FRACTION_SCALE, decode_values, encode_indices, encode_values
 from fedmatch.numerics.elementary import compute_sigmoid
 from fedmatch.numerics.vectors import compute_mean, normalize_rows
-from fedmatch.protocol.spec import SIDES
+from fedmatch.protocol.spec import SIDES, Side
 
 _DIMENSION = 16
 """Cells choose among the pairs with all components, so the assignment needs only the leading ones."""
@@ -45,9 +47,15 @@ def _assign_rows(protein: Array, rna: Array, pool: ScanPool | None) -> Assignmen
     return solve_assignment(protein, rna, threshold, pool=pool)
 
 
-def _measure_doubt(support: Array, is_matched: Array, limit: float) -> float:
-    """Return the share of the selected meta-cells that are matched with a support under about `limit`."""
-    return compute_mean(is_matched * compute_sigmoid((limit - support) / _DOUBT_WIDTH))
+def _measure_doubt(support: Array, is_matched: Array, limits: Array) -> float:
+    """Return the share of the selected meta-cells that are matched with a support under about their `limits`."""
+    return compute_mean(is_matched * compute_sigmoid((limits - support) / _DOUBT_WIDTH))
+
+
+def _find_rare_rows(masks: Array, overlap: Overlap, side: Side) -> Array:
+    """Return whether each meta-cell may be of a lineage that is rare at the partner."""
+    rare = encode_lineages(overlap.find_rare_counterparts(side, METHOD.rare_ratio))
+    return (masks & rare > 0) & (masks != FULL_MASK)
 
 
 def _decode_summary(summary: Arrays, link_count: int) -> tuple[Populations, Array]:
@@ -69,7 +77,7 @@ def _describe_populations(own: Populations, partner: Populations, agreement: Arr
     }
 
 
-def match_all_metacells(summaries: list[Arrays], is_declared: bool, pool: ScanPool | None) -> Matching:
+def match_all_metacells(summaries: list[Arrays], overlap: Overlap, pool: ScanPool | None) -> Matching:
     agreement = decode_values(summaries[0]["link_agreement"], FRACTION_SCALE)
     populations, directions = zip(*(_decode_summary(summary, len(agreement)) for summary in summaries), strict=True)
     metrics: Metrics = {
@@ -80,17 +88,19 @@ def match_all_metacells(summaries: list[Arrays], is_declared: bool, pool: ScanPo
     supports, is_matched, vectors, doubts = [], [], [], []
     for index, side in enumerate(SIDES):
         summary, own, partner = summaries[index], populations[index], populations[1 - index]
-        supports.append(estimate_support(own, partner, agreement, is_declared and bool(summary["lineages"].any())))
+        masks, is_selected = summary["lineages"], summary["direction_peaks"] > 0
+        supports.append(estimate_support(own, partner, agreement, overlap.is_declared and bool(masks.any())))
         is_matched.append((supports[-1] >= METHOD.min_support) & find_selected_partners(own, partner, agreement))
         vectors.append(directions[index][:, :_DIMENSION] * is_matched[-1][summary["populations"], None])
-        selected = summary["populations"][summary["direction_peaks"] > 0]
+        selected = summary["populations"][is_selected]
         is_supported = supports[-1][selected] >= METHOD.min_support
         metrics[f"{side}_unmatched_counts"] = [
             len(selected),
             int(np.count_nonzero(~is_supported)),
             int(np.count_nonzero(is_supported & ~is_matched[-1][selected])),
         ]
-        doubts.append(_measure_doubt(supports[-1][selected], is_matched[-1][selected], limit))
+        limits = np.where(_find_rare_rows(masks[is_selected], overlap, side), METHOD.rare_doubtful_support, limit)
+        doubts.append(_measure_doubt(supports[-1][selected], is_matched[-1][selected], limits.astype(np.float32)))
         description = _describe_populations(own, partner, agreement) | {
             "support": supports[-1],
             "matched": is_matched[-1],

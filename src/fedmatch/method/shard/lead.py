@@ -54,7 +54,7 @@ def solve_round(
         link_test = LinkTest(*(value for name in _LINK_TEST_METRICS for value in first_metrics[name]))
     is_last = round_index == FINAL_ROUND_INDEX
     if is_last:
-        matching = match_all_metacells(summaries, overlap.is_declared, pool)
+        matching = match_all_metacells(summaries, overlap, pool)
     else:
         matching = match_samples(summaries, parameters, round_index, pool)
     evidence = overlap, link_test, matching.pair_count, matching.doubtful_shares

@@ -89,10 +89,11 @@ def find_doubtful_overlap(overlap: Overlap) -> Doubt | None:
 def _find_lineage_doubt(overlap: Overlap) -> Doubt | None:
     for side, site in overlap.sites.items():
         partner = PARTNER_SIDES[side]
-        if not overlap.is_declared and (share := sum(site.unshared.values())) >= METHOD.max_unshared_share:
+        unshared = site.unshared | overlap.find_rare_counterparts(side, METHOD.trace_ratio)
+        if not overlap.is_declared and (share := sum(unshared.values())) >= METHOD.max_unshared_share:
             return Doubt(
-                f"{share:.0%} of the {side} meta-cells have no lineage that was found in the {partner} dataset (under "
-                f"{METHOD.max_unshared_share:.0%} passes); they seem to be {', '.join(site.unshared)}",
+                f"{share:.0%} of the {side} meta-cells have no lineage of which the {partner} dataset has more than "
+                f"traces (under {METHOD.max_unshared_share:.0%} passes); they seem to be {', '.join(unshared)}",
                 DECLARATION_ADVICE,
             )
         missing = [name for name in site.lineages if name not in overlap.common_lineages]

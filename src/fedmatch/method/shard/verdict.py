@@ -7,7 +7,7 @@ from fedmatch.method.parameters import METHOD
 from fedmatch.method.shard.link_test import LinkTest
 from fedmatch.method.shard.matching import Doubt
 from fedmatch.method.shard.overlap import DECLARATION_ADVICE, find_doubtful_overlap, find_skipped_check
-from fedmatch.protocol.spec import SIDES
+from fedmatch.protocol.spec import PARTNER_SIDES, SIDES
 
 _SEPARATOR = ". Also, "
 _OVERRIDE = "--accept-inconclusive returns the matching anyway"
@@ -35,15 +35,20 @@ def _find_doubtful_links(link_test: LinkTest) -> Doubt | None:
     return None
 
 
-def _find_doubtful_support(doubtful_shares: tuple[float, float], is_declared: bool) -> Doubt | None:
+def _find_doubtful_support(doubtful_shares: tuple[float, float], overlap: Overlap) -> Doubt | None:
     share, side = max(zip(doubtful_shares, SIDES, strict=True))
     if share <= METHOD.max_doubtful_share:
         return None
-    return Doubt(
+    cause = (
         f"about {share:.0%} of the {side} cells may be of populations that the other site lacks (at most "
-        f"{METHOD.max_doubtful_share:.0%} passes)",
-        _FILTER_ADVICE if is_declared else DECLARATION_ADVICE,
+        f"{METHOD.max_doubtful_share:.0%} passes)"
     )
+    remedy = _FILTER_ADVICE
+    if names := ", ".join(overlap.find_rare_counterparts(side, METHOD.rare_ratio)):
+        partner = PARTNER_SIDES[side]
+        cause += f"; the {partner} dataset shares so few {names} cells that doublets or spillover could imitate them"
+        remedy = f"If the {partner} source has only traces of a lineage, remove that lineage from its declaration"
+    return Doubt(cause, remedy if overlap.is_declared else DECLARATION_ADVICE)
 
 
 def decide_verdict(
@@ -57,7 +62,7 @@ def decide_verdict(
     if pair_count == 0:
         return Verdict("no population of one site has a counterpart at the other, so nothing can be matched")
     # Missing lineages make links disagree, and wrong feature names make lineages seem missing, so both are reported.
-    matching_doubt = _find_doubtful_links(link_test) or _find_doubtful_support(doubtful_shares, overlap.is_declared)
+    matching_doubt = _find_doubtful_links(link_test) or _find_doubtful_support(doubtful_shares, overlap)
     doubts = [doubt for doubt in (find_doubtful_overlap(overlap), matching_doubt) if doubt]
     causes, remedy = [doubt.cause for doubt in doubts], ". ".join(doubt.remedy for doubt in doubts)
     if doubts and not accept_inconclusive:
