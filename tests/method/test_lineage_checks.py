@@ -43,12 +43,12 @@ def test_a_missing_lineage_without_any_marker_makes_the_run_inconclusive(tissues
     assert "the rna dataset does not share epithelial, and the protein dataset has no features" in report.failure
 
 
-def test_a_missing_lineage_whose_marker_is_dim_stays_unmatched(tissues):
+def test_a_missing_lineage_with_only_a_marker_of_some_subtypes_makes_the_run_inconclusive(tissues):
     protein = tissues.prepare_tissue("mibi_breast", "protein", TUMOUR, remove_keratins)  # It keeps CD138.
     rna = tissues.prepare_tissue("mibi_breast", "rna", BLOOD + STROMA, remove_epithelium)
-    run = match_tissues(protein, rna)
-    assert (compute_result(run, "protein")["pair"][protein.labels == "Tumour"] >= 0).mean() < 0.2
-    assert "epithelial" in str(read_overlap(run.reports[0].metrics).describe_exclusions(run.spec))
+    assert "epithelial" in protein.dataset.lineages.testable
+    (report,) = match_tissues(protein, rna).reports
+    assert "epithelial, and the protein dataset has no features that identify all of those cells" in report.failure
 
 
 def test_a_declared_lineage_that_only_doublets_show_makes_the_run_inconclusive(tissues):
@@ -264,9 +264,6 @@ def test_many_ambient_barcodes_do_not_disable_the_lineage_check(tissues):
     assert "of the protein meta-cells have no lineage" in str(match_tissues(protein, rna).reports[0].failure)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the meta-cells without a detected counterpart are under the limit"
-)
 def test_undeclared_tumour_is_not_matched_with_rna_that_lacks_it(tissues):
     def select_cells(cells):
         return cells[::4][~cells.obs["label"][::4].isin(EPITHELIAL_LABELS)]

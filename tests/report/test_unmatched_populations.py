@@ -40,6 +40,7 @@ def test_a_selection_that_is_mostly_of_a_missing_lineage_is_flagged_and_its_shar
         metrics[f"{side}_lineages"] = (1, True, True)
         metrics[f"{side}_lineage_shares"] = (0.9, *zeros, 0.1)
         metrics[f"{side}_lineage_unshared"] = (0, *zeros, 0.1)
+        metrics[f"{side}_lineage_local"] = metrics[f"{side}_lineage_exemption"] = (0,)
         metrics[f"{side}_lineage_unshared_selection"] = (0, *zeros, 0.8 if side == "protein" else 0.1)
     cell_filter = CellFilter("type", ("T",))
     assert summarize_filtered_run(metrics, protein_where=cell_filter).has_unmatched_selection

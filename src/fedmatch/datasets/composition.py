@@ -63,15 +63,21 @@ def _list_warnings(dataset: PreparedDataset, counts: Sequence[LineageCount]) -> 
     undeclared = [name for name in calls.detected if name not in declared]
     untestable = [name for name in declared if name not in calls.testable]
     undetected = [name for name in declared if name in calls.testable and name not in calls.detected]
+    sizes = {row.lineage: row.cell_count for row in counts}
     local = [row.lineage for row in counts if row.local_count and row.lineage in set(declared) - set(calls.shared)]
     findings = (
         (
             undeclared,
-            "detected but not declared: {}. If the data has such cells, declare them, "
-            "or they can be matched to another lineage",
+            "detected but not declared: {}. If the data has such cells, declare them, or they can be matched to "
+            "another lineage. Do not declare traces, such as doublets or cells that a sort has missed",
         ),
         (
-            undetected,
+            [f"{name} ({sizes[name]:,} cells)" for name in undetected if name in sizes],
+            "declared, but no more distinct than doublets or spillover can be: {}. If the data has no such cells, "
+            "remove the name, or a partner's cells of that lineage get wrong matches",
+        ),
+        (
+            [name for name in undetected if name not in sizes],
             "declared but not detected: {}. A rare or dim lineage can be missed; if the data has no such cells, "
             "remove the name, or a partner's cells of that lineage get wrong matches",
         ),

@@ -17,6 +17,7 @@ from fedmatch.datasets.options import PrepareOptions
 from fedmatch.datasets.sources.base import Interpretation, ValueScale
 from fedmatch.errors import InputError
 from fedmatch.lineages.stored import DatasetLineages
+from fedmatch.lineages.tables import find_partly_marked_lineages
 from fedmatch.protocol.spec import Side
 from fedmatch.storage.files import sync_path, write_file
 
@@ -162,6 +163,15 @@ class PreparedDataset:
     def shared_cell_count(self) -> int:
         """The cells of the shared meta-cells. Publishing `cell_count` would reveal the number of local cells."""
         return int(self.metacell_offsets[self.shared_metacell_count])
+
+    @property
+    def declared_lineages(self) -> tuple[str, ...] | None:
+        return self.options.lineages
+
+    @property
+    def partly_marked_lineages(self) -> tuple[str, ...]:
+        markers = self.feature_names if self.side == "protein" else ()
+        return find_partly_marked_lineages(markers, tuple(self.options.source.get_marker_genes().items()))
 
     def find_contributing_metacells(self) -> Array:
         """Return the int32 shared meta-cell of each input row; -1 for empty, duplicate and local cells."""

@@ -1,15 +1,16 @@
 """What a run's reports say about the lineages of its two datasets. Every share is of a site's shared meta-cells."""
 
 from collections.abc import Mapping, Sequence
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 from fedmatch.lineages.names import CALL_NAMES, LINEAGES, decode_lineages
 from fedmatch.protocol.spec import PARTNER_SIDES, SIDES, Side, Spec
 
-_METRIC_NAMES = ("lineages", "lineage_shares", "lineage_unshared", "lineage_unshared_selection", "lineage_doubts")
-OVERLAP_METRICS = tuple(f"{side}_{name}" for side in SIDES for name in _METRIC_NAMES)
-_DOUBT_NAMES = ("inseparable", "unconfirmed", "omitted", "local")
-"""The masks of `lineage_doubts`. Reports of earlier algorithm versions have only the first ones."""
+_METRIC_NAMES = ("shares", "unshared", "unshared_selection", "doubts", "local", "exemption")
+OVERLAP_METRICS = tuple(
+    key for side in SIDES for key in (f"{side}_lineages", *(f"{side}_lineage_{name}" for name in _METRIC_NAMES))
+)
+"""A new value needs a new key, because the previous release unpacks each of those that it knows."""
 
 
 class SiteLineages(NamedTuple):
@@ -22,7 +23,7 @@ class SiteLineages(NamedTuple):
     unshared: dict[str, float]
     """The part of `shares` that has no lineage at the partner. A declared run leaves it out."""
     inseparable: tuple[str, ...] = ()
-    """The `lineages` that the partner lacks, and for which this dataset has no features."""
+    """The `lineages` that the partner lacks, and whose cells this dataset's features do not all identify."""
     unconfirmed: tuple[str, ...] = ()
     """The declared lineages without a distinct population. Unknown meta-cells may be of these."""
     omitted: tuple[str, ...] = ()
@@ -31,6 +32,8 @@ class SiteLineages(NamedTuple):
     """The declared lineages that the site's donor floor keeps local."""
     unshared_selection: dict[str, float] | None = None
     """`unshared` among the meta-cells that the site's filter selects. None before algorithm version 5."""
+    is_exempt: bool = False
+    """Whether the tables do not apply to the dataset: it is declared so, or it has no feature of any lineage."""
 
 
 class Overlap(NamedTuple):
@@ -45,7 +48,7 @@ class Overlap(NamedTuple):
     def common_lineages(self) -> tuple[str, ...]:
         return tuple(name for name in self.sites["protein"].lineages if name in self.sites["rna"].lineages)
 
-    def find_rare_counterparts(self, side: Side, min_ratio: float) -> dict[str, float]:
+    def find_rare_counterparts(self, side: Side, min_ratio: float, max_partner_share: float = 1) -> dict[str, float]:
         """Return the shares of `side` in the common lineages that are `min_ratio` times rarer at the partner.
 
         A lineage without any meta-cell there is not rare: the partner may hold it among its unknown ones.
@@ -54,7 +57,7 @@ class Overlap(NamedTuple):
         return {
             name: shares[name]
             for name in self.common_lineages
-            if 0 < min_ratio * partner_shares.get(name, 0) <= shares.get(name, 0)
+            if 0 < partner_shares.get(name, 0) <= min(shares.get(name, 0) / min_ratio, max_partner_share)
         }
 
     def get_excluded_shares(self, side: Side) -> dict[str, float]:
@@ -106,10 +109,17 @@ def read_overlap(metrics: Mapping[str, Sequence[float]]) -> Overlap | None:
     def read_site(side: Side) -> SiteLineages:
         mask, is_declared, is_callable = metrics[f"{side}_lineages"]
         shares = read_shares(f"{side}_lineage_shares"), read_shares(f"{side}_lineage_unshared")
-        masks = zip(_DOUBT_NAMES, metrics.get(f"{side}_lineage_doubts", ()), strict=False)
-        fields: dict[str, Any] = {name: decode_lineages(int(value)) for name, value in masks}
-        if (key := f"{side}_lineage_unshared_selection") in metrics:
-            fields["unshared_selection"] = read_shares(key)
-        return SiteLineages(decode_lineages(int(mask)), bool(is_declared), bool(is_callable), *shares, **fields)
+        doubts = metrics.get(f"{side}_lineage_doubts", (0, 0, 0))
+        inseparable, unconfirmed, omitted = (decode_lineages(int(value)) for value in doubts)
+        site = SiteLineages(
+            decode_lineages(int(mask)), bool(is_declared), bool(is_callable), *shares, inseparable, unconfirmed, omitted
+        )
+        if f"{side}_lineage_local" not in metrics:
+            return site
+        return site._replace(
+            local=decode_lineages(int(metrics[f"{side}_lineage_local"][0])),
+            unshared_selection=read_shares(f"{side}_lineage_unshared_selection"),
+            is_exempt=bool(metrics[f"{side}_lineage_exemption"][0]),
+        )
 
     return Overlap({side: read_site(side) for side in SIDES}) if "protein_lineages" in metrics else None

@@ -5,7 +5,7 @@ ensembl_ids.csv is from Ensembl release 100. It is separate from the link table,
 
 import csv
 from collections.abc import Mapping, Sequence
-from functools import cache
+from functools import cache, lru_cache
 from pathlib import Path
 from typing import NamedTuple
 
@@ -146,3 +146,13 @@ def find_markers(channel_names: Sequence[str], table: dict[str, tuple[str, ...]]
         lineage: [index for index, key in enumerate(keys) if key in map(_get_marker_key, markers)]
         for lineage, markers in table.items()
     }
+
+
+@lru_cache(256)
+def find_partly_marked_lineages(
+    channel_names: tuple[str, ...], marker_genes: tuple[tuple[str, tuple[str, ...]], ...]
+) -> tuple[str, ...]:
+    """Return the lineages for which a panel has a defining marker, but none that nearly all their cells have."""
+    names = resolve_marker_names(channel_names, dict(marker_genes))
+    defining, pan = (find_markers(names, table) for table in (DEFINING_MARKERS, PAN_MARKERS))
+    return tuple(lineage for lineage, channels in pan.items() if defining[lineage] and not channels)

@@ -18,18 +18,32 @@ class LineageHeader(NamedTuple):
     possible: int
     is_declared: int
     is_callable: int
-    untestable: int
-    """The part of `shared` for which the dataset has no features."""
+    unidentified: int
+    """The part of `shared` for which the dataset has no features, or only markers of some subtypes."""
     unconfirmed: int
     omitted: int
     local: int
+    is_exempt: int
+    """Whether the tables do not apply, so that a run may succeed without checking the lineages."""
 
 
-def create_header(lineages: DatasetLineages) -> LineageHeader:
-    masks = encode_lineages(lineages.shared), encode_lineages(lineages.possible)
-    untestable = masks[0] & ~encode_lineages(lineages.testable)
-    doubts = untestable, untestable | encode_lineages(lineages.unconfirmed), encode_lineages(lineages.omitted)
-    return LineageHeader(*masks, lineages.is_declared, lineages.is_callable, *doubts, encode_lineages(lineages.local))
+def create_header(
+    lineages: DatasetLineages, declaration: tuple[str, ...] | None, partly_marked: tuple[str, ...]
+) -> LineageHeader:
+    """`declaration` is empty for tissue outside the tables, and None if there is none."""
+    shared = encode_lineages(lineages.shared)
+    untestable = shared & ~encode_lineages(lineages.testable)
+    return LineageHeader(
+        shared=shared,
+        possible=encode_lineages(lineages.possible),
+        is_declared=lineages.is_declared,
+        is_callable=lineages.is_callable,
+        unidentified=untestable | shared & encode_lineages(partly_marked if lineages.is_declared else ()),
+        unconfirmed=untestable | encode_lineages(lineages.unconfirmed),
+        omitted=encode_lineages(lineages.omitted),
+        local=encode_lineages(lineages.local),
+        is_exempt=declaration == () or not lineages.testable,
+    )
 
 
 def encode_header(header: LineageHeader) -> Arrays:

@@ -76,12 +76,14 @@ class MethodParameters:
     """From this share of meta-cells without a lineage at the partner on, an undeclared run is inconclusive."""
     trace_ratio: float = 12
     """A lineage that is this many times rarer at the partner counts towards that share. Real pairs have up to 7.4."""
+    max_declared_trace_share: float = 0.05
+    """A declared lineage with more of the partner's meta-cells is not rare: a sorted file may match a whole one."""
     rare_ratio: float = 6
     rare_doubtful_support: float = 0.82
     """Replaces `doubtful_support` for a lineage that is `rare_ratio` times rarer at the partner. Doublets and spillover
     imitate so few cells, but mostly with a lower support."""
     max_unchecked_share: float = 0.35
-    """An undeclared run warns if more of a site's meta-cells are unknown. Real images have up to 0.25."""
+    """An undeclared run is inconclusive if more of a site's meta-cells are unknown. Real images have up to 0.25."""
     max_unconfirmed_share: float = 0.25
     """From this share of meta-cells whose lineage is unconfirmed at the partner on, a run is inconclusive."""
     confirming_share_ratio: float = 0.6

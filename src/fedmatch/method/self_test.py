@@ -16,7 +16,7 @@ from fedmatch.method.site.model import SiteModel
 from fedmatch.numerics.derived import SourceArrays, derive_arrays
 from fedmatch.protocol.spec import SIDES, Link, Parameters, Side, Spec
 
-_EXPECTED_DIGEST = "a1e8b06e3c404d09"
+_EXPECTED_DIGEST = "340c2a3322b9007b"
 _METACELL_COUNT, _TYPE_COUNT, _COMPONENT_COUNT = 120, 6, 20
 _FEATURES = tuple("abcdefghijkl")
 
@@ -63,6 +63,8 @@ def _create_dataset(side: Side) -> CalledDataset:
         feature_baselines=0 * ones,
         feature_factors=ones,
         lineages=DatasetLineages(names, names, True, True, names, LINEAGES),
+        declared_lineages=names,
+        partly_marked_lineages=(),
         metacell_lineages=lineages,
         metacell_lineage_masks=np.stack(LineageMasks(masks, masks, masks)),
         cell_lineage_masks=np.repeat(masks, 2),

@@ -20,6 +20,7 @@ from fedmatch.method.populations import (
     find_selected_partners,
 )
 from fedmatch.method.shard.matching import Matching, Metrics
+from fedmatch.method.shard.overlap import find_rare_lineages
 from fedmatch.method.shard.selection import measure_offers
 from fedmatch.method.wire import FRACTION_SCALE, decode_values, encode_indices, encode_values
 from fedmatch.numerics.elementary import compute_sigmoid
@@ -54,7 +55,7 @@ def _measure_doubt(support: Array, is_matched: Array, limits: Array) -> float:
 
 def _find_rare_rows(masks: Array, overlap: Overlap, side: Side) -> Array:
     """Return whether each meta-cell may be of a lineage that is rare at the partner."""
-    rare = encode_lineages(overlap.find_rare_counterparts(side, METHOD.rare_ratio))
+    rare = encode_lineages(find_rare_lineages(overlap, side))
     return (masks & rare > 0) & (masks != FULL_MASK)
 
 

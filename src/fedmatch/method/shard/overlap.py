@@ -26,7 +26,9 @@ def measure_overlap(summaries: list[Arrays]) -> Metrics:
         absent = ~decode_header(partner_summary).possible
         unconfirmed = header.unconfirmed | header.shared & int(pack_masks(counts[:UNKNOWN_INDEX] == 0))
         metrics |= {
-            f"{side}_lineage_doubts": [header.untestable & absent, unconfirmed, header.omitted, header.local],
+            f"{side}_lineage_doubts": [header.unidentified & absent, unconfirmed, header.omitted],
+            f"{side}_lineage_local": [header.local],
+            f"{side}_lineage_exemption": [header.is_exempt],
             f"{side}_lineages": [header.shared, header.is_declared, header.is_callable],
             f"{side}_lineage_shares": counts / counts.sum(),
             f"{side}_lineage_unshared": unshared_counts / counts.sum(),
@@ -57,6 +59,12 @@ def find_empty_overlap(summaries: list[Arrays], overlap: Overlap) -> str | None:
             shared = f"the protein dataset shares {protein}; the rna dataset {rna}"
             return "; ".join([f"{cause}, so nothing can be matched: {shared}", *_describe_local_lineages(overlap)])
     return None
+
+
+def find_rare_lineages(overlap: Overlap, side: Side) -> tuple[str, ...]:
+    """Return the lineages of `side` that need a high support, because the partner has few such meta-cells."""
+    max_partner_share = METHOD.max_declared_trace_share if overlap.is_declared else 1
+    return tuple(overlap.find_rare_counterparts(side, METHOD.rare_ratio, max_partner_share))
 
 
 def _find_unconfirmed_counterparts(overlap: Overlap, side: Side) -> Doubt | None:
@@ -111,11 +119,13 @@ def _find_lineage_doubt(overlap: Overlap) -> Doubt | None:
         if site.inseparable:
             return Doubt(
                 f"the {partner} dataset does not share {', '.join(site.inseparable)}, and the {side} dataset has no "
-                "features that identify those cells, so they cannot be left out",
+                "features that identify all of those cells, so they cannot be left out",
                 f"Remove any such cells from the {side} source, and their lineage from its declaration",
             )
         if doubt := _find_unconfirmed_counterparts(overlap, side):
             return doubt
+    if (cause := find_skipped_check(overlap)) and not any(site.is_exempt for site in overlap.sites.values()):
+        return Doubt(cause, f"{DECLARATION_ADVICE}. For tissue that those lineages do not describe, declare none")
     return None
 
 

@@ -6,7 +6,12 @@ from fedmatch.lineages.overlap import Overlap
 from fedmatch.method.parameters import METHOD
 from fedmatch.method.shard.link_test import LinkTest
 from fedmatch.method.shard.matching import Doubt
-from fedmatch.method.shard.overlap import DECLARATION_ADVICE, find_doubtful_overlap, find_skipped_check
+from fedmatch.method.shard.overlap import (
+    DECLARATION_ADVICE,
+    find_doubtful_overlap,
+    find_rare_lineages,
+    find_skipped_check,
+)
 from fedmatch.protocol.spec import PARTNER_SIDES, SIDES
 
 _SEPARATOR = ". Also, "
@@ -44,7 +49,7 @@ def _find_doubtful_support(doubtful_shares: tuple[float, float], overlap: Overla
         f"{METHOD.max_doubtful_share:.0%} passes)"
     )
     remedy = _FILTER_ADVICE
-    if names := ", ".join(overlap.find_rare_counterparts(side, METHOD.rare_ratio)):
+    if names := ", ".join(find_rare_lineages(overlap, side)):
         partner = PARTNER_SIDES[side]
         cause += f"; the {partner} dataset shares so few {names} cells that doublets or spillover could imitate them"
         remedy = f"If the {partner} source has only traces of a lineage, remove that lineage from its declaration"
@@ -67,6 +72,6 @@ def decide_verdict(
     causes, remedy = [doubt.cause for doubt in doubts], ". ".join(doubt.remedy for doubt in doubts)
     if doubts and not accept_inconclusive:
         return Verdict(f"the quality check is inconclusive: {_SEPARATOR.join(causes)}. {remedy}; {_OVERRIDE}")
-    if cause := _SEPARATOR.join(filter(None, (*causes, find_skipped_check(overlap)))):
+    if cause := _SEPARATOR.join(filter(None, dict.fromkeys((*causes, find_skipped_check(overlap))))):
         return Verdict(warning=f"The quality check is inconclusive: {cause}. Confirm the result with known biology.")
     return Verdict()

@@ -32,7 +32,8 @@ class LineageCalls:
             raise InputError(
                 "the dataset has no lineage calls, because an earlier version prepared it; prepare it again"
             )
-        self.header, self.masks = create_header(dataset.lineages), LineageMasks(*dataset.metacell_lineage_masks)
+        self.header = create_header(dataset.lineages, dataset.declared_lineages, dataset.partly_marked_lineages)
+        self.masks = LineageMasks(*dataset.metacell_lineage_masks)
         self.indices, self._shared_count = dataset.metacell_lineages, dataset.shared_metacell_count
         self._covered = encode_lineages(dataset.lineages.covered)
 

@@ -1,0 +1,109 @@
+"""Runs in which traces of a lineage, or dim markers, mislead the lineage calls."""
+
+import json
+import subprocess
+import sys
+
+import numpy as np
+import pytest
+
+from fedmatch.datasets.composition import compute_composition
+from fedmatch.lineages.tables import DEFINING_MARKERS, find_markers
+from tests.archives.previous_release import extract_previous_release
+from tests.method.harness import compute_result
+from tests.method.tissues import BLOOD, TUMOUR, match_tissues
+
+
+def has_prefix(cells, prefix):
+    return cells.obs["label"].str.startswith(prefix).to_numpy()
+
+
+def enrich_cells(prefix):
+    """Return an edit after which half of the cells have a label with `prefix`."""
+
+    def edit_cells(cells):
+        is_enriched = has_prefix(cells, prefix)
+        rate = is_enriched.sum() / (~is_enriched).sum()
+        return cells[is_enriched | (np.random.default_rng(0).random(len(cells)) < rate)]
+
+    return edit_cells
+
+
+def leave_doublets(prefix, share):
+    """Return an edit that removes the cells of a label with `prefix`, but merges some into `share` of the others."""
+
+    def edit_cells(cells):
+        generator, values = np.random.default_rng(0), cells.to_df().to_numpy(copy=True)
+        removed, kept = (np.flatnonzero(mask) for mask in (has_prefix(cells, prefix), ~has_prefix(cells, prefix)))
+        doublets = generator.choice(kept, round(share * len(kept)), replace=False)
+        values[doublets] = np.maximum(values[doublets], values[generator.choice(removed, len(doublets))])
+        cells.X = values
+        return cells[kept]
+
+    return edit_cells
+
+
+def test_doublets_of_a_declared_lineage_are_no_counterpart_for_half_of_the_partner(tissues):
+    protein = tissues.prepare_tissue("teaseq_shifted", "protein", BLOOD, leave_doublets("T", 0.01))
+    rna = tissues.prepare_tissue("teaseq_shifted", "rna", BLOOD)
+    failure = match_tissues(protein, rna).reports[-1].failure
+    assert "the protein dataset shares so few T cells that doublets or spillover could imitate them" in failure
+
+
+def test_an_undeclared_run_with_doublets_fails_and_the_declaration_leaves_their_lineage_unmatched(tissues):
+    def match_sites(protein_lineages, rna_lineages):
+        protein = tissues.prepare_tissue("cytof_blood", "protein", protein_lineages, enrich_cells("B"))
+        rna = tissues.prepare_tissue("cytof_blood", "rna", rna_lineages, leave_doublets("B", 0.03))
+        return protein, rna, match_tissues(protein, rna, tissues.read_links("cytof_blood"))
+
+    _, rna, run = match_sites(None, None)
+    assert "B" in rna.dataset.lineages.shared
+    assert "no lineage of which the rna dataset has more than traces" in run.reports[-1].failure
+    protein, _, run = match_sites(BLOOD, ("T", "NK", "myeloid"))
+    assert run.reports[-1].failure is None
+    assert (compute_result(run, "protein")["pair"][protein.labels == "B"] >= 0).mean() < 0.02
+
+
+def dim_panel(cells):
+    """Return `cells` with 3% of the signal of the lineages' markers, over the background of other cells."""
+    generator, values = np.random.default_rng(0), cells.to_df().to_numpy(copy=True)
+    for channel in set().union(*find_markers(list(cells.var_names), DEFINING_MARKERS).values()):
+        column = values[:, channel]
+        values[:, channel] = 0.03 * column + 0.97 * generator.choice(np.sort(column)[: len(column) // 2], len(column))
+    cells.X = values
+    return cells
+
+
+@pytest.mark.parametrize(("lineages", "has_failed"), [(None, True), ((), False), (BLOOD, False)])
+def test_a_run_whose_lineage_check_cannot_run_needs_a_declaration(tissues, lineages, has_failed):
+    protein = tissues.prepare_tissue("cytof_blood", "protein", lineages, dim_panel)
+    rna = tissues.prepare_tissue("cytof_blood", "rna", lineages)
+    report = match_tissues(protein, rna, tissues.read_links("cytof_blood")).reports[-1]
+    cause = "the lineage tables recognise too few protein meta-cells to check"
+    assert (report.failure is not None) == has_failed
+    assert (cause in (report.failure or report.warning or "")) == (lineages != BLOOD)
+
+
+def test_a_lineage_with_called_cells_is_not_reported_as_undetected(tissues):
+    dataset = tissues.prepare_tissue(
+        "mibi_breast", "protein", TUMOUR, lambda cells: cells[cells.obs["donor"].astype(str) == "14"]
+    ).dataset
+    composition = compute_composition(dataset)
+    (count,) = (row.cell_count for row in composition.counts if row.lineage == "T")
+    assert "T" not in dataset.lineages.detected
+    assert any(f"T ({count:,} cells)" in warning for warning in composition.warnings)
+    assert not any("not detected: T" in warning for warning in composition.warnings)
+
+
+def test_the_previous_release_reads_the_lineages_of_a_report(small_run, tmp_path):
+    program = "import json, sys; from fedmatch.lineages.overlap import *; print(read_overlap(json.load(sys.stdin)))"
+    output = subprocess.run(
+        [sys.executable, "-c", program],
+        input=json.dumps(small_run.reports[0].metrics),
+        env=extract_previous_release(tmp_path),
+        stdout=subprocess.PIPE,
+        text=True,
+        check=True,
+    ).stdout
+    assert "omitted=()" in output
+    assert "local=" not in output
