@@ -20,7 +20,6 @@ from fedmatch.protocol.messages import DatasetInfo
 from fedmatch.protocol.prefixes import expand_run_id
 from fedmatch.protocol.records import RUN_ID_PATTERN, RunCommand, RunRecord, RunRequest, Signed, compute_run_id
 from fedmatch.protocol.releases import ReleaseKind, ReleaseRequest, create_release_request
-from fedmatch.protocol.replies import merge_statuses
 from fedmatch.protocol.spec import (
     DEFAULT_SAMPLE_SIZE,
     MAX_FILTER_VALUE_COUNT,
@@ -30,13 +29,15 @@ from fedmatch.protocol.spec import (
     Side,
     Spec,
 )
-from fedmatch.transport.quorum_client import IncompleteListError, QuorumClient
+from fedmatch.replication.client import IncompleteListError, QuorumClient
+from fedmatch.replication.replies import merge_statuses
 from fedmatch.transport.servers import encode_request
 
 if TYPE_CHECKING:
     from fedmatch.links.resolve import ResolvedLinks
 
 Where = str | tuple[str, Iterable[object]]
+_Replies = dict[str, api.StatusReply]
 _MAX_INTEGER = 2**63 - 1
 _LONG_POLL_SECONDS = 1.5
 _MIN_POLL_SECONDS = 0.05
@@ -150,19 +151,30 @@ class Client:
         signed_request = self._sign_statement(self._place_request(request, server))
         return RunPlan(compute_run_id(signed_request.body), signed_request, resolved)
 
-    def submit_plan(self, plan: RunPlan) -> api.RunStatus:
-        """Return once a server and both sites, or all the run's servers and one site, have stored the request."""
+    def submit_plan(self, plan: RunPlan, *, is_new: bool = False) -> api.RunStatus:
+        """Return once a server and both sites, or all the run's servers and one site, have stored the request.
+
+        The reply needs the same nodes as `get_status`, unless `is_new` states that nobody has submitted `plan` before.
+        """
         request = api.SubmitRun(plan.signed_request)
         try:
-            status = self._servers.write_request(request, plan.run_id)
+            replies = self._servers.write_request(request, plan.run_id)
         except UnavailableError as error:
             raise UnavailableError(f"the submission of run {plan.run_id} is not confirmed: {error}") from error
         self._confirmed_requests.setdefault(plan.run_id, [request])
-        return status
+        return self._confirm_status("submission", plan.run_id, replies, is_new=is_new)
+
+    def _confirm_status(self, action: str, run_id: str, replies: _Replies, *, is_new: bool = False) -> api.RunStatus:
+        try:
+            return self._servers.confirm_status(run_id, replies, is_new=is_new)
+        except UnavailableError as error:
+            raise UnavailableError(
+                f"the {action} has reached run {run_id}, but the run's state is not confirmed: {error}"
+            ) from error
 
     def submit_run(self, protein_site: str, rna_site: str, **options: Any) -> api.RunStatus:
         """Plan and submit a run; `options` are those of `plan_run`."""
-        return self.submit_plan(self.plan_run(protein_site, rna_site, **options))
+        return self.submit_plan(self.plan_run(protein_site, rna_site, **options), is_new=True)
 
     def get_status(self, run_id: str) -> api.RunStatus:
         return self._query_status(api.GetStatus(run_id))
@@ -212,41 +224,37 @@ class Client:
         """
         command = api.CommandRun(self._sign_statement(RunCommand("cancel", _validate_run_id(run_id))))
         try:
-            status = self._send_command(command, run_id, self._servers.cancel_run)
+            replies = self._send_command(command, run_id, self._servers.cancel_run)
         except UnavailableError as error:
             raise UnavailableError(
                 f"the cancellation is not confirmed, so run {run_id} may still succeed; repeat it: {error}"
             ) from error
         with suppress(UnavailableError):  # The run's owner may have committed a round that no site has heard of.
-            status = (
-                status if status.is_terminal else merge_statuses({"write": status, "read": self.get_status(run_id)})
-            )
-        return status
+            if not merge_statuses(replies).is_terminal:
+                return self.get_status(run_id)
+        return self._confirm_status("cancellation", run_id, replies)
 
     def remove_run(self, run_id: str) -> api.RunStatus:
         """Remove an ended run from the run list, and its results from both sites."""
         command = api.CommandRun(self._sign_statement(RunCommand("remove", _validate_run_id(run_id))))
         try:
-            return self._send_command(command, run_id)
+            replies = self._send_command(command, run_id, self._servers.write_request)
         except UnavailableError as error:
             if str(error) == api.describe_unfinished_removal(run_id):  # Every server has replied so.
                 raise InputError(str(error)) from None
             raise
+        return self._confirm_status("removal", run_id, replies)
 
     def _send_command(
-        self,
-        request: api.CommandRun,
-        run_id: str,
-        write_request: Callable[[api.CommandRun, str], api.RunStatus] | None = None,
-    ) -> api.RunStatus:
-        write_request = write_request or self._servers.write_request
+        self, request: api.CommandRun, run_id: str, write_request: Callable[[api.CommandRun, str], _Replies]
+    ) -> _Replies:
         try:
-            status = write_request(request, run_id)
+            replies = write_request(request, run_id)
         except (NotFoundError, UnavailableError) as error:
             self._repeat_requests(run_id, error)
-            status = write_request(request, run_id)
+            replies = write_request(request, run_id)
         self._confirmed_requests.get(run_id, []).append(request)
-        return status
+        return replies
 
     def resume_run(self, run_id: str) -> api.RunStatus:
         """Retry a paused run now instead of after its backoff."""

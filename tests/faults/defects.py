@@ -28,7 +28,7 @@ def ignore_cancellations():
         if command.action != "cancel":
             return await command_run(self, researcher, signed_command, deadline)
         record = await self._find_record(researcher, command.run_id)
-        status = self._get_confirmation(await self._read_record(record, deadline))
+        status = await self._get_confirmation(await self._read_record(record, deadline))
         return msgspec.structs.replace(status, is_cancel_requested=True)
 
     async def refuse_request(*_):
@@ -58,7 +58,7 @@ def skip_record_copies():
 
 def trust_disks():
     """Count a node as caught up from its start, as release 0.3.0 did with a valid stamp."""
-    from fedmatch.protocol.quorum import PullHistory
+    from fedmatch.replication.quorum import PullHistory
 
     PullHistory.get_link_level = lambda *_: 2
 

@@ -277,7 +277,7 @@ def test_only_all_servers_together_refuse_the_removal_of_an_unfinished_run(clust
         run_id = submit_run(cluster)
         wait_until(lambda: run_id in list_held_runs())
         with pytest.raises(UnavailableError, match="has not ended"):
-            client._send_command(api.CommandRun(client._sign_statement(RunCommand("remove", run_id))), run_id)
+            client._servers.write_request(api.CommandRun(client._sign_statement(RunCommand("remove", run_id))), run_id)
         with pytest.raises(InputError, match="has not ended"):
             client.remove_run(run_id)
     cluster.wait_for_end(run_id)

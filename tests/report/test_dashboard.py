@@ -18,10 +18,10 @@ from fedmatch.errors import UnavailableError
 from fedmatch.links.resolve import resolve_links
 from fedmatch.protocol.api import Overview, ShardInfo, SiteInfo
 from fedmatch.protocol.messages import DatasetInfo
+from fedmatch.replication.client import IncompleteListError
 from fedmatch.report import dashboard
 from fedmatch.report.monitor import Server, merge_overviews
 from fedmatch.transport.config import NodeConfig
-from fedmatch.transport.quorum_client import IncompleteListError
 from tests.report.samples import MARKUP, create_status, list_clipped_elements, read_rows
 
 RUN_ID = create_status("running").run_id

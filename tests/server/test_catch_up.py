@@ -11,16 +11,19 @@ from fedmatch.client import Client
 from fedmatch.deploy.backup import restore_backup, write_backup
 from fedmatch.errors import PolicyError, UnavailableError
 from fedmatch.pki.authority import issue_node
+from fedmatch.protocol.api import GetStatus, StatusReply
 from fedmatch.protocol.spec import SIDES
+from fedmatch.replication.client import IncompleteListError
 from fedmatch.site.export import load_result
 from fedmatch.site.governance.audit import read_audit_entries
 from fedmatch.site.governance.policy import load_policy, write_policy
 from fedmatch.site.governance.staleness import check_site_is_current
 from fedmatch.site.storage.layout import load_layout
+from fedmatch.site.storage.records import read_site_record
 from fedmatch.site.storage.restores import is_restored
 from fedmatch.storage.continuity import write_stamp
 from fedmatch.synthetic.writer import simulate_pair
-from fedmatch.transport.quorum_client import IncompleteListError
+from fedmatch.transport.servers import ServerPool
 from tests.faults.cluster import RecordedCluster
 from tests.system.commands import run_command, wait_until
 
@@ -80,6 +83,11 @@ def wait_for_sites(cluster, servers, sites, blocked_site=None):
         }
 
     wait_until(lambda: list_links() == {server: dict.fromkeys(sites, True) for server in servers})
+
+
+def describe_catch_up(cluster, name):
+    sites = (site for overview in cluster.client.get_overviews() for site in overview.sites)
+    return "; ".join(site.catch_up_reason or "" for site in sites if site.name == name)
 
 
 def restore_node(cluster, name, backup_path):
@@ -271,8 +279,12 @@ def test_steward_lets_a_restored_site_send_with_one_server(cluster, tmp_path):
     start_nodes(cluster, "protein")
     wait_for_sites(cluster, ["server-3"], SIDES, blocked_site="protein")
     run_id = cluster.client.submit_run(*SIDES).run_id
-    wait_until(lambda: "not caught up with server-1 or server-2" in (cluster.client.get_status(run_id).reason or ""))
+    wait_until(lambda: "not caught up with server-1 or server-2" in describe_catch_up(cluster, "protein"))
     run_command("site", "confirm-withdrawals", "--directory", directory, "--yes")
+    wait_until(lambda: read_site_record(load_layout(directory), run_id).has_result)
+    with pytest.raises(UnavailableError, match="protein has not caught up with server-1, server-2"):
+        cluster.client.get_status(run_id)
+    cluster.start_processes()
     assert cluster.wait_for_end(run_id).state == "succeeded"
 
 
@@ -346,8 +358,12 @@ def test_restored_site_sends_nothing_of_a_donor_whose_withdrawal_its_only_server
     kill_nodes(cluster, "server-1", "server-2")  # The shard moves to server-3.
     start_nodes(cluster, "protein")
     wait_for_sites(cluster, ["server-3"], SIDES, blocked_site="protein")
-    cluster.client.submit_plan(plan)
-    status = wait_until(lambda: (s := cluster.client.get_status(plan.run_id)).state != "queued" and s)
+    cluster.client.submit_plan(plan, is_new=True)
+
+    def get_view_of_server_3():
+        return ServerPool(cluster.directory).post_request("server-3", GetStatus(plan.run_id), StatusReply)
+
+    status = wait_until(lambda: (view := get_view_of_server_3()).state != "queued" and view)
     assert (status.state, "has not caught up" in status.reason) == ("paused", True)
     shutil.rmtree(cluster.nodes["server-2"].data_directory)  # Its node directory has the withdrawal too.
     shutil.rmtree(cluster.nodes["server-1"].data_directory)

@@ -7,9 +7,9 @@ from msgspec.structs import replace
 from fedmatch.protocol import instructions, messages
 from fedmatch.protocol.driver import create_close_message, drive_run
 from fedmatch.protocol.ownership import select_owner
-from fedmatch.protocol.quorum import is_read_quorum
 from fedmatch.protocol.records import settle_cancellation
 from fedmatch.protocol.spec import SIDES
+from fedmatch.replication.quorum import is_read_quorum
 from fedmatch.storage.ledger import LedgerError
 from tests.simulator.method import solve_round
 from tests.simulator.node import Node

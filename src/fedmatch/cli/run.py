@@ -30,7 +30,7 @@ from fedmatch.cli.run_options import AcceptInconclusive, ProteinWhere, RnaWhere
 from fedmatch.client import Client
 from fedmatch.protocol.api import MAX_LIST_COUNT, ReleaseStatus, RunStatus
 from fedmatch.protocol.spec import DEFAULT_SAMPLE_SIZE, Side
-from fedmatch.transport.quorum_client import IncompleteListError
+from fedmatch.replication.client import IncompleteListError
 
 app = typer.Typer(help="Submit and follow runs.", no_args_is_help=True)
 app.command("report", epilog=report.EPILOG)(report.write_report)
@@ -99,7 +99,7 @@ def submit_run(
         rna_where=rna_where,
     )
     print_links(plan.links)
-    _print_status(client.submit_plan(plan), as_json)
+    _print_status(client.submit_plan(plan, is_new=True), as_json)
 
 
 @app.command("status", epilog="Example: fedmatch run status RUN_ID --cluster DIR --json")

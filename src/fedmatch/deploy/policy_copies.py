@@ -4,7 +4,7 @@ from fedmatch.errors import PolicyError
 from fedmatch.pki.signatures import read_identity
 from fedmatch.protocol import messages
 from fedmatch.protocol.placement import get_site_key
-from fedmatch.protocol.quorum import has_majority
+from fedmatch.replication.quorum import has_majority
 from fedmatch.site.daemon.restrictions import (
     OUTDATED_POLICY_MESSAGE,
     compute_policy_subject,

@@ -4,7 +4,7 @@ from typing import Annotated, Literal
 
 import msgspec
 
-from fedmatch.protocol.messages import Catalog, Cursor, DatasetInfo, Membership, Message, Page, WithdrawalKey
+from fedmatch.protocol.messages import Catalog, Cursor, DatasetInfo, Level, Membership, Message, Page, WithdrawalKey
 from fedmatch.protocol.records import Name, RunId, RunRecord, Signed, TerminalState
 from fedmatch.protocol.text import escape_text
 
@@ -153,22 +153,24 @@ class RunStatus(msgspec.Struct, frozen=True):
 class StatusReply(RunStatus, frozen=True):
     """One server's view of a run."""
 
-    witnesses: frozenset[str] = frozenset()
-    """The nodes that have stored the request, or whose records the status includes; see `quorum.py`."""
+    acknowledging_nodes: frozenset[str] = msgspec.field(default=frozenset(), name="witnesses")
+    """The nodes that have stored a write, or that have caught up and whose records a read includes."""
     is_current: bool = True
-    """Whether both sites are among them, so that no other server knows of further additions."""
-    levels: dict[str, int] = {}
-    """The level of each witness that counts for a read."""
+    """Whether both sites have replied, so that no other server knows of further additions."""
+    levels: dict[str, Level] = {}
+    """The level of each node whose record the status includes."""
     missing_pulls: dict[str, tuple[str, ...]] = {}
-    """For each witness at level 0, the peers that it has not pulled."""
+    """For each of them at `Level.NONE`, the peers that it has not pulled."""
+    copy_sites: frozenset[str] | None = None
+    """The sites that are known to have stored the reported progress. Release 0.4.0 sends none."""
     holders: frozenset[str] = frozenset()
     """The run's servers. A client's node.toml may lack some."""
     epoch: str = ""
     """Changes whenever the server may have lost a write."""
     has_unreported_commit: bool = False
-    """Whether `rounds` omits this server's last commit, which a site may lack. Another server may report it."""
+    """Whether `rounds` omits a commit that this process has made, and of which it knows no copy."""
     site_notice: str | None = None
-    """The part of `notice` that the sites have added. Unlike a researcher's request, it has had no write quorum."""
+    """For a client of release 0.4.0: the part of `notice` that the sites have added."""
 
 
 class CatalogView(msgspec.Struct, frozen=True):
@@ -178,7 +180,7 @@ class CatalogView(msgspec.Struct, frozen=True):
 
 
 class RunList(msgspec.Struct, frozen=True):
-    """One server's newest runs, and the sites for which it can vouch."""
+    """One server's newest runs, and how far it has caught up with the sites."""
 
     statuses: list[RunStatus]
     removed_run_ids: frozenset[str] = frozenset()
@@ -192,15 +194,17 @@ class RunList(msgspec.Struct, frozen=True):
     servers: frozenset[str] = frozenset()
     """Those of the server's placement. A client's node.toml may have others."""
     retired_sites: frozenset[str] = frozenset()
-    retired_partners: frozenset[str] = frozenset()
-    """Those for whose runs with a retired site the server is at level 2. It confirms every write of such a run."""
+    transitive_sites: frozenset[str] = msgspec.field(default=frozenset(), name="retired_partners")
+    """The server is at level 2 for the runs between these sites. Release 0.4.0 sends them only with a retired site."""
     catalogs: dict[str, CatalogView] = {}
     dataset_keys: dict[str, tuple[str, ...]] = {}
     """By run id, the datasets of each listed run of another researcher."""
     replying_sites: frozenset[str] = frozenset()
-    """Like `current_sites`, but at any level."""
+    """For a client of release 0.4.0: like `current_sites`, but at any level."""
     uncertain_run_ids: set[str] = set()
-    """The runs with `StatusReply.has_unreported_commit` whose commit may have reached a site."""
+    """The runs whose status a client of release 0.4.0 has to read."""
+    copy_sites: dict[str, frozenset[str]] | None = None
+    """By run id, each `StatusReply.copy_sites` that lacks one of the run's sites. Release 0.4.0 sends none."""
     sort_times: dict[str, float] = {}
     """By run id, each `RunRecord.sort_time` that differs from `submitted_at`."""
 

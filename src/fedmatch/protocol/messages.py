@@ -7,6 +7,7 @@ Nodes of different versions exchange records, statuses and outcomes, so a field 
 name and a new one has a default. A node sends a new message type only to a peer whose protocol version has it.
 """
 
+import enum
 import math
 from typing import Annotated, Literal
 
@@ -59,6 +60,16 @@ class Message(msgspec.Struct, frozen=True, tag=True):
         return f"{type(self).__name__}(...)"
 
 
+class Level(enum.IntEnum):
+    """How far a process has caught up on a run since its start; see `fedmatch.replication.quorum`."""
+
+    NONE = 0
+    DIRECT = 1
+    """It has pulled all its peers: a site the run's servers, and a server both sites."""
+    TRANSITIVE = 2
+    """It has pulled them after they had reached `DIRECT`."""
+
+
 class Position(msgspec.Struct, frozen=True):
     """The step that a message belongs to. A reply echoes the position of its request."""
 
@@ -97,7 +108,7 @@ class Opened(Message, frozen=True):
     checkpoint_versions: tuple[Digest, ...]
     rejection: Rejected | None = msgspec.field(name="objection")
     """Why the site cannot compute for this run now. It can still take part in settling the outcome."""
-    link_levels: dict[Name, int] = {}
+    link_levels: dict[Name, Level] = {}
     """As in `Merged`."""
 
 
@@ -162,8 +173,8 @@ class Merge(Message, frozen=True):
 
 class Merged(Message, frozen=True):
     record: RunRecord
-    link_levels: dict[Name, int] = {}
-    """How far the site had caught up with each of the run's servers; see `quorum.py`."""
+    link_levels: dict[Name, Level] = {}
+    """How far the site had caught up with each of the run's servers."""
 
 
 # Releases: a server calls the receiving site, the sending site, and the receiving site again.
@@ -226,7 +237,7 @@ class Page(Message, frozen=True):
     has_withdrawals: bool = True
     """From a site: whether it has lost none of its withdrawals, and has sent them to the receiver."""
     pulled_peers: frozenset[str] | None = None
-    """The nodes that the sender had pulled before it read the page; see `quorum.py`."""
+    """The nodes that the sender had pulled before it read the page."""
     known_sites: frozenset[str] = frozenset()
     """Every site of which the sender has heard."""
     partners: frozenset[str] | None = None

@@ -182,6 +182,12 @@ class RunRecord(msgspec.Struct, frozen=True):
         return "; ".join(dict.fromkeys(map(str, self.notices))) or None
 
     @property
+    def status_notice(self) -> str | None:
+        """`notice_text`, followed by the researcher's removal."""
+        removal = f"researcher {self.request.researcher} has removed the run" if self.tombstone else None
+        return "; ".join(filter(None, (self.notice_text, removal))) or None
+
+    @property
     def is_settled(self) -> bool:
         return self.outcome_stage == OutcomeStage.SETTLED
 

@@ -12,7 +12,7 @@ from fedmatch.client import Client
 from fedmatch.errors import FedmatchError
 from fedmatch.protocol.api import Overview
 from fedmatch.protocol.spec import Side
-from fedmatch.transport.quorum_client import IncompleteListError
+from fedmatch.replication.client import IncompleteListError
 
 RUN_COUNT = 200
 _Value = TypeVar("_Value")

@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Awaitable, Callable, Collection
+from collections.abc import Awaitable, Callable, Collection, Sequence
 from contextlib import suppress
 from itertools import islice
 
@@ -12,14 +12,14 @@ from msgspec.structs import asdict, replace
 
 from fedmatch.errors import FedmatchError, InputError, NotFoundError, PolicyError, UnavailableError
 from fedmatch.protocol import api, messages
-from fedmatch.protocol.quorum import describe_missing_pulls
 from fedmatch.protocol.records import OutcomeStage, RunCommand, RunRecord, Signed, settle_cancellation
 from fedmatch.protocol.releases import decode_release_request
 from fedmatch.protocol.spec import SIDES
+from fedmatch.replication.quorum import describe_missing_pulls
 from fedmatch.server.exchanges import Exchange, RecordExchanger
 from fedmatch.server.releases import relay_release
 from fedmatch.server.scheduler import Scheduler
-from fedmatch.server.status import get_run_status, has_unreported_commit
+from fedmatch.server.status import get_run_status
 from fedmatch.server.visibility import (
     create_catalog_view,
     find_hiding_site,
@@ -114,12 +114,12 @@ class ResearcherApi:
                 record = await self._find_record(researcher, request.run_id)
                 if run := self._runs.active.get(request.run_id):
                     run.retry_time, run.failure_count = 0.0, 0
-                return self._get_status(await self._read_record(record, deadline))
+                return await self._get_status(await self._read_record(record, deadline))
             case api.RequestRelease():
                 return await self._request_release(researcher, request.signed_release)
             case api.GetStatus():
                 record = await self._wait_for_progress(researcher, request)
-                return self._get_status(await self._read_record(record, deadline + request.wait_seconds))
+                return await self._get_status(await self._read_record(record, deadline + request.wait_seconds))
             case api.GetRecord():
                 record = await self._find_record(researcher, request.run_id)
                 if record.commits:
@@ -138,27 +138,41 @@ class ResearcherApi:
                     is_ledger_available=self._runs.describe_ledger_fault() is None,
                 )
 
-    def _get_status(self, exchange: Exchange) -> api.StatusReply:
-        record = exchange.record
+    async def _list_copy_sites(self, records: Sequence[RunRecord]) -> dict[str, frozenset[str]]:
+        """The record of two retired sites cannot change or be copied, so they count as holding it."""
+        copy_sites = await self._runs.list_copy_sites(records)
+        for record in records:
+            if self._catch_up.retired_sites.issuperset(record.request.sites):
+                copy_sites[record.run_id].update(record.request.sites)
+        return {run_id: frozenset(sites) for run_id, sites in copy_sites.items()}
+
+    async def _get_status(self, exchange: Exchange) -> api.StatusReply:
+        record, nodes = self._runs.omit_own_commit(exchange.record), exchange.acknowledging_nodes
+        copy_sites = await self._list_copy_sites([record])
         return api.StatusReply(
             **asdict(get_run_status(record, self._scheduler)),
-            witnesses=frozenset(name for name, level in exchange.levels.items() if level),
-            is_current=exchange.witnesses.issuperset(record.request.sites) and not self._runs.describe_ledger_fault(),
+            acknowledging_nodes=frozenset(name for name, level in exchange.levels.items() if level),
+            is_current=nodes.issuperset(record.request.sites) and not self._runs.describe_ledger_fault(),
             levels=exchange.levels,
             missing_pulls=exchange.missing_pulls,
+            copy_sites=copy_sites[record.run_id],
             holders=self._members.placement.get_holders(record.run_id),
-            epoch=self._catch_up.epoch,
-            has_unreported_commit=has_unreported_commit(record, self._scheduler),
+            epoch=exchange.epoch,
+            has_unreported_commit=record is not exchange.record,
             site_notice=record.notice_text,
         )
 
-    def _get_confirmation(self, exchange: Exchange) -> api.StatusReply:
-        return replace(self._get_status(exchange), witnesses=exchange.witnesses)
+    async def _get_confirmation(self, exchange: Exchange) -> api.StatusReply:
+        return replace(await self._get_status(exchange), acknowledging_nodes=exchange.acknowledging_nodes)
 
     def _check_read_quorum(self, exchange: Exchange) -> None:
         if not self._exchanger.has_read_quorum(exchange):
             record = exchange.record
-            causes = [f"site {site} has not replied" for site in record.request.sites if site not in exchange.witnesses]
+            causes = [
+                f"site {site} has not replied"
+                for site in record.request.sites
+                if site not in exchange.acknowledging_nodes
+            ]
             cause = "; ".join([*causes, describe_missing_pulls(exchange.missing_pulls)])
             raise UnavailableError(f"the state of run {record.run_id} is not confirmed: {cause}")
 
@@ -182,7 +196,7 @@ class ResearcherApi:
         if not request.needs_quorum:
             return record
         self._check_read_quorum(exchange := await self._read_record(record, time.monotonic() + _SITE_REPLY_SECONDS))
-        if site not in exchange.witnesses:
+        if site not in exchange.acknowledging_nodes:
             raise UnavailableError(exchange.describe_failure(site))
         return exchange.record
 
@@ -199,7 +213,7 @@ class ResearcherApi:
 
     def _select_level_2_sites(self, sites: Collection[str]) -> frozenset[str]:
         history, servers = self._catch_up.history, self._members.placement.live_servers
-        return frozenset(site for site in sites if history.get_link_level(site, servers) == 2)
+        return frozenset(site for site in sites if history.get_link_level(site, servers) == messages.Level.TRANSITIVE)
 
     def _list_covered_partners(
         self, pages: dict[str, messages.Page], sites: frozenset[str], replying_sites: Collection[str]
@@ -224,8 +238,8 @@ class ResearcherApi:
         pages = {site: page for site, page in pulls.items() if page and page.is_caught_up and site in pulled_sites}
         covered_partners = self._list_covered_partners(pages, pulled_sites, pulls) if pages else {}
         retired_sites = self._catch_up.retired_sites.difference(self._sites.links)
-        retired_partners = self._select_level_2_sites(pulled_sites if retired_sites else ())
-        run_list = await self._list_statuses(researcher, request, frozenset(pulls))
+        transitive_sites = self._select_level_2_sites(pulled_sites)
+        run_list = await self._list_statuses(researcher, request)
         is_truncated = len(run_list.statuses) >= request.count and not request.include_unfinished
         removed_run_ids = await self._runs.worker.call(
             self._runs.ledger.list_removed_run_ids,
@@ -238,7 +252,7 @@ class ResearcherApi:
             removed_run_ids=removed_run_ids,
             known_sites=self._catch_up.known_sites,
             retired_sites=retired_sites,
-            retired_partners=retired_partners,
+            transitive_sites=transitive_sites,
             current_sites=frozenset(pages),
             caught_up_sites=pulled_sites,
             covered_partners=covered_partners,
@@ -255,9 +269,7 @@ class ResearcherApi:
             name = f"site {site}" if researcher == record.request.researcher else "one of its sites"
             raise PolicyError(f"run {record.run_id} is hidden: the policy of {name} does not list {researcher} for it")
 
-    async def _list_statuses(
-        self, researcher: str, request: api.ListRuns, replying_sites: frozenset[str]
-    ) -> api.RunList:
+    async def _list_statuses(self, researcher: str, request: api.ListRuns) -> api.RunList:
         """Return a list with the fields that describe single runs.
 
         The records are read in pages, so that a long list delays neither commits nor heartbeats.
@@ -267,12 +279,6 @@ class ResearcherApi:
             is_held = self._members.is_holder(record.run_id)
             return is_held and is_status_visible(self._sites.received_catalogs, researcher, record.request)
 
-        def is_uncertain(record: RunRecord) -> bool:
-            if not has_unreported_commit(record, self._scheduler):
-                return False
-            copy_count = self._runs.active[record.run_id].count_site_copies(record)
-            return copy_count > 0 or not replying_sites.issuperset(record.request.sites)
-
         if len(self._members.placement.servers) > 1 and (fault := self._runs.describe_ledger_fault()):
             raise UnavailableError(fault)  # The other servers know of newer runs.
         async with self._list_pages:
@@ -280,22 +286,24 @@ class ResearcherApi:
         if request.include_unfinished:
             unfinished = (run_id for run_id, run in self._runs.active.items() if not run.record.is_settled)
             run_ids = list(dict.fromkeys((*run_ids, *unfinished)))
-        run_list = api.RunList([])
+        run_list, incomplete_copies = api.RunList([]), dict[str, frozenset[str]]()
         for start in range(0, len(run_ids), _LIST_PAGE_COUNT):
             async with self._list_pages:
                 page = run_ids[start : start + _LIST_PAGE_COUNT]
                 records = await self._runs.worker.call(self._runs.ledger.read_records, page)
-                for record in filter(is_visible, records):
+                records = [self._runs.omit_own_commit(record) for record in filter(is_visible, records)]
+                copy_sites = await self._list_copy_sites(records)
+                for record in records:
                     run_list.statuses.append(get_run_status(record, self._scheduler))
                     if record.request.researcher != researcher:
                         keys = tuple(get_dataset_key(record.request, side) for side in SIDES)
                         run_list.dataset_keys[record.run_id] = keys
                     if record.sort_time != record.submitted_at:
                         run_list.sort_times[record.run_id] = record.sort_time
-                    if is_uncertain(record):
-                        run_list.uncertain_run_ids.add(record.run_id)
+                    if len(copy_sites[record.run_id]) < len(record.request.sites):
+                        incomplete_copies[record.run_id] = copy_sites[record.run_id]
         run_list.statuses.sort(key=run_list.get_sort_time, reverse=True)
-        return run_list
+        return replace(run_list, copy_sites=incomplete_copies, uncertain_run_ids=set(incomplete_copies))
 
     async def _list_held_run_ids(self, researcher: str, count: int, prefix: str) -> list[str]:
         """After a change of servers, the ledger also has runs that this server no longer holds."""
@@ -386,13 +394,13 @@ class ResearcherApi:
                 f"the request names researcher {record.request.researcher}, but researcher {researcher} sent it"
             )
         if request.is_assigned or await self._runs.read_record(record.run_id):
-            return self._get_confirmation(await self._store_durably(record, request.signed_request, deadline))
+            return await self._get_confirmation(await self._store_durably(record, request.signed_request, deadline))
         self._check_capacity(researcher)
         if not self._members.placement.is_partitioned:
             await self._wait_for_sites(record.request.sites)
         with self._scheduler.balancer.assign_run(record, request.loads) as assigned:
             exchange = await self._store_durably(assigned, request.signed_request, deadline, is_new=True)
-            return self._get_confirmation(exchange)
+            return await self._get_confirmation(exchange)
 
     async def _add_logical_time(self, record: RunRecord) -> RunRecord:
         """Call it after the wait for the sites, which can report the placement, later runs and this run itself."""
@@ -423,10 +431,10 @@ class ResearcherApi:
             if record.tombstone != signed_command:
                 record = replace(record, tombstone=signed_command, removed_at=time.time())
         elif record.is_settled:
-            return self._get_status(await self._read_record(record, deadline))
+            return await self._get_status(await self._read_record(record, deadline))
         else:
             record = replace(record, cancellation=signed_command)
-        return self._get_confirmation(await self._store_durably(record, signed_command, deadline))
+        return await self._get_confirmation(await self._store_durably(record, signed_command, deadline))
 
     async def _request_release(self, researcher: str, signed_release: Signed) -> api.ReleaseStatus:
         """Both sites first merge a read quorum. A delivery is confirmed once this server and both sites list it."""
@@ -447,7 +455,7 @@ class ResearcherApi:
         for site in record.request.sites:
             if self._sites.get_status(site) is None:
                 raise UnavailableError(f"site {site} is not connected to this server")
-            if site not in exchange.witnesses:
+            if site not in exchange.acknowledging_nodes:
                 raise UnavailableError(exchange.describe_failure(site))
         return exchange
 
@@ -464,7 +472,7 @@ class ResearcherApi:
             if self._members.placement.get_holders(record.run_id).issubset(request.confirming_servers):
                 record = settle_cancellation(record, request.run_seconds)
         exchange = await self._store_durably(record, request.signed_command, deadline)
-        return api.CancellationStored(self._get_confirmation(exchange), exchange.record.is_success_excluded)
+        return api.CancellationStored(await self._get_confirmation(exchange), exchange.record.is_success_excluded)
 
     async def _wait_for_sites(self, sites: tuple[str, str]) -> None:
         """After a start, give `sites` a moment to connect and to report their runs."""
@@ -487,7 +495,7 @@ class ResearcherApi:
         record = await self._runs.store_record(await self._add_logical_time(record) if is_new else record)
         exchange = await self._exchanger.exchange_record(record, self._exchanger.has_write_quorum, deadline)
         self._catch_up.check_epoch(epoch)
-        if exchange.witnesses.isdisjoint(sites):
+        if exchange.acknowledging_nodes.isdisjoint(sites):
             raise UnavailableError("; ".join(map(exchange.describe_failure, sites)))
         return exchange
 

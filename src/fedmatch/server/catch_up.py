@@ -1,13 +1,13 @@
-"""What a server can vouch for, by the rule of `fedmatch.protocol.quorum`. None of it is stored."""
+"""What a server can vouch for, by the rule of `fedmatch.replication.quorum`. None of it is stored."""
 
 import uuid
 from collections.abc import Callable
 
 from fedmatch.errors import UnavailableError
-from fedmatch.protocol.messages import Merged, Opened, Page
+from fedmatch.protocol.messages import Level, Merged, Opened, Page
 from fedmatch.protocol.placement import get_site_key
-from fedmatch.protocol.quorum import PullHistory, intersects_majorities
 from fedmatch.protocol.records import RunRecord
+from fedmatch.replication.quorum import PullHistory, intersects_majorities
 from fedmatch.server.members import Members
 from fedmatch.transport.config import NodeConfig
 
@@ -89,12 +89,12 @@ class CatchUp:
             self.withdrawal_sites.add(site)
         return True
 
-    def get_level(self, record: RunRecord) -> int:
+    def get_level(self, record: RunRecord) -> Level:
         servers = self._members.placement.get_holders(record.run_id)
-        return self.history.get_level(record.request.sites, servers) if self._server in servers else 0
+        return self.history.get_level(record.request.sites, servers) if self._server in servers else Level.NONE
 
-    def get_link_levels(self, site: str, reply: Opened | Merged) -> dict[str, int]:
+    def get_link_levels(self, site: str, reply: Opened | Merged) -> dict[str, Level]:
         """Return, for each of the run's servers, how far `site` had caught up with it before `reply`."""
         servers = self._members.placement.get_holders(reply.record.run_id)
         levels = {} if self._members.describe_conflict(site) else reply.link_levels
-        return {server: levels.get(server, 0) for server in servers}
+        return {server: levels.get(server, Level.NONE) for server in servers}

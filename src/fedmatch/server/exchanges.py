@@ -1,4 +1,4 @@
-"""Merges a run's record with those of its sites. Every read and write asks them anew, so no timer makes a witness."""
+"""Merges a run's record with those of its sites. Every read and write asks them anew: a heartbeat is no reply."""
 
 import asyncio
 import time
@@ -9,8 +9,8 @@ from typing import NamedTuple
 
 from fedmatch.errors import FedmatchError
 from fedmatch.protocol import messages
-from fedmatch.protocol.quorum import is_read_quorum, is_write_quorum
 from fedmatch.protocol.records import OutcomeStage, RunRecord, merge_records
+from fedmatch.replication.quorum import is_read_quorum, is_write_quorum
 from fedmatch.server.scheduler import Scheduler
 from fedmatch.storage.replication import RecordVerifier
 
@@ -20,14 +20,15 @@ _MIN_WAIT_SECONDS = 1.0
 
 class Exchange(NamedTuple):
     record: RunRecord
-    witnesses: frozenset[str]
+    acknowledging_nodes: frozenset[str]
     """This server, and the sites that have stored the record and replied with their own."""
-    levels: dict[str, int]
-    """The level of each witness."""
+    levels: dict[str, messages.Level]
+    """The level of each of them."""
     missing_pulls: dict[str, tuple[str, ...]]
-    """For each witness at level 0, the peers that it has not pulled."""
+    """For each of them at `Level.NONE`, the peers that it has not pulled."""
     rejections: dict[str, str]
     """The reason of each site that has rejected the record."""
+    epoch: str
 
     def describe_failure(self, site: str) -> str:
         return f"site {site} has not stored run {self.record.run_id}: {self.rejections.get(site, 'it has not replied')}"
@@ -46,7 +47,9 @@ class RecordExchanger:
     def has_write_quorum(self, exchange: Exchange) -> bool:
         groups = self._members.placement.get_quorum_groups(exchange.record.run_id)
         sites = exchange.record.request.sites
-        return exchange.witnesses.issuperset(sites) or is_write_quorum(exchange.witnesses, sites, groups)
+        return exchange.acknowledging_nodes.issuperset(sites) or is_write_quorum(
+            exchange.acknowledging_nodes, sites, groups
+        )
 
     async def exchange_record(
         self, record: RunRecord, is_sufficient: Callable[[Exchange], bool], deadline: float
@@ -63,10 +66,10 @@ class RecordExchanger:
             # The RNA site is not told when its copied outcome is settled, so it cannot speak for that alone.
             is_uncertain = len(replies) < len(sites) and merged.outcome_stage == OutcomeStage.COPIED
             levels = {} if is_uncertain else {site: min(links[site].values()) for site in replies}
-            links[self._server] = {site: int(site in pulled_sites) for site in sites}
+            links[self._server] = {site: messages.Level(site in pulled_sites) for site in sites}
             missing = {node: tuple(sorted(peer for peer in links[node] if not links[node][peer])) for node in links}
             missing = {node: peers for node, peers in missing.items() if peers}
-            return Exchange(merged, frozenset(links), levels | {self._server: own_level}, missing, rejections)
+            return Exchange(merged, frozenset(links), levels | {self._server: own_level}, missing, rejections, epoch)
 
         replies = await self._call_sites(
             rejections, sites, record, lambda found: is_sufficient(create_exchange(found)), deadline
@@ -75,9 +78,6 @@ class RecordExchanger:
         outdated_sites = [site for site, reply in replies.items() if reply.record != exchange.record]
         await self._call_sites(rejections, outdated_sites, exchange.record, lambda _: True, deadline)
         catch_up.check_epoch(epoch)
-        if run := self._runs.active.get(record.run_id):
-            for site, reply in replies.items():
-                run.note_site_copy(site, reply.record)
         return exchange
 
     async def _call_sites(
@@ -112,5 +112,6 @@ class RecordExchanger:
                 if reply.record != record:
                     self._verifier.verify_record(reply.record, site)
                     await self._runs.store_record(reply.record)
+                self._runs.note_site_copy(site, reply.record)
                 return reply if reply.record.run_id == record.run_id else None
         return None

@@ -18,6 +18,7 @@ from fedmatch.storage.replication import RecordVerifier
 from fedmatch.transport.connection import Connection, RemoteError
 
 _SITE_BYTES = Counter("fedmatch_site_array_bytes", "Bytes of score blocks and summaries received from sites.")
+_Stored = messages.Accepted | messages.Finished
 
 
 class DriverHost:
@@ -68,6 +69,9 @@ class DriverHost:
                 finally:
                     for call in calls.values():
                         call.cancel()
+                for side, request in requests.items():
+                    if isinstance(request, messages.Accept | messages.Finish) and isinstance(replies[side], _Stored):
+                        self._runs.note_site_copy(self._connections[side].peer.name, request.record)
                 self._note_opened_sites(replies)
                 return replies
             case instructions.CallShard(message):
@@ -104,7 +108,7 @@ class DriverHost:
                 case messages.Opened(record=record) | messages.Merged(record=record):
                     self._verifier.verify_record(record, self._connections[side].peer.name)
                     self._received_round_count = max(self._received_round_count, len(record.commits))
-                    self._run.note_site_copy(self._connections[side].peer.name, record)
+                    self._runs.note_site_copy(self._connections[side].peer.name, record)
                 case messages.StepOutput(arrays=arrays) | messages.Accepted(next_output=messages.StepOutput(_, arrays)):
                     self._run.is_computing = True
                     _SITE_BYTES.inc(len(arrays))

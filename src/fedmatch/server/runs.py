@@ -8,11 +8,13 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
 
+from msgspec.structs import replace
 from prometheus_client import Counter, Histogram
 
 from fedmatch.protocol.instructions import RejectionError
 from fedmatch.protocol.messages import Cursor
-from fedmatch.protocol.records import RunRecord, merge_records
+from fedmatch.protocol.records import OutcomeStage, RunRecord, merge_records
+from fedmatch.replication.progress import SiteCopies, get_record_progress
 from fedmatch.server.ledger import LedgerWorker, WriteBatch
 from fedmatch.server.shards import SolveContext
 from fedmatch.storage.ledger import Ledger, LedgerError
@@ -52,9 +54,7 @@ class ActiveRun:
     has_missed_quorum: bool = False
     """Whether attempts have failed for lack of a read quorum, which a server at level 2 may have."""
     own_round_count: int | None = None
-    """The length of the commits after the last one that this server has made."""
-    site_round_counts: dict[str, int] = field(default_factory=dict)
-    """The most commits that each site is known to have stored."""
+    """The length of the commits after the last one that this process has made, until a site is known to hold it."""
     solve_context: SolveContext = field(init=False)
     progress: asyncio.Event = field(default_factory=asyncio.Event)
     """Set, and replaced, when the record changes."""
@@ -62,13 +62,6 @@ class ActiveRun:
 
     def __post_init__(self) -> None:
         self.solve_context = SolveContext(self.record.request.researcher)
-
-    def note_site_copy(self, site: str, record: RunRecord) -> None:
-        self.site_round_counts[site] = max(self.site_round_counts.get(site, 0), len(record.commits))
-
-    def count_site_copies(self, record: RunRecord) -> int:
-        """Return the number of sites that are known to have stored the last commit of `record`."""
-        return sum(count >= len(record.commits) for count in self.site_round_counts.values())
 
     def update_record(self, record: RunRecord) -> None:
         merged = merge_records(self.record, record)
@@ -86,6 +79,7 @@ class RunTable:
         self.active = {record.run_id: ActiveRun(record) for record in ledger.list_unsettled_records()}
         self.on_addition: Callable[[RunRecord], None] = lambda record: None
         """Called with each record that has gained something which its sites may not learn from a driver."""
+        self.site_copies = SiteCopies()
         self._server, self._on_change = server, on_change
         self._last_write: tuple[WriteBatch, asyncio.Future[_Changes]] | None = None
         self._max_sort_time = ledger.read_max_sort_time()
@@ -100,6 +94,35 @@ class RunTable:
         """Return the `RunRecord.logical_time` of a new run that was submitted at `clock_time`."""
         self._max_sort_time = max(clock_time, math.nextafter(self._max_sort_time, math.inf))
         return self._max_sort_time
+
+    def note_site_copy(self, site: str, record: RunRecord) -> None:
+        self.site_copies.add_copy(site, record)
+        if (run := self.active.get(record.run_id)) and len(record.commits) >= (run.own_round_count or 0):
+            run.own_round_count = None
+
+    def omit_own_commit(self, record: RunRecord) -> RunRecord:
+        """Return `record` without a last commit that no status has shown, and that has yet to reach a site."""
+        run = self.active.get(record.run_id)
+        if run and run.own_round_count == len(record.commits) and record.outcome_stage < OutcomeStage.COPIED:
+            return replace(record, commits=record.commits[:-1])
+        return record
+
+    async def list_copy_sites(self, records: Sequence[RunRecord]) -> dict[str, set[str]]:
+        """Return by run id the sites that are known to have stored the progress of `records`, which are stored here."""
+        copies, copy_sites = self.site_copies, {record.run_id: set[str]() for record in records}
+        queries = list[tuple[str, str]]()
+        for record in records:
+            progress = get_record_progress(record)
+            for site in record.request.sites:
+                if copies.has_copy(site, record.run_id, progress):
+                    copy_sites[record.run_id].add(site)
+                elif site in copies.cursors:
+                    queries.append((record.run_id, site))
+        if queries:
+            with suppress(LedgerError):  # The client then needs the reply of another server.
+                for run_id, site in await self.worker.call(self.ledger.select_pulled, queries, dict(copies.cursors)):
+                    copy_sites[run_id].add(site)
+        return copy_sites
 
     async def read_record(self, run_id: str) -> RunRecord | None:
         run = self.active.get(run_id)

@@ -13,8 +13,8 @@ from prometheus_client import Gauge
 
 from fedmatch.protocol import messages
 from fedmatch.protocol.instructions import RejectionError
-from fedmatch.protocol.quorum import describe_missing_pulls, is_read_quorum
 from fedmatch.protocol.spec import SIDES
+from fedmatch.replication.quorum import describe_missing_pulls, is_read_quorum
 from fedmatch.server.admission import Admission
 from fedmatch.server.balance import Balancer
 from fedmatch.server.host import DriverHost
@@ -79,10 +79,11 @@ class Scheduler:
 
     def _announce_status(self) -> None:
         is_ledger_available, now = self.runs.describe_ledger_fault() is None, time.monotonic()
+        get_level = self.sites.catch_up.get_level
         declined_records = [
             run.record
             for run in self.runs.active.values()
-            if now < run.decline_end or (run.has_missed_quorum and self.sites.catch_up.get_level(run.record) < 2)
+            if now < run.decline_end or (run.has_missed_quorum and get_level(run.record) < messages.Level.TRANSITIVE)
         ]
         self.sites.announce_status(self.shards.is_ready and is_ledger_available, is_ledger_available, declined_records)
         self.shards.announce_status(is_ledger_available, self.members.membership.version)
@@ -152,7 +153,7 @@ class Scheduler:
         run.driver = asyncio.create_task(host.drive_run())
         run.driver.add_done_callback(partial(self._end_driver, run))
 
-    def _check_quorum(self, run: ActiveRun, own_level: int, replies: Mapping[str, messages.Opened]) -> None:
+    def _check_quorum(self, run: ActiveRun, own_level: messages.Level, replies: Mapping[str, messages.Opened]) -> None:
         links = {site: self.sites.catch_up.get_link_levels(site, reply) for site, reply in replies.items()}
         levels = {self.name: own_level} | {site: min(links[site].values()) for site in links}
         if not is_read_quorum(levels, links, self.members.placement.get_holders(run.record.run_id)):

@@ -96,7 +96,7 @@ class SiteRegistry:
 
     async def _read_page(self, site: str, cursor: messages.Cursor) -> messages.Page:
         catch_up, version = self.catch_up, self._members.membership.version
-        pulled_sites = catch_up.history.peers
+        pulled_sites, self._runs.site_copies.cursors[site] = catch_up.history.peers, cursor
         return replace(
             await self._runs.worker.call(self._runs.ledger.read_page, cursor, site),
             membership_version=version,
@@ -239,8 +239,7 @@ class SiteRegistry:
         await self._runs.store_records(records, cursor)
         self.catch_up.seen_sites |= {name for record in records for name in record.request.sites}
         for record in records:
-            if run := self._runs.active.get(record.run_id):
-                run.note_site_copy(site, record)
+            self._runs.note_site_copy(site, record)
 
     def _finish_pull(self, link: SiteLink, page: messages.Page) -> None:
         site, pulled_sites = link.connection.peer.name, self.catch_up.history.peers
@@ -315,6 +314,8 @@ class SiteRegistry:
                 await self._runs.store_record(record)
             except (SignatureError, LedgerError):
                 link.puller.request_pull()  # It logs the cause, and retries a write.
+                return
+        self._runs.note_site_copy(link.connection.peer.name, record)
 
     async def store_catalog(self, site: str, catalog: messages.Catalog) -> None:
         """Keep the catalog, so that runs can be submitted while the site is offline."""

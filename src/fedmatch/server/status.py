@@ -16,17 +16,9 @@ class _Delay(NamedTuple):
     site: str | None = None
 
 
-def has_unreported_commit(record: RunRecord, scheduler: Scheduler) -> bool:
-    """Return whether this server has made the last commit, and a later status without this server could lack it."""
-    run = scheduler.runs.active.get(record.run_id)
-    if run is None or run.own_round_count != len(record.commits) or record.outcome_stage >= OutcomeStage.COPIED:
-        return False
-    is_only_server = len(scheduler.members.placement.get_holders(record.run_id)) == 1
-    return run.count_site_copies(record) < (1 if is_only_server else len(record.request.sites))
-
-
 def get_run_status(record: RunRecord, scheduler: Scheduler) -> RunStatus:
-    request = record.request
+    """`record` is a result of `RunTable.omit_own_commit`."""
+    request, commits = record.request, record.commits
     state: RunState
     if record.outcome is not None and record.is_settled:
         state, run_seconds = record.outcome.state, record.outcome.run_seconds
@@ -35,9 +27,7 @@ def get_run_status(record: RunRecord, scheduler: Scheduler) -> RunStatus:
     else:
         owner, run_seconds = scheduler.sites.select_owner(record), max(time.time() - record.submitted_at, 0.0)
         state, reason, waiting_for = _get_unsettled_state(record, scheduler, owner)
-    commits = record.commits[:-1] if has_unreported_commit(record, scheduler) else record.commits
     overlap = read_overlap(commits[0].report.metrics) if commits else None
-    removal_notice = f"researcher {request.researcher} has removed the run" if record.tombstone else None
     return RunStatus(
         run_id=record.run_id,
         state=state,
@@ -54,7 +44,7 @@ def get_run_status(record: RunRecord, scheduler: Scheduler) -> RunStatus:
         submitted_at=record.submitted_at,
         server=owner,
         warning=record.warning,
-        notice="; ".join(filter(None, (record.notice_text, removal_notice))) or None,
+        notice=record.status_notice,
         protein_dataset=request.get_dataset_name("protein"),
         rna_dataset=request.get_dataset_name("rna"),
         common_lineages=overlap.common_lineages if overlap and overlap.is_declared else None,
@@ -89,7 +79,7 @@ def _get_unsettled_state(
 ) -> tuple[RunState, str | None, tuple[str, ...]]:
     """Return the state, its reason and the sites that the run waits for."""
     run = scheduler.runs.active.get(record.run_id)
-    state: RunState = "running" if record.commits or (run and run.is_computing) else "queued"
+    state: RunState = "running" if record.commits or (run and (run.is_computing or run.record.commits)) else "queued"
     delays = _list_site_delays(record, scheduler)
     if owner not in (None, scheduler.name):
         delays = [delay for delay in delays if delay.site]  # Only the owner knows the other causes.

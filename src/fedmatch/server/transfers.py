@@ -11,7 +11,7 @@ from fedmatch.errors import InputError
 from fedmatch.protocol import api
 from fedmatch.protocol.messages import Page, Withdrawals
 from fedmatch.protocol.placement import get_site_key
-from fedmatch.protocol.quorum import intersects_majorities
+from fedmatch.replication.quorum import intersects_majorities
 from fedmatch.server.api import create_response
 from fedmatch.server.scheduler import Scheduler
 from fedmatch.server.withdrawals import read_withdrawals

@@ -6,7 +6,7 @@ import sqlite3
 import threading
 import uuid
 import zlib
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import closing, contextmanager
 from pathlib import Path
 from typing import TypeVar
@@ -207,23 +207,22 @@ class Ledger:
             return _select_setting(database, f"cursors/{peer}", Cursor) or Cursor()
 
     def read_page(self, cursor: Cursor, site: str | None, is_selected: Callable[[str], bool] = bool) -> Page:
-        """Return the records that changed after `cursor`: those of `site`, or of any, whose run id `is_selected`.
-
-        A restored backup reuses sequence numbers. The cursor is therefore valid only up to the start of the epoch
-        that followed its own in this copy of the ledger, and not at all if its epoch is unknown.
-        """
+        """Return the records that changed after `cursor`: those of `site`, or of any, whose run id `is_selected`."""
         with self._open_transaction() as database:
-            (sequence,) = database.execute(
-                "SELECT min(?1, coalesce((SELECT start FROM epochs WHERE id = own.id + 1), ?1))"
-                " FROM epochs AS own WHERE epoch = ?2",
-                (cursor.sequence, cursor.epoch),
-            ).fetchone() or (0,)
+            sequence = _resolve_cursor(database, cursor)
             records, row_count = list[RunRecord](), 0
             with closing(database.execute(_SITE_CHANGES if site else _CHANGES, (sequence, site))) as rows:
                 while len(records) < PAGE_RECORD_COUNT and row_count < _PAGE_ROW_COUNT and (row := rows.fetchone()):
                     (sequence, run_id), row_count = row, row_count + 1
                     records += _select_records(database, "sequence = ?", sequence) if is_selected(run_id) else []
             return Page(tuple(records), Cursor(self._epoch, sequence), is_last=row is None)
+
+    def select_pulled(self, queries: Sequence[tuple[str, str]], cursors: Mapping[str, Cursor]) -> list[tuple[str, str]]:
+        """Return each run id and peer of `queries` whose cursor has passed the run's last change."""
+        query = "SELECT 1 FROM runs WHERE run_id = ? AND sequence <= ?"
+        with self._open_transaction() as database:
+            ends = {peer: _resolve_cursor(database, cursors[peer]) for peer in {peer for _, peer in queries}}
+            return [(run, peer) for run, peer in queries if database.execute(query, (run, ends[peer])).fetchone()]
 
     def renew_records(self, is_selected: Callable[[str], bool]) -> None:
         """Give the records whose run id `is_selected` new sequence numbers, so that peers pull them again."""
@@ -276,6 +275,20 @@ class Ledger:
             if not keys <= stored:
                 _replace_setting(database, name, stored | keys)
         return stored | keys
+
+
+def _resolve_cursor(database: sqlite3.Connection, cursor: Cursor) -> int:
+    """Return the last sequence number that `cursor` has passed.
+
+    A restored backup reuses sequence numbers. The cursor is therefore valid only up to the start of the epoch that
+    followed its own in this copy of the ledger, and not at all if its epoch is unknown.
+    """
+    (sequence,) = database.execute(
+        "SELECT min(?1, coalesce((SELECT start FROM epochs WHERE id = own.id + 1), ?1))"
+        " FROM epochs AS own WHERE epoch = ?2",
+        (cursor.sequence, cursor.epoch),
+    ).fetchone() or (0,)
+    return int(sequence)
 
 
 def _select_setting(database: sqlite3.Connection, name: str, value_type: type[_Result]) -> _Result | None:

@@ -5,10 +5,11 @@ import time
 from collections import Counter
 from dataclasses import dataclass, field
 
-from fedmatch.client import Client
+from fedmatch.client import Client, RunPlan
 from fedmatch.errors import FedmatchError, InputError, NotFoundError, UnavailableError
 from fedmatch.protocol import messages
 from fedmatch.protocol.placement import Placement
+from fedmatch.protocol.records import RunRecord
 from fedmatch.transport.membership import read_server_names
 from tests.simulator.method import compute_reference, require
 
@@ -17,6 +18,7 @@ from tests.simulator.method import compute_reference, require
 class _Run:
     """The times at which a client was told of each event."""
 
+    plan: RunPlan
     submit_time: float
     cancel_time: float = math.inf
     end_time: float = math.inf
@@ -26,6 +28,12 @@ class _Run:
     is_cancelled_in_time: bool = False
     round_times: dict[int, float] = field(default_factory=dict)
     notice_times: dict[str, float] = field(default_factory=dict)
+
+
+def _describe_reply(reply):
+    if isinstance(reply, RunRecord):
+        return len(reply.commits), reply.outcome_stage
+    return len(reply) if isinstance(reply, list) else (reply.state, reply.rounds, reply.reason)
 
 
 class HistoryChecker:
@@ -38,11 +46,11 @@ class HistoryChecker:
         if isinstance(message, messages.Finish):
             self._finishing_run_ids.add(message.record.run_id)
 
-    def _call_client(self, method, argument, run_id=""):
+    def _call_client(self, method, argument, run_id="", **options):
         """Return the reply, and the time before which every confirmed write must show in it."""
         due_time, description = time.monotonic(), f"{method.__name__} {run_id[:8]}"
         try:
-            reply = method(argument)
+            reply = method(argument, **options)
         except FedmatchError as error:
             self._consortium.log_event(f"{description}: {error!r}")
             self.totals["errors"] += 1
@@ -50,18 +58,22 @@ class HistoryChecker:
             is_temporary = not isinstance(error, InputError)
             require(is_temporary or "has not ended" in str(error), "%s failed: %s", description, error)
             raise UnavailableError(str(error)) from error
-        self._consortium.log_event(
-            f"{description}: {len(reply) if isinstance(reply, list) else (reply.state, reply.reason)}"
-        )
+        self._consortium.log_event(f"{description}: {_describe_reply(reply)}")
         self.totals[method.__name__] += 1
         return reply, due_time
+
+    def _check_round_count(self, run_id, round_count, due_time):
+        round_times = self.runs[run_id].round_times
+        earlier_count = max((count for count, end_time in round_times.items() if end_time <= due_time), default=0)
+        require(round_count >= earlier_count, "run %s had %s rounds, and has %s", run_id, earlier_count, round_count)
+        round_times.setdefault(round_count, time.monotonic())
 
     def _check_status(self, status, due_time):
         if not (run := self.runs.get(run_id := status.run_id)):
             return
-        round_count = max((count for count, end_time in run.round_times.items() if end_time <= due_time), default=0)
-        require(status.rounds >= round_count, "run %s had %s rounds, and has %s", run_id, round_count, status.rounds)
-        run.round_times.setdefault(status.rounds, time.monotonic())
+        self._check_round_count(run_id, status.rounds, due_time)
+        if status.is_cancel_requested:
+            run.cancel_time = min(run.cancel_time, time.monotonic())
         notices = {text for text in (status.notice or "").split("; ") if "site" in text}
         for text, end_time in run.notice_times.items():
             require(end_time > due_time or text in notices, "stale answer: run %s lacks the notice: %s", run_id, text)
@@ -77,11 +89,22 @@ class HistoryChecker:
             require(not run.is_cancelled_in_time, "run %s succeeded after its confirmed cancellation", run_id)
 
     def submit_run(self, client, plan):
-        self._call_client(client.submit_plan, plan, plan.run_id)
-        self.runs[plan.run_id] = _Run(time.monotonic())
+        status, due_time = self._call_client(client.submit_plan, plan, plan.run_id, is_new=plan.run_id not in self.runs)
+        self.runs.setdefault(plan.run_id, _Run(plan, time.monotonic()))
+        self._check_status(status, due_time)
+
+    def repeat_submit(self, client, run_id):
+        self.submit_run(client, self.runs[run_id].plan)
 
     def get_status(self, client, run_id):
         self._check_status(*self._call_client(client.get_status, run_id, run_id))
+
+    def get_record(self, client, run_id):
+        record, due_time = self._call_client(client.get_record, run_id, run_id)
+        self._check_round_count(run_id, len(record.commits), due_time)
+        run = self.runs[run_id]
+        require(record.is_settled or run.end_time > due_time, "stale answer: the record of %s has no outcome", run_id)
+        run.end_time = min(run.end_time, time.monotonic() if record.is_settled else math.inf)
 
     def cancel_run(self, client, run_id):
         status, due_time = self._call_client(client.cancel_run, run_id, run_id)
@@ -93,7 +116,11 @@ class HistoryChecker:
     def remove_run(self, client, run_id):
         run = self.runs[run_id]
         run.is_removal_requested = True
-        self._check_status(*self._call_client(client.remove_run, run_id, run_id))
+        try:
+            self._check_status(*self._call_client(client.remove_run, run_id, run_id))
+        except UnavailableError as error:
+            if "the removal has reached run" not in str(error):  # Otherwise only its reply has lacked a quorum.
+                raise
         run.remove_time = min(run.remove_time, time.monotonic())
 
     def list_runs(self, client):

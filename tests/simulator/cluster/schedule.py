@@ -68,8 +68,8 @@ class Schedule:
                 elif draw < 0.45:
                     checker.list_runs(client)
                 else:
-                    actions = checker.get_status, checker.cancel_run, checker.remove_run
-                    random.choices(actions, (5, 4, 1))[0](client, run_id)
+                    actions = checker.get_status, checker.repeat_submit, checker.cancel_run, checker.remove_run
+                    random.choices(actions, (4, 1, 4, 1))[0](client, run_id)
             time.sleep(random.expovariate(1.0))
 
     def _run_operator(self, added, removed):

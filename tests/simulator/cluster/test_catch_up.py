@@ -19,7 +19,6 @@ from fedmatch.transport.config import load_node_config, write_node_config
 from tests.simulator.cluster.consortium import SITES
 from tests.simulator.cluster.loop import CURRENT_PROCESS
 from tests.simulator.cluster.scenario import STEP_SECONDS, simulate_scenario
-from tests.simulator.method import ViolationError
 
 SERVERS = ("server-1", "server-2", "server-3")
 
@@ -35,13 +34,30 @@ async def assert_runs_succeed(scenario, count=6):
     assert [status.state for status in await scenario.call_client("list_runs", count)] == ["succeeded"] * count
 
 
-@pytest.mark.parametrize("names", [("protein-1",), ("rna-1",), ("server-1", "server-2"), ("rna-1", "server-1")])
+@pytest.mark.parametrize("names", [("protein-1",), ("rna-1",), ("server-1", "server-2"), ("server-1", "rna-1")])
 def test_runs_succeed_with_one_server_down_and_other_nodes_restarted(names):
     async def execute_schedule(scenario):
         scenario.kill_nodes("server-3")
         for name in names:
             await scenario.restart_nodes(name)
         await assert_runs_succeed(scenario)
+
+    simulate_scenario(execute_schedule)
+
+
+def test_runs_succeed_but_cannot_be_read_if_a_site_and_then_a_server_restart_with_one_server_down():
+    """Those three may have been the only ones to hold what a status has shown."""
+
+    async def execute_schedule(scenario):
+        scenario.kill_nodes("server-3")
+        for name in ("rna-1", "server-1"):
+            await scenario.restart_nodes(name)
+        await scenario.submit_runs(6)
+        await asyncio.sleep(3 * STEP_SECONDS)
+        records = [scenario.consortium.read_record("protein-1", run_id) for run_id in scenario.checker.runs]
+        assert [record.has_result for record in records] == [True] * 6
+        with pytest.raises(UnavailableError, match="start server-3"):
+            await scenario.call_client("list_runs")
 
     simulate_scenario(execute_schedule)
 
@@ -164,12 +180,13 @@ def test_list_is_answered_while_runs_of_a_restarted_site_end():
     simulate_scenario(execute_schedule)
 
 
-def test_restart_of_a_server_does_not_restart_the_round_deadline():
+@pytest.mark.parametrize("server", SERVERS)
+def test_restart_of_a_server_does_not_restart_the_round_deadline(server):
     async def execute_schedule(scenario):
         scenario.kill_nodes("rna-1")
         await scenario.submit_runs(6)
         await asyncio.sleep(125)
-        await scenario.restart_nodes("server-1", "server-2")
+        await scenario.restart_nodes(server)
         statuses = [await scenario.call_client("get_status", run_id) for run_id in scenario.checker.runs]
         assert [status.state for status in statuses] == ["paused"] * 6
 
@@ -319,7 +336,7 @@ def test_reported_progress_shows_on_the_other_side_of_a_partition(unreachable_co
                 await read_run(scenario, run_id, is_listed)
             await scenario.keep_running(*SITES[1:], *other_servers)
             error_count = scenario.checker.totals["errors"]
-            assert error_count == int(has_notice or unreachable_count == 2)
+            assert error_count == int(has_notice or unreachable_count > is_listed)
             await read_run(scenario, run_id, is_listed)
             assert scenario.checker.totals["errors"] == error_count
 
@@ -378,7 +395,6 @@ def test_submit_survives_the_loss_of_all_three_confirming_copies():
     simulate_scenario(execute_schedule)
 
 
-@pytest.mark.xfail(strict=True, raises=ViolationError, reason="two report quorums may share only the reverted node")
 def test_reported_round_survives_a_partition_and_a_reverted_server():
     async def execute_schedule(scenario):
         snapshots = await scenario.take_snapshots(*SERVERS)

@@ -3,6 +3,7 @@ from unittest.mock import patch
 
 import pytest
 
+from fedmatch.errors import UnavailableError
 from fedmatch.protocol.placement import Placement
 from fedmatch.server.api import ResearcherApi
 from tests.simulator.cluster.consortium import SITES
@@ -67,7 +68,8 @@ def test_repeated_submit_to_a_starting_server_keeps_the_order_of_four_servers():
         repetition = asyncio.create_task(scenario.call_client("submit_plan", plan))
         await asyncio.sleep(1)
         await scenario.keep_running(server, *SITES)
-        await repetition
+        with pytest.raises(UnavailableError, match="the submission has reached run"):
+            await repetition
         await scenario.keep_running(*servers, *SITES)
         assert (await scenario.call_client("list_runs", 1))[0].run_id == run_id
 

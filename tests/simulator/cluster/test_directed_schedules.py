@@ -2,7 +2,7 @@ from collections import Counter
 
 import pytest
 
-from fedmatch.protocol import quorum
+from fedmatch.replication import quorum, replies
 from tests.simulator.cluster.directed_schedule import simulate_directed_seed
 from tests.simulator.method import ViolationError
 from tests.simulator.test_mutations import mutate_function
@@ -11,9 +11,9 @@ SEEDS = range(8)
 EVENTS = ("revert_to_snapshot", "rebuild_server", "suspension", "cut link", "documented change", "notice", "errors")
 # A function, a fragment of its source and the replacement.
 MUTATIONS = {
-    "a disk certifies itself": (quorum.is_read_quorum, "levels.get(name, 0)", "2 * (name in levels)"),
-    "level 1 suffices": (quorum.is_read_quorum, ">= 2", ">= 1"),
-    "one node at level 2 suffices": (quorum.is_read_quorum, "all(max", "any(max"),
+    "a disk certifies itself": (replies.merge_levels, "(node, level)", "(node, Level.TRANSITIVE)"),
+    "level 1 suffices": (quorum.is_status_quorum, "TRANSITIVE", "DIRECT"),
+    "one node at level 2 suffices": (quorum.is_status_quorum, "(sites) and intersects", "(sites) or intersects"),
     "two nodes confirm a write": (quorum.is_write_quorum, "site_count == len(sites)", "True"),
 }
 

@@ -1,5 +1,6 @@
 """A server that reports the version of the previous release."""
 
+import asyncio
 from unittest.mock import patch
 
 import pytest
@@ -25,7 +26,9 @@ def test_run_succeeds_with_one_server_down_and_one_of_the_earlier_release(names)
         scenario.kill_nodes("server-3")
         await scenario.restart_nodes(*names)
         run_id = await scenario.submit_runs()
-        assert (await scenario.call_client("wait_for_run", run_id, timeout_seconds=30)).state == "succeeded"
+        await asyncio.sleep(30)
+        assert scenario.consortium.read_record("protein-1", run_id).has_result
+        assert (await scenario.call_client("get_status", run_id)).state == "succeeded"
 
     with patch.object(SiteRegistry, "_send_status", send_earlier_version):
         simulate_scenario(execute_schedule)

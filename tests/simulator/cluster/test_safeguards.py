@@ -10,8 +10,9 @@ import pytest
 from msgspec.structs import replace
 
 from fedmatch.pki.signatures import sign_message
-from fedmatch.protocol import placement, quorum, replies
+from fedmatch.protocol import placement
 from fedmatch.protocol.records import RunCommand, Signed
+from fedmatch.replication import quorum, replies
 from fedmatch.server.api import ResearcherApi
 from fedmatch.server.catch_up import CatchUp
 from fedmatch.server.exchanges import RecordExchanger
@@ -57,17 +58,6 @@ async def submit_with_two_holders(scenario):
         await scenario.keep_running(*SITES[1:], *OTHER_SERVERS)
 
 
-@require_safeguard(quorum.is_write_quorum, "nodes >= group", "has_majority(nodes, group)")
-async def remove_at_two_servers(scenario):
-    run_id, snapshots = await scenario.submit_runs(), await scenario.take_snapshots("server-1")
-    with scenario.separate_nodes(("client", "protein-1", "server-1", "server-2"), (*SITES[1:], "server-3")):
-        await asyncio.sleep(STEP_SECONDS)
-        await scenario.send_request(scenario.checker.remove_run, run_id)
-        await scenario.keep_running(*SITES[1:], "server-3")
-    await scenario.send_request(scenario.checker.list_runs)
-    await scenario.restart_nodes("server-1", snapshots=snapshots)
-
-
 async def lose_a_cancellation(scenario, *reverted_nodes):
     """server-1 and both sites confirm it. Of those, only `reverted_nodes` return, each from an earlier snapshot."""
     run_id = await scenario.submit_queued_run()
@@ -79,21 +69,23 @@ async def lose_a_cancellation(scenario, *reverted_nodes):
     return run_id
 
 
-@require_safeguard(quorum.is_read_quorum, "all(max", "any(max")
+@require_safeguard(quorum.is_status_quorum, "not nodes.isdisjoint(sites) and ", "")
 async def revert_a_confirming_site(scenario):
     await scenario.send_request(scenario.checker.get_status, await lose_a_cancellation(scenario, "rna-1"))
 
 
-@require_safeguard(quorum.is_read_quorum, "min(side) >= 1", "min(side) >= 0")
+@require_safeguard(quorum.is_status_quorum, ">= Level.DIRECT", ">= Level.NONE")
 async def revert_the_confirming_server(scenario):
     await scenario.send_request(scenario.checker.get_status, await lose_a_cancellation(scenario, "server-1"))
 
 
-@require_safeguard(quorum.is_read_quorum, ">= 2", ">= 1")
+@require_safeguard(quorum.is_status_quorum, "TRANSITIVE", "DIRECT")
 async def revert_a_site_and_the_server(scenario):
     await scenario.send_request(scenario.checker.get_status, await lose_a_cancellation(scenario, "rna-1", "server-1"))
 
 
+@require_safeguard(quorum.is_read_quorum, "all(max", "any(max")
+@require_safeguard(quorum.is_read_quorum, "min(side) >= Level.DIRECT", "True")
 @require_safeguard(Scheduler._check_quorum, "if not is_read", "if False and is_read")
 async def revert_both_sites(scenario):
     run_id = await lose_a_cancellation(scenario, "protein-1", "rna-1")

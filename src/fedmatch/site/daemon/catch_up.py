@@ -1,12 +1,12 @@
-"""How far a site has caught up since its start, by the rule of `fedmatch.protocol.quorum`."""
+"""How far a site has caught up since its start, by the rule of `fedmatch.replication.quorum`."""
 
 import time
 from contextlib import suppress
 from dataclasses import dataclass, field
 
-from fedmatch.protocol.messages import Page, Rejected, WithdrawalKey
+from fedmatch.protocol.messages import Level, Page, Rejected, WithdrawalKey
 from fedmatch.protocol.placement import Placement, get_site_key
-from fedmatch.protocol.quorum import PullHistory, intersects_majorities
+from fedmatch.replication.quorum import PullHistory, intersects_majorities
 from fedmatch.site.daemon.restrictions import RestrictionTracker
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.restores import (
@@ -118,9 +118,9 @@ class CatchUp:
         """Whether a server's pull returns all records that the current placement gives it."""
         return self._stored_servers in (frozenset(), self._members.placement.servers)
 
-    def get_link_levels(self, run_id: str, sites: tuple[str, str]) -> dict[str, int]:
+    def get_link_levels(self, run_id: str, sites: tuple[str, str]) -> dict[str, Level]:
         pulls = self._pulls
-        min_level = 2 if pulls.partners.issuperset(sites) else int(pulls.was_at_level_1)
+        min_level = Level.TRANSITIVE if pulls.partners.issuperset(sites) else Level(pulls.was_at_level_1)
         return {
             server: max(pulls.history.get_link_level(server, sites), min_level)
             for server in pulls.placement.get_holders(run_id)

@@ -7,7 +7,7 @@ from fedmatch.errors import InputError, UnavailableError
 from fedmatch.pki.signatures import read_identity
 from fedmatch.protocol import messages
 from fedmatch.protocol.placement import get_site_key
-from fedmatch.protocol.quorum import has_majority
+from fedmatch.replication.quorum import has_majority
 from fedmatch.site.daemon.registry import DatasetRegistry
 from fedmatch.site.governance.audit import AuditLog
 from fedmatch.site.governance.egress import Egress

@@ -11,8 +11,8 @@ from fedmatch.errors import InputError, UnavailableError
 from fedmatch.pki.signatures import read_identity
 from fedmatch.protocol import api, messages
 from fedmatch.protocol.placement import get_site_key
-from fedmatch.protocol.quorum import intersects_majorities
 from fedmatch.protocol.records import RunRecord
+from fedmatch.replication.quorum import intersects_majorities
 from fedmatch.site.governance.restriction_keys import Kind, Restriction
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.records import read_site_record

@@ -1,12 +1,12 @@
 from msgspec.structs import replace
 
 from fedmatch.protocol.api import RunList
-from fedmatch.protocol.replies import describe_list_gap
+from fedmatch.replication.replies import describe_list_gap
 
 SERVERS = frozenset({"server-1", "server-2", "server-3"})
 
 
-def test_list_without_a_site_needs_all_servers_at_level_1_or_a_site_and_a_server_at_level_2():
+def test_list_without_a_site_needs_all_servers_at_level_1_or_a_site_and_two_servers_at_level_2():
     """The partner may have missed or lost a request, of which the absent site then has the only copy."""
     sites, present = frozenset({"protein", "rna"}), frozenset({"rna"})
     fields = {"current_sites": present, "covered_partners": {}}
@@ -16,6 +16,7 @@ def test_list_without_a_site_needs_all_servers_at_level_1_or_a_site_and_a_server
         assert describe_list_gap(replies, [SERVERS]).startswith("these sites have not reported their runs: protein;")
     assert describe_list_gap(dict.fromkeys(SERVERS, informed), [SERVERS]) is None
     at_level_2 = replace(informed, covered_partners={"rna": sites})
-    assert describe_list_gap({"server-1": at_level_2, "server-2": RunList([])}, [SERVERS]) is None
-    assert describe_list_gap({"server-1": replace(at_level_2, replying_sites=sites)}, [SERVERS]) is None
+    for second in (at_level_2, RunList([], transitive_sites=sites)):
+        assert describe_list_gap({"server-1": at_level_2, "server-2": second}, [SERVERS]) is None
+    assert "start server-3" in describe_list_gap({"server-1": at_level_2, "server-2": RunList([])}, [SERVERS])
     assert "start server-2, server-3" in describe_list_gap({"server-1": at_level_2}, [SERVERS])

@@ -5,9 +5,11 @@ from collections.abc import Iterable, Mapping
 
 from msgspec.structs import replace
 
-from fedmatch.protocol.api import CatalogView, RunList, RunStatus
+from fedmatch.protocol.api import CatalogView, RunList, RunStatus, StatusReply
+from fedmatch.protocol.messages import Level
 from fedmatch.protocol.placement import Group, Placement
-from fedmatch.protocol.quorum import has_majority, is_report_quorum
+from fedmatch.replication.progress import Progress, get_status_progress
+from fedmatch.replication.quorum import intersects_majorities, is_report_quorum, is_status_quorum
 
 
 def merge_statuses(statuses: Mapping[str, RunStatus]) -> RunStatus:
@@ -32,6 +34,54 @@ def merge_statuses(statuses: Mapping[str, RunStatus]) -> RunStatus:
     )
 
 
+def get_sites(status: RunStatus) -> tuple[str, str]:
+    return status.protein_site, status.rna_site
+
+
+def merge_levels(replies: Mapping[str, StatusReply]) -> dict[str, Level]:
+    """Return the highest level of each node. A site does not count where the reply may omit its last commit."""
+    return dict(
+        sorted(
+            (node, level)
+            for server, reply in replies.items()
+            for node, level in reply.levels.items()
+            if node == server or not reply.has_unreported_commit
+        )
+    )
+
+
+def _is_replicated(merged: RunStatus, copies: Mapping[str, tuple[RunStatus, Iterable[str]]], servers: Group) -> bool:
+    """Return whether a report quorum holds `merged`, given each server's status and the sites that hold that."""
+    progress, nodes = get_status_progress(merged), set[str]()
+    for server, (status, copy_sites) in copies.items():
+        if get_status_progress(status).includes(progress):
+            nodes.update([server], copy_sites)
+    return progress == Progress() or is_report_quorum(nodes, get_sites(merged), servers)
+
+
+def is_status_replicated(replies: Mapping[str, StatusReply], servers: Group) -> bool:
+    """Return whether no later status can lack the progress of `replies`."""
+    copies = {
+        server: (reply, reply.levels if reply.copy_sites is None else reply.copy_sites)
+        for server, reply in replies.items()
+    }
+    return _is_replicated(merge_statuses(replies), copies, servers)
+
+
+def is_status_current(replies: Mapping[str, StatusReply], servers: Group) -> bool:
+    """Return whether `replies` have the progress of every earlier status, and every confirmed write."""
+    return is_status_quorum(merge_levels(replies), get_sites(next(iter(replies.values()))), servers)
+
+
+def omit_last_round(replies: Mapping[str, StatusReply]) -> dict[str, StatusReply]:
+    """Return the replies that lack nothing but the last round. No status has shown it if they are a quorum."""
+    if not replies:
+        return {}
+    progress = get_status_progress(merge_statuses(replies))
+    previous = progress._replace(round_count=progress.round_count - 1)
+    return {server: reply for server, reply in replies.items() if get_status_progress(reply) == previous}
+
+
 def _list_hidden_run_ids(run_lists: Mapping[str, RunList]) -> set[str]:
     """Return the runs that a server has listed only because it has missed an edit of a site's policy."""
     views = (item for run_list in run_lists.values() for item in run_list.catalogs.items())
@@ -40,9 +90,7 @@ def _list_hidden_run_ids(run_lists: Mapping[str, RunList]) -> set[str]:
         status.run_id
         for run_list in run_lists.values()
         for status in run_list.statuses
-        for site, key in zip(
-            (status.protein_site, status.rna_site), run_list.dataset_keys.get(status.run_id, ()), strict=False
-        )
+        for site, key in zip(get_sites(status), run_list.dataset_keys.get(status.run_id, ()), strict=False)
         if site in newest and key not in newest[site].dataset_keys
     }
 
@@ -83,23 +131,29 @@ def has_newest_runs(
     )
 
 
-def list_uncertain_run_ids(merged: list[RunStatus], run_lists: Mapping[str, RunList], placement: Placement) -> set[str]:
-    """Return the runs of `merged` for which another quorum may report a further round, or lack a notice."""
-    notices = {(name, item.run_id): item.notice for name, reply in run_lists.items() for item in reply.statuses}
-    unreported_run_ids = set[str]().union(*(reply.uncertain_run_ids for reply in run_lists.values()))
+def _get_copy_sites(run_list: RunList, status: RunStatus) -> Iterable[str]:
+    if run_list.copy_sites is None:  # A server has had its copy from a site, unless it has made the last commit.
+        return () if status.run_id in run_list.uncertain_run_ids else [status.protein_site]
+    return run_list.copy_sites.get(status.run_id, get_sites(status))
 
-    def is_uncertain(status: RunStatus) -> bool:
-        holders = placement.get_holders(status.run_id)
-        if status.run_id in unreported_run_ids and not status.is_terminal and not run_lists.keys() >= holders:
-            return True
-        outdated = {name for name in run_lists.keys() & holders if notices.get((name, status.run_id)) != status.notice}
-        return bool(outdated) and not has_majority(run_lists.keys() - outdated, holders)
 
-    return {status.run_id for status in merged if is_uncertain(status)}
+def list_unreplicated_run_ids(
+    merged: list[RunStatus], run_lists: Mapping[str, RunList], placement: Placement
+) -> set[str]:
+    """Return the runs of `merged` whose progress no report quorum is known to hold."""
+    copies = defaultdict[str, dict[str, tuple[RunStatus, Iterable[str]]]](dict)
+    for server, run_list in run_lists.items():
+        for status in run_list.statuses:
+            copies[status.run_id][server] = status, _get_copy_sites(run_list, status)
+    return {
+        status.run_id
+        for status in merged
+        if not _is_replicated(status, copies[status.run_id], placement.get_holders(status.run_id))
+    }
 
 
 def describe_list_gap(run_lists: Mapping[str, RunList], groups: Iterable[Group]) -> str | None:
-    """Return why `run_lists` may omit a confirmed run, or None if they are a read quorum in each of `groups`."""
+    """Return why `run_lists` may omit a confirmed run, or None if they are a status quorum in each of `groups`."""
     sites = frozenset[str]().union(*(reply.known_sites for reply in run_lists.values()))
     return next(filter(None, (_describe_group_gap(run_lists, sites, group) for group in groups)), None)
 
@@ -114,8 +168,9 @@ def _describe_catalog_gap(replies: Iterable[RunList], sites: frozenset[str]) -> 
 
 
 def _describe_group_gap(run_lists: Mapping[str, RunList], sites: frozenset[str], servers: Group) -> str | None:
-    """Apply `is_read_quorum` to every pair of `sites`."""
-    replies = [run_lists[server] for server in servers if server in run_lists]
+    """Apply `is_status_quorum` to every pair of `sites`."""
+    group_lists = {server: run_lists[server] for server in servers if server in run_lists}
+    replies = group_lists.values()
     absent_servers = ", ".join(sorted(servers - run_lists.keys()))
     if not replies:
         return f"none of {absent_servers} has answered"
@@ -126,17 +181,14 @@ def _describe_group_gap(run_lists: Mapping[str, RunList], sites: frozenset[str],
     if pulled_sites == sites:
         return None
     current_sites = frozenset[str]().union(*(reply.current_sites for reply in replies))
-    nodes = current_sites.union(run_lists, *(reply.replying_sites for reply in replies))
 
     def is_covered(site: str, absent_site: str) -> bool:
-        pair = {site, absent_site}
-        if any(pair & reply.retired_sites and pair <= reply.retired_partners for reply in replies):
+        if (pair := {site, absent_site}) <= pulled_sites:
             return True
-        return pair <= pulled_sites or any(
-            absent_site in reply.covered_partners.get(site, ()) and is_report_quorum(nodes, pair, servers)
-            for reply in replies
-            if site in reply.current_sites
-        )
+        covering = {name for name, reply in group_lists.items() if absent_site in reply.covered_partners.get(site, ())}
+        transitive = covering | {name for name, reply in group_lists.items() if pair <= reply.transitive_sites}
+        has_retired_site = any(pair & reply.retired_sites for reply in replies)
+        return bool(covering or has_retired_site) and intersects_majorities(transitive, servers)
 
     # Only a site at level 1 has passed on the names of the sites that an absent server knows.
     if current_sites and all(is_covered(site, absent) for absent in sites - current_sites for site in sites - {absent}):

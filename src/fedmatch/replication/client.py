@@ -1,9 +1,8 @@
-"""Reads and writes a run at as many of its servers as the rule of `fedmatch.protocol.quorum` requires."""
+"""Reads and writes a run at as many of its servers as the rule of `fedmatch.replication.quorum` requires."""
 
 import functools
 import random
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from operator import attrgetter
 from pathlib import Path
 from typing import Concatenate, ParamSpec, TypeVar
 
@@ -13,14 +12,19 @@ from fedmatch.errors import FedmatchError, NotFoundError, PolicyError, Unavailab
 from fedmatch.protocol import api
 from fedmatch.protocol.ownership import rank_servers
 from fedmatch.protocol.placement import COPY_COUNT, Group
-from fedmatch.protocol.quorum import describe_missing_pulls, is_read_quorum, is_report_quorum, is_write_quorum
 from fedmatch.protocol.records import RunRecord, Signed, merge_records
-from fedmatch.protocol.replies import (
+from fedmatch.replication.progress import get_record_progress, get_status_progress
+from fedmatch.replication.quorum import describe_missing_pulls, is_write_quorum
+from fedmatch.replication.replies import (
     describe_list_gap,
+    get_sites,
     has_newest_runs,
-    list_uncertain_run_ids,
+    is_status_current,
+    is_status_replicated,
+    list_unreplicated_run_ids,
     merge_run_lists,
     merge_statuses,
+    omit_last_round,
 )
 from fedmatch.transport.servers import ServerPool, combine_errors
 
@@ -28,6 +32,8 @@ _Reply = TypeVar("_Reply")
 _Parameters = ParamSpec("_Parameters")
 _PROBE_SECONDS = 1.0
 _MAX_OWNER_COUNT = 1 << 16
+_RECORD_ATTEMPT_COUNT = 4
+"""A run can gain a cancellation, an outcome or a notice between the requests for its status and its record."""
 
 
 class IncompleteListError(UnavailableError):
@@ -83,39 +89,12 @@ class QuorumClient(ServerPool):
     def _list_holders(self, run_id: str, replies: Mapping[str, api.StatusReply]) -> Group:
         return self.members.placement.get_holders(run_id).union(*(reply.holders for reply in replies.values()))
 
-    def _has_read_quorum(self, replies: Mapping[str, api.StatusReply]) -> bool:
-        if not replies:
-            return False
-        status = merge_statuses(replies)
-        holders, is_ending = (
-            self._list_holders(status.run_id, replies),
-            status.is_cancel_requested and not status.is_terminal,
-        )
-        if is_ending and not (replies.keys() >= holders or any(reply.is_current for reply in replies.values())):
-            return False  # Any one server may have settled the cancellation.
-        levels, sites = _merge_levels(replies), _get_sites(status)
-        return is_read_quorum(levels, sites, holders) and is_report_quorum(levels.keys() | replies, sites, holders)
+    def _is_current(self, run_id: str, replies: Mapping[str, api.StatusReply]) -> bool:
+        return bool(replies) and is_status_current(replies, self._list_holders(run_id, replies))
 
-    def _is_progress_replicated(self, replies: Mapping[str, api.StatusReply]) -> bool:
-        """Return whether no earlier status had more rounds than `replies`, and no later one lacks a round or notice."""
-        status = merge_statuses(replies)
-        holders = self._list_holders(status.run_id, replies)
-        notice = max((reply.site_notice or "" for reply in replies.values()), key=len)
-
-        def has_quorum(is_current: Callable[[api.StatusReply], bool]) -> bool:
-            current = {server: reply for server, reply in replies.items() if is_current(reply)}
-            return is_report_quorum(_merge_levels(current).keys(), _get_sites(status), holders)
-
-        if notice and not has_quorum(lambda reply: reply.site_notice == notice):
-            return False
-        round_count = max(reply.rounds + reply.has_unreported_commit for reply in replies.values())
-        if _merge_levels(replies).keys() >= set(_get_sites(status)):  # Another server learns a commit from a site.
-            round_count = status.rounds
-        return (
-            status.is_terminal
-            or replies.keys() >= holders
-            or has_quorum(lambda reply: reply.rounds + reply.has_unreported_commit >= round_count)
-        )
+    def _is_reportable(self, run_id: str, replies: Mapping[str, api.StatusReply]) -> bool:
+        """Return whether the merge of `replies` lacks nothing of an earlier status, and no later one can lack it."""
+        return self._is_current(run_id, replies) and is_status_replicated(replies, self._list_holders(run_id, replies))
 
     def _check_membership(self, run_id: str) -> None:
         """Raise `UnavailableError` if the run's servers, which no site reaches, may have been removed unawares.
@@ -139,7 +118,7 @@ class QuorumClient(ServerPool):
         groups = placement.get_quorum_groups(status.run_id)
         if not self.members.membership.version:
             groups = [self._list_holders(status.run_id, replies)]
-        return is_write_quorum(_list_witnesses(replies), _get_sites(status), groups)
+        return is_write_quorum(_list_acknowledging_nodes(replies), get_sites(status), groups)
 
     def _create_quorum_error(
         self, run_id: str, replies: Mapping[str, api.StatusReply], errors: list[FedmatchError]
@@ -148,8 +127,8 @@ class QuorumClient(ServerPool):
         if replies:
             status = merge_statuses(replies)
             missing_pulls = {node: peers for reply in replies.values() for node, peers in reply.missing_pulls.items()}
-            absent_nodes = holders.union(_get_sites(status)) - _list_witnesses(replies)
-            names = ", ".join(sorted(absent_nodes.union(missing_pulls) or _get_sites(status)))
+            absent_nodes = holders.union(get_sites(status)) - _list_acknowledging_nodes(replies)
+            names = ", ".join(sorted(absent_nodes.union(missing_pulls) or get_sites(status)))
             causes = (
                 f"too many nodes that hold run {run_id} are unreachable or have not caught up: {names}",
                 status.reason if status.waiting_for else None,
@@ -207,13 +186,13 @@ class QuorumClient(ServerPool):
 
     @_repeat_for_new_servers
     def read_statuses(self, request: api.GetStatus | api.ResumeRun, run_id: str) -> dict[str, api.StatusReply]:
-        """Return the replies of a read quorum. Unless one server is current, all that respond are asked."""
+        """Return replies whose merge may be reported. Unless one server is current, all that respond are asked."""
         wait_seconds = request.wait_seconds if isinstance(request, api.GetStatus) else 0.0
         replies, errors, servers = dict[str, api.StatusReply](), list[FedmatchError](), self._rank_holders(run_id)
         while servers:
             owners = {reply.server for reply in replies.values()}
             servers.remove(server := max(servers, key=owners.__contains__))
-            if self.is_avoided(server) and server not in owners and self._has_read_quorum(replies):
+            if self.is_avoided(server) and server not in owners and self._is_reportable(run_id, replies):
                 continue
             try:
                 reply = replies[server] = self.post_request(server, request, api.StatusReply, wait_seconds)
@@ -222,54 +201,61 @@ class QuorumClient(ServerPool):
                 continue
             self._note_owner(reply)
             is_final = reply.is_current and (reply.is_terminal or reply.server == server)
-            if is_final and self._has_read_quorum(replies):
+            if is_final and self._is_reportable(run_id, replies):
                 break
         # Only a server that both sites reach is sure to have their current policies.
         if not any(reply.is_current for reply in replies.values()):
             for refusal in (error for error in errors if isinstance(error, PolicyError)):
                 raise refusal
-        if not self._has_read_quorum(replies):
-            raise self._create_quorum_error(run_id, replies, errors)
-        replies |= self._update_outdated_servers(replies)
-        if not self._is_progress_replicated(replies):
-            raise self._create_quorum_error(run_id, replies, errors)
-        if (witnesses := _list_witnesses(replies)) and witnesses <= replies.keys():
+        if self._is_current(run_id, replies) and not self._is_reportable(run_id, replies):
+            # Each server has written its record to the sites that it reaches, from which the others now get it.
+            replies |= self.broadcast_request(list(replies), api.GetStatus(run_id), api.StatusReply)[0]
+        if not self._is_reportable(run_id, replies):
+            if not self._is_reportable(run_id, others := omit_last_round(replies)):
+                raise self._create_quorum_error(run_id, replies, errors)
+            replies = others
+        if _list_acknowledging_nodes(replies) <= replies.keys():
             self._check_membership(run_id)
         return replies
 
-    def _update_outdated_servers(self, replies: Mapping[str, api.StatusReply]) -> dict[str, api.StatusReply]:
-        """With one site, an answer lasts only if all servers have it. Each gets it from that site when it is asked."""
-        merged = merge_statuses(replies)
-        if not self._is_progress_replicated(replies):
-            servers = list(replies)
-        elif any(reply.is_current for reply in replies.values()):
-            return {}
-        else:
-            get_progress = attrgetter("rounds", "is_terminal", "is_cancel_requested", "notice")
-            servers = [server for server, reply in replies.items() if get_progress(reply) != get_progress(merged)]
-        request = api.GetStatus(merged.run_id)
-        repeated, _ = self.broadcast_request(servers, request, api.StatusReply)
-        return {server: reply for server, reply in repeated.items() if reply.epoch == replies[server].epoch}
+    def confirm_status(
+        self, run_id: str, replies: Mapping[str, api.StatusReply], *, is_new: bool = False
+    ) -> api.RunStatus:
+        """Return the status after the write that `replies` have confirmed. `is_new` rules out an earlier status."""
+        is_first_status = is_new and is_status_replicated(replies, self._list_holders(run_id, replies))
+        if is_first_status or self._is_reportable(run_id, replies):
+            return merge_statuses(replies)
+        return self._read_status(run_id)
 
     @_repeat_for_new_servers
     def read_record(self, run_id: str) -> RunRecord:
+        """Return the run's record with the progress of a status."""
         replies = self.read_statuses(api.GetStatus(run_id), run_id)
-        records, has_refusal = list[RunRecord](), False
+        for _ in range(_RECORD_ATTEMPT_COUNT):
+            progress = get_status_progress(merge_statuses(replies))
+            record = self._merge_records(run_id, replies)
+            record = replace(record, commits=record.commits[: progress.round_count])
+            if get_record_progress(record) == progress:
+                return record
+            replies = self.read_statuses(api.GetStatus(run_id), run_id)
+        raise UnavailableError(f"the servers' records of run {run_id} differ from its status; repeat the request")
+
+    def _merge_records(self, run_id: str, replies: dict[str, api.StatusReply]) -> RunRecord:
+        records = list[RunRecord]()
         for server in list(replies):
             try:
                 records.append(self.post_request(server, api.GetRecord(run_id), RunRecord))
             except PolicyError:  # As in `read_statuses`, only a server that both sites reach overrules it.
                 if replies.pop(server).is_current or not any(reply.is_current for reply in replies.values()):
                     raise
-                has_refusal = True
-        if has_refusal and not self._has_read_quorum(replies):
+        if not self._is_current(run_id, replies):
             raise self._create_quorum_error(run_id, replies, [])
         return functools.reduce(merge_records, records)
 
     @_repeat_for_new_servers
-    def write_request(self, request: api.SubmitRun | api.CommandRun, run_id: str) -> api.RunStatus:
-        """Return the run's status once a write quorum has stored `request`."""
-        return merge_statuses(self._collect_confirmations(request, run_id, self._has_write_quorum))
+    def write_request(self, request: api.SubmitRun | api.CommandRun, run_id: str) -> dict[str, api.StatusReply]:
+        """Return the replies of a write quorum that has stored `request`, for `confirm_status`."""
+        return self._collect_confirmations(request, run_id, self._has_write_quorum)
 
     def _collect_confirmations(
         self,
@@ -303,17 +289,17 @@ class QuorumClient(ServerPool):
         return replies
 
     @_repeat_for_new_servers
-    def cancel_run(self, request: api.CommandRun, run_id: str) -> api.RunStatus:
-        """Return the status of a read quorum, once the run has ended or a write quorum has stored the cancellation."""
+    def cancel_run(self, request: api.CommandRun, run_id: str) -> dict[str, api.StatusReply]:
+        """Like `write_request`, but the replies also show whether the run had ended, which needs no write."""
 
         def is_confirmed(replies: Mapping[str, api.StatusReply]) -> bool:
             has_ended = any(reply.is_terminal for reply in replies.values())
-            return self._has_read_quorum(replies) and (has_ended or self._has_write_quorum(replies))
+            return self._is_current(run_id, replies) and (has_ended or self._has_write_quorum(replies))
 
         replies = self._collect_confirmations(request, run_id, is_confirmed)
         if not (_has_both_sites(replies) or merge_statuses(replies).is_terminal):
             replies |= self._settle_cancellation(request.signed_command, run_id)
-        return merge_statuses(replies)
+        return replies
 
     def _settle_cancellation(self, signed_command: Signed, run_id: str) -> dict[str, api.StatusReply]:
         """End the run without its second site, if all its servers confirm that it cannot succeed."""
@@ -336,7 +322,7 @@ class QuorumClient(ServerPool):
             if requested_count >= api.MAX_LIST_COUNT or has_newest_runs(statuses, count, run_lists, requested_count):
                 break
             requested_count = min(2 * requested_count, api.MAX_LIST_COUNT)
-        run_ids = list_uncertain_run_ids(statuses, run_lists, self.members.placement)
+        run_ids = list_unreplicated_run_ids(statuses, run_lists, self.members.placement)
         try:
             return [self._read_status(status.run_id) if status.run_id in run_ids else status for status in statuses]
         except (UnavailableError, PolicyError) as error:
@@ -360,7 +346,7 @@ class QuorumClient(ServerPool):
             for other_servers in {reply.servers for reply in run_lists.values()} - {frozenset(), placement.servers}:
                 if not self.members.membership.version:
                     return api.describe_other_servers(other_servers)
-            # A server that has not learned of the change yet lists and vouches by the earlier placement.
+            # A server that has not learned of the change yet lists and catches up by the earlier placement.
             current = {name: r for name, r in run_lists.items() if r.servers in (frozenset(), placement.servers)}
             return describe_list_gap(current, groups)
 
@@ -374,21 +360,12 @@ class QuorumClient(ServerPool):
         raise IncompleteListError(str(error), merge_run_lists(run_lists, placement, count, include_unfinished))
 
 
-def _list_witnesses(replies: Mapping[str, api.StatusReply]) -> set[str]:
-    return {name for reply in replies.values() for name in reply.witnesses}
-
-
-def _merge_levels(replies: Mapping[str, api.StatusReply]) -> dict[str, int]:
-    """Return the highest level of each node."""
-    return dict(sorted(item for reply in replies.values() for item in reply.levels.items()))
-
-
-def _get_sites(status: api.RunStatus) -> tuple[str, str]:
-    return status.protein_site, status.rna_site
+def _list_acknowledging_nodes(replies: Mapping[str, api.StatusReply]) -> set[str]:
+    return {name for reply in replies.values() for name in reply.acknowledging_nodes}
 
 
 def _has_both_sites(replies: Mapping[str, api.StatusReply]) -> bool:
-    return _list_witnesses(replies).issuperset(_get_sites(next(iter(replies.values()))))
+    return _list_acknowledging_nodes(replies).issuperset(get_sites(next(iter(replies.values()))))
 
 
 def select_newest_site(views: Iterable[api.SiteInfo]) -> api.SiteInfo:

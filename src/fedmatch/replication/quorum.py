@@ -1,13 +1,12 @@
-"""The catch-up rule: which nodes confirm a write, and which together know every confirmed write.
+"""The catch-up rule: which nodes confirm a write or a status, and which together know all that has been confirmed.
 
-No disk can show that it is current, so only what a process has pulled since its start counts. For a run, a node has
-level 1 once it has pulled all its peers: a site the run's servers, and a server both sites. It has level 2 once it has
-pulled them after they had reached level 1. docs/replication.md has the argument.
+No disk can show that it is current, so only what a process has pulled since its start counts, by its `Level`.
+docs/replication.md has the argument.
 """
 
 from collections.abc import Collection, Iterable, Mapping, Set
 
-from fedmatch.protocol.messages import Page
+from fedmatch.protocol.messages import Level, Page
 
 
 def is_write_quorum(nodes: Set[str], sites: Collection[str], groups: Iterable[Set[str]]) -> bool:
@@ -16,20 +15,28 @@ def is_write_quorum(nodes: Set[str], sites: Collection[str], groups: Iterable[Se
     return site_count > 0 and all(nodes & group if site_count == len(sites) else nodes >= group for group in groups)
 
 
-def is_read_quorum(levels: Mapping[str, int], sites: Collection[str], servers: Collection[str]) -> bool:
+def is_read_quorum(levels: Mapping[str, Level], sites: Collection[str], servers: Collection[str]) -> bool:
     """Return whether nodes with `levels`, which have all replied after the request, know every confirmed write."""
-    sides = [[levels.get(name, 0) for name in names] for names in (sites, servers)]
-    return any(min(side) >= 1 for side in sides) or all(max(side) >= 2 for side in sides)
-
-
-def has_majority(nodes: Set[str], group: Set[str]) -> bool:
-    """Return whether `nodes` are most of `group`, and so can confirm a withdrawal that it holds."""
-    return 2 * len(nodes & group) > len(group)
+    sides = [[levels.get(name, Level.NONE) for name in names] for names in (sites, servers)]
+    return any(min(side) >= Level.DIRECT for side in sides) or all(max(side) >= Level.TRANSITIVE for side in sides)
 
 
 def is_report_quorum(nodes: Set[str], sites: Collection[str], servers: Set[str]) -> bool:
-    """Return whether `nodes` may report rounds and notices. The two sides of a partition cannot both do so."""
-    return all(site in nodes for site in sites) or has_majority(nodes, servers)
+    """Return whether a status may show what `nodes` hold: a server and both `sites`, or most servers and one site."""
+    site_count = sum(site in nodes for site in sites)
+    return bool(nodes & servers) if site_count == len(sites) else site_count > 0 and has_majority(nodes, servers)
+
+
+def is_status_quorum(levels: Mapping[str, Level], sites: Collection[str], servers: Set[str]) -> bool:
+    """Like `is_read_quorum`, but the nodes also know everything that a report quorum has held."""
+    if any(min(levels.get(name, Level.NONE) for name in names) >= Level.DIRECT for names in (sites, servers)):
+        return True
+    nodes = {name for name, level in levels.items() if level >= Level.TRANSITIVE}
+    return not nodes.isdisjoint(sites) and intersects_majorities(nodes, servers)
+
+
+def has_majority(nodes: Set[str], group: Set[str]) -> bool:
+    return 2 * len(nodes & group) > len(group)
 
 
 def intersects_majorities(nodes: Set[str], group: Set[str]) -> bool:
@@ -70,13 +77,13 @@ class PullHistory:
         self._trusted_peers.discard(peer)
         self._peer_sets.pop(peer, None)
 
-    def get_link_level(self, peer: str, siblings: Collection[str]) -> int:
+    def get_link_level(self, peer: str, siblings: Collection[str]) -> Level:
         """Return this node's level if `peer` were its only peer. `siblings` are the run's holders of its own role."""
         if peer in self._trusted_peers or any(pulled.issuperset(siblings) for pulled in self._peer_sets.get(peer, ())):
-            return 2
-        return int(peer in self.peers)
+            return Level.TRANSITIVE
+        return Level(peer in self.peers)
 
-    def get_level(self, peers: Iterable[str], siblings: Collection[str]) -> int:
+    def get_level(self, peers: Iterable[str], siblings: Collection[str]) -> Level:
         return min(self.get_link_level(peer, siblings) for peer in peers)
 
     def select_partners(self, site: str, servers: Set[str], candidates: frozenset[str]) -> frozenset[str]:

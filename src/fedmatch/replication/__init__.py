@@ -1,0 +1,1 @@
+"""Copies of run records and of the sites' restrictions: the ledger, pulls, quorums and the catch-up state."""
