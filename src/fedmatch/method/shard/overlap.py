@@ -26,7 +26,9 @@ def measure_overlap(summaries: list[Arrays]) -> Metrics:
         absent = ~decode_header(partner_summary).possible
         unconfirmed = header.unconfirmed | header.shared & int(pack_masks(counts[:UNKNOWN_INDEX] == 0))
         metrics |= {
-            f"{side}_lineage_doubts": [header.untestable & absent, unconfirmed, header.omitted, header.local],
+            f"{side}_lineage_doubts": [header.unidentified & absent, unconfirmed, header.omitted],
+            f"{side}_lineage_local": [header.local],
+            f"{side}_lineage_exemption": [header.is_exempt],
             f"{side}_lineages": [header.shared, header.is_declared, header.is_callable],
             f"{side}_lineage_shares": counts / counts.sum(),
             f"{side}_lineage_unshared": unshared_counts / counts.sum(),
@@ -59,6 +61,12 @@ def find_empty_overlap(summaries: list[Arrays], overlap: Overlap) -> str | None:
     return None
 
 
+def find_rare_lineages(overlap: Overlap, side: Side) -> tuple[str, ...]:
+    """Return the lineages of `side` that need a high support, because the partner has few such meta-cells."""
+    max_partner_share = METHOD.max_declared_trace_share if overlap.is_declared else 1
+    return tuple(overlap.find_rare_counterparts(side, METHOD.rare_ratio, max_partner_share))
+
+
 def _find_unconfirmed_counterparts(overlap: Overlap, side: Side) -> Doubt | None:
     """Return a doubt if much of the partner would be matched to the few cells of `side` that may imitate a lineage."""
     site, partner = overlap.sites[side], PARTNER_SIDES[side]
@@ -89,10 +97,11 @@ def find_doubtful_overlap(overlap: Overlap) -> Doubt | None:
 def _find_lineage_doubt(overlap: Overlap) -> Doubt | None:
     for side, site in overlap.sites.items():
         partner = PARTNER_SIDES[side]
-        if not overlap.is_declared and (share := sum(site.unshared.values())) >= METHOD.max_unshared_share:
+        unshared = site.unshared | overlap.find_rare_counterparts(side, METHOD.trace_ratio)
+        if not overlap.is_declared and (share := sum(unshared.values())) >= METHOD.max_unshared_share:
             return Doubt(
-                f"{share:.0%} of the {side} meta-cells have no lineage that was found in the {partner} dataset (under "
-                f"{METHOD.max_unshared_share:.0%} passes); they seem to be {', '.join(site.unshared)}",
+                f"{share:.0%} of the {side} meta-cells have no lineage of which the {partner} dataset has more than "
+                f"traces (under {METHOD.max_unshared_share:.0%} passes); they seem to be {', '.join(unshared)}",
                 DECLARATION_ADVICE,
             )
         missing = [name for name in site.lineages if name not in overlap.common_lineages]
@@ -110,11 +119,13 @@ def _find_lineage_doubt(overlap: Overlap) -> Doubt | None:
         if site.inseparable:
             return Doubt(
                 f"the {partner} dataset does not share {', '.join(site.inseparable)}, and the {side} dataset has no "
-                "features that identify those cells, so they cannot be left out",
+                "features that identify all of those cells, so they cannot be left out",
                 f"Remove any such cells from the {side} source, and their lineage from its declaration",
             )
         if doubt := _find_unconfirmed_counterparts(overlap, side):
             return doubt
+    if (cause := find_skipped_check(overlap)) and not any(site.is_exempt for site in overlap.sites.values()):
+        return Doubt(cause, f"{DECLARATION_ADVICE}. For tissue that those lineages do not describe, declare none")
     return None
 
 
