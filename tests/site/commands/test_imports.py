@@ -9,7 +9,7 @@ import pytest
 from fedmatch.cli.site import detach_dataset_source
 from fedmatch.datasets.preparation.prepare import prepare_dataset
 from fedmatch.errors import InputError, UnavailableError
-from fedmatch.site.commands import imports
+from fedmatch.site.commands import imports, prepare
 from fedmatch.site.governance.erasure import complete_erasures
 from fedmatch.site.governance.removal import remove_dataset
 from fedmatch.site.storage import source_check
@@ -43,12 +43,13 @@ def test_releases_need_no_source(steward):
     assert expected[0].any() and sender.label_column("type").values == expected[1] != ()
 
 
-def test_edit_is_refused_until_a_repetition_replaces_only_the_annotations(steward):
+def test_edit_is_refused_until_a_repetition_replaces_only_the_annotations(steward, monkeypatch):
     first = steward.prepare_files(steward.write_source(cells := create_cells()))
     files, labels = steward.list_files(), steward.read_labels()
     path = steward.write_source(rename_types(cells))
     with pytest.raises(InputError, match=f"{path} has changed.*site prepare.*detach-source {NAME}"):
         steward.read_labels()
+    monkeypatch.setattr(prepare, "prepare_dataset", Mock(side_effect=AssertionError))
     assert steward.prepare_files(path).info == first.info
     assert steward.read_labels() == tuple(f"new {label}" for label in labels)
     assert steward.list_files() & files == {name for name in files if name.endswith(".values")}

@@ -3,6 +3,7 @@
 import shutil
 import time
 from collections.abc import Callable, Collection, Sequence
+from contextlib import nullcontext
 from fnmatch import fnmatchcase
 from functools import partial
 
@@ -26,6 +27,7 @@ from fedmatch.site.commands.versions import (
     has_equal_options,
     has_same_files,
     insert_batch,
+    is_annotation_update,
     is_outdated,
     is_repetition,
     link_versions,
@@ -47,10 +49,11 @@ from fedmatch.site.storage.catalog import (
     write_registration,
 )
 from fedmatch.site.storage.cells import delete_unreferenced_cells, get_manifest
-from fedmatch.site.storage.datasets import lock_datasets, lock_withdrawals, stage_dataset
+from fedmatch.site.storage.datasets import lock_datasets, lock_withdrawals, open_dataset, stage_dataset
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.secret import load_site_secret
 from fedmatch.site.storage.supersessions import is_marked_superseded
+from fedmatch.system import release_free_memory
 
 
 def describe_dataset(name: str, dataset: PreparedDataset) -> DatasetInfo:
@@ -77,6 +80,8 @@ class Plan(msgspec.Struct, frozen=True):
     imported_batch: Batch | None = None
     may_replace: bool = True
     """Whether it may take the name from a dataset with another digest."""
+    keeps_dataset: bool = False
+    """Whether the name's prepared dataset already has these cells, so that only the manifest is replaced."""
 
 
 def prepare_cells(
@@ -108,6 +113,9 @@ def prepare_cells(
 def _prepare_version(
     layout: SiteLayout, staging: Staging, name: str, plan: Plan, current: Registration | None
 ) -> PreparedDataset:
+    if current and plan.keeps_dataset:
+        return open_dataset(layout, current.info.digest)
+    release_free_memory()  # That of the import's threads.
     dataset = prepare_cells(layout, staging, name, plan)
     if current and not plan.may_replace and dataset.digest != current.info.digest:
         raise create_name_error(name)
@@ -146,7 +154,15 @@ def register_version(
                     raise
                 continue  # Another command has deleted a partition.
             info = describe_dataset(name, dataset)
-            new = Registration(info, plan.source, dataset.options, dataset.value_scale, 0.0, manifest=plan.manifest)
+            new = Registration(
+                info,
+                plan.source,
+                omit_samples(plan.options),
+                dataset.value_scale,
+                0.0,
+                dataset.format_version,
+                plan.manifest,
+            )
             versions = current.list_versions() if current else []
             if batch := plan.imported_batch:
                 versions = [
@@ -156,7 +172,9 @@ def register_version(
                     for item in versions
                 ]
             with (
-                stage_dataset(layout, dataset.directory) as install_copies,
+                nullcontext(lambda _: None)
+                if plan.keeps_dataset
+                else stage_dataset(layout, dataset.directory) as install_copies,
                 lock_withdrawals(layout),
                 lock_datasets(layout),
             ):
@@ -232,7 +250,8 @@ def _combine_with_current(
         raise create_name_error(name)
     if is_repeated or is_addition:
         check_added_persons(earlier, plan.manifest, plan.options.min_metacell_donors, is_new_batch=not is_repeated)
-    return replace(plan, may_replace=may_replace)
+    keeps_dataset = is_annotation_update(layout, staging, current, plan.options, plan.manifest)
+    return replace(plan, may_replace=may_replace, keeps_dataset=keeps_dataset)
 
 
 def register_dataset(

@@ -171,6 +171,32 @@ def _has_order_of_dataset(layout: SiteLayout, staging: Staging, version: Registr
     return False
 
 
+def is_annotation_update(
+    layout: SiteLayout, staging: Staging, current: Registration, options: PrepareOptions, manifest: Manifest
+) -> bool:
+    """Return whether `manifest` has the cells and persons of `current` in their order, from other or edited files.
+
+    An exact repetition is no update. It prepares the dataset again, by the rules of this release.
+    """
+
+    def describe_cells(version: Manifest) -> list[object]:
+        return [(item.donor, item.person, item.values_digest) for item in version.partitions]
+
+    def describe_files(version: Manifest) -> list[object]:
+        files = (file for batch in version.batches for file in batch.origin.files)
+        return [*version.list_file_names(), *((file.path, file.content_digest) for file in files)]
+
+    return (
+        current.manifest is not None
+        and describe_cells(current.manifest) == describe_cells(manifest)
+        and describe_files(current.manifest) != describe_files(manifest)
+        and current.options.lineages == options.lineages
+        and has_equal_options(current, options, manifest)
+        and not is_outdated(layout, current, options)
+        and _has_order_of_dataset(layout, staging, current, manifest)
+    )
+
+
 def _update_manifest(
     layout: SiteLayout, staging: Staging, version: Registration, old: Manifest, new: Batch
 ) -> Manifest:
