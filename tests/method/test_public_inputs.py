@@ -8,6 +8,7 @@ from scipy.sparse import csr_matrix
 
 from fedmatch.datasets.options import PrepareOptions
 from fedmatch.datasets.preparation.prepare import prepare_dataset
+from fedmatch.errors import InputError
 from fedmatch.links.resolve import resolve_links
 from fedmatch.protocol.spec import Parameters, Spec
 from fedmatch.synthetic.scoring import compute_accuracy
@@ -48,6 +49,8 @@ def test_rescaled_markers_keep_their_accuracy(shared_data, mimitou_rna, tmp_path
     values = csr_matrix(cells.X).toarray() + np.random.default_rng(0).random(cells.shape)
     cells.X = TRANSFORMATIONS[name](values).astype(np.float32)
     value_scale = "log" if name in ("arcsinh", "dsb") else "intensities"
+    with pytest.raises(InputError, match=f"pass --value-scale {value_scale}"):
+        prepare_cells(cells, tmp_path, "protein")
     datasets, names = (prepare_cells(cells, tmp_path, "protein", value_scale), mimitou_rna), []
     for dataset in datasets:
         table = pd.read_csv(shared_data / f"mimitou/{dataset.side}_labels.csv", index_col="cell")

@@ -138,6 +138,17 @@ def _find_abseq_marker(name: str) -> Marker | None:
     return None
 
 
+def names_variant(name: str) -> bool:
+    """Whether `name` is a known marker's with one word for a modification or a relative: "EGFR_pY1068", "GM-CSF Ra"."""
+    words = _split_words(remove_tags(name))
+    if len(words) < 2:
+        return False
+    if _STATE.fullmatch(words[0].text):
+        return _join(words[1:]) in load_markers()
+    stem = _join(words[:-1])
+    return stem in load_markers() and bool(_STATE.fullmatch(words[-1].text) or _is_relative(stem, words[-1]))
+
+
 @lru_cache(maxsize=2**12)
 def find_marker(name: str) -> Marker | None:
     """Return the marker of the channel `name`; None for unknown markers, controls and mixtures of markers."""

@@ -138,7 +138,7 @@ def test_marker_that_is_zero_in_the_first_rows_is_kept(tmp_path):
     assert_panel_is_read(write_table(tmp_path, expected), expected)
 
 
-UNLISTED_MARKERS = ["ITLN1", "pS6", "H3K27me3", "ID2", "Caspase 3", "Nephrin", "GM-CSF Ra"]
+UNLISTED_MARKERS = ["ITLN1", "pS6", "H3K27me3", "ID2", "Nephrin", "CD4/CD8"]
 
 
 @pytest.mark.parametrize("position", [0, 3, len(MARKERS)])
@@ -164,7 +164,9 @@ def test_derived_copy_of_an_unlisted_marker_is_no_feature(tmp_path, write_file):
         assert list(source.feature_names) == names
 
 
-@pytest.mark.parametrize("name", ["Ki67", "S100", "B220", "Rb IgG", "156Gd_p38"])
+@pytest.mark.parametrize(
+    "name", ["Ki67", "S100", "B220", "Rb IgG", "156Gd_p38", "GM-CSF Ra", "ZAP70 (pY319)", "phospho-EGFR"]
+)
 @pytest.mark.parametrize("write_file", [write_table, write_h5ad, write_fcs])
 def test_markers_that_resemble_other_columns_are_kept(tmp_path, name, write_file):
     with open_source(write_file(tmp_path, draw_intensities([*MARKERS, name])), "protein") as source:

@@ -23,7 +23,7 @@ from fedmatch.datasets.sources.vocabulary import (
     split_words,
 )
 from fedmatch.errors import InputError
-from fedmatch.links.channels import MIN_FAMILY_SIZE, Channel, find_marker, identify_channels, names_state
+from fedmatch.links.channels import MIN_FAMILY_SIZE, Channel, find_marker, identify_channels, names_state, names_variant
 from fedmatch.links.measurements import COMPARTMENTS, Measurement, parse_header, parse_measurement
 from fedmatch.links.table import get_marker, is_gene_symbol
 from fedmatch.links.tags import (
@@ -152,6 +152,8 @@ class _Panel:
         has_pulse = self._has_pulses and _PULSE_SUFFIX.search(item.column.label)
         if is_stained or has_pulse or has_reporter(item.column.detector) or has_reporter(item.column.label):
             return "labelled channel"
+        if names_variant(item.column.label) and "/" not in item.column.label:
+            return "variant of a known marker"
         # "Iso" alone names no antibody, and may as well be a gate's threshold.
         return "isotype control" if is_isotype_control(item.column.label) and len(item.column.label) > 3 else None
 
