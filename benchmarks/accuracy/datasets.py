@@ -124,6 +124,7 @@ STATED_SCALES: dict[tuple[str, Side], ValueScale] = {
     ("codex_pancreas", "protein"): "intensities",
     ("codex_pancreas", "rna"): "log",
     ("cytof_blood", "protein"): "scaled",
+    ("cytof_marrow", "rna"): "log",  # Only after a permutation of its values.
 }
 """The files whose values do not prove their scale."""
 

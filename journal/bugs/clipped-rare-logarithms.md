@@ -10,4 +10,6 @@ panels at three limits. The density alone, without the spans of the deciles, als
 logarithms of a panel of rare markers are read as linear if their positive cells are too spread out
 or too few to form a peak below the limit.
 
-**Test.** `tests/datasets/sources/test_weak_evidence.py::test_clipped_logarithms_of_rare_markers_are_ambiguous`
+**Test.** `tests/datasets/sources/test_scale.py`
+
+This rule has been replaced by [declared scales](../input-declared-scales.md).

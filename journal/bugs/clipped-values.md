@@ -11,4 +11,6 @@ linear values clipped at 95% or less, now need the option. So do binned logarith
 Stopping at all short-tailed integers up to 4,096 also stopped true counts in 23 tests of the preparation, so it was
 undone.
 
-**Test.** `tests/datasets/sources/test_weak_evidence.py::test_clipped_linear_values_are_not_exponentiated`
+**Test.** `tests/datasets/sources/test_scale.py`
+
+This rule has been replaced by [declared scales](../input-declared-scales.md).

@@ -18,4 +18,6 @@ scale, made from five real count matrices by normalising, transforming, rounding
 Splitting the cells at a maximum of 20 and inferring the dim group's scale was tried for markers: with the unit chosen so that 5%
 of the cells are dim, it took those of six of eight real linear panels for logarithms.
 
-**Test.** `tests/datasets/sources/test_small_values.py`
+**Test.** `tests/datasets/sources/test_scale.py`
+
+This rule has been replaced by [declared scales](../input-declared-scales.md).

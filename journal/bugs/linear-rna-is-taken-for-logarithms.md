@@ -11,4 +11,6 @@ logarithms. Test: `tests/datasets/sources/test_competing_evidence.py`.
 values show that in over 90% of the cells, the genes are linear; from 50%, the scale must be stated. Small logarithms are
 nearly multiples too, so the values must fit better than their exponentials. Of 92 public subsets that were misread at a
 total of 100, 76 are now linear, 15 stop, and one with 15 genes is still misread. No reading changed for ten
-transformations of the same subsets. Test: `tests/datasets/sources/test_small_values.py`.
+transformations of the same subsets. Test: `tests/datasets/sources/test_scale.py`.
+
+This rule has been replaced by [declared scales](../input-declared-scales.md).

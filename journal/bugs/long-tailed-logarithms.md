@@ -14,4 +14,6 @@ Still open: z-scores remove the background, and their growth was 0.83 to 1.16 fo
 linear subsets. Clipping at 99% likewise removes a positive population of 1%.
 A population of 0.5% looks like a growing tail.
 
-**Test.** `tests/datasets/sources/test_weak_evidence.py::test_logarithms_*`
+**Test.** `tests/datasets/sources/test_scale.py`
+
+This rule has been replaced by [declared scales](../input-declared-scales.md).

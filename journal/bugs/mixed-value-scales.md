@@ -8,4 +8,6 @@ up to 55%.
 **Fix.** Each file's scale is inferred too, and they must agree. For markers, magnitudes or signs must also differ: then
 none of 19 real and simulated panels was refused when split into files of 50 or 500 cells.
 
-**Test.** `tests/datasets/sources/test_weak_evidence.py::test_files_on_different_scales_are_refused`
+**Test.** `tests/datasets/sources/test_scale.py`
+
+This rule has been replaced by [declared scales](../input-declared-scales.md).

@@ -16,4 +16,6 @@ linear genes as logarithms.
 do counts divided by one constant, and small logarithms with one decimal (19 subsets).
 
 **Test.** `test_rounding_steps_of_logarithms_are_not_count_units` and the next test in
-`tests/datasets/sources/test_small_values.py`
+`tests/datasets/sources/test_scale.py`
+
+This rule has been replaced by [declared scales](../input-declared-scales.md).

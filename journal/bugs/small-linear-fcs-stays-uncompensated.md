@@ -14,4 +14,6 @@ uncompensated as logarithms. Both limits are deleted. The stated scale decides, 
 preparation stops if that is undecided or disagrees with a file's. Of 26 subsets of public panels with simulated spillover
 and a maximum of 10, six had been read as linear without compensation; four are now compensated, and two need the
 option. None changes at the instrument's range or after an arcsinh. Three subsets of one cell type have a short tail and
-are still taken for logarithms. Test: `tests/datasets/sources/test_small_values.py`.
+are still taken for logarithms. Test: `tests/datasets/sources/test_scale.py`.
+
+This rule has been replaced by [declared scales](../input-declared-scales.md).

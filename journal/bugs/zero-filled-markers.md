@@ -20,5 +20,5 @@ categories that lack a marker are now compared with the others. In ten public pa
 have real donors, who differ in the other markers too; requiring less similarity refused 15 or 147 of the subsets.
 Cost: a table with zeros is parsed once more for each such column. Still open without such a column.
 
-**Test.** `tests/datasets/sources/test_weak_evidence.py::test_zero_filled_markers_in_sparse_or_small_sources` and
+**Test.** `tests/datasets/sources/test_unmeasured.py::test_zero_filled_markers_in_sparse_or_small_sources` and
 `test_annotation_reveals_zero_filled_markers`

@@ -156,6 +156,7 @@ def test_pixel_coordinates_do_not_affect_the_scale(tmp_path):
     path = write_table(tmp_path, values, draw_columns(["row", "col"], 9000))
     with open_files([path]) as source, pytest.raises(InputError, match="pass --value-scale scaled"):
         infer_value_scale(source)
+    assert list(source.feature_names) == MARKERS
 
 
 MIXTURES = [
@@ -215,3 +216,9 @@ def test_python_error_names_the_parameter(tmp_path):
         fedmatch.match(protein, rna)
     protein.uns["log1p"] = {"base": None}
     assert fedmatch.match(protein, rna).value_scales == {"protein": "log", "rna": "counts"}
+
+
+def test_counts_of_a_few_genes_are_no_empty_droplets(tmp_path):
+    counts = COUNTS[:, :15].copy()
+    counts[:100, 0] += 500
+    assert infer_scale(tmp_path, counts) == "counts"

@@ -85,6 +85,7 @@ from fedmatch.errors import InputError, convert_read_error
 from fedmatch.protocol.spec import Side
 
 _MAX_SAMPLED_FILE_COUNT = 8
+_MIN_DROPLET_GENE_COUNT = 50
 
 _Result = TypeVar("_Result")
 OpenFile = Callable[[Path, ReadContext], CellFile]
@@ -332,7 +333,9 @@ class FileSource(CellSource):
                 )
                 if matrix.row_count == 0 and len(self._parts) == 1:
                     raise InputError("the matrix is empty: it has no cells")
-                has_droplets = self.side == "rna" or any(column.feature_type for column in part.file.columns[:1])
+                has_droplets = bool(part.file.columns[0].feature_type)
+                if self.side == "rna":  # Whole cell types have few counts of a few genes.
+                    has_droplets = len(indices) >= _MIN_DROPLET_GENE_COUNT
                 if (
                     has_droplets
                     and matrix.row_count
