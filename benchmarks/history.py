@@ -21,9 +21,9 @@ from fedmatch.errors import FedmatchError
 from fedmatch.pki.authority import issue_node
 from fedmatch.pki.signatures import sign_message
 from fedmatch.protocol.records import Outcome, RunRecord, Signed
+from fedmatch.replication.ledger import Ledger
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.records import SiteLedger
-from fedmatch.storage.ledger import Ledger
 from fedmatch.transport.config import NodeConfig, load_node_config, write_node_config
 
 _BATCH_SIZE = 1000

@@ -20,11 +20,11 @@ import numpy as np
 
 from fedmatch.errors import FedmatchError, UnavailableError
 from fedmatch.pki.signatures import read_identity
+from fedmatch.replication.ledger import Ledger
 from fedmatch.site.governance.audit import read_audit_entries
 from fedmatch.site.governance.removal import list_runs
 from fedmatch.site.storage.catalog import list_all_registrations
 from fedmatch.site.storage.layout import load_layout
-from fedmatch.storage.ledger import Ledger
 from tests.faults.file_datasets import CORRECTION_PREFIX, DONOR_PREFIX
 from tests.faults.record import RecordWriter, compute_short_digest, shorten_digest
 from tests.faults.recorder import get_audit_id

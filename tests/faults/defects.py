@@ -19,22 +19,22 @@ DEFECTS_FILE_NAME = "planted-defects"
 
 def ignore_cancellations():
     """Reply to a cancellation as if it had been stored, and drop it."""
-    from fedmatch.server.api import ResearcherApi
+    from fedmatch.server.writes import RunWriter
 
-    command_run = ResearcherApi._command_run
+    command_run = RunWriter.command_run
 
     async def drop_cancellation(self, researcher, signed_command, deadline):
         command = msgspec.msgpack.decode(signed_command.body, type=RunCommand)
         if command.action != "cancel":
             return await command_run(self, researcher, signed_command, deadline)
-        record = await self._find_record(researcher, command.run_id)
-        status = await self._get_confirmation(await self._read_record(record, deadline))
+        record = await self._reader.find_record(researcher, command.run_id)
+        status = await self._get_confirmation(await self._reader.read_record(record, deadline))
         return msgspec.structs.replace(status, is_cancel_requested=True)
 
     async def refuse_request(*_):
         raise UnavailableError("the cancellation was not stored")
 
-    ResearcherApi._command_run, ResearcherApi._cancel_without_sites = drop_cancellation, refuse_request
+    RunWriter.command_run, RunWriter.cancel_without_sites = drop_cancellation, refuse_request
 
 
 def confirm_without_site():
@@ -65,9 +65,9 @@ def trust_disks():
 
 def trust_one_server():
     """Take the withdrawals of any one server as complete."""
-    from fedmatch.site.daemon.catch_up import CatchUp
+    from fedmatch.replication.site_state import SiteCatchUp
 
-    CatchUp.has_withdrawal_quorum = lambda catch_up: bool(catch_up.pulled_servers)
+    SiteCatchUp.has_withdrawal_quorum = lambda catch_up: bool(catch_up.pulled_servers)
 
 
 def skip_result_flushes():

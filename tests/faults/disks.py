@@ -7,8 +7,8 @@ import subprocess
 from contextlib import suppress
 
 from fedmatch.deploy.local import LOG_NAME
+from fedmatch.replication.ledger import LEDGER_FILE_NAME
 from fedmatch.storage.continuity import write_stamp
-from fedmatch.storage.ledger import LEDGER_FILE_NAME
 from fedmatch.transport.membership import MEMBERSHIP_FILE
 from tests.faults.recorder import MARKER_FILE_NAME
 

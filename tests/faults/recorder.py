@@ -29,8 +29,8 @@ from fedmatch.protocol.records import RunCommand, RunRecord
 from fedmatch.protocol.releases import decode_release_request
 from fedmatch.protocol.spec import RoundReport
 from fedmatch.releases.kinds import KINDS
+from fedmatch.replication.ledger import LEDGER_FILE_NAME, Ledger, LedgerError
 from fedmatch.storage.files import create_directory, write_file
-from fedmatch.storage.ledger import LEDGER_FILE_NAME, Ledger, LedgerError
 from fedmatch.transport.config import load_node_config
 from fedmatch.transport.connection import Connection
 from fedmatch.transport.membership import MembershipStore

@@ -12,8 +12,8 @@ from fedmatch.assignment.solver import UNIT, solve_assignment
 from fedmatch.errors import FedmatchError, InputError, UnavailableError
 from fedmatch.protocol import api
 from fedmatch.protocol.records import RunCommand
+from fedmatch.replication.ledger import LEDGER_FILE_NAME
 from fedmatch.site.export import load_result
-from fedmatch.storage.ledger import LEDGER_FILE_NAME
 from tests.faults.cluster import RecordedCluster, list_site_names
 from tests.faults.collector import describe_export
 from tests.server.test_catch_up import call_until_available

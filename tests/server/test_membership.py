@@ -18,7 +18,7 @@ from fedmatch.deploy.local import LocalCluster
 from fedmatch.errors import InputError, UnavailableError
 from fedmatch.protocol import api
 from fedmatch.protocol.placement import Placement
-from fedmatch.storage.ledger import LEDGER_FILE_NAME
+from fedmatch.replication.ledger import LEDGER_FILE_NAME
 from fedmatch.transport.config import NodeConfig
 from fedmatch.transport.servers import ServerPool
 from tests.faults.gate import hold_messages

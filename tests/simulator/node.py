@@ -1,8 +1,8 @@
 """What simulated sites and servers share: a process that can crash, and a ledger that can be lost."""
 
 from fedmatch.protocol.records import merge_records
+from fedmatch.replication.ledger import LedgerError
 from fedmatch.replication.quorum import PullHistory
-from fedmatch.storage.ledger import LedgerError
 
 
 class CrashError(BaseException):

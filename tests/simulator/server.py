@@ -9,8 +9,8 @@ from fedmatch.protocol.driver import create_close_message, drive_run
 from fedmatch.protocol.ownership import select_owner
 from fedmatch.protocol.records import settle_cancellation
 from fedmatch.protocol.spec import SIDES
+from fedmatch.replication.ledger import LedgerError
 from fedmatch.replication.quorum import is_read_quorum
-from fedmatch.storage.ledger import LedgerError
 from tests.simulator.method import solve_round
 from tests.simulator.node import Node
 
@@ -156,7 +156,7 @@ class Server(Node):
         return select_owner(record.run_id, frozenset(server.name for server in self.simulation.servers), *readiness)
 
     def cancel_without_sites(self, checker, confirming_servers):
-        """Handle `CancelWithoutSites` as `ResearcherApi` does, and start the client's second phase."""
+        """Handle `CancelWithoutSites` as `RunWriter` does, and start the client's second phase."""
         record, servers = self.ledger.read_record(checker.record.run_id), self.simulation.servers
         if not self.is_running or not record or record.is_settled or not (sites := self._list_sites(record)):
             return
@@ -178,7 +178,7 @@ class Server(Node):
                 self.simulation.schedule_event(server.cancel_without_sites, checker, confirming_servers)
 
     def handle_request(self, checker, field):
-        """Submit, cancel or remove a run as `ResearcherApi` does; `field` is the record's field that gets a value."""
+        """Submit, cancel or remove a run as `RunWriter` does; `field` is the record's field that gets a value."""
         if field == "signed_request":
             record = replace(checker.record, submitted_at=float(self.simulation.step_count))
         else:

@@ -10,11 +10,11 @@ from unittest.mock import patch
 import msgspec
 
 from fedmatch.protocol.records import RunRecord, RunRequest, Signed
+from fedmatch.replication.ledger import LedgerError
 from fedmatch.site.daemon import computation, replays
 from fedmatch.site.governance import egress
 from fedmatch.site.storage import mirror
 from fedmatch.storage import files
-from fedmatch.storage.ledger import LedgerError
 from tests.simulator.checker import RunChecker
 from tests.simulator.disk import MEMORY_OS, MEMORY_SHUTIL, lock_memory_file
 from tests.simulator.link import Link

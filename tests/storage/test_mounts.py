@@ -4,7 +4,7 @@ import psutil
 import pytest
 
 from fedmatch.errors import InputError
-from fedmatch.storage.ledger import Ledger
+from fedmatch.replication.ledger import Ledger
 
 
 @pytest.fixture(autouse=True)

@@ -33,6 +33,8 @@ from fedmatch.errors import FedmatchError, InputError, UnavailableError, is_tran
 from fedmatch.pki.identity import Identity, Role
 from fedmatch.pki.signatures import read_identity
 from fedmatch.protocol.versions import compute_digest
+from fedmatch.replication.ledger import LEDGER_FILE_NAME
+from fedmatch.replication.ledger_format import CorruptionError, read_format_version, verify_database
 from fedmatch.site.governance.erasure import complete_erasures, count_pending_erasures
 from fedmatch.site.storage.datasets import lock_datasets
 from fedmatch.site.storage.layout import SiteLayout, load_readable_layout
@@ -44,8 +46,6 @@ from fedmatch.site.storage.stores import repair_site_files
 from fedmatch.site.storage.tombstones import DIRECTORY_NAMES
 from fedmatch.storage.continuity import invalidate_stamp
 from fedmatch.storage.files import LOCK_FILE_NAME, create_directory, replace_file, sync_path, write_file
-from fedmatch.storage.ledger import LEDGER_FILE_NAME
-from fedmatch.storage.ledger_format import CorruptionError, read_format_version, verify_database
 from fedmatch.storage.temporary import create_temporary_directory, replace_private_file
 from fedmatch.transport.config import CONFIG_FILE, load_node_config, write_node_config
 

@@ -71,7 +71,7 @@ class Balancer:
         finally:
             self._pending.pop(record.run_id, None)
 
-    def lend_shards(self) -> None:
+    def reassign_shards(self) -> None:
         """Send a shard to each server that stays without one, because only three servers can drive a given run."""
         is_needed = self._members.placement.is_partitioned or self._members.membership.version
         if not is_needed or time.monotonic() < self._next_lending_time:

@@ -11,8 +11,8 @@ from fedmatch.errors import FedmatchError
 from fedmatch.protocol import messages
 from fedmatch.protocol.records import OutcomeStage, RunRecord, merge_records
 from fedmatch.replication.quorum import is_read_quorum, is_write_quorum
+from fedmatch.replication.verifier import RecordVerifier
 from fedmatch.server.scheduler import Scheduler
-from fedmatch.storage.replication import RecordVerifier
 
 _MIN_WAIT_SECONDS = 1.0
 """How long an exchange waits for a site that the quorum does not need."""

@@ -13,8 +13,8 @@ from fedmatch.protocol import instructions, messages
 from fedmatch.protocol.driver import create_close_message, drive_run
 from fedmatch.protocol.instructions import RejectionError
 from fedmatch.protocol.spec import PARTNER_SIDES, Side
+from fedmatch.replication.verifier import RecordVerifier
 from fedmatch.server.runs import ActiveRun, RunTable
-from fedmatch.storage.replication import RecordVerifier
 from fedmatch.transport.connection import Connection, RemoteError
 
 _SITE_BYTES = Counter("fedmatch_site_array_bytes", "Bytes of score blocks and summaries received from sites.")

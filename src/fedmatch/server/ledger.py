@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Any, TypeVar
 
 from fedmatch.protocol.records import RunRecord
-from fedmatch.storage.ledger import Ledger, LedgerError
+from fedmatch.replication.ledger import Ledger, LedgerError
 from fedmatch.storage.timer import OperationTimer
 
 _BLOCKED_SECONDS = 2.5

@@ -14,10 +14,10 @@ from prometheus_client import Counter, Histogram
 from fedmatch.protocol.instructions import RejectionError
 from fedmatch.protocol.messages import Cursor
 from fedmatch.protocol.records import OutcomeStage, RunRecord, merge_records
+from fedmatch.replication.ledger import Ledger, LedgerError
 from fedmatch.replication.progress import SiteCopies, get_record_progress
 from fedmatch.server.ledger import LedgerWorker, WriteBatch
 from fedmatch.server.shards import SolveContext
-from fedmatch.storage.ledger import Ledger, LedgerError
 
 _LOGGER = logging.getLogger(__name__)
 _LEDGER_RETRY_SECONDS = 1.0

@@ -14,7 +14,9 @@ from prometheus_client import Gauge
 from fedmatch.protocol import messages
 from fedmatch.protocol.instructions import RejectionError
 from fedmatch.protocol.spec import SIDES
+from fedmatch.replication.ledger import Ledger, LedgerError
 from fedmatch.replication.quorum import describe_missing_pulls, is_read_quorum
+from fedmatch.replication.verifier import RecordVerifier
 from fedmatch.server.admission import Admission
 from fedmatch.server.balance import Balancer
 from fedmatch.server.host import DriverHost
@@ -23,8 +25,6 @@ from fedmatch.server.members import Members
 from fedmatch.server.runs import ActiveRun, RunTable
 from fedmatch.server.shards import ShardPool, SolveError
 from fedmatch.server.sites import SiteRegistry
-from fedmatch.storage.ledger import Ledger, LedgerError
-from fedmatch.storage.replication import RecordVerifier
 from fedmatch.transport.config import NodeConfig
 from fedmatch.transport.connection import ConnectionClosedError
 from fedmatch.transport.events import wait_for_event
@@ -70,7 +70,7 @@ class Scheduler:
             self._is_changed.clear()
             start_time = time.monotonic()
             self._announce_status()
-            self.balancer.lend_shards()
+            self.balancer.reassign_shards()
             self.shards.dispatch_waiters()
             self._admit_runs([run for run in list(self.runs.active.values()) if self._schedule_run(run)])
             is_retry_due = any(run.retry_time > start_time for run in self.runs.active.values())

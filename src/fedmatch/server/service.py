@@ -11,12 +11,13 @@ from aiohttp.typedefs import Handler
 from fedmatch.pki.credentials import load_credentials
 from fedmatch.pki.signatures import read_identity
 from fedmatch.protocol import api, messages
-from fedmatch.server.api import ResearcherApi, create_response
+from fedmatch.replication.ledger import Ledger
+from fedmatch.replication.verifier import RecordVerifier
+from fedmatch.server.api import ResearcherApi
 from fedmatch.server.members import Members
+from fedmatch.server.responses import create_response
 from fedmatch.server.scheduler import Scheduler
 from fedmatch.server.transfers import MembershipApi
-from fedmatch.storage.ledger import Ledger
-from fedmatch.storage.replication import RecordVerifier
 from fedmatch.transport.config import load_node_config
 from fedmatch.transport.connection import LinkOptions
 from fedmatch.transport.endpoints import accept, get_request_identity, start_listener
@@ -63,7 +64,7 @@ async def serve_server(directory: Path) -> None:
     async def send_record(request: web.Request) -> web.Response:
         site, body = get_request_identity(request, "site").name, await request.read()
         decode = msgspec.msgpack.Decoder(api.GetRecord).decode
-        return await create_response(lambda: researcher_api.read_site_record(site, decode(body)))
+        return await create_response(lambda: researcher_api.reader.read_site_record(site, decode(body)))
 
     @web.middleware
     async def check_membership(request: web.Request, handler: Handler) -> web.StreamResponse:

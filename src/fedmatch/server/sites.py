@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
@@ -16,12 +16,14 @@ from fedmatch.protocol import messages
 from fedmatch.protocol.ownership import select_owner
 from fedmatch.protocol.records import RunRecord, merge_records
 from fedmatch.protocol.spec import ALGORITHM_VERSION
-from fedmatch.server.catch_up import CatchUp
+from fedmatch.replication.ledger import LedgerError
+from fedmatch.replication.puller import RecordPuller
+from fedmatch.replication.server_state import ServerCatchUp
+from fedmatch.replication.verifier import RecordVerifier
+from fedmatch.replication.withdrawals import merge_withdrawals, select_restrictions
 from fedmatch.server.members import Members
 from fedmatch.server.runs import RunTable
-from fedmatch.server.withdrawals import merge_withdrawals, select_restrictions
-from fedmatch.storage.ledger import LedgerError
-from fedmatch.storage.replication import RecordPuller, RecordVerifier
+from fedmatch.server.waits import CATCH_UP_SECONDS
 from fedmatch.transport.config import NodeConfig
 from fedmatch.transport.connection import Connection
 
@@ -62,7 +64,7 @@ class SiteRegistry:
         """Those whose last status has missing results."""
         self.links: dict[str, SiteLink] = {}
         self.catalogs = runs.ledger.read_catalogs()
-        self.catch_up = CatchUp(server, members, config, self._repeat_pulls)
+        self.catch_up = ServerCatchUp(server, members, config.sites, config.retired_sites or (), self._repeat_pulls)
         self.catch_up.seen_sites |= runs.ledger.list_sites().union(self.catalogs)
         self.received_catalogs = {
             s: catalog for s, catalog in self.catalogs.items() if s in self.catch_up.retired_sites
@@ -112,6 +114,20 @@ class SiteRegistry:
 
     def is_responsive(self, site: str) -> bool:
         return (status := self.get_status(site)) is not None and not status.is_disk_blocked
+
+    def list_active_sites(self) -> frozenset[str]:
+        return (self.catch_up.known_sites - self.catch_up.retired_sites).union(self.links)
+
+    def is_wait_over(self, sites: Collection[str] | None = None) -> bool:
+        """Return whether none of `sites`, by default all, is worth waiting for. This decides no quorum."""
+
+        def is_awaited(site: str) -> bool:
+            link = self.links.get(site)
+            start_time = max(self.catch_up_time, link.start_time if link else 0.0)
+            return time.monotonic() - start_time <= CATCH_UP_SECONDS and not (link and link.last_page and link.status)
+
+        self.catch_up.follow_placement()
+        return not any(map(is_awaited, sites or self.list_active_sites() or [""]))
 
     def describe_catch_up(self, site: str) -> str | None:
         """Return why `site` sends no data yet, or has not reached the level that the connected nodes allow."""

@@ -12,10 +12,10 @@ from fedmatch.protocol import api
 from fedmatch.protocol.messages import Page, Withdrawals
 from fedmatch.protocol.placement import get_site_key
 from fedmatch.replication.quorum import intersects_majorities
-from fedmatch.server.api import create_response
+from fedmatch.replication.verifier import RecordVerifier
+from fedmatch.replication.withdrawals import read_withdrawals
+from fedmatch.server.responses import create_response
 from fedmatch.server.scheduler import Scheduler
-from fedmatch.server.withdrawals import read_withdrawals
-from fedmatch.storage.replication import RecordVerifier
 from fedmatch.transport.endpoints import get_request_identity
 from fedmatch.transport.membership import MembershipStore
 from fedmatch.transport.servers import ServerPool

@@ -6,7 +6,7 @@ from fedmatch.protocol.api import CatalogView
 from fedmatch.protocol.messages import Catalog, DatasetInfo
 from fedmatch.protocol.records import RunRequest
 from fedmatch.protocol.spec import SIDES, Side
-from fedmatch.storage.listings import Datasets
+from fedmatch.replication.listings import Datasets
 
 
 def list_visible_datasets(catalog: Catalog, researcher: str) -> tuple[DatasetInfo, ...]:

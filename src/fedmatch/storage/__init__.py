@@ -1,1 +1,1 @@
-"""Durable files, the ledger of run records and its replication."""
+"""Durable files and temporary directories."""

@@ -14,13 +14,13 @@ from fedmatch.pki.authority import install_crl, issue_node, revoke_node
 from fedmatch.pki.identity import Identity
 from fedmatch.pki.signatures import sign_message
 from fedmatch.protocol.records import RunRequest, Signed, compute_run_id
+from fedmatch.replication.ledger import Ledger
 from fedmatch.server.service import serve_server
 from fedmatch.shard.service import serve_shard
 from fedmatch.site.daemon.service import serve_site
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.tombstones import write_run_tombstone
 from fedmatch.storage.continuity import invalidate_stamp, write_stamp
-from fedmatch.storage.ledger import Ledger
 from fedmatch.transport.config import NodeConfig, ServerAddress, write_node_config
 from tests.simulator.cluster.environment import patch_environment
 from tests.simulator.cluster.loop import Process, VirtualLoop

@@ -13,8 +13,8 @@ from fedmatch.deploy.nodes import get_node_directory
 from fedmatch.errors import NotFoundError, UnavailableError
 from fedmatch.protocol import messages
 from fedmatch.protocol.placement import Placement
+from fedmatch.replication.ledger import Ledger, LedgerError
 from fedmatch.server import sites
-from fedmatch.storage.ledger import Ledger, LedgerError
 from fedmatch.transport.config import load_node_config, write_node_config
 from tests.simulator.cluster.consortium import SITES
 from tests.simulator.cluster.loop import CURRENT_PROCESS

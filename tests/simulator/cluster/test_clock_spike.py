@@ -5,7 +5,7 @@ import pytest
 
 from fedmatch.errors import UnavailableError
 from fedmatch.protocol.placement import Placement
-from fedmatch.server.api import ResearcherApi
+from fedmatch.server.writes import RunWriter
 from tests.simulator.cluster.consortium import SITES
 from tests.simulator.cluster.scenario import STEP_SECONDS, simulate_scenario
 from tests.simulator.cluster.test_catch_up import shift_clocks
@@ -36,7 +36,7 @@ def test_correct_clock_orders_a_submit_that_has_waited_for_its_sites():
         newer, older = await scenario.call_client("list_runs")
         assert newer.submitted_at > older.submitted_at
 
-    with patch.object(ResearcherApi, "_wait_for_sites", wait_for_sites):
+    with patch.object(RunWriter, "_wait_for_sites", wait_for_sites):
         simulate_scenario(execute_schedule, 1)
 
 

@@ -8,7 +8,7 @@ from fedmatch.errors import UnavailableError
 from fedmatch.protocol import messages
 from fedmatch.protocol.ownership import rank_servers
 from fedmatch.protocol.placement import Placement
-from fedmatch.server import api
+from fedmatch.server import writes
 from tests.simulator.cluster.consortium import SITES, simulate_consortium
 from tests.simulator.cluster.test_costs import RUN_COUNT, execute_burst
 
@@ -33,8 +33,8 @@ def test_only_server_with_runs_uses_the_shards_of_the_others():
 
 @pytest.mark.parametrize(("reserved_count", "expected_count"), [(1, 2), (3, 3)])
 def test_full_server_refuses_new_runs_beyond_the_reserve_until_one_ends(monkeypatch, reserved_count, expected_count):
-    monkeypatch.setattr(api, "_MAX_UNFINISHED_COUNT", 2)
-    monkeypatch.setattr(api, "_RESERVED_UNFINISHED_COUNT", reserved_count)
+    monkeypatch.setattr(writes, "_MAX_UNFINISHED_COUNT", 2)
+    monkeypatch.setattr(writes, "_RESERVED_UNFINISHED_COUNT", reserved_count)
 
     def submit_runs(consortium):
         client = consortium.create_client("client")

@@ -3,7 +3,7 @@ import asyncio
 import pytest
 
 from fedmatch.protocol import api
-from fedmatch.storage import replication
+from fedmatch.replication import puller
 from tests.simulator.cluster.consortium import SITES, simulate_consortium
 
 
@@ -28,5 +28,5 @@ async def submit_to_two_servers(consortium):
 
 @pytest.mark.parametrize("seed", range(3))
 def test_run_that_two_servers_have_assigned_ends_without_a_periodic_pull(monkeypatch, seed):
-    monkeypatch.setattr(replication, "_PULL_INTERVAL_SECONDS", 3600)
+    monkeypatch.setattr(puller, "_PULL_INTERVAL_SECONDS", 3600)
     simulate_consortium(submit_to_two_servers, seed, 3)

@@ -11,10 +11,11 @@ from msgspec.structs import replace
 from fedmatch.deploy.servers import list_servers
 from fedmatch.errors import PolicyError, UnavailableError
 from fedmatch.protocol import messages
+from fedmatch.replication import withdrawals
+from fedmatch.replication.ledger import Ledger, LedgerError
 from fedmatch.report.monitor import merge_overviews
-from fedmatch.server import sites, withdrawals
+from fedmatch.server import sites
 from fedmatch.site.daemon.service import _Site
-from fedmatch.storage.ledger import Ledger, LedgerError
 from tests.simulator.cluster.scenario import STEP_SECONDS, simulate_scenario
 from tests.simulator.cluster.test_catch_up import SERVERS, fail_ledger_of
 from tests.simulator.cluster.test_restrictions import SITE

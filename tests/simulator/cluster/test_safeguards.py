@@ -13,13 +13,14 @@ from fedmatch.pki.signatures import sign_message
 from fedmatch.protocol import placement
 from fedmatch.protocol.records import RunCommand, Signed
 from fedmatch.replication import quorum, replies
-from fedmatch.server.api import ResearcherApi
-from fedmatch.server.catch_up import CatchUp
+from fedmatch.replication.ledger import Ledger, LedgerError
+from fedmatch.replication.puller import RecordPuller
+from fedmatch.replication.server_state import ServerCatchUp
+from fedmatch.replication.verifier import RecordVerifier
 from fedmatch.server.exchanges import RecordExchanger
+from fedmatch.server.lists import ListReader
 from fedmatch.server.scheduler import Scheduler
 from fedmatch.site.daemon import catch_up as site_catch_up
-from fedmatch.storage.ledger import Ledger, LedgerError
-from fedmatch.storage.replication import RecordPuller, RecordVerifier
 from tests.simulator.cluster.consortium import SITES
 from tests.simulator.cluster.loop import CURRENT_PROCESS
 from tests.simulator.cluster.scenario import STEP_SECONDS, simulate_scenario
@@ -156,7 +157,7 @@ async def fail_to_store_a_record(scenario):
         await scenario.send_request(scenario.checker.list_runs)
 
 
-@require_safeguard(CatchUp._create_history, "self.retired_sites", "self.known_sites")
+@require_safeguard(ServerCatchUp._create_history, "self.retired_sites", "self.known_sites")
 async def rebuild_the_confirming_server(scenario):
     await list_without_the_confirming_nodes(scenario)
     scenario.consortium.rebuild_server("server-1")
@@ -164,7 +165,7 @@ async def rebuild_the_confirming_server(scenario):
     await scenario.send_request(scenario.checker.get_status, *scenario.checker.runs)
 
 
-@require_safeguard(ResearcherApi._list_runs, "and page.is_caught_up", "")
+@require_safeguard(ListReader.list_runs, "and page.is_caught_up", "")
 async def empty_a_confirming_site(scenario):
     await list_without_the_confirming_nodes(scenario)
     scenario.consortium.replace_disk("rna-1")
@@ -172,7 +173,7 @@ async def empty_a_confirming_site(scenario):
     await scenario.restart_nodes(*SITES)
 
 
-@require_safeguard(CatchUp.follow_placement, "self._create_history()", "self._history")
+@require_safeguard(ServerCatchUp.follow_placement, "self._create_history()", "self._history")
 async def remove_the_dead_confirming_server(scenario):
     await list_without_the_confirming_nodes(scenario)
     await scenario.change_servers([], ["server-1"])
@@ -190,7 +191,7 @@ async def remove_the_confirming_server(scenario):
 
 
 @require_safeguard(
-    CatchUp.follow_placement, "self._on_reset()", "list(map(self._history.add_trusted_peer, self.known_sites))"
+    ServerCatchUp.follow_placement, "self._on_reset()", "list(map(self._history.add_trusted_peer, self.known_sites))"
 )
 async def replace_the_dead_confirming_server(scenario):
     """The new holder is empty, and the servers from which it copies lack the run."""

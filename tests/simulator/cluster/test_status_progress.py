@@ -8,10 +8,9 @@ import pytest
 
 from fedmatch.errors import UnavailableError
 from fedmatch.protocol import messages
-from fedmatch.replication import quorum, replies
+from fedmatch.replication import puller, quorum, replies
 from fedmatch.replication.client import QuorumClient
 from fedmatch.server.scheduler import Scheduler
-from fedmatch.storage import replication as pulls
 from tests.simulator.cluster.consortium import SITES
 from tests.simulator.cluster.progress_schedule import simulate_progress_seed
 from tests.simulator.cluster.scenario import STEP_SECONDS, simulate_scenario
@@ -119,7 +118,7 @@ async def empty_the_site_that_has_settled_an_outcome(scenario):
             is_settled.set()
 
     consortium.network.on_message = observe_message
-    with patch.object(pulls, "_PULL_INTERVAL_SECONDS", 1e6), scenario.separate_nodes(["protein-1"], ["server-3"]):
+    with patch.object(puller, "_PULL_INTERVAL_SECONDS", 1e6), scenario.separate_nodes(["protein-1"], ["server-3"]):
         await asyncio.sleep(10 * STEP_SECONDS)  # The last periodic pulls end.
         await scenario.send_request(scenario.checker.submit_run, plan := consortium.create_plan("run", "rna-1", 2))
         await is_settled.wait()

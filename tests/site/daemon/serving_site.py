@@ -13,6 +13,7 @@ from fedmatch.protocol.participant import Participant
 from fedmatch.protocol.records import RunRecord, RunRequest, Signed
 from fedmatch.protocol.releases import create_release_request
 from fedmatch.protocol.spec import ALGORITHM_VERSION
+from fedmatch.replication.verifier import RecordVerifier
 from fedmatch.site.daemon.host import RunContext, SiteHost
 from fedmatch.site.daemon.registry import DatasetRegistry
 from fedmatch.site.daemon.release_jobs import JobQueues
@@ -25,7 +26,6 @@ from fedmatch.site.storage.catalog import find_registration, register_dataset
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.records import SiteLedger
 from fedmatch.site.storage.runs import RunStorage
-from fedmatch.storage.replication import RecordVerifier
 
 TIMEOUT_SECONDS = 300
 

@@ -7,10 +7,10 @@ import pytest
 
 from fedmatch.pki.signatures import sign_message
 from fedmatch.protocol.records import Signed, SiteNotice, merge_records
+from fedmatch.replication.verifier import RecordVerifier
 from fedmatch.site.daemon.erasures import ErasureWorker
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.records import read_site_record
-from fedmatch.storage.replication import RecordVerifier
 
 
 @pytest.fixture

@@ -14,11 +14,11 @@ from fedmatch.protocol import messages
 from fedmatch.protocol.participant import Participant
 from fedmatch.protocol.records import RunCommand, RunRecord, Signed, merge_records
 from fedmatch.protocol.spec import ALGORITHM_VERSION
+from fedmatch.replication.verifier import RecordVerifier
 from fedmatch.site.daemon.host import RunContext, SiteHost
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.records import SiteLedger
 from fedmatch.site.storage.runs import RunStorage
-from fedmatch.storage.replication import RecordVerifier
 
 REVOKED = "the certificate of researcher researcher is revoked"
 

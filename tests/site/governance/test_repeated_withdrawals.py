@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 from fedmatch.datasets.sources.base import Exclusion, SourceOptions
+from fedmatch.replication.ledger import Ledger
 from fedmatch.site.daemon.catch_up import CatchUp
 from fedmatch.site.daemon.erasures import ErasureWorker
 from fedmatch.site.daemon.restrictions import RestrictionTracker
@@ -18,7 +19,6 @@ from fedmatch.site.governance.restriction_keys import Kind, create_dataset_restr
 from fedmatch.site.governance.withdrawal import repeat_withdrawal
 from fedmatch.site.storage.catalog import list_registrations
 from fedmatch.site.storage.layout import load_layout
-from fedmatch.storage.ledger import Ledger
 from fedmatch.transport.membership import MembershipStore
 from tests.site.governance.cohorts import CELL_COUNT, REMAINING_COUNTS, get_persons
 

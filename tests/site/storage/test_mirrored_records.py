@@ -8,13 +8,13 @@ import pytest
 from msgspec.structs import replace
 
 from fedmatch.protocol.messages import Cursor
+from fedmatch.replication.ledger import Ledger, LedgerError
 from fedmatch.site.storage import content
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.records import SiteLedger, read_site_record
-from fedmatch.storage.ledger import Ledger, LedgerError
 from fedmatch.transport.config import NodeConfig
 from tests.protocol.test_records import COMMITS, RECORD, SETTLED
-from tests.storage.test_ledger import create_ended_run, restore_backup
+from tests.replication.test_ledger import create_ended_run, restore_backup
 
 
 @pytest.fixture

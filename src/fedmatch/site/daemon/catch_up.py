@@ -1,12 +1,12 @@
-"""How far a site has caught up since its start, by the rule of `fedmatch.replication.quorum`."""
+"""Decides when a site may send data: it applies what `SiteCatchUp` has pulled to the site's directories."""
 
 import time
 from contextlib import suppress
-from dataclasses import dataclass, field
 
-from fedmatch.protocol.messages import Level, Page, Rejected, WithdrawalKey
-from fedmatch.protocol.placement import Placement, get_site_key
-from fedmatch.replication.quorum import PullHistory, intersects_majorities
+from fedmatch.protocol.messages import Page, Rejected, WithdrawalKey
+from fedmatch.protocol.placement import Placement
+from fedmatch.replication.ledger import Ledger
+from fedmatch.replication.site_state import SiteCatchUp
 from fedmatch.site.daemon.restrictions import RestrictionTracker
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.restores import (
@@ -16,7 +16,6 @@ from fedmatch.site.storage.restores import (
     may_lack_tombstones,
 )
 from fedmatch.storage.continuity import delete_anchor, has_valid_stamp, is_copy, read_anchor_inode
-from fedmatch.storage.ledger import Ledger
 from fedmatch.transport.membership import MembershipStore
 
 _STABLE_CONNECTION_SECONDS = 4.0
@@ -26,29 +25,6 @@ _WAIT_SECONDS = 10.0
 _REMEDY = "`fedmatch site confirm-withdrawals`"
 
 
-@dataclass
-class _Pulls:
-    """What the site has pulled into one ledger under one placement."""
-
-    placement: Placement
-    history: PullHistory = field(default_factory=PullHistory)
-    partners: frozenset[str] = frozenset()
-    withdrawal_servers: frozenset[str] = frozenset()
-    """The pulled servers that had lost no withdrawal."""
-    was_at_level_1: bool = False
-    """Under an earlier placement. A site that has regained what it had lost keeps that when the servers change."""
-
-    @property
-    def servers(self) -> frozenset[str]:
-        """Those that the site has pulled, or need not pull."""
-        return self.placement.live_servers if self.was_at_level_1 else self.history.peers
-
-    def follow_placement(self, placement: Placement) -> "_Pulls":
-        if placement is self.placement:
-            return self
-        return _Pulls(placement, partners=self.partners, was_at_level_1=self.servers >= self.placement.live_servers)
-
-
 class CatchUp:
     """The event loop records what the servers have sent. The erasure thread calls the methods that use the disk."""
 
@@ -56,9 +32,8 @@ class CatchUp:
         self, layout: SiteLayout, site: str, ledger: Ledger, members: MembershipStore, restrictions: RestrictionTracker
     ) -> None:
         self.restrictions = restrictions
-        self._layout, self._site, self._ledger, self._members = layout, site, ledger, members
-        self._stored_servers = ledger.read_setting("servers", frozenset[str]) or frozenset()
-        """Those for which the records have been offered."""
+        self._layout, self._ledger, self._members = layout, ledger, members
+        offered_servers = ledger.read_setting("servers", frozenset[str]) or frozenset()
         self._connect_time = time.monotonic()
         self.has_withdrawals = self._is_confirmed_by_steward = self._is_stamped = False
         """A restored snapshot looks like an intact disk, so every process asks the servers for the withdrawals."""
@@ -74,14 +49,10 @@ class CatchUp:
         self._was_intact = has_valid_stamp(layout.data_directory)
         self._anchor_inode = read_anchor_inode(layout.data_directory) if self._was_intact else None
         """Tells a `chmod -R` of the serving site, which also invalidates its stamps, from a replaced directory."""
-        self._may_lack_tombstones = may_lack_tombstones(layout)
+        self.state = SiteCatchUp(site, members, offered_servers, may_lack_tombstones=may_lack_tombstones(layout))
         self._was_restored = is_restored(layout)
-        self._last_pulls = _Pulls(members.placement)
         self._had_pulled_all_servers = False
         self._connected_servers: set[str] = set()
-        self.known_sites = frozenset({site})
-        """The sites that the servers have named. Each server learns them, so that its lists omit no site's runs."""
-        self.max_catalog_version = 0
         self.local_withdrawals: frozenset[WithdrawalKey] | None = None
         """Those with a tombstone; None until the tombstones have been read."""
         self.reported_withdrawals: set[WithdrawalKey] = set()
@@ -93,38 +64,8 @@ class CatchUp:
         }
 
     @property
-    def _pulls(self) -> _Pulls:
-        return self._last_pulls.follow_placement(self._members.placement)
-
-    @property
     def known_withdrawals(self) -> frozenset[WithdrawalKey]:
         return (self.local_withdrawals or frozenset()) | self._accepted_withdrawals
-
-    @property
-    def pulled_servers(self) -> frozenset[str]:
-        return self._pulls.servers
-
-    @property
-    def partners(self) -> frozenset[str]:
-        """The sites for all of whose runs this one is at level 2."""
-        return self._pulls.partners
-
-    @property
-    def has_pulled_all_servers(self) -> bool:
-        return self.pulled_servers >= self._members.placement.live_servers
-
-    @property
-    def has_offered_records(self) -> bool:
-        """Whether a server's pull returns all records that the current placement gives it."""
-        return self._stored_servers in (frozenset(), self._members.placement.servers)
-
-    def get_link_levels(self, run_id: str, sites: tuple[str, str]) -> dict[str, Level]:
-        pulls = self._pulls
-        min_level = Level.TRANSITIVE if pulls.partners.issuperset(sites) else Level(pulls.was_at_level_1)
-        return {
-            server: max(pulls.history.get_link_level(server, sites), min_level)
-            for server in pulls.placement.get_holders(run_id)
-        }
 
     def note_connection(self, server: str) -> None:
         self._connected_servers.add(server)
@@ -134,24 +75,14 @@ class CatchUp:
         self._connected_servers.discard(server)
 
     def add_pull(self, server: str, last_page: Page, has_withdrawals: bool) -> None:
-        """`has_withdrawals` says that `server` had lost no withdrawal when it sent them, which precedes the pull."""
-        self.known_sites |= last_page.known_sites
-        self.max_catalog_version = max(self.max_catalog_version, last_page.catalog_version)
-        if last_page.membership_version != self._members.membership.version:
-            return
-        pulls = self._last_pulls = self._pulls
-        pulls.history.add_pull(server, last_page)
-        candidates = self.known_sites.union(last_page.pulled_peers or ())
-        pulls.partners |= pulls.history.select_partners(self._site, pulls.placement.live_servers, candidates)
-        if has_withdrawals:
-            pulls.withdrawal_servers |= {server}
+        self.state.add_pull(server, last_page, has_withdrawals)
         self._accept_unchanged_withdrawals()
 
     def _accept_unchanged_withdrawals(self) -> None:
         """After an ordinary restart, this saves the wait for the erasure thread's pass over the whole ledger."""
         if self._was_intact and self._first_withdrawals is not None and not self.has_withdrawals:
             known = self._first_withdrawals | self._accepted_withdrawals
-            if self.has_withdrawal_quorum() and self.reported_withdrawals <= known:
+            if self.state.has_withdrawal_quorum() and self.reported_withdrawals <= known:
                 self.has_withdrawals = True
 
     def _list_missing_withdrawals(self) -> set[WithdrawalKey]:
@@ -159,26 +90,11 @@ class CatchUp:
 
     def reset_records(self) -> None:
         """Start again after the ledger has been replaced."""
-        self._last_pulls = _Pulls(self._members.placement)
+        self.state.reset_records()
         self._is_stamped = self._had_pulled_all_servers = False
 
-    def _get_withdrawal_placement(self) -> Placement:
-        if self._members.membership.version:
-            return self._members.placement
-        # An edit of node.toml moves no withdrawal to the new servers.
-        return Placement(self._members.placement.servers, self._stored_servers)
-
-    def has_withdrawal_quorum(self) -> bool:
-        placement, key, pulls = self._get_withdrawal_placement(), get_site_key(self._site), self._pulls
-        if placement.get_holders(key) <= pulls.history.peers and not self._may_lack_tombstones:
-            return True
-        return all(intersects_majorities(pulls.withdrawal_servers, group) for group in placement.get_groups(key))
-
     def may_publish_catalog(self) -> bool:
-        """A restored site first hears from enough servers to include one that has stored its last policy edit."""
-        groups = self._get_withdrawal_placement().get_groups(get_site_key(self._site))
-        is_informed = all(intersects_majorities(self._pulls.history.peers, group) for group in groups)
-        return not self._was_restored or self.has_withdrawals or is_informed
+        return not self._was_restored or self.has_withdrawals or self.state.has_pulled_policy_holder()
 
     def find_rejection(self) -> Rejected | None:
         """Return why the site cannot send data yet, or None. A run's driver checks the quorum of the run's record."""
@@ -190,14 +106,14 @@ class CatchUp:
             return Rejected("busy", "it is repeating the removals that followed its backup; if that lasts, see its log")
         if self.has_withdrawals:
             return None
-        holders = self._get_withdrawal_placement().get_holders(get_site_key(self._site))
-        if self.has_withdrawal_quorum():
+        unpulled_holders = self.state.list_unpulled_holders()
+        if self.state.has_withdrawal_quorum():
             is_blocked = bool(self._list_missing_withdrawals())
             reason = f"it has to repeat the withdrawals that followed its backup; if that fails, see {_REMEDY}"
-        elif holders <= self._pulls.history.peers:
+        elif not unpulled_holders:
             is_blocked, reason = True, f"it was restored, and its servers may have lost withdrawals; see {_REMEDY}"
         else:
-            is_blocked = bool(servers := sorted(holders - self._pulls.history.peers - self._connected_servers))
+            is_blocked = bool(servers := sorted(unpulled_holders - self._connected_servers))
             reason = f"it has not caught up with {' or '.join(servers)}; if they stay down, see {_REMEDY}"
         if not is_blocked:
             return Rejected("busy", "it is catching up with its servers")
@@ -207,7 +123,7 @@ class CatchUp:
         """Return why the site sends no data yet, or why it is about to end its restored state; otherwise None."""
         if rejection := self.find_rejection():
             return rejection.reason
-        is_stamp_due = self.has_pulled_all_servers and not (self._was_intact or self._is_stamped)
+        is_stamp_due = self.state.has_pulled_all_servers and not (self._was_intact or self._is_stamped)
         return "it is applying the records of its servers" if is_stamp_due else None
 
     def set_local_withdrawals(self, keys: frozenset[WithdrawalKey]) -> None:
@@ -232,9 +148,9 @@ class CatchUp:
         `has_applied_withdrawals` says that the caller's pass started with a withdrawal quorum and left no search
         pending. The pass has applied the records that were pulled before the previous call.
         """
-        previous = self.restrictions.local_keys, self.has_withdrawals, self._is_stamped, self._stored_servers
+        previous = self.restrictions.local_keys, self.has_withdrawals, self._is_stamped, self.state.offered_servers
         has_applied_records = self._had_pulled_all_servers
-        self._had_pulled_all_servers = self.has_pulled_all_servers
+        self._had_pulled_all_servers = self.state.has_pulled_all_servers
         is_confirmed = self._adopt_confirmation()
         if not (self._list_missing_withdrawals() or self.restrictions.has_unapplied_keys):
             if has_applied_withdrawals:
@@ -253,12 +169,17 @@ class CatchUp:
         if is_copy(data_directory) and read_anchor_inode(data_directory) == self._anchor_inode:
             self._write_stamps()
         is_decided = self.has_withdrawals or self._members.membership.version
-        if is_decided and self._stored_servers != self._members.placement.servers:
-            self._offer_moved_records(Placement(self._members.placement.servers, self._stored_servers))
+        if is_decided and self.state.offered_servers != self._members.placement.servers:
+            self._offer_moved_records(Placement(self._members.placement.servers, self.state.offered_servers))
         if time.monotonic() - self._connect_time > _STABLE_CONNECTION_SECONDS:
             self.restrictions.skip_backoff()
         self.restrictions.follow_files(is_caught_up=self.has_withdrawals, is_confirmed=is_confirmed)
-        return previous != (self.restrictions.local_keys, self.has_withdrawals, self._is_stamped, self._stored_servers)
+        return previous != (
+            self.restrictions.local_keys,
+            self.has_withdrawals,
+            self._is_stamped,
+            self.state.offered_servers,
+        )
 
     def _write_stamps(self) -> None:
         end_restored_state(self._layout)
@@ -269,4 +190,4 @@ class CatchUp:
         if change.sources:
             self._ledger.renew_records(lambda run_id: bool(change.get_new_holders(run_id)))
         self._ledger.store_setting("servers", change.servers)
-        self._stored_servers = change.servers
+        self.state.offered_servers = change.servers

@@ -82,7 +82,9 @@ class ErasureWorker:
             time.sleep(POLL_SECONDS)
 
     def _run_pass(self) -> None:
-        has_quorum = self._catch_up.has_withdrawal_quorum()  # First, so that the pass covers what the quorum sent.
+        has_quorum = (
+            self._catch_up.state.has_withdrawal_quorum()
+        )  # First, so that the pass covers what the quorum sent.
         is_changed, now = self._changes.poll_paths(), time.monotonic()
         if is_changed:
             self._next_sweep_time = 0.0

@@ -18,6 +18,8 @@ from fedmatch.protocol.instructions import RejectionError
 from fedmatch.protocol.participant import Participant
 from fedmatch.protocol.records import RunRecord, advance_outcome
 from fedmatch.protocol.spec import ALGORITHM_VERSION, Spec
+from fedmatch.replication.ledger import Ledger, LedgerError
+from fedmatch.replication.verifier import RecordVerifier
 from fedmatch.site.daemon.computation import ModelLostError, RunModel
 from fedmatch.site.daemon.registry import DatasetRegistry
 from fedmatch.site.daemon.replays import ReplayQueue
@@ -25,8 +27,6 @@ from fedmatch.site.daemon.selection import SelectionResolver
 from fedmatch.site.governance.egress import Egress
 from fedmatch.site.storage.replays import find_replay_obstacle
 from fedmatch.site.storage.runs import RunStorage
-from fedmatch.storage.ledger import Ledger, LedgerError
-from fedmatch.storage.replication import RecordVerifier
 from fedmatch.storage.timer import OperationTimer
 
 _LOGGER = logging.getLogger(__name__)

@@ -12,12 +12,12 @@ from msgspec.structs import replace
 from fedmatch.errors import FedmatchError, UnavailableError
 from fedmatch.protocol import messages
 from fedmatch.protocol.records import RunRecord
+from fedmatch.replication.puller import RecordPuller
 from fedmatch.site.daemon.catch_up import CatchUp
 from fedmatch.site.daemon.host import SiteHost
 from fedmatch.site.daemon.restrictions import RestrictionTracker
 from fedmatch.site.governance.confirmation import read_withdrawal_keys
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.storage.replication import RecordPuller
 from fedmatch.transport.connection import Connection, LinkOptions
 from fedmatch.transport.endpoints import maintain_connection
 from fedmatch.transport.gossip import exchange_membership, store_membership
@@ -195,13 +195,13 @@ class ServerLinks:
         catch_up = self.catch_up
         are_stored = catch_up.local_withdrawals is not None and link.stored_withdrawals == self._list_own_keys()
         return _Progress(
-            is_caught_up=catch_up.has_pulled_all_servers and catch_up.has_offered_records,
+            is_caught_up=catch_up.state.has_pulled_all_servers and catch_up.state.has_offered_records,
             has_withdrawals=are_stored and catch_up.has_withdrawals,
-            has_all_records=catch_up.has_offered_records,
+            has_all_records=catch_up.state.has_offered_records,
             membership_version=self._members.membership.version,
-            pulled_peers=catch_up.pulled_servers,
-            known_sites=catch_up.known_sites,
-            partners=catch_up.partners,
+            pulled_peers=catch_up.state.pulled_servers,
+            known_sites=catch_up.state.known_sites,
+            partners=catch_up.state.partners,
         )
 
     async def _exchange_withdrawals(self, link: ServerLink) -> None:

@@ -15,6 +15,7 @@ from fedmatch.method.self_test import check_kernels
 from fedmatch.pki.signatures import read_identity
 from fedmatch.protocol import messages
 from fedmatch.protocol.records import RunRecord
+from fedmatch.replication.verifier import RecordVerifier
 from fedmatch.site.daemon.erasures import ErasureWorker
 from fedmatch.site.daemon.host import SiteHost
 from fedmatch.site.daemon.links import ServerLink, ServerLinks
@@ -34,7 +35,6 @@ from fedmatch.site.storage.records import SiteLedger
 from fedmatch.site.storage.replays import write_replay_failures
 from fedmatch.site.storage.runs import RunStorage
 from fedmatch.site.storage.stores import list_stores
-from fedmatch.storage.replication import RecordVerifier
 from fedmatch.system import get_default_thread_count
 from fedmatch.transport.events import wait_for_event
 
@@ -151,7 +151,7 @@ class _Site:
             links = [link for link in self._links.values() if link.withdrawal_reply]
             may_publish = self._catch_up.may_publish_catalog()
             current = self._restrict_catalog(await self._call_disk(self._host.registry.get_catalog))
-            max_version = max(catalog.version, self._catch_up.max_catalog_version, 1)
+            max_version = max(catalog.version, self._catch_up.state.max_catalog_version, 1)
             if replace(current, version=catalog.version) != catalog:
                 self._has_unpublished_change = True
             if replace(current, version=max_version) != catalog:
@@ -210,7 +210,7 @@ class _Site:
         if not isinstance(message, messages.Open | messages.Merge):
             return await self._create_reply(link, message)
         # Taken first: a pull that ends later may have added something to the record.
-        link_levels = self._catch_up.get_link_levels(message.record.run_id, message.record.request.sites)
+        link_levels = self._catch_up.state.get_link_levels(message.record.run_id, message.record.request.sites)
         reply = await self._create_reply(link, message)
         return (
             replace(reply, link_levels=link_levels) if isinstance(reply, messages.Opened | messages.Merged) else reply

@@ -12,15 +12,15 @@ from fedmatch.pki.signatures import read_identity
 from fedmatch.protocol import api, messages
 from fedmatch.protocol.placement import get_site_key
 from fedmatch.protocol.records import RunRecord
+from fedmatch.replication.ledger import Ledger
 from fedmatch.replication.quorum import intersects_majorities
+from fedmatch.replication.verifier import RecordVerifier
 from fedmatch.site.governance.restriction_keys import Kind, Restriction
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.records import read_site_record
 from fedmatch.site.storage.restores import has_regained_tombstones, is_restored
 from fedmatch.site.storage.tombstones import list_withdrawals
 from fedmatch.storage.continuity import has_valid_stamp
-from fedmatch.storage.ledger import Ledger
-from fedmatch.storage.replication import RecordVerifier
 from fedmatch.transport.servers import ServerPool
 
 _TIMEOUT_SECONDS = 2.0

@@ -15,10 +15,10 @@ from functools import partial
 
 from fedmatch.protocol.messages import PAGE_RECORD_COUNT, Cursor, Page
 from fedmatch.protocol.records import RunRecord, merge_records
+from fedmatch.replication.ledger import Ledger, LedgerError
 from fedmatch.site.storage.content import read_content
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.mirror import FileStatus, MirroredStore
-from fedmatch.storage.ledger import Ledger, LedgerError
 
 _LOCK_COUNT = 64
 _MERGED_TIME_SETTING = "mirror_merged_time"

@@ -7,10 +7,10 @@ from contextlib import closing
 import pytest
 
 from fedmatch.protocol.messages import Cursor
-from fedmatch.storage import ledger, ledger_format
-from fedmatch.storage.ledger import LEDGER_FILE_NAME, Ledger, LedgerError
-from fedmatch.storage.ledger_format import FORMAT_VERSION, MIGRATIONS
-from tests.storage.test_ledger import execute_sql
+from fedmatch.replication import ledger, ledger_format
+from fedmatch.replication.ledger import LEDGER_FILE_NAME, Ledger, LedgerError
+from fedmatch.replication.ledger_format import FORMAT_VERSION, MIGRATIONS
+from tests.replication.test_ledger import execute_sql
 
 WAL_HEADER_BYTES = 32
 

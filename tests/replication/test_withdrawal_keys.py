@@ -4,8 +4,8 @@ import shutil
 from contextlib import closing
 
 from fedmatch.protocol.messages import WithdrawalKey
-from fedmatch.server.withdrawals import merge_withdrawals, read_withdrawals
-from fedmatch.storage.ledger import Ledger
+from fedmatch.replication.ledger import Ledger
+from fedmatch.replication.withdrawals import merge_withdrawals, read_withdrawals
 
 KEYS = frozenset({WithdrawalKey("a" * 64, "b" * 64)})
 

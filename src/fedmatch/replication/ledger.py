@@ -16,9 +16,7 @@ import msgspec
 from fedmatch.errors import InputError, UnavailableError
 from fedmatch.protocol.messages import PAGE_RECORD_COUNT, Catalog, Cursor, Page, WithdrawalKey
 from fedmatch.protocol.records import RunRecord, merge_records
-from fedmatch.storage.continuity import invalidate_stamp
-from fedmatch.storage.files import create_directory, inherit_owner, sync_path
-from fedmatch.storage.ledger_format import (
+from fedmatch.replication.ledger_format import (
     FORMAT_VERSION,
     LAST_SEQUENCE,
     SEQUENCE_SETTING,
@@ -33,7 +31,9 @@ from fedmatch.storage.ledger_format import (
     verify_database,
     verify_write_version,
 )
-from fedmatch.storage.listings import Datasets, select_newest_run_ids, update_listing
+from fedmatch.replication.listings import Datasets, select_newest_run_ids, update_listing
+from fedmatch.storage.continuity import invalidate_stamp
+from fedmatch.storage.files import create_directory, inherit_owner, sync_path
 from fedmatch.storage.mounts import check_local_directory
 
 LEDGER_FILE_NAME = "ledger.sqlite"

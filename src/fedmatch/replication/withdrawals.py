@@ -8,8 +8,8 @@ from pathlib import Path
 
 from fedmatch.pki.identity import NAME_PATTERN
 from fedmatch.protocol.messages import RESTRICTION_PREFIX, WithdrawalKey
+from fedmatch.replication.ledger import Ledger, LedgerError
 from fedmatch.storage.files import create_directory, write_file
-from fedmatch.storage.ledger import Ledger, LedgerError
 
 _KINDS = ("withdrawals", "restrictions")
 """Stored apart, because a server that goes back to release 0.3.0 would report a restriction as a withdrawal."""

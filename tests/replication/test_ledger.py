@@ -16,8 +16,8 @@ from fedmatch.errors import InputError
 from fedmatch.protocol.messages import PAGE_RECORD_COUNT, Catalog, Cursor, DatasetInfo
 from fedmatch.protocol.records import Outcome, OutcomeStage
 from fedmatch.protocol.spec import SIDES
-from fedmatch.storage.ledger import LEDGER_FILE_NAME, Ledger, LedgerError
-from fedmatch.storage.ledger_format import FORMAT_VERSION
+from fedmatch.replication.ledger import LEDGER_FILE_NAME, Ledger, LedgerError
+from fedmatch.replication.ledger_format import FORMAT_VERSION
 from tests.simulator.method import compute_reference
 from tests.simulator.simulation import create_record
 

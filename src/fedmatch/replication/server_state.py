@@ -1,22 +1,41 @@
-"""What a server can vouch for, by the rule of `fedmatch.replication.quorum`. None of it is stored."""
+"""How far a server process has caught up, by the rule of `quorum.py`. None of it is stored."""
 
 import uuid
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
+from typing import Protocol
 
 from fedmatch.errors import UnavailableError
-from fedmatch.protocol.messages import Level, Merged, Opened, Page
-from fedmatch.protocol.placement import get_site_key
+from fedmatch.protocol.messages import Level, Membership, Merged, Opened, Page
+from fedmatch.protocol.placement import Placement, get_site_key
 from fedmatch.protocol.records import RunRecord
 from fedmatch.replication.quorum import PullHistory, intersects_majorities
-from fedmatch.server.members import Members
-from fedmatch.transport.config import NodeConfig
 
 
-class CatchUp:
-    def __init__(self, server: str, members: Members, config: NodeConfig, on_reset: Callable[[], None]) -> None:
+class ServerView(Protocol):
+    """What a server knows of the consortium's servers."""
+
+    @property
+    def membership(self) -> Membership: ...
+
+    @property
+    def placement(self) -> Placement: ...
+
+    def describe_conflict(self, site: str) -> str | None: ...
+
+
+class ServerCatchUp:
+    def __init__(
+        self,
+        server: str,
+        members: ServerView,
+        sites: Iterable[str],
+        retired_sites: Iterable[str],
+        on_reset: Callable[[], None],
+    ) -> None:
+        """`sites` and `retired_sites` are those of the server's node.toml."""
         self._server, self._members, self._on_reset = server, members, on_reset
-        self.retired_sites = frozenset(config.retired_sites or ())
-        self._configured_sites = self.retired_sites.union(config.sites)
+        self.retired_sites = frozenset(retired_sites)
+        self._configured_sites = self.retired_sites.union(sites)
         self.seen_sites: frozenset[str] = frozenset()
         """Those that have connected to any server, as far as this one or its sites have heard."""
         self.epoch = uuid.uuid4().hex

@@ -9,7 +9,7 @@ import msgspec
 
 from fedmatch.errors import InputError
 from fedmatch.protocol.records import RunRecord
-from fedmatch.storage.listings import update_listing
+from fedmatch.replication.listings import update_listing
 
 MIGRATIONS = (
     """
