@@ -6,8 +6,9 @@ markers.csv is model-written. The Ensembl ids, the former human symbols and gene
 
 import csv
 import re
-from collections.abc import Iterable
-from functools import cache
+from collections.abc import Iterable, Sequence
+from functools import cache, lru_cache
+from itertools import filterfalse
 from pathlib import Path
 from typing import Literal, NamedTuple
 
@@ -78,6 +79,7 @@ def normalize_marker_name(name: str) -> str:
     return join_words(re.findall(r"[A-Z0-9]+", normalize_letters(name)))
 
 
+@lru_cache(maxsize=2**16)  # Classifying a file looks each gene up several times.
 def normalize_gene_name(name: str) -> str:
     """Return `name` in upper case, without a genome prefix, a transcript, an id's version or a duplicate's suffix."""
     name = _GENE_DECORATION.sub("", name.strip().upper())
@@ -112,14 +114,17 @@ def index_genes(species: Species) -> dict[str, Gene]:
     }
 
 
-def find_homologous_pair(names: Iterable[str]) -> tuple[str, str] | None:
+def find_homologous_pair(names: Sequence[str]) -> tuple[str, str] | None:
     """Return a human and a mouse name among `names` for one gene of the table, as a reference of both species has."""
-    found: dict[str, dict[Species, str]] = {}
-    for name in names:
-        species = infer_species([name])
-        if gene := index_genes(species).get(normalize_gene_name(name)):
-            found.setdefault(gene.symbol.upper(), {})[species] = name
-    return next(((pair["human"], pair["mouse"]) for pair in found.values() if len(pair) == 2), None)
+    mouse_names = {
+        gene.symbol.upper(): name
+        for name in filter(_MOUSE_GENE.match, names)
+        if (gene := index_genes("mouse").get(normalize_gene_name(name)))
+    }
+    for name in filterfalse(_MOUSE_GENE.match, names if mouse_names else ()):
+        if (gene := index_genes("human").get(normalize_gene_name(name))) and gene.symbol in mouse_names:
+            return name, mouse_names[gene.symbol]
+    return None
 
 
 @cache

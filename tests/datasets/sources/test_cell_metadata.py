@@ -78,8 +78,9 @@ def test_repeated_or_other_names_are_refused(tmp_path, table_path, names, messag
         read_contents(tmp_path, "rna", cell_metadata=str(table_path))
 
 
-def test_two_columns_of_cell_names_must_agree(tmp_path, table_path):
-    pd.DataFrame({"cell_id": CELLS[::-1], "donor": list("abc")}, CELLS).to_csv(table_path)
+@pytest.mark.parametrize("ids", [CELLS[::-1], [CELLS[1], "GGG-1", "TTT-1"]])
+def test_two_columns_of_cell_names_must_agree(tmp_path, table_path, ids):
+    pd.DataFrame({"cell_id": ids, "donor": list("abc")}, CELLS).to_csv(table_path)
     with pytest.raises(InputError, match="different rows"):
         read_contents(tmp_path, "rna", cell_metadata=str(table_path))
 

@@ -239,7 +239,7 @@ class AnnDataFile(MatrixFile):
         # Numbers give no feature a name or a type.
         if name and self._checks_chunks and values.dtype.kind not in "biuf":
             variables.check_chunks(self.path, name)
-        return ["" if pd.isna(value) else _decode_text(value) for value in values]
+        return list(map(_decode_text, np.where(pd.isna(values), "", np.asarray(values, object))))
 
     def _select_object(self, layer: str | None) -> str | None:
         """Select a modality or a table of a container, and return the rest of `layer`."""

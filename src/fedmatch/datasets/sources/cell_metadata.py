@@ -7,7 +7,7 @@ import pyarrow.compute as pc
 
 from fedmatch.arrays import Array
 from fedmatch.datasets.sources.annotations import encode_text
-from fedmatch.datasets.sources.cell_file import combine_coordinates, number_duplicates
+from fedmatch.datasets.sources.cell_file import combine_coordinates, list_names, number_duplicates
 from fedmatch.datasets.sources.cell_tables import CellTable
 from fedmatch.datasets.sources.vocabulary import find_coordinate_columns, find_id_columns
 from fedmatch.errors import InputError
@@ -24,13 +24,14 @@ class CellMetadata:
         rows = {index: pc.index_in(cell_names, values) for index, values in keys.items()}
         key_index = min(rows, key=lambda index: rows[index].null_count)
         self._rows, self._keys = rows[key_index], keys[key_index].drop_null()
-        if pc.count_distinct(self._keys).as_py() < len(self._keys) and self._rows.null_count < len(cell_names):
+        matches = [index for index in rows if rows[index].null_count < len(cell_names)]
+        unique = [index for index in matches if pc.count_distinct(keys[index]).as_py() == len(keys[index].drop_null())]
+        if matches and key_index not in unique:
             name = next(item["values"] for item in pc.value_counts(self._keys).to_pylist() if item["counts"] > 1)
             raise InputError(f"it has several rows for the cell {name!r}")
-        if any(not other.null_count and other != self._rows for other in rows.values()):
-            raise InputError(
-                "two of its columns list the cell names, in different rows; remove one, such as row numbers"
-            )
+        if any(pc.any(pc.not_equal(rows[index], self._rows)).as_py() for index in unique):
+            columns = list_names(names[index] for index in unique)
+            raise InputError(f"its columns {columns} list cell names in different rows; keep only the right one")
         self._cell_names = cell_names
         unique_names = number_duplicates(names)
         self.columns = {unique_names[index]: index for index in indices if index != key_index and names[index]}
@@ -40,10 +41,11 @@ class CellMetadata:
         missing_rows = np.flatnonzero(self._rows.is_null())
         if len(missing_rows := missing_rows if rows is None else np.intersect1d(missing_rows, rows)):
             name = self._cell_names[missing_rows[0]].as_py()
+            # An exclusion would hide that the table numbers the cells from 1, and the source from 0.
+            advice = f", or leave those cells out with --exclude '{next(iter(self.columns), 'COLUMN')}=NA'"
             raise InputError(
-                f"it has no row for {len(missing_rows):,} cells, such as {name!r}; "
-                f"its names are like {self._keys[:3].to_pylist()}. Correct the names, or leave those cells out with "
-                f"--exclude '{next(iter(self.columns), 'COLUMN')}=NA'"
+                f"it has no row for {len(missing_rows):,} cells, such as {name!r}; its names are like "
+                f"{self._keys[:3].to_pylist()}. Correct the names{'' if name.isdigit() else advice}"
             )
 
     def read_column(self, name: str) -> pd.Categorical:

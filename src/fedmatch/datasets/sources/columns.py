@@ -263,7 +263,7 @@ def classify_columns(
     if is_table:
         columns = _reveal_numeric_columns(columns, sample_columns)
     else:
-        columns = complete_feature_types(columns, _are_genes([item for item in columns if not item.feature_type]))
+        columns = complete_feature_types(columns, _are_genes)
     column_sides = _find_column_sides(columns)
     side = _select_side(columns, column_sides, side)
     assigned: dict[int, Assignment] = {}

@@ -2,7 +2,7 @@
 
 import re
 from collections import Counter
-from collections.abc import Collection, Sequence
+from collections.abc import Callable, Collection, Sequence
 
 from fedmatch.datasets.sources.cell_file import Column, list_names
 from fedmatch.datasets.sources.vocabulary import find_control_reason, is_annotation_among_genes
@@ -50,7 +50,7 @@ def correct_type(feature_type: str, *names: str) -> str:
     return _HASHTAG_TYPE if is_hashtag else feature_type
 
 
-def complete_feature_types(columns: Sequence[Column], are_untyped_genes: bool) -> list[Column]:
+def complete_feature_types(columns: Sequence[Column], are_genes: Callable[[Sequence[Column]], bool]) -> list[Column]:
     """Return `columns` with types for peaks, and for features that an outer join left without one.
 
     Beside antibodies, a name that a gene and an antibody share, such as CD19, can remain without a type.
@@ -58,13 +58,14 @@ def complete_feature_types(columns: Sequence[Column], are_untyped_genes: bool) -
     sides = {get_feature_side(column.feature_type) for column in columns} - {None}
     antibodies = [column.name for column in columns if get_feature_side(column.feature_type) == "protein"]
     markers, are_tagged = set(map(find_marker, antibodies)), all(map(has_antibody_tag, antibodies))
+    has_genes = "rna" in sides or (sides and are_genes([item for item in columns if not item.feature_type]))
 
     def infer_type(name: str) -> str:
         if _PEAK_NAME.fullmatch(name):
             return _PEAK_TYPE
         if not sides or is_annotation_among_genes(name, is_table=False):
             return ""
-        if has_antibody_tag(name) or not ("rna" in sides or are_untyped_genes):
+        if has_antibody_tag(name) or not has_genes:
             return ANTIBODY_TYPE
         if are_tagged:
             return GENE_TYPE
