@@ -149,6 +149,7 @@ def get_linkable_genes(species: Species = "human") -> frozenset[str]:
     return frozenset(gene.symbol for gene in load_genes(species))
 
 
+@lru_cache(maxsize=2**16)
 def get_marker(name: str) -> Marker | None:
     """Return the marker of which the whole of `name` is a spelling."""
     return load_markers().get(normalize_marker_name(name))

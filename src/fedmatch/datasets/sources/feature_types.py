@@ -31,7 +31,7 @@ def get_feature_side(feature_type: str) -> Side | None:
 
 def is_type_column(name: str, values: Collection[str]) -> bool:
     """Whether the feature annotation `name`, with the distinct `values`, declares feature types."""
-    sides = set(map(get_feature_side, values)) - {None}
+    sides = {_SIDES[value] for value in _SIDES.keys() & map(str.lower, values)}
     return len(sides) == 2 or not _TENX_TYPES.isdisjoint(values) or bool(sides and TYPE_HEADER.fullmatch(name))
 
 
