@@ -35,6 +35,9 @@ through `read_h5ad`, which locks, and are now read directly.
 
 A new interpretation records `"rules": "0.5"`. Without it, the readers return the codes and texts that 0.4.0 returned.
 
+Searching every text column for types first made opening a file of 60,000 genes with five such columns 20% slower (3.8 s against
+3.2 s of CPU). With cached name lookups it is 2% to 11% slower, in three alternating runs.
+
 ## Files that are really ambiguous
 
 One of the 23 cases is answered by a refusal: **concatenated CITE-seq samples without feature types**. `CD45RA` is certainly an
