@@ -75,6 +75,6 @@ for 82% and 80% of the labelled cells. `LogNormalize` output needed no option, a
 
 ## Size
 
-These readers grew by about 490 lines, of which 270 are the three new modules. Only the chunk inference could be deleted. The rules
+These readers grew by about 440 lines, of which 270 are the three new modules. Only the chunk inference could be deleted. The rules
 for row numbers in list files must stay, because 0.4.0 did not store their decisions. Deleting the choice of the name column in
 `var` would need a new option of about the same length, and would refuse files that are read rightly today.
