@@ -144,6 +144,7 @@ class InputCache:
                 extra_genes=tuple(gene for _, gene in links) if site_input.side == "rna" else (),
                 donor_column=DONOR_COLUMN if site_input.has_donors else None,
                 min_metacell_donors=DEFAULT_MIN_DONOR_COUNT if site_input.has_donors else 1,
+                mixes_lineages=site_input.has_donors,
                 lineages=self._declare_lineages(site_input, labels),
                 value_scale=MODIFIED_SCALES.get(site_input.modification)
                 or STATED_SCALES.get((str(site_input.source), site_input.side)),

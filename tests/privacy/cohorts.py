@@ -74,3 +74,27 @@ def get_expression(cells, genes):
     """Return float[cell, gene]: the logarithm of size-normalised counts."""
     totals = cells.X.sum(axis=1, keepdims=True)
     return np.log1p(2 * cells.X[:, cells.var_names.get_indexer(genes)] * totals.mean() / totals).astype(float)
+
+
+_LINEAGE_GENES = (
+    ("EPCAM", "KRT7", "KRT18", "KRT19"),
+    ("CD5", "CD6", "TRAC", "BCL11B"),
+    ("CD79A", "CD79B", "BANK1", "PAX5"),
+    ("LYZ", "AIF1", "SPI1", "LST1"),
+    ("COL1A1", "COL1A2", "DCN", "LUM"),
+    ("VWF", "CLDN5", "CDH5", "PLVAP"),
+)
+"""Of each type. Type 0 is epithelial."""
+
+
+def create_tumour_cells(seed, clone_count, clonal_genes):
+    """Return cells of 8 unequal donors. In the first `clone_count`, type 0 is a clone with `obs["is_tumour"]`."""
+    cells = create_rna_cells(seed, 8, create_unequal_cell_counts(8, 4800), sum(_LINEAGE_GENES, ()))
+    random, types, donors = np.random.default_rng(seed), cells.obs["label"].cat.codes.to_numpy(), get_donors(cells)
+    for index, genes in enumerate(_LINEAGE_GENES):
+        for gene in genes:
+            set_counts(cells, types == index, gene, random.poisson(10, np.count_nonzero(types == index)))
+    cells.obs["is_tumour"] = is_tumour = (types == 0) & (donors < clone_count)
+    for gene in clonal_genes:
+        set_counts(cells, is_tumour, gene, random.poisson(random.lognormal(1.5, 1.2, 8)[donors[is_tumour]]))
+    return cells

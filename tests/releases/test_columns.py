@@ -34,6 +34,7 @@ def label_column(cells, min_donor_count=3, donors=DONORS, secret=b"secret"):
         neighbors=NEIGHBORS,
         floors=Floors(SIZE, min_donor_count),
         secret=secret,
+        mixed_lineages=(),
     )
     column = pd.Categorical(cells)
     return label_metacells(dataset, "type", column.categories, column.codes, donors)
@@ -181,3 +182,9 @@ def test_filter_cannot_tell_a_protected_value_from_an_absent_one(has_value, filt
     cells = np.where(has_value, "rare", create_types())
     assert "T" in get_labels(label_column(cells))
     assert_refused(cells, *filter_values)
+
+
+def test_pure_metacells_keep_their_label_although_one_donor_has_half_of_each():
+    """That donor often has the majority of the voters, also with every further neighbour."""
+    donors = np.tile([0] * 5 + [1, 1, 1, 1, 2], METACELL_COUNT)
+    assert (get_labels(label_column(TRUE_TYPES, donors=donors)) == TRUE_TYPES[::SIZE]).all()

@@ -1,9 +1,10 @@
-"""Registers datasets as release 0.3.0 prepared them."""
+"""Registers datasets as earlier releases prepared them."""
 
 from unittest.mock import patch
 
 from fedmatch.datasets.preparation import prepare
 from fedmatch.datasets.preparation.prepare import prepare_dataset
+from fedmatch.datasets.preparation.rules import Rules
 
 
 def use_earlier_rules():
@@ -13,3 +14,8 @@ def use_earlier_rules():
         return prepare_dataset(*arguments, **options | {"expected_digest": "0" * 64})
 
     return patch.object(prepare, "prepare_dataset", prepare_earlier_dataset)
+
+
+def use_rules_of_0_4():
+    """Return a context manager in which every preparation has the rules of release 0.4.0."""
+    return patch.object(prepare, "_select_rules", lambda write_arrays, _: write_arrays(Rules.RELEASE_0_4))

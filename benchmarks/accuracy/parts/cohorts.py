@@ -28,10 +28,9 @@ from fedmatch.synthetic.sites import TISSUE_SCENARIOS
 
 _FILTERED = "with donors, T filters"
 _BIOLOGY_SEEDS = (1, 2, 3, 4, 5)
-_COMPLETE_SCENARIOS = ("imaging", "tumour")
+_COMPLETE_SCENARIOS = ("imaging", "tumour", "carcinoma")
 """Both sites have every lineage."""
 _LARGE_TUMOUR = Simulation("tumour", 1_000_000, 3)
-"""The donor floor keeps the RNA site's tumour cells local, so those of the protein site have no partner."""
 
 
 def _list_simulated_trials(settings: Settings, scenarios: tuple[str, ...] = TISSUE_SCENARIOS) -> Iterator[Trial]:

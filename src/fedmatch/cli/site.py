@@ -127,6 +127,7 @@ def prepare_file(
         extra_genes=tuple(gene for _, gene in read_links(links_path)) if links_path else (),
         source=source,
         lineages=declared_lineages,
+        mixes_lineages=rules.mix_lineages and rules.min_metacell_donors > 1,
     )
     layout.record_mount_points()
     with show_progress() as report_progress, source_options.draft_panel_on_error(source):
@@ -165,6 +166,11 @@ def _print_dataset(name: str, dataset: "PreparedDataset") -> None:
         print(
             f"{local_count:,} cells ({local_count / dataset.cell_count:.1%}) stay local, because too few donors have "
             "similar cells. Such a cell is matched only if it resembles a shared meta-cell."
+        )
+    if dataset.mixed_lineages:
+        print(
+            f"Mixed lineages: {', '.join(dataset.mixed_lineages)}. Their cells that differ between donors are shared "
+            "as means of three or more donors, as mix_lineages in the policy allows."
         )
     for warning in (*(dataset.interpretation.warnings if dataset.interpretation else ()), *composition.warnings):
         print_warning(warning)

@@ -20,7 +20,7 @@ class LineageCount(msgspec.Struct, frozen=True):
 class Composition(msgspec.Struct, frozen=True):
     counts: list[LineageCount]
     warnings: list[str]
-    """Where the declared lineages differ from the detected or the shared ones."""
+    """Where the declared lineages differ from the detected or the shared ones, and the local lineages."""
 
 
 def get_cell_lineages(dataset: PreparedDataset) -> Array:
@@ -40,7 +40,10 @@ def count_lineages(cell_lineages: Array, is_local: Array) -> list[LineageCount]:
 
 def compute_composition(dataset: PreparedDataset) -> Composition:
     counts = count_lineages(get_cell_lineages(dataset), np.arange(dataset.cell_count) >= dataset.shared_cell_count)
-    return Composition(counts, _list_warnings(dataset, counts))
+    warnings = _list_warnings(dataset, counts)
+    if dataset.lineage_floor and dataset.lineage_floor.local:
+        warnings.append(dataset.lineage_floor.describe_local_lineages(dataset.options.mixes_lineages))
+    return Composition(counts, warnings)
 
 
 def describe_local_cells(counts: Sequence[LineageCount]) -> str | None:
@@ -64,7 +67,8 @@ def _list_warnings(dataset: PreparedDataset, counts: Sequence[LineageCount]) -> 
     untestable = [name for name in declared if name not in calls.testable]
     undetected = [name for name in declared if name in calls.testable and name not in calls.detected]
     sizes = {row.lineage: row.cell_count for row in counts}
-    local = [row.lineage for row in counts if row.local_count and row.lineage in set(declared) - set(calls.shared)]
+    unshared = set(declared) - {*calls.shared, *calls.local}
+    local = [row.lineage for row in counts if row.local_count and row.lineage in unshared]
     findings = (
         (
             undeclared,

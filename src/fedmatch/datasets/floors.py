@@ -5,6 +5,7 @@ import numpy as np
 
 from fedmatch.arrays import Array
 from fedmatch.numerics.kernels import compile_kernel
+from fedmatch.protocol.spec import Side
 
 MIN_CONTRIBUTOR_COUNT = 3
 """With two contributors, whoever knows one cell's value can subtract it and get the other's."""
@@ -19,6 +20,32 @@ class Floors(msgspec.Struct, frozen=True):
     """Distinct non-empty cells in a meta-cell."""
     min_donor_count: int
     """Donors in a meta-cell, and among the contributors to a feature's mean. With 1, no rule on donors applies."""
+
+
+class LineageFloor(msgspec.Struct, frozen=True):
+    """The lineages with cells that have no similar cells of enough other donors."""
+
+    mixed: tuple[str, ...] = ()
+    """Those cells are shared without their donors' means. `mixed[i]` is cluster `i` of the noise."""
+    local: tuple[str, ...] = ()
+    """No run matches a cell to these lineages."""
+
+    def describe_local_lineages(self, mixes_lineages: bool) -> str:
+        """Return the cause and the remedy, for the steward."""
+        remedy = "To mix them, set mix_lineages = true in the policy, and prepare the dataset again"
+        return (
+            f"the donor floor keeps these lineages local, because too few donors have similar cells: "
+            f"{', '.join(self.local)}. A partner's cells of them stay unmatched. "
+            + ("Cells of more donors would help" if mixes_lineages else remedy)
+        )
+
+
+def get_max_local_share(side: Side, lineage: str) -> float:
+    """Return the share of the cells of `lineage` that may lack similar donors while the others represent it.
+
+    In RNA, normal epithelium is shared beside the patients' carcinomas, and would be matched to the partner's.
+    """
+    return 0.25 if (side, lineage) == ("rna", "epithelial") else 0.75
 
 
 @compile_kernel

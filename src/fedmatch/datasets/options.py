@@ -2,6 +2,7 @@
 
 import msgspec
 
+from fedmatch.datasets.floors import Floors
 from fedmatch.datasets.sources.base import SourceOptions, ValueScale
 from fedmatch.errors import InputError
 from fedmatch.lineages.names import normalize_lineages
@@ -31,6 +32,8 @@ class PrepareOptions(msgspec.Struct, frozen=True):
     """The lineages that the source contains. Empty for tissue outside the tables, and None without a declaration."""
     is_uncorrected: bool = False
     """The declaration that genes with negative values or without zeros are not batch-corrected, for a donor floor."""
+    mixes_lineages: bool = False
+    """Whether a lineage whose cells differ between donors is mixed to meet the donor floor, instead of kept local."""
 
     def __post_init__(self) -> None:
         minima = {"metacell_count": MIN_METACELL_COUNT, "min_metacell_size": 2, "min_metacell_donors": 1}
@@ -42,6 +45,10 @@ class PrepareOptions(msgspec.Struct, frozen=True):
         if self.correct_donors and self.donor_column is None:
             raise InputError("correct_donors requires donor_column")
         normalize_lineages(self.lineages or ())
+
+    @property
+    def floors(self) -> Floors:
+        return Floors(self.min_metacell_size, self.min_metacell_donors)
 
     @property
     def removes_donor_offsets(self) -> bool:

@@ -4,6 +4,7 @@ import hashlib
 import hmac
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from functools import cached_property
 from pathlib import Path
 from typing import Any
 
@@ -12,10 +13,11 @@ import numpy as np
 
 from fedmatch.arrays import Array
 from fedmatch.checksums import append_checksum, has_invalid_checksum
-from fedmatch.datasets.floors import Floors
+from fedmatch.datasets.floors import Floors, LineageFloor, get_max_local_share
 from fedmatch.datasets.options import PrepareOptions
 from fedmatch.datasets.sources.base import Interpretation, ValueScale
 from fedmatch.errors import InputError
+from fedmatch.lineages.names import CALL_NAMES
 from fedmatch.lineages.stored import DatasetLineages
 from fedmatch.lineages.tables import find_partly_marked_lineages
 from fedmatch.protocol.spec import Side
@@ -54,6 +56,7 @@ class Description(msgspec.Struct, frozen=True, omit_defaults=True):
     noise_secret: bytes = b""
     lineages: DatasetLineages | None = None
     has_strict_floors: bool = False
+    lineage_floor: LineageFloor | None = None
 
     def compute_digest(self, secret: bytes, format_version: int = FORMAT_VERSION) -> str:
         return hmac.new(secret, msgspec.json.encode([format_version, self], order="sorted"), "sha256").hexdigest()
@@ -109,6 +112,8 @@ class PreparedDataset:
     """Keys the noise of the means; empty without a donor floor and before format version 3."""
     has_strict_floors: bool
     """False without a donor floor, and if a release up to 0.3.0 prepared it. Releases must repeat the links' pools."""
+    lineage_floor: LineageFloor | None
+    """None without a donor floor, and if a release up to 0.4.0 prepared it."""
     linkable_values: Array
     metacell_components: Array
     neighbors: Array
@@ -158,6 +163,30 @@ class PreparedDataset:
     @property
     def metacell_count(self) -> int:
         return len(self.metacell_components)
+
+    @property
+    def mixed_lineages(self) -> tuple[str, ...]:
+        return self.lineage_floor.mixed if self.lineage_floor else ()
+
+    @cached_property
+    def misrepresented_lineages(self) -> tuple[str, ...]:
+        """The lineages of which a release up to 0.4.0 shared too few cells. A run would match all others to those."""
+        if self.lineage_floor or self.floors.min_donor_count == 1 or not (self.lineages and self.lineages.is_callable):
+            return ()
+        assert self.metacell_lineages is not None
+        assert self.cell_donors is not None
+        sizes, shared = np.diff(self.metacell_offsets[:]), slice(self.shared_metacell_count)
+        sizes[-1] -= self.empty_cell_count
+        totals, shared_counts = (
+            np.bincount(self.metacell_lineages[rows], sizes[rows], len(CALL_NAMES)) for rows in (slice(None), shared)
+        )
+        # The surplus of a donor who has most of all cells is local, but resembles the shared cells.
+        totals *= min(1, 2 - 2 * np.bincount(self.cell_donors[:]).max() / self.cell_count)
+        return tuple(
+            name
+            for name, total, shared_count in zip(CALL_NAMES, totals, shared_counts, strict=True)
+            if name in self.lineages.shared and total - shared_count > get_max_local_share(self.side, name) * total
+        )
 
     @property
     def shared_cell_count(self) -> int:

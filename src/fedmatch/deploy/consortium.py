@@ -37,6 +37,7 @@ def register_site(layout: SiteLayout, site: SyntheticSite, metacell_count: int, 
         min_metacell_donors=DEFAULT_MIN_DONOR_COUNT,
         donor_column=DONOR_COLUMN,
         lineages=list_lineages(site),
+        mixes_lineages=True,
     )
     register_dataset(layout, DATASET_NAME, site, options, thread_count=thread_count)
 

@@ -75,11 +75,21 @@ def _is_contradicted(own_codes: Array, label: int) -> bool:
 
 
 @compile_kernel
-def _vote(voters: Voters, codes: Array, value_count: int, all_codes: Array, all_offsets: Array) -> Array:
-    """`all_codes` and `all_offsets` include the cells outside the subset, so each meta-cell meets the floors there."""
+def _has_enough_carriers(voters: Voters, codes: Array, indices: Array, label: int) -> bool:
+    """Return whether those of the voters `indices` that have `label` meet the floors."""
+    carriers = voters.donors[indices[codes[indices] == label]]
+    return meets_floors(carriers, MIN_CONTRIBUTOR_COUNT, voters.min_donor_count)
+
+
+@compile_kernel
+def _vote(voters: Voters, codes: Array, value_count: int, all_voters: Voters, all_codes: Array) -> Array:
+    """`all_voters` include the cells outside the subset, so each meta-cell meets the floors there.
+
+    They can support a winner too: a donor often has exactly half of a meta-cell, and so the majority of its subset.
+    """
     votes, metacell_codes = np.zeros(value_count, np.int32), np.full(len(voters.neighbors), -1, np.int32)
     for metacell in range(len(metacell_codes)):
-        own_codes = all_codes[all_offsets[metacell] : all_offsets[metacell + 1]]
+        own_codes = all_codes[all_voters.offsets[metacell] : all_voters.offsets[metacell + 1]]
         for neighbor_count in range(voters.neighbors.shape[1] + 1):
             indices, winner = _list_voters(voters, metacell, neighbor_count), 0
             for index in indices:
@@ -87,11 +97,13 @@ def _vote(voters: Voters, codes: Array, value_count: int, all_codes: Array, all_
                 votes[code] += 1
                 if votes[code] > votes[winner]:  # A tie must not depend on the codes, or renaming would reveal it.
                     winner = code
+            vote_count = votes[winner]
             votes[codes[indices]] = 0
-            carriers = voters.donors[indices[codes[indices] == winner]]
-            if neighbor_count and _is_contradicted(own_codes, winner):
+            if vote_count < MIN_CONTRIBUTOR_COUNT or (neighbor_count and _is_contradicted(own_codes, winner)):
                 continue
-            if meets_floors(carriers, MIN_CONTRIBUTOR_COUNT, voters.min_donor_count):
+            if _has_enough_carriers(voters, codes, indices, winner) or _has_enough_carriers(
+                all_voters, all_codes, _list_voters(all_voters, metacell, neighbor_count), winner
+            ):
                 metacell_codes[metacell] = winner
                 break
     return metacell_codes
@@ -114,10 +126,26 @@ def _find_mixed_values(voters: Voters, codes: Array, value_count: int) -> Array:
     return ~np.isin(range(value_count), table.values[table.cell_counts > limits[table.values]])
 
 
-def _is_noisy_attribute(voters: Voters, codes: Array, is_shareable: Array) -> bool:
+def _find_tested_voters(dataset: PreparedDataset, voters: Voters, codes: Array, metacells: Array) -> Array:
+    """Omit the voters of a mixed lineage whose value misses the floors there, such as one donor's normal epithelium.
+
+    Its meta-cells have equal shares of donors, so the donor always predicts such a value better than the meta-cell.
+    """
+    is_tested = np.ones(len(codes), bool)
+    for cluster in range(len(dataset.mixed_lineages)):
+        assert dataset.metacell_clusters is not None
+        rows = np.flatnonzero(dataset.metacell_clusters[:][metacells] == cluster)
+        rows = rows[np.argsort(codes[rows], kind="stable")]
+        for carriers in np.split(rows, np.flatnonzero(np.diff(codes[rows])) + 1):
+            is_tested[carriers] = meets_floors(voters.donors[carriers], MIN_CONTRIBUTOR_COUNT, voters.min_donor_count)
+    return is_tested
+
+
+def _is_noisy_attribute(dataset: PreparedDataset, voters: Voters, codes: Array, is_shareable: Array) -> bool:
     """Test the shareable values, with and without the missing one. A value below the floors must cause no refusal."""
     metacells = np.repeat(np.arange(len(voters.neighbors)), np.diff(voters.offsets))
-    masks = (np.append(is_shareable, includes_missing)[codes] for includes_missing in (False, True))
+    is_tested = _find_tested_voters(dataset, voters, codes, metacells)
+    masks = (np.append(is_shareable, includes_missing)[codes] & is_tested for includes_missing in (False, True))
     return any(is_predicted_by_donors(codes[mask], voters.donors[mask], metacells[mask]) for mask in masks)
 
 
@@ -136,7 +164,7 @@ def label_metacells(
     if (
         not is_shareable.any()
         or describes_donors(table, is_shareable)
-        or _is_noisy_attribute(all_voters, codes[all_voters.cells], is_shareable)
+        or _is_noisy_attribute(dataset, all_voters, codes[all_voters.cells], is_shareable)
     ):
         raise ReleaseError(describe_refusal(column))
     shareable_names = [str(names[code]) for code in np.flatnonzero(is_shareable).tolist()]
@@ -146,6 +174,6 @@ def label_metacells(
     cell_codes = translations[codes]
     voter_codes = cell_codes[voters.cells].astype(np.int32)
     all_codes = cell_codes[all_voters.cells].astype(np.int32)
-    metacell_codes = _vote(voters, voter_codes, len(values) + 1, all_codes, all_voters.offsets)
+    metacell_codes = _vote(voters, voter_codes, len(values) + 1, all_voters, all_codes)
     is_selectable = _find_mixed_values(voters, voter_codes, len(values)) | np.isin(range(len(values)), metacell_codes)
     return LabelledColumn(tuple(values.tolist()), cell_codes, metacell_codes, is_selectable)

@@ -24,6 +24,7 @@ class Cohort(ABC):
     def __init__(self, site: SyntheticSite, name: str) -> None:
         self.site = site
         self.name = name
+        self.donor_count = DONOR_COUNT
         self.stream = RandomStream(f"cohort/{site.biology_seed}/{site.seed}/{name}")
 
     @abstractmethod

@@ -117,6 +117,7 @@ _RESIDENT_TYPES = (
     CellType("Fibroblast", "stroma", 5, 0, "SMA=3 EGFR=1 CD34=1"),
     CellType("Endothelial", "stroma", 3, 0, "CD31=3 CD34=3 CD141=2 HLA-DR=1"),
     CellType("Tumour", "epithelium", 20, 0, "Ki67=1 CD138=1", is_clonal=True),
+    CellType("Normal epithelium", "epithelium", 0, 0, "CD138=1"),
 )
 
 
@@ -149,8 +150,9 @@ def get_lineage(cell_type: CellType) -> str:
 
 def get_declared_lineage(cell_type: CellType) -> str:
     """Return the name that `site prepare --lineages` has for the lineage of `cell_type`."""
-    resident_lineages = {"Fibroblast": "stromal", "Endothelial": "endothelial", "Tumour": "epithelial"}
-    return resident_lineages.get(cell_type.name) or get_lineage(cell_type)
+    names = {"Fibroblast": "stromal", "Endothelial": "endothelial", "epithelium": "epithelial"}
+    lineage = get_lineage(cell_type)
+    return names.get(cell_type.name) or names.get(lineage, lineage)
 
 
 def get_marker_levels(cell_type: CellType, panel: Panel) -> list[int]:

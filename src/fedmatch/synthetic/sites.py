@@ -9,7 +9,7 @@ from fedmatch.protocol.spec import SIDES, Side
 from fedmatch.synthetic.panel import IMMUNE_PANEL, TISSUE_PANEL, Panel
 
 PAIRED_SCENARIOS = ("balanced", "shifted", "site-only", "weak", "unequal")
-TISSUE_SCENARIOS = ("imaging", "tumour", "missing-lineage", "one-lineage")
+TISSUE_SCENARIOS = ("imaging", "tumour", "carcinoma", "missing-lineage", "one-lineage")
 """The protein site images tissue sections, and the RNA site has other donors."""
 SCENARIOS = PAIRED_SCENARIOS + TISSUE_SCENARIOS
 DONOR_COLUMN = "donor"

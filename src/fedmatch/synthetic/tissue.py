@@ -14,7 +14,7 @@ from fedmatch.synthetic.sites import SyntheticSite
 IMAGES_PER_DONOR = 3
 IMAGE_COUNT = DONOR_COUNT * IMAGES_PER_DONOR
 _LINEAGES = np.array([get_lineage(cell_type) for cell_type in TISSUE_PANEL.cell_types])
-_LINEAGE_STARTS = np.array([np.flatnonzero(lineage == _LINEAGES)[0] for lineage in _LINEAGES])
+LINEAGE_STARTS = np.array([np.flatnonzero(lineage == _LINEAGES)[0] for lineage in _LINEAGES])
 _LINEAGE_STOPS = np.array([np.flatnonzero(lineage == _LINEAGES)[-1] + 1 for lineage in _LINEAGES])
 _ABSENT_LINEAGES = {
     ("missing-lineage", "protein"): ("B",),
@@ -23,6 +23,10 @@ _ABSENT_LINEAGES = {
 }
 _TUMOUR_SHARES = {"protein": (0.3, 0.8), "rna": (0.05, 0.3)}
 """The range over donors. Dissociation loses epithelial cells."""
+_CARCINOMA_IMAGE_COUNTS = {"protein": (6, 5, 4, 3, 2, 2, 1, 1), "rna": (10, 7, 5, 2)}
+_CARCINOMA_SHARES = {"protein": (0.3, 0.8), "rna": (0.1, 0.7)}
+_NORMAL_EPITHELIUM_SHARE = 0.06
+"""Of the cells of a `carcinoma` sample that are not epithelial."""
 _PATCH_WIDTH = 6
 _PATCH_COHERENCE = 0.7
 """The probability that a cell takes the lineage of its patch, instead of any."""
@@ -37,6 +41,11 @@ class TissueCohort(Cohort):
         super().__init__(site, f"{site.side}{site.site_index or ''}-")
         self._image_size = -(-site.cell_count // IMAGE_COUNT)
         self._width = math.isqrt(self._image_size - 1) + 1
+        image_counts = (IMAGES_PER_DONOR,) * DONOR_COUNT
+        if site.scenario == "carcinoma":
+            image_counts = _CARCINOMA_IMAGE_COUNTS[site.side]
+        self.donor_count = len(image_counts)
+        self._image_donors = np.repeat(np.arange(self.donor_count), image_counts)
         totals = np.cumsum(self._generate_weights(), axis=1)
         self._boundaries = np.hstack([np.zeros((DONOR_COUNT, 1)), totals / totals[:, -1:]])
 
@@ -53,7 +62,7 @@ class TissueCohort(Cohort):
         return [self._create_cells(images * self._image_size + (positions + step) % self._image_size) for step in steps]
 
     def generate_coordinates(self, cells: Cells) -> Array:
-        """Return positions in micrometres. Each donor is one column of images."""
+        """Return positions in micrometres. The images lie in columns of `IMAGES_PER_DONOR`."""
         images, positions = np.divmod(cells.ids, self._image_size)
         corners = np.column_stack(np.divmod(images, IMAGES_PER_DONOR)) * (self._width + _IMAGE_GAP_CELLS)
         offsets = np.column_stack(np.divmod(positions, self._width)) + self.stream.derive("offset").draw_uniform(
@@ -63,13 +72,13 @@ class TissueCohort(Cohort):
 
     def _create_cells(self, ids: Array) -> Cells:
         images, positions = np.divmod(ids, self._image_size)
-        donors, (rows, columns) = images // IMAGES_PER_DONOR, np.divmod(positions, self._width)
+        donors, (rows, columns) = self._image_donors[images], np.divmod(positions, self._width)
         patches = (
             images * self._image_size + (rows - rows % _PATCH_WIDTH) * self._width + columns - columns % _PATCH_WIDTH
         )
         patch_types = self._find_types(donors, self.stream.derive("patch").draw_uniform(patches, 1)[:, 0])
         choices, quantiles = self.stream.derive("types").draw_uniform(ids, 2).T
-        low, high = (self._boundaries[donors, limits[patch_types]] for limits in (_LINEAGE_STARTS, _LINEAGE_STOPS))
+        low, high = (self._boundaries[donors, limits[patch_types]] for limits in (LINEAGE_STARTS, _LINEAGE_STOPS))
         quantiles = np.where(choices < _PATCH_COHERENCE, low + quantiles * (high - low), quantiles)
         return Cells(ids, donors, self._find_types(donors, quantiles))
 
@@ -80,13 +89,16 @@ class TissueCohort(Cohort):
         """Return the relative frequency of each type in each donor's sample."""
         site, type_count = self.site, len(_LINEAGES)
         log_ratios = 0.3 * self.stream.derive("donor composition").draw_normal(DONOR_COUNT, type_count)
-        log_ratios += (
-            0.4 * self.stream.derive("donor lineages").draw_normal(DONOR_COUNT, type_count)[:, _LINEAGE_STARTS]
-        )
-        log_ratios += 0.5 * self.stream.derive("site lineages").draw_normal(1, type_count)[:, _LINEAGE_STARTS]
+        deviations = self.stream.derive("donor lineages").draw_normal(DONOR_COUNT, type_count)[:, LINEAGE_STARTS]
+        log_ratios += (0.8 if site.scenario == "carcinoma" else 0.4) * deviations
+        log_ratios += 0.5 * self.stream.derive("site lineages").draw_normal(1, type_count)[:, LINEAGE_STARTS]
         weights = generate_proportions(site.biology_seed, TISSUE_PANEL) * compute_exponential(log_ratios)
         weights[:, np.isin(_LINEAGES, ["epithelium", *_ABSENT_LINEAGES.get((site.scenario, site.side), ())])] = 0.0
-        if site.scenario == "tumour":
-            shares = self.stream.derive("tumour shares").draw_uniform(DONOR_COUNT, 1, *_TUMOUR_SHARES[site.side])
-            weights[:, _LINEAGES == "epithelium"] = np.cumsum(weights, axis=1)[:, -1:] * shares / (1 - shares)
+        totals = np.cumsum(weights, axis=1)[:, -1]
+        if site.scenario in ("tumour", "carcinoma"):
+            limits = (_TUMOUR_SHARES if site.scenario == "tumour" else _CARCINOMA_SHARES)[site.side]
+            shares = self.stream.derive("tumour shares").draw_uniform(DONOR_COUNT, 1, *limits)[:, 0]
+            weights[:, TISSUE_PANEL.type_names.index("Tumour")] = totals * shares / (1 - shares)
+        if (site.scenario, site.side) == ("carcinoma", "rna"):
+            weights[:, TISSUE_PANEL.type_names.index("Normal epithelium")] = _NORMAL_EPITHELIUM_SHARE * totals
         return weights

@@ -18,7 +18,7 @@ from fedmatch.errors import InputError, is_transient_error
 from fedmatch.storage.files import replace_file
 from fedmatch.storage.hdf5 import write_hdf5_file
 from fedmatch.synthetic.biology import Biology, generate_biology
-from fedmatch.synthetic.cohort import DONOR_COUNT, Cells, Cohort
+from fedmatch.synthetic.cohort import Cells, Cohort
 from fedmatch.synthetic.measurement import measure_markers, measure_transcripts
 from fedmatch.synthetic.sites import DONOR_COLUMN, SyntheticSite, describe_pair, get_panel
 from fedmatch.synthetic.tissue import IMAGE_COUNT, TissueCohort
@@ -157,7 +157,7 @@ def _write_content(
     if not is_protein:
         matrix["indptr"] = offsets.astype(np.int32) if offsets[-1] <= np.iinfo(np.int32).max else offsets
     columns = {
-        DONOR_COLUMN: (donors, [f"{cohort.name}donor-{index + 1}" for index in range(DONOR_COUNT)]),
+        DONOR_COLUMN: (donors, [f"{cohort.name}donor-{index + 1}" for index in range(cohort.donor_count)]),
         "label": (types, list(panel.type_names)),
     }
     if is_protein and isinstance(cohort, TissueCohort):

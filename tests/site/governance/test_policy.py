@@ -86,3 +86,21 @@ def test_only_a_site_that_needs_an_upgrade_step_states_it(parse_policy):
     assert parse_policy("[dataset.bloood]").list_notices({"blood": "rna"}) == [
         "[dataset.bloood] names no prepared dataset"
     ]
+
+
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [
+        ("", False),
+        ("format_version = 2", False),
+        ("format_version = 2\nmix_lineages = true", True),
+        ("format_version = 2\n[dataset.tumours]\nmix_lineages = true", True),
+        ("format_version = 3", True),
+        ("format_version = 3\nmix_lineages = false", False),
+    ],
+)
+def test_a_policy_of_an_earlier_release_allows_mixing_only_if_it_says_so(parse_policy, tmp_path, text, expected):
+    policy = parse_policy(text)
+    assert policy.get_rules("tumours").mix_lineages == expected
+    write_policy(tmp_path / "copy.toml", policy)
+    assert load_policy(tmp_path / "copy.toml") == policy

@@ -10,8 +10,10 @@ from msgspec.structs import replace
 
 from fedmatch.arrays import Array, Arrays
 from fedmatch.datasets.options import PrepareOptions
-from fedmatch.datasets.preparation.blocks import expand_block, get_block_ranges, read_block
-from fedmatch.datasets.preparation.normalization import Normalization, linearize_values
+from fedmatch.datasets.preparation.blocks import Block, expand_block, get_block_ranges, read_block
+from fedmatch.datasets.preparation.normalization import Normalization, linearize_values, read_normalized_blocks
+from fedmatch.datasets.preparation.partition import Partition
+from fedmatch.datasets.preparation.rules import Rules
 from fedmatch.datasets.preparation.workers import Workers
 from fedmatch.datasets.sources.base import CellSource, ValueScale
 from fedmatch.lineages.calls import call_cells, call_populations, find_omitted_lineages
@@ -22,10 +24,11 @@ from fedmatch.lineages.evidence import (
     find_myeloid_progenitors,
     remove_ambient_keratins,
 )
-from fedmatch.lineages.names import LINEAGES, normalize_lineages
+from fedmatch.lineages.names import LINEAGES, UNKNOWN_INDEX, normalize_lineages
 from fedmatch.lineages.stored import DatasetLineages
 from fedmatch.lineages.tables import find_primary_granule_genes, find_program_genes, resolve_marker_names
 from fedmatch.numerics.elementary import compute_exponential
+from fedmatch.numerics.kernels import compile_kernel
 from fedmatch.numerics.structure import Structure
 from fedmatch.numerics.vectors import average_groups, divide_safely
 from fedmatch.protocol.spec import Side
@@ -41,13 +44,17 @@ class LineageInput(NamedTuple):
     """float32[feature, meta-cell]: what `linkable_values` would hold for those features."""
     value_scale: ValueScale
     structure: Structure
-    cell_order: Array
+    cell_order: Array | None
+    """The input row of each stored cell, or None to call no single cells."""
     row_metacells: Array
     """The meta-cell of each input row; -1 for an empty or repeated one."""
     backgrounds: Array
     """For each of `feature_indices`."""
-    uses_first_rules: bool = False
-    """Whether to repeat the calls of release 0.3.0, so that a lost dataset of that release regains its digest."""
+    rules: Rules = Rules.CURRENT
+
+    @property
+    def uses_first_rules(self) -> bool:
+        return self.rules == Rules.RELEASE_0_3
 
 
 def _find_program_features(feature_names: Sequence[str]) -> list[list[int]]:
@@ -117,7 +124,8 @@ def call_lineages(
         if not declared and not inputs.uses_first_rules:  # In a choice among declared lineages, this amplifies noise.
             evidence = panel.correct_for_background(evidence)
         detected = tuple(compress(LINEAGES, evidence.is_detected_anywhere))
-        if declared or (_SOLID_TISSUE_LINEAGES.intersection(detected) and not inputs.uses_first_rules):
+        is_image = _SOLID_TISSUE_LINEAGES.intersection(detected) and not inputs.uses_first_rules
+        if inputs.cell_order is not None and (declared or is_image):
             masks = _call_source_rows(source, normalization, panel, declared or detected, workers)
             arrays["cell_lineage_masks"] = masks[inputs.cell_order]
     calls = call_populations(evidence, options.side, declared, sizes[:shared_count], is_ambient)
@@ -132,3 +140,49 @@ def call_lineages(
         "metacell_lineages": calls.indices[structure.populations],
         "metacell_lineage_masks": np.stack(calls.masks)[:, structure.populations],
     }
+
+
+def call_regions(
+    source: CellSource,
+    options: PrepareOptions,
+    value_scale: ValueScale,
+    normalization: Normalization,
+    backgrounds: Array,
+    regions: Partition,
+    workers: Workers,
+) -> Array:
+    """Return the index into `CALL_NAMES` of each of the `regions` of input rows.
+
+    The calls read plain means, so they only group the cells and are not stored.
+    """
+    features, sizes = find_lineage_features(source.feature_names, options.side), np.diff(regions.offsets)
+    if len(features) == 0:
+        return np.full(len(sizes), UNKNOWN_INDEX, np.uint8)
+    row_regions, sums = regions.get_metacells(source.cell_count), np.zeros((len(sizes), len(features)))
+    for rows, block in read_normalized_blocks(source, normalization, features, workers, "Calling lineages"):
+        _add_rows(block, row_regions[rows], sums)
+    structure = Structure(np.ones(len(sizes), np.float32), np.arange(len(sizes)))
+    means = (sums.T / sizes).astype(np.float32)
+    inputs = LineageInput(features, means, value_scale, structure, None, row_regions, backgrounds[features])
+    lineages, arrays = call_lineages(source, options, normalization, inputs, workers)
+    return np.where(lineages.is_callable, arrays["metacell_lineages"], np.uint8(UNKNOWN_INDEX))
+
+
+@compile_kernel
+def _add_rows(block: Block, groups: Array, sums: Array) -> None:
+    for row in range(len(groups)):
+        if groups[row] >= 0:
+            for entry in range(block.offsets[row], block.offsets[row + 1]):
+                sums[groups[row], np.uint32(block.features[entry])] += block.values[entry]
+
+
+def exclude_local_lineages(
+    lineages: DatasetLineages, local: tuple[str, ...], options: PrepareOptions
+) -> DatasetLineages:
+    """Remove the `local` lineages, which a few shared cells of other regions could otherwise stand for."""
+    kept = {
+        field: tuple(name for name in getattr(lineages, field) if name not in local)
+        for field in ("shared", "possible", "unconfirmed")
+    }
+    declared = normalize_lineages(options.lineages or ())
+    return replace(lineages, **kept, local=tuple(name for name in local if name in declared))

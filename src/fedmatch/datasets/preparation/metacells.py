@@ -10,7 +10,7 @@ from fedmatch.datasets.floors import Floors, meets_floors
 from fedmatch.datasets.options import MIN_METACELL_COUNT
 from fedmatch.datasets.preparation.blocks import compute_offsets, split_range
 from fedmatch.datasets.preparation.graph import find_nearest_keys, find_neighbors
-from fedmatch.datasets.preparation.mixing import mix_donors
+from fedmatch.datasets.preparation.mixing import Regions, mix_donors
 from fedmatch.datasets.preparation.partition import Partition, compute_centroids, partition_cells, refine_partition
 from fedmatch.datasets.preparation.workers import Workers
 from fedmatch.errors import InputError
@@ -36,13 +36,13 @@ def _group_cells(points: Array, count: int, min_size: int, workers: Workers, sta
     return partition
 
 
-def _group_shared_cells(points: Array, donors: Array, max_count: int, floors: Floors, workers: Workers) -> Partition:
-    min_size = floors.min_cell_count
-    if floors.min_donor_count == 1:
-        return _group_cells(points, min(max_count, len(points) // min_size), min_size, workers, _STAGE)
-    partition = mix_donors(points, donors, max_count, floors, workers)
-    refine_partition(points, partition, workers, _STAGE, donors, floors.min_donor_count)
-    return partition
+def _refine_shared_cells(
+    points: Array, shared: Partition, donors: Array, is_mixed: Array, floors: Floors, workers: Workers
+) -> None:
+    """The meta-cells of the cells with `is_mixed` come last. A swap would make their shares of donors unequal."""
+    count = np.count_nonzero(~is_mixed[shared.order[shared.offsets[:-1]]])
+    unmixed = Partition(shared.order, shared.offsets[: count + 1])
+    refine_partition(points, unmixed, workers, _STAGE, donors, floors.min_donor_count)
 
 
 def _find_omitted_rows(partition: Partition, row_count: int) -> Array:
@@ -84,9 +84,19 @@ def _complete_metacells(
     return Metacells(partition, np.concatenate([neighbors, local_neighbors]), shared_count)
 
 
-def build_metacells(points: Array, donors: Array, max_count: int, floors: Floors, workers: Workers) -> Metacells:
+def group_all_cells(points: Array, max_count: int, floors: Floors, workers: Workers) -> Metacells:
+    """Group the rows of `points` into up to `max_count` shared meta-cells, without a donor floor."""
+    count = min(max_count, len(points) // floors.min_cell_count)
+    shared = _group_cells(points, count, floors.min_cell_count, workers, _STAGE)
+    return _complete_metacells(shared, points, points, max_count, floors, workers)
+
+
+def build_metacells(
+    points: Array, donors: Array, regions: Regions, is_mixed: Array, max_count: int, floors: Floors, workers: Workers
+) -> Metacells:
     """Group the rows of `points` into up to `max_count` shared meta-cells within `floors`, followed by local ones."""
-    shared = _group_shared_cells(points, donors, max_count, floors, workers)
+    shared = mix_donors(points, donors, regions, max_count, floors)
+    _refine_shared_cells(points, shared, donors, is_mixed, floors, workers)
     if 0 < len(points) - len(shared.order) < floors.min_cell_count:
         shared = _remove_nearest_metacell(points, shared, _find_omitted_rows(shared, len(points))[0])
     return _complete_metacells(shared, points, points, max_count, floors, workers)
@@ -97,12 +107,13 @@ def regroup_metacells(
     points: Array,
     local_points: Array,
     donors: Array,
+    is_mixed: Array,
     max_count: int,
     floors: Floors,
     workers: Workers,
 ) -> Metacells:
     """Refine `shared` on `points`, which were fitted without the local cells. Those keep their `local_points`."""
-    refine_partition(points, shared, workers, _STAGE, donors, floors.min_donor_count)
+    _refine_shared_cells(points, shared, donors, is_mixed, floors, workers)
     return _complete_metacells(shared, points, local_points, max_count, floors, workers)
 
 
@@ -120,6 +131,8 @@ def remove_strays(points: Array, metacells: Metacells, donors: Array, floors: Fl
     With `is_strict`, also drop those that have enough donors only with distant cells, which are of another population.
     """
     partition, _, shared_count = metacells
+    if shared_count == len(partition.offsets) - 1:
+        return partition
     owners, centroids = (
         partition.get_metacells(len(points)),
         np.rint(compute_centroids(points, partition)).astype(np.int64),

@@ -23,9 +23,15 @@ from fedmatch.datasets.preparation.partition import (
 from fedmatch.datasets.preparation.workers import Workers
 from fedmatch.numerics.kernels import compile_kernel
 
-_METACELLS_PER_REGION = 6
+METACELLS_PER_REGION = 6
 _MIN_MIXED_SHARE = 0.5
 """A region stays local if the share of its cells that can be mixed is below this fraction of the whole dataset's."""
+
+
+class Regions(NamedTuple):
+    partition: Partition
+    metacell_counts: Array
+    """The most meta-cells within the floors that each region forms; 0 if it stays local."""
 
 
 class _Runs(NamedTuple):
@@ -139,24 +145,40 @@ def count_possible_metacells(donors: Array, floors: Floors) -> int:
     return int(_count_metacells(sizes, np.array([0, len(sizes)]), min_size, floors.min_donor_count)[0])
 
 
-def mix_donors(points: Array, donors: Array, max_metacell_count: int, floors: Floors, workers: Workers) -> Partition:
-    """Return meta-cells within `floors` of some rows of the int16 `points`; the rows that it omits stay local."""
-    min_size, min_donor_count = max(floors.min_cell_count, floors.min_donor_count), floors.min_donor_count
-    overall_count = count_possible_metacells(donors, floors)
-    if overall_count == 0:
-        return Partition(np.zeros(0, np.int32), np.zeros(1, np.int64))
-    mixed_share = overall_count * min_size / len(donors)
+def _count_region_metacells(partition: Partition, donors: Array, floors: Floors) -> Array:
+    runs, min_size = _find_runs(partition, donors), max(floors.min_cell_count, floors.min_donor_count)
+    return _count_metacells(np.diff(runs.offsets), runs.region_offsets, min_size, floors.min_donor_count)
+
+
+def find_regions(points: Array, donors: Array, max_metacell_count: int, floors: Floors, workers: Workers) -> Regions:
+    """Split the rows of the int16 `points` into regions of similar cells."""
+    min_size = max(floors.min_cell_count, floors.min_donor_count)
+    mixed_share = count_possible_metacells(donors, floors) * min_size / len(donors)
     metacell_count = min(max_metacell_count, len(donors) // min_size)
-    regions = partition_cells(points, metacell_count, min_size, workers, int(_METACELLS_PER_REGION / mixed_share))
-    runs = _find_runs(regions, donors)
-    counts = _count_metacells(np.diff(runs.offsets), runs.region_offsets, min_size, min_donor_count)
-    counts[counts * min_size < _MIN_MIXED_SHARE * mixed_share * np.diff(regions.offsets)] = 0
+    leaf_count = int(METACELLS_PER_REGION / mixed_share) if mixed_share else metacell_count
+    partition = partition_cells(points, metacell_count, min_size, workers, leaf_count)
+    counts = _count_region_metacells(partition, donors, floors)
+    counts[counts * min_size < _MIN_MIXED_SHARE * mixed_share * np.diff(partition.offsets)] = 0
+    return Regions(partition, counts)
+
+
+def create_regions(cell_regions: Array, is_shared: Array, donors: Array, floors: Floors) -> Regions:
+    """Return the non-empty regions, in their order. `is_shared` says for each region whether it may form meta-cells."""
+    sizes = np.bincount(cell_regions, minlength=len(is_shared))
+    partition = Partition(np.argsort(cell_regions, kind="stable").astype(np.int32), compute_offsets(sizes[sizes > 0]))
+    return Regions(partition, _count_region_metacells(partition, donors, floors) * is_shared[sizes > 0])
+
+
+def mix_donors(points: Array, donors: Array, regions: Regions, max_metacell_count: int, floors: Floors) -> Partition:
+    """Return meta-cells within `floors`, in the order of their `regions`; the rows that it omits stay local."""
+    counts = regions.metacell_counts
     # The limit applies to the shared meta-cells alone, or their number would reveal the number of local cells.
     if counts.sum() > max_metacell_count:
         is_shared = counts > 0
         extra_offsets = compute_offsets(counts - is_shared)
         counts = is_shared + np.diff(extra_offsets * (max_metacell_count - is_shared.sum()) // extra_offsets[-1])
     metacells = np.full(len(donors), -1, np.int32)
-    _deal_cells(points, runs, compute_offsets(counts), min_donor_count, metacells)
+    runs = _find_runs(regions.partition, donors)
+    _deal_cells(points, runs, compute_offsets(counts), floors.min_donor_count, metacells)
     order = np.argsort(metacells, kind="stable")[np.count_nonzero(metacells < 0) :].astype(np.int32)
     return Partition(order, compute_offsets(np.bincount(metacells[order])))

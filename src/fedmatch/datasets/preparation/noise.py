@@ -16,6 +16,7 @@ import numpy as np
 
 from fedmatch.arrays import Array
 from fedmatch.datasets.preparation.blocks import Block, compute_offsets
+from fedmatch.numerics.clustering import cluster_rows
 from fedmatch.numerics.kernels import compile_kernel
 from fedmatch.numerics.vectors import compute_mean
 
@@ -60,6 +61,18 @@ class Strata(NamedTuple):
     """The cell count of each stratum, with a row for each shared meta-cell."""
     cell_counts: Array
     """int64[cluster, donor]"""
+
+
+def cluster_metacells(centroids: Array, sizes: Array, mixed_groups: Array, group_count: int) -> Array:
+    """Return the int32 cluster of each shared meta-cell. Its element of `mixed_groups` is kept, unless that is -1.
+
+    A mixed lineage is one cluster, so that its donors get the same noise in all of its meta-cells.
+    """
+    clusters, rows = mixed_groups.astype(np.int32), np.flatnonzero(mixed_groups < 0)
+    if len(rows):
+        count = min(CLUSTER_COUNT - group_count, len(rows))
+        clusters[rows] = group_count + cluster_rows(centroids[rows].astype(np.float32), sizes[rows], count)
+    return clusters
 
 
 def create_strata(noise: DonorNoise, metacells: Array) -> Strata:

@@ -16,7 +16,6 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from fedmatch.arrays import Array
-from fedmatch.datasets.floors import Floors
 from fedmatch.datasets.options import MIN_METACELL_COUNT, PrepareOptions
 from fedmatch.datasets.preparation.blocks import Block
 from fedmatch.datasets.preparation.cells import DistinctCells, find_distinct_cells
@@ -27,10 +26,17 @@ from fedmatch.datasets.preparation.donors import (
     read_donors,
     remove_donor_offsets,
 )
-from fedmatch.datasets.preparation.lineages import LineageInput, call_lineages, find_lineage_features
-from fedmatch.datasets.preparation.metacells import build_metacells, regroup_metacells, remove_strays
-from fedmatch.datasets.preparation.mixing import compute_donor_penalty
-from fedmatch.datasets.preparation.noise import CLUSTER_COUNT, DonorNoise
+from fedmatch.datasets.preparation.lineage_mixing import center_donors, create_empty_plan, plan_lineages
+from fedmatch.datasets.preparation.lineages import (
+    LineageInput,
+    call_lineages,
+    call_regions,
+    exclude_local_lineages,
+    find_lineage_features,
+)
+from fedmatch.datasets.preparation.metacells import build_metacells, group_all_cells, regroup_metacells, remove_strays
+from fedmatch.datasets.preparation.mixing import compute_donor_penalty, find_regions
+from fedmatch.datasets.preparation.noise import DonorNoise, cluster_metacells
 from fedmatch.datasets.preparation.normalization import (
     Normalization,
     fit_normalization,
@@ -44,6 +50,7 @@ from fedmatch.datasets.preparation.pooling import (
     create_membership,
     fit_backgrounds,
 )
+from fedmatch.datasets.preparation.rules import Rules
 from fedmatch.datasets.preparation.scan import SourceScan, encode_cell_names, scan_source
 from fedmatch.datasets.preparation.workers import Workers
 from fedmatch.datasets.preparation.zero_levels import remove_zero_levels
@@ -54,7 +61,6 @@ from fedmatch.datasets.sources.formats import open_source
 from fedmatch.datasets.sources.scale import determine_value_scale
 from fedmatch.errors import InputError
 from fedmatch.links.resolve import select_linkable_genes
-from fedmatch.numerics.clustering import cluster_rows
 from fedmatch.numerics.derived import SourceArrays, derive_arrays
 from fedmatch.numerics.linear_algebra import multiply_matrices
 from fedmatch.numerics.structure import Structure
@@ -83,7 +89,7 @@ def prepare_dataset(
     `linkable_features` replaces the lookup in the installed link table, and `interpretation` the readers' rules, to
     reproduce an earlier dataset. `inferred_scale` likewise replaces the inference of the value scale.
     `site_secret` keys the noise under a donor floor. None derives the key from the cells, so the noise of overlapping
-    datasets could be averaged out. If the dataset lacks `expected_digest`, it gets the rules of release 0.3.0.
+    datasets could be averaged out. If the dataset lacks `expected_digest`, it gets an earlier release's rules.
     """
     options.check_limits()
     if output_directory.exists():
@@ -120,16 +126,17 @@ def prepare_dataset(
 
 
 def _select_rules(
-    write_arrays: Callable[[bool], tuple[Description, bytes]], expected_digest: str | None
+    write_arrays: Callable[[Rules], tuple[Description, bytes]], expected_digest: str | None
 ) -> tuple[Description, bytes]:
-    """Call `write_arrays` with the value of `uses_current_rules` that gives `expected_digest`."""
+    """Call `write_arrays` with the newest rules that give `expected_digest`, or else with the oldest."""
     if expected_digest is None:
-        return write_arrays(True)
-    with suppress(InputError):  # The strict floors can leave too few shared meta-cells.
-        description, secret = write_arrays(True)
-        if description.compute_digest(secret) == expected_digest:
-            return description, secret
-    return write_arrays(False)
+        return write_arrays(Rules.CURRENT)
+    for rules in (Rules.CURRENT, Rules.RELEASE_0_4):
+        with suppress(InputError):  # Newer rules can leave too few shared meta-cells.
+            description, secret = write_arrays(rules)
+            if description.compute_digest(secret) == expected_digest:
+                return description, secret
+    return write_arrays(Rules.RELEASE_0_3)
 
 
 def _is_renamed_by_deletion(names: pa.Array, stored_names: pa.Array) -> bool:
@@ -315,7 +322,7 @@ def _write_arrays(
     site_secret: bytes | None,
     expected_digest: str | None,
     workers: Workers,
-    uses_current_rules: bool,
+    rules: Rules,
 ) -> tuple[Description, bytes]:
     """Write every array of the dataset to `directory`; return its description and its secret."""
     checksums = {}
@@ -323,11 +330,12 @@ def _write_arrays(
     def store_arrays(**arrays: Array) -> None:
         checksums.update({name: write_array(directory, name, array) for name, array in arrays.items()})
 
-    floors = Floors(options.min_metacell_size, options.min_metacell_donors)
-    has_strict_floors = uses_current_rules and floors.min_donor_count > 1
+    floors = options.floors
+    has_strict_floors = rules >= Rules.RELEASE_0_4 and floors.min_donor_count > 1
     cells, scan = _scan_cells(source, options, store_arrays, workers)
     rows, value_scale = cells.distinct.rows, cells.value_scale
     hashes, donors = cells.row_hashes[rows], cells.row_donors[rows]
+    plan = create_empty_plan(len(rows))
 
     def embed_cells(fitted_cells: Array) -> tuple[_Model, Array, Array]:
         """Return the model of `fitted_cells`, and every cell's components and denoised coordinates."""
@@ -342,22 +350,41 @@ def _write_arrays(
             value_scale,
             workers,
             has_strict_floors,
-            uses_current_rules,
+            rules >= Rules.RELEASE_0_4,
         )
         del sample
         components = project_cells(source, cells.row_indices, model.normalization, model.projection, workers)
         if options.removes_donor_offsets:
             remove_donor_offsets(components[:-1], donors)
+        center_donors(components[:-1], plan.cell_groups, donors)
         penalty = compute_donor_penalty(donors, floors.min_donor_count)
         return model, components, denoise_cells(components[:-1], penalty, workers)
 
     model, components, points = embed_cells(np.arange(len(rows)))
-    grouping = build_metacells(points, donors, options.metacell_count, floors, workers)
-    if grouping.partition.offsets[grouping.shared_count] < len(rows):
+    max_count = options.metacell_count
+    if floors.min_donor_count == 1:
+        grouping = group_all_cells(points, max_count, floors, workers)
+    else:
+        regions = find_regions(points, donors, max_count, floors, workers)
+        if rules == Rules.CURRENT and not regions.metacell_counts.all():
+            row_regions = Partition(rows[regions.partition.order], regions.partition.offsets)
+            calls = call_regions(
+                source, options, value_scale, model.normalization, model.backgrounds, row_regions, workers
+            )
+            regions, plan = plan_lineages(points, donors, regions, calls, options)
+        try:
+            grouping = build_metacells(points, donors, regions, plan.cell_groups >= 0, max_count, floors, workers)
+        except InputError as error:
+            if plan.outcome.local:
+                raise InputError(f"{error}; {plan.outcome.describe_local_lineages(options.mixes_lineages)}") from error
+            raise
+        del regions
+    if grouping.partition.offsets[grouping.shared_count] < len(rows) or plan.outcome.mixed:
         # The scales, the axes and the grouping show in the shared values, so a local population must not shape them.
         shared = remove_strays(points, grouping, donors, floors, has_strict_floors)
         model, components, shared_points = embed_cells(np.sort(shared.order))
-        grouping = regroup_metacells(shared, shared_points, points, donors, options.metacell_count, floors, workers)
+        is_mixed = plan.cell_groups >= 0
+        grouping = regroup_metacells(shared, shared_points, points, donors, is_mixed, max_count, floors, workers)
         del shared_points
     del points
     partition, neighbors, shared_count = grouping
@@ -375,7 +402,8 @@ def _write_arrays(
     noise = None
     if floors.min_donor_count > 1:
         sizes = np.diff(partition.offsets)[:shared_count]
-        clusters = cluster_rows(centroids[:shared_count].astype(np.float32), sizes, CLUSTER_COUNT).astype(np.int32)
+        groups = plan.cell_groups[partition.order[partition.offsets[:shared_count]]]
+        clusters = cluster_metacells(centroids[:shared_count], sizes, groups, len(plan.outcome.mixed))
         store_arrays(metacell_clusters=clusters)
         noise = DonorNoise(site_secret or secret, cells.donor_names, source.feature_names, clusters, cells.row_donors)
     metacells = Partition(rows[partition.order], partition.offsets).get_metacells(source.cell_count)
@@ -416,14 +444,17 @@ def _write_arrays(
         source_hash=cells.source_hash,
         feature_names=source.feature_names,
         donor_names=cells.donor_names,
-        lineages=lineages,
+        lineages=exclude_local_lineages(lineages, plan.outcome.local, options),
         noise_secret=noise.secret if noise else b"",
         has_strict_floors=has_strict_floors,
+        lineage_floor=plan.outcome if has_strict_floors and rules == Rules.CURRENT else None,
     )
-    if expected_digest not in (None, description.compute_digest(secret)):
-        lineage_input = lineage_input._replace(uses_first_rules=True)
+    for earlier_rules in (Rules.RELEASE_0_4, Rules.RELEASE_0_3) if rules < Rules.CURRENT else ():
+        if expected_digest == description.compute_digest(secret):
+            break
         if checksums.pop("cell_lineage_masks", None):
             (directory / "cell_lineage_masks.npy").unlink()
+        lineage_input = lineage_input._replace(rules=earlier_rules)
         lineages, lineage_arrays = call_lineages(source, options, model.normalization, lineage_input, workers)
         store_arrays(**lineage_arrays)
         description = msgspec.structs.replace(description, lineages=lineages, checksums=checksums)

@@ -213,9 +213,9 @@ def _describe_superseded(info: DatasetInfo) -> str:
 
 def _check_floors(rules: Rules, name: str, dataset: PreparedDataset) -> None:
     try:
-        rules.check_floors(dataset.floors.min_cell_count, dataset.floors.min_donor_count)
+        rules.check_dataset(dataset)
     except PolicyError as error:
-        raise PolicyError(f"{error}, which dataset {name} does not have; {_REMEDY}") from error
+        raise PolicyError(f"dataset {name} cannot be used: {error}; {_REMEDY}") from error
 
 
 def _check_links(request: RunRequest, side: Side, linkable_features: tuple[str, ...]) -> None:

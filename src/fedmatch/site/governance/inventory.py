@@ -74,7 +74,7 @@ def _find_obstacle(layout: SiteLayout, registration: Registration, policy: Polic
     if registration.format_version < FORMAT_VERSION:
         return f"it has format version {registration.format_version}, which serves only its finished runs; {command}"
     try:
-        policy.get_rules(info.name).check_floors(dataset.floors.min_cell_count, dataset.floors.min_donor_count)
+        policy.get_rules(info.name).check_dataset(dataset)
     except PolicyError as error:
         return f"it does not meet the floors: {error}; {command}"
     return None

@@ -3,7 +3,7 @@
 from collections.abc import Iterable, Mapping
 from functools import lru_cache
 from pathlib import Path
-from typing import Annotated, Any, Literal
+from typing import TYPE_CHECKING, Annotated, Any, Literal
 
 import msgspec
 
@@ -13,6 +13,9 @@ from fedmatch.protocol.records import Name, RunRequest
 from fedmatch.protocol.spec import Link, Side
 from fedmatch.storage.files import read_small_file, write_file
 
+if TYPE_CHECKING:
+    from fedmatch.datasets.prepared import PreparedDataset
+
 WILDCARD = "*"
 BUILT_IN_LINKS = "built-in"
 """In `linkable_features`, allows each gene of the built-in table in the link to its own marker."""
@@ -21,7 +24,7 @@ DEFAULT_MIN_DONOR_COUNT = 3
 POLICY_TEMPLATE = """\
 # What this site allows. Whatever is not listed is forbidden, and so is everything if this file is invalid.
 # An edit takes effect at once. In any list, "*" allows every name.
-format_version = 2
+format_version = 3
 
 # Prepared datasets to publish.
 datasets = []
@@ -44,6 +47,10 @@ released_genes = []
 # be prepared again after one is raised. A donor floor above 1 needs `site prepare --donor-column`.
 min_metacell_size = 10
 min_metacell_donors = 3
+# Whether `site prepare` may mix the cells of a lineage that differ between donors, such as their tumours. The mean
+# profile of three or more patients' tumours then leaves, under the floors above, and whoever knows all but one of them
+# can estimate the last. With false, such a lineage stays local, and the partner's cells of it stay unmatched.
+mix_lineages = true
 
 # A table replaces any of these keys, except datasets, for one dataset:
 # [dataset.tumours]
@@ -65,6 +72,8 @@ class Rules(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     min_metacell_size: Annotated[int, msgspec.Meta(ge=2)] = 10
     min_metacell_donors: Annotated[int, msgspec.Meta(ge=1)] = DEFAULT_MIN_DONOR_COUNT
     accept_inconclusive: bool = False
+    mix_lineages: bool = True
+    """False if a file of format version 1 or 2 omits it, because its steward has not consented."""
 
     def check_spec(self, request: RunRequest, site: str) -> None:
         """Raise `PolicyError` unless the run may use its links and its filter at `site`."""
@@ -118,13 +127,23 @@ class Rules(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         if max(min_metacell_donors, 1) < self.min_metacell_donors:
             raise PolicyError(f"the policy requires meta-cells of at least {self.min_metacell_donors} donors")
 
+    def check_dataset(self, dataset: "PreparedDataset") -> None:
+        """Raise `PolicyError` if `dataset` has to be prepared again. The message may leave, so it names no lineage."""
+        self.check_floors(dataset.floors.min_cell_count, dataset.floors.min_donor_count)
+        if dataset.mixed_lineages and not self.mix_lineages:
+            raise PolicyError("the policy requires meta-cells that mix no lineage (mix_lineages = false)")
+        if dataset.misrepresented_lineages:
+            raise PolicyError(
+                "an earlier release prepared it, and its donor floor shares too little of a lineage to represent it"
+            )
+
 
 class Policy(Rules, frozen=True, forbid_unknown_fields=True):
     """The content of policy.toml. Its own rules are the defaults; `get_rules` returns those of a dataset."""
 
     datasets: tuple[str, ...] = ()
     """The published datasets."""
-    format_version: Literal[1, 2] = 2
+    format_version: Literal[1, 2, 3] = 3
     dataset: dict[Name, dict[str, Any]] = {}
     """For each dataset name, the fields of `Rules` that replace the defaults."""
 
@@ -202,7 +221,8 @@ def check_allowed(allowed: tuple[str, ...], name: str, kind: str) -> None:
 
 @lru_cache(maxsize=4)
 def _decode_policy(data: bytes) -> Policy:
-    return msgspec.convert({"format_version": 1} | msgspec.toml.decode(data.decode("utf-8-sig")), Policy)
+    fields = {"format_version": 1} | msgspec.toml.decode(data.decode("utf-8-sig"))
+    return msgspec.convert({"mix_lineages": fields["format_version"] not in (1, 2)} | fields, Policy)
 
 
 def load_policy(path: Path) -> Policy:

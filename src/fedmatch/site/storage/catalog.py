@@ -275,11 +275,11 @@ def _corrects_lineages(layout: SiteLayout, current: Registration, new: Registrat
 
 
 def _find_earlier_digest(layout: SiteLayout, dataset: PreparedDataset, name: str) -> str | None:
-    """Return the digest that has `name`, if it may be that of `dataset` under the floor rules of release 0.3.0."""
+    """Return the digest that has `name`, if it may be that of `dataset` under the floor rules of an earlier release."""
     digest = find_registration(layout, name).info.digest
     with suppress(DamagedDatasetError):
         stored = open_dataset(layout, digest)
-        if stored.has_strict_floors or stored.source_hash != dataset.source_hash:
+        if stored.lineage_floor or stored.source_hash != dataset.source_hash:
             return None
     return digest if dataset.has_strict_floors else None
 
@@ -302,10 +302,14 @@ def _update_predecessors(layout: SiteLayout, registration: Registration, source_
 
 
 def _is_outdated(layout: SiteLayout, current: Registration, options: PrepareOptions) -> bool:
-    """Return whether `current` is unusable, or has a lower floor than `options`."""
+    """Return whether `current` is unusable, or has a lower floor or another rule on mixing than `options`."""
+    with suppress(DamagedDatasetError):
+        if open_dataset(layout, current.info.digest).misrepresented_lineages:
+            return True
     return (
         current.options.min_metacell_size < options.min_metacell_size
         or current.options.min_metacell_donors < options.min_metacell_donors
+        or (options.min_metacell_donors > 1 and current.options.mixes_lineages != options.mixes_lineages)
         or current.format_version < FORMAT_VERSION
         or bool(list_withdrawals(layout, current.info.digest))
     )

@@ -1,0 +1,11 @@
+"""The rules of preparation by release. A lost dataset regains its digest only under the rules that prepared it."""
+
+from enum import IntEnum
+
+
+class Rules(IntEnum):
+    RELEASE_0_3 = 3
+    RELEASE_0_4 = 4
+    """Adds the strict floors, and the unit of small genes."""
+    CURRENT = 5
+    """Adds the mixed and the local lineages."""
