@@ -132,11 +132,13 @@ def test_backed_objects_give_the_same_matching(directory, default_version):
 def test_inconclusive_run_raises_unless_it_is_accepted(directory, objects):
     table = pd.read_csv(directory / "links.csv")
     links = list(zip(table["protein"], random.Random(1).sample(list(table["gene"]), len(table)), strict=True))
+    with pytest.raises(InputError, match=r"contradict the built-in table.*accept_conflicting_links=True"):
+        fedmatch.match(*objects, links=links, accept_inconclusive=True)
     with pytest.raises(RunError, match=r"inconclusive.*accept_inconclusive=True"):
-        fedmatch.match(*objects, links=links)
+        fedmatch.match(*objects, links=links, accept_conflicting_links=True)
     assert not any("match" in data.uns or "match_pair" in data.obs for data in objects)
     with pytest.warns(UserWarning, match="inconclusive"):
-        summary = fedmatch.match(*objects, links=links, accept_inconclusive=True)
+        summary = fedmatch.match(*objects, links=links, accept_inconclusive=True, accept_conflicting_links=True)
     assert summary.warning in repr(summary)
     assert [data.uns["match"]["warning"] for data in objects] == [summary.warning] * 2
 
@@ -151,6 +153,7 @@ def test_inconclusive_run_raises_unless_it_is_accepted(directory, objects):
         ({"transfer_labels": "missing"}, "annotation column 'missing'"),
         ({"impute_genes": "missing"}, "no gene named 'missing'"),
         ({"rna_where": "rna_type=missing"}, "column 'rna_type' cannot be used"),
+        ({"rna_region": "rna_type=missing"}, "column 'rna_type' cannot be used"),
         ({"rna_layer": "missing"}, "cannot read the rna AnnData: it has no layer 'missing'"),
         ({"protein_scale": "linear"}, "protein data.*'linear'"),
         ({"seed": -1}, "seed"),

@@ -87,7 +87,8 @@ def execute_run(run: Run, cache: InputCache) -> dict[str, object]:
     except InputError as error:
         return {"failed": True, "failure": f"refused: {error}"}
     protein, rna = (inputs[side].dataset for side in SIDES)
-    links = resolve_links(protein.linkable_features, rna.linkable_features, draw_links(inputs["rna"].links, run)).links
+    features, requested = (protein.linkable_features, rna.linkable_features), draw_links(inputs["rna"].links, run)
+    links = resolve_links(*features, requested, accept_conflicts=run.has_shuffled_links).links
     filters = {
         f"{side}_where": CellFilter("lineage", subset.lineages) for side in SIDES if (subset := run.get_filter(side))
     }

@@ -19,7 +19,7 @@ from fedmatch.errors import InputError, RunError
 from fedmatch.lineages.declarations import parse_lineages
 from fedmatch.links.resolve import read_links, split_genes
 from fedmatch.protocol.releases import MAX_GENE_COUNT
-from fedmatch.protocol.spec import DEFAULT_SAMPLE_SIZE, SIDES, Side
+from fedmatch.protocol.spec import DEFAULT_SAMPLE_SIZE, SIDES, CellFilter, Side
 from fedmatch.results.annotate import TableContainer, check_target, copy_fields, read_export, select_table
 from fedmatch.site.export import WARNING_KEYS, load_result
 from fedmatch.storage.temporary import create_temporary_directory
@@ -30,6 +30,7 @@ if TYPE_CHECKING:
 Links: TypeAlias = str | os.PathLike[str] | pd.DataFrame | Iterable[tuple[str, str]]
 _PARAMETER_NAMES = {
     "--accept-inconclusive": "accept_inconclusive=True",
+    "--accept-conflicting-links": "accept_conflicting_links=True",
     "--drop-feature": "drop_features",
     "--keep-feature": "keep_features",
     "--rna-drop-feature": "rna_drop_features",
@@ -62,7 +63,10 @@ def match(
     rna_cell_metadata: str | os.PathLike[str] | None = None,
     protein_where: Where | None = None,
     rna_where: Where | None = None,
+    protein_region: Where | None = None,
+    rna_region: Where | None = None,
     accept_inconclusive: bool = False,
+    accept_conflicting_links: bool = False,
     seed: int = 0,
     sample_size: int | Literal["all"] = DEFAULT_SAMPLE_SIZE,
     metacell_count: int = DEFAULT_METACELL_COUNT,
@@ -103,7 +107,11 @@ def match(
     protein_cell_metadata, rna_cell_metadata : path, optional
         A table with a row for each cell name. Its other columns can be named like those of ``obs``.
     protein_where, rna_where : str or (column, values), optional
-        Match only the cells with one of these values, as in ``"cell_type=CD4,CD8"``. The model is fitted on all cells.
+        Match only these cell types, as in ``"cell_type=CD4,CD8"``. The model is fitted on all cells.
+    protein_region, rna_region : str or (column, values), optional
+        Match only this part of the tissue or of the cohort, with all its cell types, as in ``"zone=margin"``.
+    accept_conflicting_links : bool
+        Use `links` even if they give a marker of the built-in table the genes of another.
     accept_inconclusive : bool
         Warn instead of raising `RunError` if the quality check is inconclusive.
     seed : int
@@ -151,7 +159,10 @@ def match(
     objects: dict[Side, anndata.AnnData] = {"protein": protein, "rna": rna}
     _check_objects(objects)
     parameters = create_parameters(seed, sample_size, accept_inconclusive)
-    filters = {side: create_filter(where, side) for side, where in zip(SIDES, (protein_where, rna_where), strict=True)}
+    filters: dict[Side, CellFilter | None] = {
+        "protein": create_filter("protein", protein_where, protein_region),
+        "rna": create_filter("rna", rna_where, rna_region),
+    }
     requested, genes = None if links is None else _list_links(links), _list_names(impute_genes)
     if len(genes) > MAX_GENE_COUNT:
         raise InputError(f"impute_genes takes at most {MAX_GENE_COUNT} genes, got {len(genes)}")
@@ -201,6 +212,7 @@ def match(
                 imputed_genes=genes,
                 parameters=parameters,
                 filters=filters,
+                accept_conflicting_links=accept_conflicting_links,
                 report_warning=partial(warnings.warn, stacklevel=4),  # The caller of `match`.
             )
         except (InputError, RunError) as error:

@@ -115,18 +115,24 @@ class Client:
         accept_inconclusive: bool = False,
         protein_where: Where | None = None,
         rna_where: Where | None = None,
+        protein_region: Where | None = None,
+        rna_region: Where | None = None,
+        accept_conflicting_links: bool = False,
     ) -> RunPlan:
         """Resolve the datasets and links of a run and sign its request, without submitting it.
 
         A dataset name is needed only where a site publishes several. `links` is a CSV file or (protein, gene) pairs;
-        by default the built-in table links the markers. `protein_where` and `rna_where` restrict a side's result to
-        some cells: `"COLUMN=V1,V2"`, or `(column, values)` if a name contains `=` or `,`.
+        by default the built-in table links the markers. Links that contradict it need `accept_conflicting_links`.
+        `protein_where` and `rna_where` restrict a side's result to some cell types: `"COLUMN=V1,V2"`, or
+        `(column, values)` if a name contains `=` or `,`. `protein_region` and `rna_region` restrict it to a part of the
+        tissue or of the cohort instead.
         """
         from fedmatch.links.resolve import read_links, resolve_links
         from fedmatch.pki.signatures import read_identity
 
         parameters = create_parameters(seed, sample_size, accept_inconclusive)
-        protein_filter, rna_filter = create_filter(protein_where, "protein"), create_filter(rna_where, "rna")
+        protein_filter = create_filter("protein", protein_where, protein_region)
+        rna_filter = create_filter("rna", rna_where, rna_region)
         if protein_site == rna_site:
             raise InputError(f"protein_site and rna_site must differ, but both are {protein_site}")
         server, sites = self._servers.read_sites((protein_site, rna_site))
@@ -140,6 +146,7 @@ class Client:
             rna.linkable_features,
             None if requested is None else list(requested),
             protein.marker_genes,
+            accept_conflicts=accept_conflicting_links,
         )
         spec = Spec(
             protein.digest, rna.digest, resolved.links, parameters, protein_where=protein_filter, rna_where=rna_filter
@@ -356,8 +363,14 @@ def create_parameters(seed: int, sample_size: int | Literal["all"], accept_incon
     return Parameters(int(seed), int(sample_size), bool(accept_inconclusive))
 
 
-def create_filter(where: Where | None, side: Side) -> CellFilter | None:
+def create_filter(side: Side, types: Where | None, region: Where | None) -> CellFilter | None:
     """Return the filter with sorted values, so that their order does not change the result."""
+    if types is not None and region is not None:
+        raise InputError(
+            f"the {side} side has a filter on cell types and one on a region, but a run takes only one; to select some "
+            "types of a region, filter on the types of a column that combines both"
+        )
+    where, name = (types, f"{side}_where") if region is None else (region, f"{side}_region")
     match where:
         case None:
             return None
@@ -369,9 +382,10 @@ def create_filter(where: Where | None, side: Side) -> CellFilter | None:
         case (str() as column, Iterable() as values):
             pass
         case _:
-            raise InputError(f"{side}_where must be 'COLUMN=V1,V2' or (column, values), got {where!r}")
+            raise InputError(f"{name} must be 'COLUMN=V1,V2' or (column, values), got {where!r}")
+    fields = {"column": column, "values": sorted(set(map(str, values))), "is_region": region is not None}
     try:
-        return msgspec.convert({"column": column, "values": sorted(set(map(str, values)))}, CellFilter)
+        return msgspec.convert(fields, CellFilter)
     except msgspec.ValidationError as error:
         raise InputError(
             f"the {side} filter must have the form COLUMN=V1,V2, with 1 to {MAX_FILTER_VALUE_COUNT} non-empty values "

@@ -1,3 +1,5 @@
+from types import SimpleNamespace
+
 import pytest
 from typer.testing import CliRunner
 
@@ -55,10 +57,26 @@ def test_repeated_genes_are_combined(monkeypatch, tmp_path):
     ],
 )
 def test_filter_is_parsed(where, expected):
-    assert create_filter(where, "rna") == expected
+    assert create_filter("rna", where, None) == expected
 
 
 @pytest.mark.parametrize("where", ["", "type", "type=", "=T", "type=T,,B", ("type", []), ("type", 3), {"type": "T"}])
 def test_malformed_filter_is_rejected(where):
     with pytest.raises(InputError, match="COLUMN=V1,V2"):
-        create_filter(where, "rna")
+        create_filter("rna", where, None)
+
+
+def test_a_side_has_a_filter_on_types_or_on_a_region():
+    assert create_filter("rna", None, "zone=margin") == CellFilter("zone", ("margin",), is_region=True)
+    with pytest.raises(InputError, match="a filter on cell types and one on a region"):
+        create_filter("rna", "type=T", "zone=margin")
+
+
+def test_submit_passes_the_regions_and_the_acceptance_of_links(monkeypatch, tmp_path):
+    def plan_run(*sites, protein_region, rna_region, accept_conflicting_links, **options):
+        raise InputError(f"{protein_region} {rna_region} {accept_conflicting_links}")
+
+    monkeypatch.setattr(run, "Client", lambda directory: SimpleNamespace(plan_run=plan_run))
+    arguments = ["run", "submit", "--cluster", str(tmp_path), "--protein-site", "a", "--rna-site", "b"]
+    arguments += ["--protein-region", "x=1", "--rna-region", "y=2", "--accept-conflicting-links"]
+    assert str(CliRunner().invoke(app, arguments).exception) == "x=1 y=2 True"

@@ -117,13 +117,15 @@ def test_a_filter_on_rare_types_leaves_the_other_types_of_the_partner_unmatched(
 def test_a_region_of_a_section_leaves_the_partner_matched(tissues, spleen):
     protein, rna = spleen
     positions = protein.dataset.read_coordinates()[protein.dataset.cell_order, 0]
-    run = match_tissues(protein, rna, tissues.read_links(SPLEEN), protein=positions < np.median(positions))
+    run = match_tissues(
+        protein, rna, tissues.read_links(SPLEEN), is_region=True, protein=positions < np.median(positions)
+    )
     assert get_matched_share(run, "rna", rna.labels == "B") > 0.98
 
 
 def test_a_region_that_is_rich_in_one_lineage_keeps_the_others(blood):
     protein, rna = blood
-    run = match_tissues(protein, rna, protein=draw_region(protein, 0.3))
+    run = match_tissues(protein, rna, is_region=True, protein=draw_region(protein, 0.3))
     assert get_matched_share(run, "rna", ~find_cells(rna, "B")) > 0.9
     assert get_matched_share(run, "protein", draw_region(protein, 0.3)) > 0.95
 
@@ -131,9 +133,9 @@ def test_a_region_that_is_rich_in_one_lineage_keeps_the_others(blood):
 def test_selected_cells_without_a_paired_metacell_of_their_lineage_get_no_other_lineage(blood):
     protein, rna = blood
     region = draw_region(protein, 0.03)
-    run = match_tissues(protein, rna, protein=region)
+    run = match_tissues(protein, rna, is_region=True, protein=region)
     assert get_matched_share(run, "protein", region & find_cells(protein, "T", "Mono")) < 0.05
-    run = match_tissues(protein, rna, rna=(region := draw_region(rna, 0.03)))
+    run = match_tissues(protein, rna, is_region=True, rna=(region := draw_region(rna, 0.03)))
     assert get_matched_share(run, "rna", region & find_cells(rna, "T", "Mono")) < 0.05
 
 
@@ -146,35 +148,39 @@ def test_a_filter_on_a_type_that_no_population_of_the_partner_chooses_fails(tiss
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a meta-cell is selected only if most of its cells are")
 def test_a_region_with_a_tenth_of_a_lineage_matches_those_cells(blood):
     protein, rna = blood
-    run = match_tissues(protein, rna, protein=(region := draw_region(protein, 0.1)))
+    run = match_tissues(protein, rna, is_region=True, protein=(region := draw_region(protein, 0.1)))
     assert get_matched_share(run, "protein", region & ~find_cells(protein, "B")) > 0.9
 
 
 def test_a_quadrant_of_a_section_leaves_the_partner_matched(tissues, spleen):
     protein, rna = spleen
     region = find_quadrant(protein, [False, True])
-    run = match_tissues(protein, rna, tissues.read_links(SPLEEN), protein=region)
+    run = match_tissues(protein, rna, tissues.read_links(SPLEEN), is_region=True, protein=region)
     assert get_matched_share(run, "rna", rna.labels == "B") > 0.9
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the strip's tumour cells are the less distinct ones")
 def test_a_strip_of_each_image_leaves_the_partner_matched(tissues, breast):
     protein, rna = breast
     positions = protein.dataset.read_coordinates()[protein.dataset.cell_order, 0]
     run = match_tissues(
-        protein, rna, tissues.read_links("mibi_breast"), protein=positions < np.quantile(positions, 0.33)
+        protein,
+        rna,
+        tissues.read_links("mibi_breast"),
+        is_region=True,
+        protein=positions < np.quantile(positions, 0.33),
     )
     assert get_matched_share(run, "rna", rna.labels == "Tumour") > 0.9
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="differences between donors resemble an omitted type")
 @pytest.mark.parametrize(("fixture_name", "name"), [("carcinoma", "mibi_dcis"), ("breast", "mibi_breast")])
 def test_a_filter_on_half_of_the_donors_leaves_the_partner_matched(request, tissues, fixture_name, name):
     protein, rna = request.getfixturevalue(fixture_name)
     donors = tissues.read_donors(name, "protein")[protein.dataset.cell_order]
     generator = np.random.default_rng(0)
     _, order = (generator.permutation(np.unique(donors)) for _ in range(2))
-    run = match_tissues(protein, rna, tissues.read_links(name), protein=np.isin(donors, order[len(order) // 2 :]))
+    run = match_tissues(
+        protein, rna, tissues.read_links(name), is_region=True, protein=np.isin(donors, order[len(order) // 2 :])
+    )
     assert get_matched_share(run, "rna", find_cells(rna, "Epithelial", "Tumour")) > 0.9
 
 
@@ -183,17 +189,16 @@ def test_a_quadrant_without_its_t_cells_leaves_those_of_the_partner_unmatched(ti
     region = find_quadrant(protein, [False, False]) & (protein.labels != "T/NK")
     run = match_tissues(protein, rna, tissues.read_links("mibi_breast"), protein=region)
     assert get_matched_share(run, "rna", rna.labels == "T/NK") < 0.1
-    assert get_matched_share(run, "rna", rna.labels == "Tumour") > 0.9
 
 
-def test_a_region_without_a_minority_type_leaves_that_type_of_the_partner_unmatched(tissues, spleen):
+def test_a_type_filter_without_a_minority_type_leaves_it_unmatched_at_the_partner(tissues, spleen):
     protein, rna = spleen
     region = find_quadrant(protein, [False, False]) & (protein.labels != "T")
     run = match_tissues(protein, rna, tissues.read_links(SPLEEN), protein=region)
     assert get_matched_share(run, "rna", rna.labels == "T") < 0.25
 
 
-def test_a_region_without_a_subtype_leaves_that_subtype_of_the_partner_unmatched(tissues, blood):
+def test_a_type_filter_without_a_subtype_leaves_it_unmatched_at_the_partner(tissues, blood):
     protein, rna = blood
     region = (np.random.default_rng(0).random(len(protein.labels)) < 0.5) & (protein.labels != "T.CD4.Naive")
     run = match_tissues(protein, rna, tissues.read_links("teaseq"), protein=region)
@@ -201,13 +206,20 @@ def test_a_region_without_a_subtype_leaves_that_subtype_of_the_partner_unmatched
     assert get_matched_share(run, "rna", find_cells(rna, "B", "Mono")) > 0.9
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="many cells of the myeloid populations have other labels")
-def test_a_region_without_a_type_with_noisy_labels_leaves_that_type_of_the_partner_unmatched(tissues, spleen):
+def test_a_type_filter_without_a_type_with_noisy_labels_leaves_it_unmatched_at_the_partner(tissues, spleen):
     protein, rna = spleen
     is_myeloid = [find_cells(tissue, "Mono", "Mph", "Neutro", "DC", "pDC") for tissue in spleen]
     region = find_quadrant(protein, [True, True]) & ~is_myeloid[0]
     run = match_tissues(protein, rna, tissues.read_links(SPLEEN), protein=region)
     assert get_matched_share(run, "rna", is_myeloid[1]) < 0.25
+
+
+def test_a_region_with_only_the_spillover_of_a_lineage_leaves_most_of_that_lineage_unmatched(tissues, breast):
+    protein, rna = breast
+    region = find_quadrant(protein, [False, False]) & (protein.labels != "T/NK")
+    run = match_tissues(protein, rna, tissues.read_links("mibi_breast"), is_region=True, protein=region)
+    assert get_matched_share(run, "rna", rna.labels == "T/NK") < 0.3
+    assert get_matched_share(run, "rna", rna.labels == "Tumour") > 0.9
 
 
 def test_a_filter_that_selects_every_cell_changes_no_pair(blood):

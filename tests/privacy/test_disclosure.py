@@ -365,7 +365,8 @@ def test_rows_of_two_runs_cannot_be_linked_by_their_values(consortium, run):
 def run_shuffled_links(consortium, accept_inconclusive):
     """Return the run's status, and the number of arrays with latent scores that the server received from the sender."""
     links = list(zip(dict(LINKS), np.random.default_rng(0).permutation(MARKER_GENES).tolist(), strict=True))
-    status = consortium.finish_plan(consortium.plan_run("blood", links, accept_inconclusive=accept_inconclusive))
+    plan = consortium.plan_run("blood", links, accept_inconclusive=accept_inconclusive, accept_conflicting_links=True)
+    status = consortium.finish_plan(plan)
     names = [name for arrays in consortium.list_sent_arrays(status.run_id) for name in arrays]
     assert "links" in names
     return status, np.isin(names, ["scores", "score_codes", "direction_codes"]).sum()

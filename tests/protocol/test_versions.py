@@ -42,6 +42,7 @@ def test_digests_cover_later_fields_that_are_set():
         SPEC,
         replace(SPEC, protein_where=cell_filter),
         replace(SPEC, rna_where=cell_filter),
+        replace(SPEC, rna_where=replace(cell_filter, is_region=True)),
         replace(SPEC, rna_where=CellFilter("lineage", ("B",))),
         replace(SPEC, parameters=Parameters(accept_inconclusive=True)),
     ]

@@ -103,11 +103,12 @@ def test_sites_report_counts_own_and_transferred_labels(cluster, client, run, op
 
 def shuffle_links():
     markers, genes = zip(*get_links(), strict=True)
-    return list(zip(markers, random.Random(1).sample(genes, len(genes)), strict=True))
+    links = list(zip(markers, random.Random(1).sample(genes, len(genes)), strict=True))
+    return {"links": links, "accept_conflicting_links": True}
 
 
 def test_every_output_of_an_accepted_inconclusive_run_says_so(cluster, client, run, page, dashboard_url, tmp_path):
-    run_id = client.submit_run("protein-1", "rna-1", links=shuffle_links(), seed=7, accept_inconclusive=True).run_id
+    run_id = client.submit_run("protein-1", "rna-1", **shuffle_links(), seed=7, accept_inconclusive=True).run_id
     site_directory, cluster_option = get_node_directory(cluster.directory, "rna-1"), ("--cluster", cluster.directory)
     status_text = run_command("run", "wait", run_id[:8], *cluster_option).stdout
     assert "warning: The quality check is inconclusive" in status_text
@@ -138,7 +139,7 @@ def test_every_output_of_an_accepted_inconclusive_run_says_so(cluster, client, r
 
 
 def test_run_with_wrong_links_has_a_report_without_cells(cluster, client, open_report, tmp_path):
-    status = client.wait_for_run(client.submit_run("protein-1", "rna-1", links=shuffle_links()).run_id)
+    status = client.wait_for_run(client.submit_run("protein-1", "rna-1", **shuffle_links()).run_id)
     options = ("--site-directory", get_node_directory(cluster.directory, "protein-1"), "--output", tmp_path / "r.html")
     summary = run_json_command("run", "report", status.run_id, *options)
     assert (summary["state"], summary["reason"], summary["cells"]) == ("failed", status.reason, None)
@@ -181,13 +182,18 @@ def test_dashboard_submits_a_run_and_opens_its_report(page, dashboard_url, clien
     page.get_by_role("button", name="Submit").click()
     expect(page.locator("#message")).to_contain_text("unknown-marker")
 
-    links_path.write_text("\n".join(map(",".join, [("protein", "gene"), *get_links()])))
+    links = (dict(get_links()) | {"CD19": "CD14"}).items()
+    links_path.write_text("\n".join(map(",".join, [("protein", "gene"), *links])))
     page.set_input_files("[name=links]", links_path)
+    page.get_by_role("button", name="Submit").click()
+    expect(page.locator("#message")).to_contain_text("CD19 is linked to CD14 instead of CD19")
+
+    page.get_by_label("Accept conflicting links").check()
     page.fill("[name=seed]", str(2**63 - 1))
     page.fill("[name=sample_size]", "all")
     run_id, row = submit_run(page)
     expect(row.locator(".badge")).to_have_text("succeeded")
-    expected_plan = client.plan_run("protein-1", "rna-1", links=links_path)
+    expected_plan = client.plan_run("protein-1", "rna-1", links=links_path, accept_conflicting_links=True)
     spec = client.get_record(run_id).request.spec
     assert (spec.links, spec.parameters.seed, spec.parameters.sample_size) == (
         expected_plan.links.links,

@@ -104,8 +104,12 @@ def test_bad_matrix_gives_its_cause_and_no_output(data_directory, tmp_path, modi
 
 @pytest.mark.parametrize(
     ("modify", "cause"),
-    [(lambda lines: [*lines, "CD3,NOTAGENE"], "NOTAGENE"), (lambda lines: lines[:4], "too few links")],
-    ids=["unknown-name", "too-few-links"],
+    [
+        (lambda lines: [*lines, "CD3,NOTAGENE"], "NOTAGENE"),
+        (lambda lines: lines[:4], "too few links"),
+        (lambda lines: [line.replace("CD19,CD19", "CD19,CD14") for line in lines], "--accept-conflicting-links"),
+    ],
+    ids=["unknown-name", "too-few-links", "conflicting-link"],
 )
 def test_bad_links_give_their_cause_and_no_output(data_directory, tmp_path, modify, cause):
     (tmp_path / "links.csv").write_text("\n".join(modify((data_directory / "links.csv").read_text().splitlines())))
@@ -117,7 +121,13 @@ def test_bad_links_give_their_cause_and_no_output(data_directory, tmp_path, modi
 def test_an_accepted_inconclusive_run_warns_in_every_output(data_directory, tmp_path):
     links = pd.read_csv(data_directory / "links.csv")[:6]
     links.assign(gene=np.roll(links["gene"], 1)).to_csv(tmp_path / "links.csv", index=False)
-    result = run_match(data_directory, tmp_path / "output", "--accept-inconclusive", links=tmp_path / "links.csv")
+    result = run_match(
+        data_directory,
+        tmp_path / "output",
+        "--accept-inconclusive",
+        "--accept-conflicting-links",
+        links=tmp_path / "links.csv",
+    )
     warning = json.loads((tmp_path / "output" / "run.json").read_text())["warning"]
     assert "inconclusive" in warning
     assert f"warning: {warning}" in result.stderr
@@ -181,3 +191,16 @@ with show_progress() as report_progress:
     report_progress("stage", 0.5)
 """
     assert subprocess.run([sys.executable, "-c", script], check=False).returncode == 128 + signal.SIGTERM
+
+
+def test_a_region_reaches_the_sites_as_a_region(data_directory, tmp_path):
+    protein = anndata.read_h5ad(data_directory / "protein.h5ad")
+    protein.obs["zone"] = np.where(np.random.default_rng(0).random(protein.n_obs) < 0.4, "core", "margin")
+    protein.write_h5ad(path := tmp_path / "protein.h5ad")
+    shares = {}
+    for option in ("--protein-where", "--protein-region"):
+        run_match(data_directory, output_directory := tmp_path / option, option, "zone=core", protein=path)
+        exports = [anndata.read_h5ad(output_directory / f"{side}.h5ad").obs for side in ("protein", "rna")]
+        np.testing.assert_array_equal(exports[0]["match_reason"] == "filtered", protein.obs["zone"] != "core")
+        shares[option] = (exports[1]["match_reason"] == "matched").mean()
+    assert shares["--protein-region"] > max(shares["--protein-where"], 0.9)

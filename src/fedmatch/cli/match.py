@@ -22,7 +22,14 @@ from fedmatch.cli.options import (
     print_warning,
 )
 from fedmatch.cli.progress import show_progress
-from fedmatch.cli.run_options import AcceptInconclusive, ProteinWhere, RnaWhere
+from fedmatch.cli.run_options import (
+    AcceptConflictingLinks,
+    AcceptInconclusive,
+    ProteinRegion,
+    ProteinWhere,
+    RnaRegion,
+    RnaWhere,
+)
 from fedmatch.cli.site import ValueScaleOption
 from fedmatch.lineages.declarations import parse_lineages
 from fedmatch.protocol.spec import DEFAULT_SAMPLE_SIZE
@@ -65,7 +72,10 @@ def match_datasets(
     metacell_count: MetacellCount = DEFAULT_METACELL_COUNT,
     protein_where: ProteinWhere = None,
     rna_where: RnaWhere = None,
+    protein_region: ProteinRegion = None,
+    rna_region: RnaRegion = None,
     accept_inconclusive: AcceptInconclusive = False,
+    accept_conflicting_links: AcceptConflictingLinks = False,
     protein_exclude: _Exclusions = None,
     rna_exclude: _Exclusions = None,
     protein_scale: ValueScaleOption = None,
@@ -152,6 +162,9 @@ def match_datasets(
             accept_inconclusive=accept_inconclusive,
             protein_where=protein_where,
             rna_where=rna_where,
+            protein_region=protein_region,
+            rna_region=rna_region,
+            accept_conflicting_links=accept_conflicting_links,
             report_progress=report_progress,
             report_warning=print_warning,
         )

@@ -26,7 +26,14 @@ from fedmatch.cli.options import (
     print_links,
 )
 from fedmatch.cli.progress import show_progress
-from fedmatch.cli.run_options import AcceptInconclusive, ProteinWhere, RnaWhere
+from fedmatch.cli.run_options import (
+    AcceptConflictingLinks,
+    AcceptInconclusive,
+    ProteinRegion,
+    ProteinWhere,
+    RnaRegion,
+    RnaWhere,
+)
 from fedmatch.client import Client
 from fedmatch.protocol.api import MAX_LIST_COUNT, ReleaseStatus, RunStatus
 from fedmatch.protocol.spec import DEFAULT_SAMPLE_SIZE, Side
@@ -81,7 +88,10 @@ def submit_run(
     sample_size: SampleSize = str(DEFAULT_SAMPLE_SIZE),
     protein_where: ProteinWhere = None,
     rna_where: RnaWhere = None,
+    protein_region: ProteinRegion = None,
+    rna_region: RnaRegion = None,
     accept_inconclusive: AcceptInconclusive = False,
+    accept_conflicting_links: AcceptConflictingLinks = False,
     as_json: JsonFlag = False,
 ) -> None:
     """Submit a run and return once it is stored durably."""
@@ -97,6 +107,9 @@ def submit_run(
         accept_inconclusive=accept_inconclusive,
         protein_where=protein_where,
         rna_where=rna_where,
+        protein_region=protein_region,
+        rna_region=rna_region,
+        accept_conflicting_links=accept_conflicting_links,
     )
     print_links(plan.links)
     _print_status(client.submit_plan(plan, is_new=True), as_json)

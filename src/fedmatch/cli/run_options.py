@@ -6,10 +6,17 @@ from typing import Annotated, Any
 import typer
 from typer.core import TyperCommand
 
-_WHERE_HELP = "Match only the {} cells with one of these values. The model is still fitted on all cells."
+_WHERE_HELP = "Match only these {} cell types. The model is still fitted on all cells."
+_REGION_HELP = "Match only the {} cells of this part of the tissue or of the cohort, with all its cell types."
 
 ProteinWhere = Annotated[str | None, typer.Option(metavar="COLUMN=V1,V2", help=_WHERE_HELP.format("protein"))]
 RnaWhere = Annotated[str | None, typer.Option(metavar="COLUMN=V1,V2", help=_WHERE_HELP.format("RNA"))]
+ProteinRegion = Annotated[str | None, typer.Option(metavar="COLUMN=V1,V2", help=_REGION_HELP.format("protein"))]
+RnaRegion = Annotated[str | None, typer.Option(metavar="COLUMN=V1,V2", help=_REGION_HELP.format("RNA"))]
+AcceptConflictingLinks = Annotated[
+    bool,
+    typer.Option("--accept-conflicting-links", help="Use --links even if they contradict the built-in table."),
+]
 AcceptInconclusive = Annotated[
     bool,
     typer.Option(

@@ -136,16 +136,25 @@ def match_in_process(
     imputed_genes: tuple[str, ...],
     parameters: Parameters,
     filters: Mapping[Side, CellFilter | None],
+    accept_conflicting_links: bool,
     report_warning: Callable[[str], None],
 ) -> MatchOutput:
     """Prepare both files in `scratch_directory`, match them and apply the releases. The output refers to no file."""
-    options, label_senders = check_names(paths, options, links, label_columns, imputed_genes, filters)
+    options, label_senders = check_names(
+        paths, options, links, label_columns, imputed_genes, filters, accept_conflicting_links
+    )
     layouts = {side: SiteLayout(scratch_directory / side, NodeConfig(mirror_directory="mirror")) for side in SIDES}
     registrations = register_inputs(layouts, paths, options, lambda stage, fraction: None)
     datasets = {side: open_dataset(layouts[side], registrations[side].info.digest) for side in SIDES}
     lineage_counts = check_declarations(datasets, report_warning)
     protein, rna = (registrations[side].info for side in SIDES)
-    resolved = resolve_links(protein.linkable_features, rna.linkable_features, links, protein.marker_genes)
+    resolved = resolve_links(
+        protein.linkable_features,
+        rna.linkable_features,
+        links,
+        protein.marker_genes,
+        accept_conflicts=accept_conflicting_links,
+    )
     spec = Spec(
         protein.digest,
         rna.digest,

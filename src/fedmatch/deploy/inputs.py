@@ -24,6 +24,7 @@ def check_names(
     label_columns: tuple[str, ...],
     imputed_genes: tuple[str, ...],
     filters: Mapping[Side, CellFilter | None],
+    accept_conflicting_links: bool,
 ) -> tuple[dict[Side, PrepareOptions], list[tuple[Side, str]]]:
     """Check all names before the long preparation.
 
@@ -56,7 +57,8 @@ def check_names(
             raise InputError(f"no value of column {label_column!r} is shared by enough cells to be transferred")
         columns = "; ".join(f"the {side} file has {list(names[side].columns)}" for side in SIDES)
         raise InputError(f"neither file has the annotation column {label_column!r}: {columns}")
-    resolved = resolve_links(markers, genes, requested, options["protein"].source.get_marker_genes())
+    marker_genes = options["protein"].source.get_marker_genes()
+    resolved = resolve_links(markers, genes, requested, marker_genes, accept_conflicts=accept_conflicting_links)
     if len(resolved.links) < MIN_LINK_COUNT:
         raise InputError(
             f"too few links: {len(resolved.links)} markers are linked to a gene, but at least {MIN_LINK_COUNT} are "

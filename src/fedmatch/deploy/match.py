@@ -47,6 +47,9 @@ def match_files(
     accept_inconclusive: bool = False,
     protein_where: Where | None = None,
     rna_where: Where | None = None,
+    protein_region: Where | None = None,
+    rna_region: Where | None = None,
+    accept_conflicting_links: bool = False,
     report_progress: ReportProgress,
     report_warning: Callable[[str], None],
 ) -> tuple[RunPlan, RunStatus, dict[Side, tuple[str, list[LineageCount]]]]:
@@ -56,8 +59,8 @@ def match_files(
     """
     create_parameters(seed, sample_size)
     filters: dict[Side, CellFilter | None] = {
-        "protein": create_filter(protein_where, "protein"),
-        "rna": create_filter(rna_where, "rna"),
+        "protein": create_filter("protein", protein_where, protein_region),
+        "rna": create_filter("rna", rna_where, rna_region),
     }
     _check_output_directory(output_directory, paths)
     requested = None if links_path is None else read_links(links_path)
@@ -66,7 +69,9 @@ def match_files(
         try:
             # These start while the files are prepared. Further shards start later, from numba's cache.
             cluster.start_processes(["server-1", "shard-1", *SIDES])
-            options, label_senders = check_names(paths, options, requested, label_columns, imputed_genes, filters)
+            options, label_senders = check_names(
+                paths, options, requested, label_columns, imputed_genes, filters, accept_conflicting_links
+            )
             layouts = {side: load_layout(get_node_directory(cluster.directory, side)) for side in SIDES}
             for side in SIDES:  # Nothing leaves the custodian, so no donors are needed.
                 write_open_policy(layouts[side].directory, options[side].min_metacell_donors)
@@ -87,6 +92,9 @@ def match_files(
                 accept_inconclusive=accept_inconclusive,
                 protein_where=protein_where,
                 rna_where=rna_where,
+                protein_region=protein_region,
+                rna_region=rna_region,
+                accept_conflicting_links=accept_conflicting_links,
             )
             status = _call_with_retries(cluster, client.submit_plan, plan)
             while not status.is_terminal:

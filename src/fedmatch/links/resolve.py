@@ -142,6 +142,30 @@ def _link_requested(
     return linked_genes
 
 
+def _check_no_conflicts(
+    linked_genes: Mapping[str, set[str]], genes: Sequence[str], marker_genes: Mapping[str, Sequence[str]]
+) -> None:
+    """Raise InputError if a marker of the table has none of its own genes, but a gene of another marker.
+
+    Such links can exchange two lineages and still agree with each other, so that no test of the data detects them.
+    """
+    gene_index, names, conflicts = GeneIndex(genes), sorted(linked_genes), []
+    table_genes = {gene for symbol in get_linkable_genes(gene_index.species) for gene in gene_index.find_genes(symbol)}
+    for name, (marker, _, _) in zip(names, identify_channels(names), strict=True):
+        symbols = (*marker_genes.get(name, ()), *(marker.get_genes(gene_index.species) if marker else ()))
+        own_genes = {gene for symbol in symbols for gene in gene_index.find_genes(symbol)}
+        if symbols and linked_genes[name].isdisjoint(own_genes) and linked_genes[name] & table_genes:
+            expected = " or ".join(dict.fromkeys(symbols))
+            conflicts.append(f"{name} is linked to {', '.join(sorted(linked_genes[name]))} instead of {expected}")
+    if len(conflicts) > _MAX_REPORTED_NAMES:
+        conflicts[_MAX_REPORTED_NAMES:] = [f"and {len(conflicts) - _MAX_REPORTED_NAMES} more"]
+    if conflicts:
+        raise InputError(
+            f"the links contradict the built-in table: {'; '.join(conflicts)}. Correct them, or pass "
+            "--accept-conflicting-links if they are intended"
+        )
+
+
 def _link_built_in(
     markers: Sequence[str], genes: Sequence[str], marker_genes: Mapping[str, Sequence[str]]
 ) -> dict[str, set[str]]:
@@ -164,12 +188,16 @@ def resolve_links(
     genes: Sequence[str],
     requested: list[tuple[str, str]] | None,
     marker_genes: Mapping[str, Sequence[str]] | None = None,
+    *,
+    accept_conflicts: bool = False,
 ) -> ResolvedLinks:
     """Link `markers` to `genes` as `requested`; if it is None, by `marker_genes` and then by the built-in table."""
     if requested is None:
         linked_genes = _link_built_in(markers, genes, marker_genes or {})
     else:
         linked_genes = _link_requested(markers, genes, requested)
+        if not accept_conflicts:
+            _check_no_conflicts(linked_genes, genes, marker_genes or {})
     if len(linked_genes) > MAX_LINK_COUNT:
         raise InputError(
             f"too many links: {len(linked_genes)} markers are linked, but a run takes at most {MAX_LINK_COUNT}; "

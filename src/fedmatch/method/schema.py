@@ -54,7 +54,7 @@ _FINAL_SUMMARY = (_FIT | _POPULATIONS | _LINEAGES) | {
     "population_signatures": Field("int8", ("populations", "links")),
     "population_vectors": Field("int8", ("populations", DIMENSION_COUNT)),
     "population_selection": Field("int8", ("populations",)),
-    "region_evidence": Field("uint8", ("populations",)),
+    "is_region": Field("uint8", (1,)),
     "populations": Field("int8", ("rows",)),
     "compactness": Field("int8", ("rows",)),
 }

@@ -45,6 +45,8 @@ class CellFilter(msgspec.Struct, frozen=True):
 
     column: _AnnotationText
     values: Annotated[tuple[_AnnotationText, ...], msgspec.Meta(min_length=1, max_length=MAX_FILTER_VALUE_COUNT)]
+    is_region: bool = False
+    """Whether the values denote a part of the tissue or of the cohort, with all its cell types, and not cell types."""
 
     def __str__(self) -> str:
         return f"{self.column}={','.join(self.values)}"
@@ -67,6 +69,9 @@ class Spec(msgspec.Struct, frozen=True):
 
     def get_filter(self, side: Side) -> CellFilter | None:
         return self.protein_where if side == "protein" else self.rna_where
+
+    def selects_region(self, side: Side) -> bool:
+        return (cell_filter := self.get_filter(side)) is not None and cell_filter.is_region
 
 
 class RoundReport(msgspec.Struct, frozen=True, gc=False):

@@ -7,10 +7,10 @@ from typing import Any
 
 import msgspec
 
-from fedmatch.protocol.spec import SIDES, Parameters, RoundReport, Side, Spec
+from fedmatch.protocol.spec import SIDES, CellFilter, Parameters, RoundReport, Side, Spec
 
 _ENCODER = msgspec.msgpack.Encoder(order="deterministic")
-_FIRST_FORMAT_FIELD_COUNTS: dict[type, int] = {Spec: 5, Parameters: 2, RoundReport: 5}
+_FIRST_FORMAT_FIELD_COUNTS: dict[type, int] = {Spec: 5, Parameters: 2, CellFilter: 2, RoundReport: 5}
 """How many leading fields of each struct every digest covers. Later fields count only if they are set."""
 _list_fields = cache(msgspec.structs.fields)
 

@@ -58,6 +58,7 @@ class _Submission(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """Numbers arrive as they were typed, because JavaScript's cannot hold every seed."""
     links_file: bytes | None = None
     links_file_name: str = "the links file"
+    accept_conflicting_links: bool = False
 
 
 class _Dashboard:
@@ -146,6 +147,7 @@ class _Dashboard:
             protein_dataset=submission.protein_dataset,
             rna_dataset=submission.rna_dataset,
             links=_parse_links(submission),
+            accept_conflicting_links=submission.accept_conflicting_links,
             seed=_parse_integer(submission.seed),
             sample_size=_parse_integer(submission.sample_size),
         )

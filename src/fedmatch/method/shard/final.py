@@ -65,8 +65,7 @@ def _decode_summary(summary: Arrays, link_count: int) -> tuple[Populations, Arra
     if not 0 <= indices.min() <= indices.max() < len(populations.shares):
         raise InputError(f"the received array 'populations' has a value outside range({len(populations.shares)})")
     vectors = decode_directions(summary)
-    offers = measure_offers(summary["direction_peaks"] > 0, indices, summary["region_evidence"])
-    return populations._replace(selection=offers), vectors
+    return populations._replace(selection=measure_offers(summary, populations)), vectors
 
 
 def _describe_populations(own: Populations, partner: Populations, agreement: Array) -> Metrics:

@@ -1,19 +1,28 @@
-"""Which populations a site's filter offers to the partner. See journal/bugs/many-type-filter.md."""
+"""Which populations a site's filter offers to the partner. See journal/filter-kinds.md."""
 
 import numpy as np
 
-from fedmatch.arrays import Array
+from fedmatch.arrays import Array, Arrays
+from fedmatch.method.populations import Populations, compute_lineage_kernel
 from fedmatch.numerics.vectors import compute_mean, divide_safely
 
+_MAX_TRACE_RATE = 0.15
+"""Of the dataset's rate of selection. In an image, spillover puts cells of other lineages into every population."""
 
-def measure_offers(is_selected: Array, indices: Array, region_evidence: Array) -> Array:
-    """Return, from 0 to 1, whether the selected meta-cells represent each population.
 
-    `is_selected` and the population `indices` have an element for each meta-cell. A population is offered in full if
-    the site has `region_evidence` for it, and otherwise by its rate of selection, relative to the typical one.
+def measure_offers(summary: Arrays, populations: Populations) -> Array:
+    """Return, from 0 to 1, whether the selected meta-cells of the final `summary` represent each population.
+
+    A filter on cell types offers a population by its rate of selection, relative to the typical one. A region offers
+    every population of each lineage of which it has more than traces.
     """
-    rates = divide_safely(
-        *(np.bincount(rows, minlength=len(region_evidence)) for rows in (indices[is_selected], indices))
-    )
-    offers = np.minimum(rates / max(compute_mean(rates[indices[is_selected]]), 1e-9), 1).astype(np.float32)
-    return np.where(region_evidence > 0, np.float32(1), offers)
+    indices, is_selected, count = summary["populations"], summary["direction_peaks"] > 0, len(populations.shares)
+    sizes = np.array([np.bincount(rows, minlength=count) for rows in (indices[is_selected], indices)])
+    if not summary["is_region"].any():
+        rates = divide_safely(*sizes)
+        return np.minimum(rates / max(compute_mean(rates[indices[is_selected]]), 1e-9), 1).astype(np.float32)
+    masks = np.zeros(count, np.uint16)
+    np.bitwise_or.at(masks, indices, summary["lineages"])
+    is_related = (compute_lineage_kernel(populations) > 0.5) & ((masks[:, None] & masks > 0) | ~masks.any())
+    lineage_rates = divide_safely(*(sizes[:, None] * is_related).sum(axis=2))
+    return (lineage_rates > _MAX_TRACE_RATE * np.count_nonzero(is_selected) / len(indices)).astype(np.float32)

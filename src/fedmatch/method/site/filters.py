@@ -1,4 +1,4 @@
-"""What the cells' components show about a filter. Its values are never read, because their names are arbitrary.
+"""What the cells' components show about a filter on cell types. The names of its values are arbitrary.
 
 Selected cells can be of the type of the matched ones, although their population resembles another type. In an image, a
 T cell carries the markers of its neighbours but keeps its own. See journal/bugs/filter-names.md.
@@ -8,9 +8,6 @@ import numpy as np
 
 from fedmatch.arrays import Array, Arrays
 from fedmatch.method.populations import compute_lineage_kernel, decode_populations
-from fedmatch.method.regions import CellSample
-from fedmatch.method.site.dataset import CalledDataset
-from fedmatch.method.site.restriction import Restriction
 from fedmatch.numerics.linear_algebra import compute_whitening
 from fedmatch.numerics.vectors import average_columns, average_groups, compute_deviations, divide_safely, transform_rows
 
@@ -42,23 +39,6 @@ def _read_rows(components: Array, cells: Array) -> Array:
     """Return the rows of the ascending `cells`. A dataset's file is verified in chunks, so it is read in ranges."""
     parts = np.split(cells, np.flatnonzero(np.diff(cells // _CELLS_PER_READ)) + 1)
     return np.vstack([components[part[0] : part[-1] + 1][part - part[0]] for part in parts])
-
-
-def sample_filtered_cells(
-    dataset: CalledDataset, restriction: Restriction, is_selected: Array, mean: Array, loadings: Array
-) -> CellSample:
-    """Embed a sample of the cells of the shared meta-cells of `restriction`. `is_selected` covers every cell."""
-    shared_count = len(restriction.structure.masses)
-    populations = np.full(len(restriction.reasons), -1, np.int8)
-    populations[restriction.metacells[:shared_count]] = restriction.structure.populations[:shared_count]
-    populations = np.repeat(populations, np.diff(dataset.metacell_offsets))
-    masks = [(populations >= 0) & mask for mask in (~is_selected, is_selected)]
-    parts = [_sample_cells(mask) for mask in masks]
-    weights = divide_safely(np.count_nonzero(masks, axis=1), np.array([len(part) for part in parts]))
-    cells = np.sort(np.concatenate(parts))
-    components = _read_rows(dataset.cell_components, cells) * dataset.component_scales[:]
-    vectors = transform_rows(components - mean, loadings)
-    return CellSample(vectors, populations[cells], is_selected[cells], weights[is_selected[cells].astype(np.uint8)])
 
 
 def _find_minorities(sizes: Array, final_state: Arrays) -> Array:

@@ -104,12 +104,11 @@ class SiteModel:
         is_matched = final_state["support"] > 0
         if self._selection is None:
             return choices.judge_cells(is_matched)
-        is_selected, populations = (
-            self._selection.cells,
-            np.repeat(populations, np.diff(self._dataset.metacell_offsets)),
-        )
-        is_confirmed = find_confirmed_populations(self._dataset.cell_components, populations, is_selected, final_state)
-        pair_numbers, codes = choices.judge_cells(is_matched | is_confirmed)
+        is_selected, dataset = self._selection.cells, self._dataset
+        if not self._spec.selects_region(self._side):
+            populations = np.repeat(populations, np.diff(dataset.metacell_offsets))
+            is_matched |= find_confirmed_populations(dataset.cell_components, populations, is_selected, final_state)
+        pair_numbers, codes = choices.judge_cells(is_matched)
         return pair_numbers * is_selected, np.where(is_selected, codes, np.uint8(FILTERED))
 
     @property
@@ -141,5 +140,4 @@ class SiteModel:
         restriction = Restriction(self._dataset, calls.find_excluded_metacells(partner))
         metacells, is_selected = restriction.metacells, self._find_selected_metacells()
         masks = RunMasks(*(values.take(metacells) for values in calls.compute_run_masks(partner)))
-        is_selected, cell_mask = is_selected.take(metacells), self._selection.cells if self._selection else None
-        return RoundModel(self._dataset, restriction, self._side, self._spec, masks, is_selected, cell_mask)
+        return RoundModel(self._dataset, restriction, self._side, self._spec, masks, is_selected.take(metacells))

@@ -21,11 +21,9 @@ from fedmatch.method.populations import (
     find_selected_partners,
     measure_similarity,
 )
-from fedmatch.method.regions import measure_region_evidence
 from fedmatch.method.schema import EXCHANGE_ROUND_INDICES, FINAL_ROUND_INDEX
 from fedmatch.method.site.compactness import estimate_compactness
 from fedmatch.method.site.dataset import CalledDataset
-from fedmatch.method.site.filters import sample_filtered_cells
 from fedmatch.method.site.frame import Frame, standardize_links
 from fedmatch.method.site.lineages import RunMasks
 from fedmatch.method.site.pls import Block
@@ -71,8 +69,7 @@ def finish_round(steps: Steps, assignment: Arrays) -> Arrays:
 class RoundModel:
     """`masks` and `is_selected` have an element for each meta-cell of `restriction`.
 
-    The partner's cells can be matched only to selected meta-cells. `cell_mask` has the cells that the run's filter
-    selects, and is None without a filter.
+    The partner's cells can be matched only to selected meta-cells.
     """
 
     def __init__(
@@ -83,13 +80,12 @@ class RoundModel:
         spec: Spec,
         masks: RunMasks,
         is_selected: Array,
-        cell_mask: Array | None,
     ) -> None:
         self._dataset, self.restriction, self._structure = dataset, restriction, restriction.structure
         self._side = side
         self._spec = spec
         self._slot_order = compute_slot_order(dataset, spec, len(self._structure.masses))
-        self.masks, self._is_selected, self._cell_mask = masks, is_selected, cell_mask
+        self.masks, self._is_selected = masks, is_selected
         self._frame: Frame | None = None
 
     def run_round(self, round_index: int, state: Arrays) -> Steps:
@@ -199,11 +195,8 @@ class RoundModel:
             selection=structure.average_populations(self._is_selected[:, None])[:, 0],
         )
         shared_populations = populations.select_rows(slice(structure.shared_population_count))
-        sample = None
-        if self._cell_mask is not None:
-            sample = sample_filtered_cells(self._dataset, self.restriction, self._cell_mask, state["mean"], loadings)
         summary = encode_populations(shared_populations) | {
-            "region_evidence": measure_region_evidence(shared_populations, sample),
+            "is_region": np.array([self._spec.selects_region(self._side)], np.uint8),
             "compactness": encode_values(compactness, UNIT_SCALE, np.int8)[order],
             "lineages": self.masks.offered[order],
             "populations": structure.populations[order].astype(np.int8),

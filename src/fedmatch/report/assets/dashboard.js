@@ -249,7 +249,7 @@ async function encodeFile(file) {
 }
 
 async function submitRun() {
-  const { protein, rna, seed, sample_size, links: linksInput } = form.elements;
+  const { protein, rna, seed, sample_size, links: linksInput, accept_conflicting_links } = form.elements;
   const [protein_site, protein_dataset] = protein.value.split("/");
   const [rna_site, rna_dataset] = rna.value.split("/");
   const [file] = linksInput.files;
@@ -263,6 +263,7 @@ async function submitRun() {
     sample_size: sample_size.value,
     links_file_name: file?.name,
     links_file: file && (await encodeFile(file)),
+    accept_conflicting_links: accept_conflicting_links.checked,
   });
   const { run, links } = await sendRequest("runs", { method: "POST", body });
   const unlinkedMarkers = links.unlinked_markers.join(", ") || "none";
