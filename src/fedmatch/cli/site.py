@@ -153,6 +153,7 @@ def prepare_file(
         extra_genes=tuple(gene for _, gene in read_links(links_path)) if links_path else (),
         source=source,
         lineages=declared_lineages,
+        mixes_lineages=rules.mix_lineages and rules.min_metacell_donors > 1,
     )
     declaration, notes = donors.create_declaration(cohort, map_path, reassigns_donors, unrelated_names), list[str]()
     layout.record_mount_points()
@@ -195,6 +196,11 @@ def _print_dataset(name: str, dataset: "PreparedDataset") -> None:
         print(
             f"{local_count:,} cells ({local_count / dataset.cell_count:.1%}) stay local, because too few donors have "
             "similar cells. Such a cell is matched only if it resembles a shared meta-cell."
+        )
+    if dataset.mixed_lineages:
+        print(
+            f"Mixed lineages: {', '.join(dataset.mixed_lineages)}. Their cells that differ between donors are shared "
+            "as means of three or more donors, as mix_lineages in the policy allows."
         )
     for warning in composition.warnings:
         print_warning(warning)

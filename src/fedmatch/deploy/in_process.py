@@ -38,6 +38,7 @@ from fedmatch.site.storage.datasets import open_dataset
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.releases import read_releases, write_release
 from fedmatch.site.storage.sender import DatasetSender
+from fedmatch.storage.files import create_directory
 from fedmatch.system import count_cores, release_free_memory
 from fedmatch.transport.config import NodeConfig
 
@@ -136,17 +137,28 @@ def match_in_process(
     imputed_genes: tuple[str, ...],
     parameters: Parameters,
     filters: Mapping[Side, CellFilter | None],
+    accept_conflicting_links: bool,
     report_warning: Callable[[str], None],
 ) -> MatchOutput:
     """Prepare both files in `scratch_directory`, match them and apply the releases. The output refers to no file."""
-    options, label_senders = check_names(paths, options, links, label_columns, imputed_genes, filters)
+    options, label_senders = check_names(
+        paths, options, links, label_columns, imputed_genes, filters, accept_conflicting_links
+    )
     layouts = {side: SiteLayout(scratch_directory / side, NodeConfig(mirror_directory="mirror")) for side in SIDES}
+    for layout in layouts.values():
+        create_directory(layout.directory)
     columns = {*label_columns, *(item.column for item in filters.values() if item)}
     registrations = register_inputs(layouts, paths, options, columns, lambda stage, fraction: None)
     datasets = {side: open_dataset(layouts[side], registrations[side].info.digest) for side in SIDES}
     lineage_counts = check_declarations(registrations, datasets, report_warning)
     protein, rna = (registrations[side].info for side in SIDES)
-    resolved = resolve_links(protein.linkable_features, rna.linkable_features, links, protein.marker_genes)
+    resolved = resolve_links(
+        protein.linkable_features,
+        rna.linkable_features,
+        links,
+        protein.marker_genes,
+        accept_conflicts=accept_conflicting_links,
+    )
     spec = Spec(
         protein.digest,
         rna.digest,

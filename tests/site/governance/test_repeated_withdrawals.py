@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from fedmatch.errors import InputError, UnavailableError
 from fedmatch.protocol.messages import Withdrawals
+from fedmatch.replication.ledger import Ledger
 from fedmatch.site.daemon.catch_up import CatchUp
 from fedmatch.site.daemon.erasures import ErasureWorker
 from fedmatch.site.daemon.restrictions import RestrictionTracker
@@ -21,7 +22,6 @@ from fedmatch.site.governance.withdrawal import repeat_withdrawals
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.restores import end_restored_state
 from fedmatch.site.storage.secret import load_site_secret
-from fedmatch.storage.ledger import Ledger
 from fedmatch.transport.config import ServerAddress
 from fedmatch.transport.membership import MembershipStore
 from tests.site.governance.cohorts import (

@@ -17,7 +17,7 @@ _OWN_FIELDS = "samples", "cell_metadata", "compensate", "accept_missing_chunks"
 
 
 def _inherit_options(current: Registration, options: PrepareOptions) -> PrepareOptions:
-    """Only the floors, the lineages and the reading of the files may differ from the dataset's."""
+    """Only the policy's rules, the lineages and the reading of the files may differ from the dataset's."""
     earlier = current.options
     conflicts = {
         "--side": options.side != earlier.side,
@@ -32,6 +32,7 @@ def _inherit_options(current: Registration, options: PrepareOptions) -> PrepareO
         earlier,
         min_metacell_size=max(options.min_metacell_size, earlier.min_metacell_size),
         min_metacell_donors=max(options.min_metacell_donors, earlier.min_metacell_donors),
+        mixes_lineages=options.mixes_lineages,
         value_scale=options.value_scale,
         is_uncorrected=options.is_uncorrected or earlier.is_uncorrected,
         lineages=earlier.lineages if options.lineages is None else options.lineages,

@@ -49,13 +49,15 @@ def _detach_overwritten_batch(old: Batch, new: Batch) -> Batch:
 
 
 def is_outdated(layout: SiteLayout, current: Registration, options: PrepareOptions) -> bool:
-    """Return whether `current` is unusable, or has a lower floor than `options`."""
+    """Return whether `current` is unusable, or has a lower floor or another rule on mixing than `options`."""
     with suppress(DamagedDatasetError):
-        if open_dataset(layout, current.info.digest).has_weak_floors:
+        dataset = open_dataset(layout, current.info.digest)
+        if dataset.has_weak_floors or dataset.misrepresented_lineages:
             return True
     return (
         current.options.min_metacell_size < options.min_metacell_size
         or current.options.min_metacell_donors < options.min_metacell_donors
+        or (options.min_metacell_donors > 1 and current.options.mixes_lineages != options.mixes_lineages)
         or current.dataset_format_version < FORMAT_VERSION
         or bool(list_withdrawals(layout, current.info.digest))
     )

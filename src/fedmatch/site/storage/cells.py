@@ -102,7 +102,10 @@ def install_files(layout: SiteLayout, name: str, file_names: Sequence[str], stag
 
 
 def _list_unreferenced_paths(layout: SiteLayout) -> list[Path]:
-    versions = list_all_registrations(layout)
+    try:
+        versions = list_all_registrations(layout)
+    except InputError:  # The catalog is damaged, so any file may be needed.
+        return []
     registered_names, referenced_names = {item.info.name for item in versions}, list_referenced_names(versions)
     removed_names, paths = {key.name for key in list_removed_keys(layout)}, list[Path]()
     for directory in (path for root in layout.cell_roots for path in root.glob("*")):
