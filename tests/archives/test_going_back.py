@@ -1,35 +1,37 @@
 """The documented return to the previous release."""
 
+import subprocess
+import sys
 from functools import partial
 
 import anndata
 
-from fedmatch.deploy.consortium import start_cluster
-from fedmatch.site.export import load_result
 from fedmatch.site.storage.layout import load_layout
 from tests.archives.archive import RELEASES, extract_archive
+from tests.archives.exports import assert_same_export
 from tests.archives.previous_release import extract_previous_release
+from tests.site.sites import remove_servers
 from tests.system.commands import run_command
 
 
-def test_going_back_with_the_mirror_keeps_a_later_withdrawal(tmp_path):
+def test_previous_release_refuses_a_migrated_mirror_and_exports_from_its_own_backup(tmp_path):
     archive = extract_archive(tmp_path / "archive", RELEASES[-1])
-    directory, run_id = archive.get_node_directory("rna"), archive.run_ids["withdrawn"]
-    run_previous_command = partial(run_command, environment=extract_previous_release(tmp_path / "previous"))
-    run_previous_command("backup", "--directory", directory, "--output", tmp_path / "rna.zip")
-    cluster = archive.get_cluster()
-    try:
-        start_cluster(cluster)
-        options = ("--dataset", "cohort", "--donor", "patient-1", "--absent-from", "tumour")
-        run_command("site", "withdraw", "--directory", directory, *options)
-        expected_names = load_result(directory, run_id).obs_names.tolist()
-    finally:
-        cluster.stop_processes()
-    assert set(expected_names) < set(archive.read_export("withdrawn", "rna").obs_names)
+    layout, run_id = remove_servers(load_layout(archive.get_node_directory("rna"))), archive.run_ids["withdrawn"]
+    environment = extract_previous_release(tmp_path / "previous")
+    run_previous_command = partial(run_command, environment=environment)
+    run_previous_command("backup", "--directory", layout.directory, "--output", path := tmp_path / "rna.zip")
+    run_command("site", "withdraw", "--directory", layout.directory, "--dataset", "cohort", "--donor", "patient-1")
 
-    mirror_directory = load_layout(directory.rename(tmp_path / "upgraded")).mirror_directory
-    options = ("--directory", directory)
-    run_previous_command("restore", tmp_path / "rna.zip", *options, "--mirror", mirror_directory)
+    options, output = ("--directory", tmp_path / "shared"), ("--output", tmp_path / "export.h5ad")
+    for arguments in (
+        ("restore", path, *options, "--mirror", layout.mirror_directory),
+        ("site", "export", run_id, *options, *output),
+    ):
+        command = [sys.executable, "-m", "fedmatch", *arguments]
+        assert subprocess.run(command, env=environment, capture_output=True, check=False).returncode
+    assert not (tmp_path / "export.h5ad").exists()
+
+    run_previous_command("restore", path, *(options := ("--directory", tmp_path / "restored")))
     run_previous_command("site", "confirm-withdrawals", *options, "--yes")
-    run_previous_command("site", "export", run_id, *options, "--output", tmp_path / "export.h5ad")
-    assert anndata.read_h5ad(tmp_path / "export.h5ad").obs_names.tolist() == expected_names
+    run_previous_command("site", "export", run_id, *options, *output)
+    assert_same_export(anndata.read_h5ad(tmp_path / "export.h5ad"), archive.read_export("withdrawn", "rna"))

@@ -14,6 +14,9 @@ from fedmatch.errors import InputError, PolicyError, UnavailableError
 from fedmatch.protocol.records import RunRequest
 from fedmatch.protocol.spec import SIDES
 from fedmatch.site.export import load_result
+from fedmatch.site.storage.catalog import find_registration
+from fedmatch.site.storage.datasets import open_dataset
+from fedmatch.site.storage.layout import load_layout
 from tests.archives.archive import RELEASES, extract_archive
 from tests.archives.exports import assert_same_export
 from tests.system.commands import run_command, wait_until
@@ -92,13 +95,22 @@ def prepare_datasets(archive):
         )
 
 
+def test_only_a_dataset_with_the_floors_of_0_3_0_gets_a_successor_at_the_start(archive):
+    for side in SIDES:
+        layout = load_layout(archive.get_node_directory(side))
+        datasets = [
+            open_dataset(layout, item.info.digest) for item in find_registration(layout, "cells").list_versions()
+        ]
+        expected = {"0.3.0": [False, True], "0.4.0": [True]}.get(archive.release, [False])
+        assert [dataset.has_strict_floors for dataset in datasets] == expected
+
+
 def test_datasets_prepared_again_serve_new_runs_and_leave_the_old_results(archive, client):
-    if archive.release >= "0.3.0":  # Its datasets serve new runs unchanged.
+    superseded_sides = SIDES if archive.release < "0.3.0" else ()
+    if not superseded_sides:
         status = client.wait_for_run(client.submit_run(*SIDES).run_id, timeout_seconds=TIMEOUT_SECONDS)
         assert status.state == "succeeded", status.reason
     outdated_plan = client.plan_run(*SIDES)
-    # A dataset of 0.3.0 is superseded only if its lineage calls change. The RNA dataset has too few genes for calls.
-    superseded_sides = {"0.3.0": ("protein",), "0.4.0": ()}.get(archive.release, SIDES)
     prepare_datasets(archive)
 
     def is_published(side):

@@ -51,8 +51,8 @@ def test_site_restored_on_another_path_exports_the_same_and_nothing_removed(arch
     entries = list(read_audit_entries(load_layout(directory)))
     shutil.rmtree(directory)
     shutil.rmtree(archive.directory / "sources")
-    output = run_command("restore", tmp_path / "site.zip", "--directory", restored).stdout
-    assert "Releases need the source" in output
+    output = run_command("restore", tmp_path / "site.zip", "--directory", restored).stderr
+    assert "its source cannot be imported" in output
     paths = [tmp_path / "site.zip", restored, *restored.rglob("*")]
     assert {stat.S_IMODE(path.stat().st_mode) for path in paths} == {0o600, 0o700}
     assert_exports_are_restored(archive, restored)

@@ -79,7 +79,7 @@ def test_service_can_delete_the_scratch_directory_of_a_killed_preparation(site, 
 
     monkeypatch.setattr(Path, "rename", list_directories_and_rename)
     paths, donor_column = [Path(site.registration.source)], site.registration.options.donor_column
-    prepare_file(site.directory, "rna", "new", paths, "none", 20, donor_column, thread_count=1)
+    prepare_file(site.directory, "new", paths, "rna", "none", metacell_count=20, donor_column=donor_column)
     assert foreign_directories
     assert (any(foreign_directories), site.list_foreign_paths()) == (False, [])
 

@@ -9,6 +9,7 @@ import pytest
 from fedmatch.deploy.backup import restore_backup
 from fedmatch.errors import InputError
 from fedmatch.site.governance.audit import read_audit_entries
+from fedmatch.site.migration.steps import migrate_site
 from fedmatch.site.storage.layout import load_layout
 from tests.archives.archive import extract_archive
 
@@ -43,10 +44,11 @@ def test_backup_of_format_1_without_a_file_is_reported(archive, tmp_path, patter
         restore_without_member(archive, tmp_path, pattern)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an audit entry without crc32 cannot be verified")
-def test_changed_audit_entry_without_a_checksum_is_not_listed(archive):
+@pytest.mark.parametrize("disk", ["data", "mirror"])
+def test_audit_entry_that_changes_after_the_migration_is_not_listed(archive, disk):
     layout = load_layout(archive.get_node_directory("rna"))
     expected = list(read_audit_entries(layout))
-    for path in layout.data_directory.glob("audit/*.jsonl"):
+    migrate_site(layout)
+    for path in layout.directory.glob(f"{disk}/audit/*.jsonl"):
         path.write_bytes(path.read_bytes().replace(b'"server-1"', b'"server-3"', 1))
-    assert [entry for entry in read_audit_entries(layout) if entry not in expected] == []
+    assert list(read_audit_entries(layout)) == expected

@@ -16,15 +16,24 @@ RESTORE_EPILOG = "Example: fedmatch restore /backups/site.zip --directory site -
 def back_up_node(
     directory: NodeDirectory,
     output_path: Annotated[Path, typer.Option("--output", help="The ZIP file to write.")],
+    includes_cells: Annotated[
+        bool, typer.Option("--include-cells", help="Site: also the values that its unchanged sources can give again.")
+    ] = False,
 ) -> None:
     """Write a node's keys, configuration and stored data to one file. The node may be running."""
     from fedmatch.deploy.backup import write_backup
     from fedmatch.deploy.backup_format import format_names
 
     with warn_if_stalled(directory):
-        manifest = write_backup(directory, output_path)
-    content = "private key and cell-level data, but not its source files" if manifest.role == "site" else "private key"
+        manifest = write_backup(directory, output_path, includes_cells=includes_cells)
+    content = "private key and cell-level data, with all annotations" if manifest.role == "site" else "private key"
     print(f"Wrote {output_path}. It is not encrypted, and holds the {manifest.role}'s {content}.")
+    if manifest.included_cell_count:
+        reason = "" if includes_cells else ", because no unchanged source has them"
+        print(f"It includes the raw values of {manifest.included_cell_count:,} cells{reason}.")
+    if manifest.omitted_sources:
+        print("It omits the raw values of these sources. Back them up too, or pass --include-cells:")
+        print(*(f"  {source}" for source in manifest.omitted_sources), sep="\n")
     if manifest.losses:
         raise FedmatchError(
             f"the node is damaged, so the backup has no intact copy of {format_names(manifest.losses)}; "
@@ -45,13 +54,8 @@ def restore_node(
 ) -> None:
     """Create a node's directory from a backup. Stop the original node before you start the restored one."""
     from fedmatch.deploy.backup import restore_backup
-    from fedmatch.site.storage.catalog import list_all_registrations
-    from fedmatch.site.storage.layout import load_layout
 
     manifest = restore_backup(backup_path, directory, data_directory=data_directory, mirror_directory=mirror_directory)
     print(f"Restored {manifest.role} {manifest.name} in {directory}, as of {manifest.time:%Y-%m-%d %H:%M:%SZ}.")
     if manifest.role == "site":
-        sources = {item.source for item in list_all_registrations(load_layout(directory))}
-        for source in sorted(source for source in sources if isinstance(source, str) and not Path(source).exists()):
-            print(f"Releases need the source {source}, which is not on this machine.")
         print("Start the site before you export or prepare: the servers tell it of later runs and erasures.")

@@ -5,6 +5,7 @@ copy in the data directory is stored once. Source files, logs and temporary file
 """
 
 import filecmp
+import logging
 import os
 import shutil
 import sqlite3
@@ -17,6 +18,7 @@ from pathlib import Path, PurePosixPath
 import msgspec
 from msgspec.structs import replace
 
+from fedmatch.deploy.backup_cells import CellSelection, import_missing_cells, select_cells
 from fedmatch.deploy.backup_format import (
     FORMAT_VERSION,
     MANIFEST_NAME,
@@ -33,6 +35,7 @@ from fedmatch.errors import FedmatchError, InputError, UnavailableError, is_tran
 from fedmatch.pki.identity import Identity, Role
 from fedmatch.pki.signatures import read_identity
 from fedmatch.protocol.versions import compute_digest
+from fedmatch.site.donors.registry import list_withdrawals
 from fedmatch.site.governance.erasure import complete_erasures, count_pending_erasures
 from fedmatch.site.migration.steps import migrate_site
 from fedmatch.site.migration.tombstones import REQUEST_DIRECTORY_NAME
@@ -51,6 +54,7 @@ from fedmatch.storage.ledger_format import CorruptionError, read_format_version,
 from fedmatch.storage.temporary import create_temporary_directory, replace_private_file
 from fedmatch.transport.config import CONFIG_FILE, load_node_config, write_node_config
 
+_LOGGER = logging.getLogger(__name__)
 _MARKER_NAME = "restore.incomplete"
 _COMPLETION_NAME = "restore.complete"
 _FINGERPRINT_MEMBER = "node/catalog/secret.sha256"
@@ -120,14 +124,18 @@ def _list_removed_prefixes(layout: SiteLayout) -> tuple[str, ...]:
     return tuple(f"{kind}/{run_id}" for run_id in run_ids for kind in _RUN_FILE_KINDS)
 
 
-def _add_site_files(archive: zipfile.ZipFile, layout: SiteLayout, losses: list[str]) -> list[str]:
+def _add_site_files(
+    archive: zipfile.ZipFile, layout: SiteLayout, omitted_paths: frozenset[str], losses: list[str]
+) -> list[str]:
     """Return the `mirrored_paths`. The tombstones come last, so that they cover whatever was deleted meanwhile."""
     data, mirror, mirrored_paths = layout.data_directory, layout.mirror_directory, []
     removed_prefixes, readable_paths, unreadable_paths = _list_removed_prefixes(layout), set[str](), set[str]()
 
     def iterate_paths(root: Path) -> Iterator[str]:
         """It is lazy, so that the results are listed after the records that report them have been read."""
-        for path in (path for path in _list_files(root) if not path.startswith(removed_prefixes)):
+        for path in (
+            path for path in _list_files(root) if not (path.startswith(removed_prefixes) or path in omitted_paths)
+        ):
             if _is_readable(root / path):
                 readable_paths.add(path)
                 yield path
@@ -169,8 +177,20 @@ def _read_previous_manifest(path: Path, identity: Identity) -> Manifest | None:
     return previous
 
 
-def write_backup(directory: Path, output_path: Path) -> Manifest:
-    """Write the backup of the node in `directory`. It replaces only its own backup, and none from before a loss."""
+def _complete_erasures_first(layout: SiteLayout) -> None:
+    """A damaged catalog also fails the cleanup of a site that has nothing to erase, which still needs its backup."""
+    try:
+        complete_erasures(layout)
+    except UnavailableError:
+        if list_withdrawals(layout) or count_pending_erasures(layout):
+            raise
+
+
+def write_backup(directory: Path, output_path: Path, *, includes_cells: bool = False) -> Manifest:
+    """Write the backup of the node in `directory`. It replaces only its own backup, and none from before a loss.
+
+    Without `includes_cells`, it lacks the values of the cells whose source is present and unchanged.
+    """
     layout, identity = SiteLayout(directory, config := load_node_config(directory)), read_identity(directory)
     _check_output_path(output_path, layout, identity.role)
     previous = _read_previous_manifest(output_path, identity)
@@ -178,15 +198,18 @@ def write_backup(directory: Path, output_path: Path) -> Manifest:
     if is_site:
         layout = load_readable_layout(directory)
         if layout.disk_error is None:
-            complete_erasures(layout)
+            _complete_erasures_first(layout)
         elif count_pending_erasures(layout):
             raise UnavailableError(f"{layout.disk_error}, so a removal or a withdrawal cannot be completed first")
     losses = list(repair_node(layout, identity.role))
     if is_site and layout.disk_error is None:
-        complete_erasures(layout)  # Only the redaction verifies a dataset whose withdrawal has begun meanwhile.
+        _complete_erasures_first(layout)  # Only the redaction verifies a dataset whose withdrawal has begun meanwhile.
     with ExitStack() as stack:
+        cells = CellSelection()
         if is_site:
             stack.enter_context(lock_datasets(layout))
+            with suppress(FedmatchError, OSError):  # Without a catalog, which is among the losses, nothing is omitted.
+                cells = select_cells(layout, includes_cells)
         path = stack.enter_context(
             replace_output_file(layout, output_path) if is_site else replace_private_file(output_path)
         )
@@ -197,9 +220,12 @@ def write_backup(directory: Path, output_path: Path) -> Manifest:
         # First, because a site writes a result before the record that reports it.
         ledger_path = layout.data_directory / LEDGER_FILE_NAME
         run_count = _add_ledger(archive, ledger_path, output_path.parent) if ledger_path.exists() else 0
-        mirrored_paths = _add_site_files(archive, layout, losses) if is_site else []
+        mirrored_paths = _add_site_files(archive, layout, cells.omitted_paths, losses) if is_site else []
         manifest = Manifest(
             FORMAT_VERSION, *identity, time, config, mirrored_paths, get_checksums(archive), run_count, losses
+        )
+        manifest = replace(
+            manifest, omitted_sources=list(cells.omitted_sources), included_cell_count=cells.included_cell_count
         )
         if previous and (new_losses := list_new_losses(layout, output_path, previous, manifest)):
             raise InputError(
@@ -281,12 +307,19 @@ def restore_backup(
     # A surviving mirror has the records of later runs, whose registrations an intact backup lacks.
     if manifest.format_version == 1 and manifest.role == "site" and not (layout.mirror_directory / "records").exists():
         _check_restored_runs(layout, backup_path)
-    if manifest.role == "site":  # A surviving mirror has the only copy of whatever followed the backup.
-        with suppress(FedmatchError, OSError):  # The serving site repeats the repair, and `check` reports its error.
-            list(repair_site_files(layout))
-        with suppress(FedmatchError, OSError):  # So does every command that needs the registry.
-            migrate_site(layout)
+    if manifest.role == "site":
+        _complete_site(layout)
     return manifest
+
+
+def _complete_site(layout: SiteLayout) -> None:
+    """The serving site repeats each step, and `check` reports what remains."""
+    with suppress(FedmatchError, OSError):  # A surviving mirror has the only copy of whatever followed the backup.
+        list(repair_site_files(layout))
+    with suppress(FedmatchError, OSError):
+        migrate_site(layout)
+        for cause in dict.fromkeys(import_missing_cells(layout)):
+            _LOGGER.warning("%s", cause)
 
 
 def _check_restored_runs(layout: SiteLayout, backup_path: Path) -> None:

@@ -10,7 +10,7 @@ from fedmatch.errors import InputError, is_transient_error
 from fedmatch.pki.identity import CA_FILE, CERTIFICATE_FILE, CRL_FILE, KEY_FILE, Role
 from fedmatch.transport.config import NodeConfig
 
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 MANIFEST_NAME = "backup.json"
 _MAX_LISTED_NAMES = 5
 
@@ -32,6 +32,10 @@ class Manifest(_Header, frozen=True):
     """The number of records in the ledger."""
     losses: list[str] = []
     """What the node had no intact copy of."""
+    omitted_sources: list[str] = []
+    """The sources of the cells whose values the backup leaves out. Versions 1 and 2 have no cells."""
+    included_cell_count: int = 0
+    """The cells whose values it holds."""
 
 
 def format_names(names: list[str]) -> str:

@@ -5,6 +5,7 @@ from contextlib import closing
 from pathlib import Path, PurePosixPath
 from zipfile import BadZipFile
 
+from fedmatch.deploy.backup_cells import import_missing_cells
 from fedmatch.deploy.backup_format import Manifest, get_checksums, open_archive
 from fedmatch.deploy.lost_results import list_incomplete_runs
 from fedmatch.errors import FedmatchError, InputError, PolicyError, UnavailableError
@@ -62,6 +63,7 @@ def _repair_files(layout: SiteLayout, role: Role) -> Iterator[str]:
             load_site_secret(layout)  # This creates it, so that a restored site cannot create a second one.
     except InputError:
         yield "its secret"
+    list(import_missing_cells(layout))  # The repair names what stays missing.
     yield from (f"{damage.kind}/{damage.name}" for damage in repair_site_files(layout) if damage.is_lost)
     yield from (f"the result or a release of run {run_id}" for run_id in list_incomplete_runs(layout))
 

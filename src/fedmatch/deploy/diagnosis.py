@@ -25,14 +25,19 @@ from fedmatch.pki.revocations import read_revocations
 from fedmatch.pki.signatures import read_identity
 from fedmatch.pki.tls import create_client_context
 from fedmatch.protocol import api
+from fedmatch.site.donors.registry import read_registry
 from fedmatch.site.governance.erasure import count_pending_erasures
 from fedmatch.site.governance.inventory import list_dataset_statuses
 from fedmatch.site.governance.policy import Policy, load_policy
 from fedmatch.site.governance.removal import list_runs
-from fedmatch.site.storage.catalog import list_registrations
+from fedmatch.site.governance.withdrawal import OUTDATED_REGISTRY_MESSAGE
+from fedmatch.site.migration.blocks import describe_block
+from fedmatch.site.storage.catalog import list_all_registrations, list_registrations
+from fedmatch.site.storage.cells import get_manifest
 from fedmatch.site.storage.layout import SiteLayout, load_layout
 from fedmatch.site.storage.ownership import check_mirror_owner
-from fedmatch.site.storage.stores import repair_stored_files
+from fedmatch.site.storage.source_check import check_source_is_unchanged
+from fedmatch.site.storage.stores import repair_cell_files, repair_stored_files
 from fedmatch.storage.files import create_directory
 from fedmatch.transport.config import NodeConfig, ServerAddress, load_node_config
 from fedmatch.transport.https import ServerEndpoint
@@ -52,7 +57,7 @@ class Finding(msgspec.Struct, frozen=True):
     is_ok: bool
     detail: str
     is_warning: bool = False
-    """The node works, but a single fault would lose data."""
+    """Runs work, but a single fault would lose data, or some releases fail."""
 
 
 class _BlockedDiskError(Exception):
@@ -203,6 +208,44 @@ def _check_datasets(directory: Path) -> Iterator[Finding]:
         yield Finding("datasets", False, str(error))
 
 
+def _check_cells(directory: Path) -> str:
+    """Verify and repair both copies of the imported cells."""
+    layout, details = load_layout(directory), []
+    damages = list(repair_cell_files(layout))
+    if names := sorted({damage.name.partition("/")[0] for damage in damages if damage.is_lost}):
+        details.append(
+            f"some cells of {', '.join(names)} have no intact copy. A serving site imports them again from an "
+            "unchanged source; otherwise repeat `fedmatch site prepare`, or restore a backup that includes them"
+        )
+    if paths := [path for damage in damages if not damage.is_lost for path in damage.paths]:
+        details.append(f"{len(paths)} file(s), such as {paths[0]}, were missing or damaged and have been repaired")
+    if details:
+        raise InputError("; ".join(details))
+    return "both copies of the imported cells are intact"
+
+
+def _check_sources(directory: Path) -> Iterator[Finding]:
+    """Runs need no source, so these are warnings."""
+    layout = load_layout(directory)
+    with suppress(FedmatchError, OSError):  # An unreadable catalog has its own finding.
+        for registration in list_registrations(layout):
+            try:
+                get_manifest(registration)
+                check_source_is_unchanged(layout, registration)
+            except InputError as error:
+                yield Finding(f"source of {registration.info.name}", True, str(error), is_warning=True)
+
+
+def _check_persons(directory: Path) -> str:
+    layout = load_layout(directory)
+    if (registry := read_registry(layout)).is_outdated:
+        raise InputError(OUTDATED_REGISTRY_MESSAGE)
+    reasons = (describe_block(layout, version.info.digest) for version in list_all_registrations(layout))
+    if details := list(dict.fromkeys(filter(None, reasons))):
+        raise InputError("; ".join(details))
+    return f"{len(registry.person_ids):,} registered, of whom {len(registry.withdrawn_persons):,} have withdrawn"
+
+
 def _check_copies(directory: Path) -> str:
     """Verify and repair the mirrored files other than datasets. A repair is a problem too: a disk may be failing."""
     layout = load_layout(directory)
@@ -214,7 +257,7 @@ def _check_copies(directory: Path) -> str:
     details += (f"every copy of {name} is deleted; restore it from a backup" for name in list_deleted_stores(layout))
     if details:
         raise InputError("; ".join(details))
-    return "every copy of the run records, results, releases, columns, secret, tombstones and audit log is intact"
+    return "every copy of the records, results, releases, columns, secret, persons, tombstones and audit log is intact"
 
 
 def _check_results(directory: Path) -> str:
@@ -282,7 +325,10 @@ def _run_checks(directory: Path, awaited_sites: Sequence[str], timeout_seconds: 
         if storage.is_ok:
             yield from _check_mirror_location(directory)
         yield from _check_datasets(directory)
+        yield _run_check("cells", partial(_check_cells, directory))
+        yield from _check_sources(directory)
         yield _run_check("copies", partial(_check_copies, directory))
+        yield _run_check("persons", partial(_check_persons, directory))
         yield _run_check("results", partial(_check_results, directory))
     if role == "server":
         yield _run_check("storage", partial(_check_server_storage, directory, config))

@@ -15,9 +15,10 @@ from fedmatch.site.export import load_result
 from fedmatch.site.governance.audit import read_audit_entries
 from fedmatch.site.governance.inventory import list_dataset_statuses
 from fedmatch.site.governance.policy import Policy
-from fedmatch.site.governance.withdrawal import resume_withdrawals
 from fedmatch.site.migration.checksums import add_dataset_checksums
-from fedmatch.site.storage.catalog import find_registration, list_all_registrations
+from fedmatch.site.migration.steps import migrate_site
+from fedmatch.site.migration.tombstones import DeferredSearch, UndecidedSearch
+from fedmatch.site.storage.catalog import find_registration
 from fedmatch.site.storage.columns import ColumnStore
 from fedmatch.site.storage.datasets import delete_columns, get_dataset_directories, open_dataset
 from fedmatch.site.storage.layout import load_layout
@@ -28,9 +29,7 @@ from fedmatch.site.storage.runs import RunStorage
 from fedmatch.site.storage.stores import repair_site_files
 from fedmatch.site.storage.tombstones import (
     DatasetRemoval,
-    DeferredSearch,
     RegistrationKey,
-    UndecidedSearch,
     write_tombstone,
 )
 from fedmatch.storage.continuity import has_valid_stamp
@@ -44,6 +43,10 @@ MIRRORED_FILES = [
     "catalog/secret.sha256",
     "secrets/site",
     "withdrawals/*",
+    "persons/*",
+    "withdrawn-persons/*",
+    "cells/cells/*.values",
+    "cells/cells/*.annotations",
     "removed-datasets/*",
     "deferred-searches/*",
     "undecided-searches/*",
@@ -58,7 +61,7 @@ MIRRORED_FILES = [
     "datasets/{digest}/cell_order.npy",
     "datasets/{digest}/linkable_values.npy",
 ]
-CACHE_FILES = ["_labels-*", "_compared-*", "verified-source"]
+CACHE_FILES = ["_labels-*", "_compared-*"]
 
 
 class Site:
@@ -93,12 +96,11 @@ class Site:
 @pytest.fixture(scope="module")
 def site(tmp_path_factory):
     site = Site(tmp_path_factory.mktemp("bit-flips"))
-    for registration in list_all_registrations(site.layout):
-        add_dataset_checksums(site.layout, registration.info.digest)
+    migrate_site(site.layout)
     delete_columns(site.layout, site.digest)
     for tombstone in (
         DatasetRemoval((RegistrationKey("other", "0" * 64, 0.0),)),
-        DeferredSearch("donor-9", "donor", "other", "0" * 64, is_related=False),
+        DeferredSearch("donor-9", "other", "0" * 64, is_related=False),
         UndecidedSearch("donor-9", "cohort", "other", "0" * 64, "its source is missing", (1, 2)),
     ):
         write_tombstone(site.layout, tombstone)
@@ -152,12 +154,12 @@ def test_damaged_checkpoint_is_read_from_the_other_copy(site, disk):
 
 def test_damaged_request_of_a_withdrawal_is_reported_and_blocks_exports(tmp_path):
     site, content = Site(tmp_path), b'["cells","donor-1","donor",""]'
-    site.layout.pending_withdrawal_directory.mkdir(exist_ok=True)
-    (path := site.layout.pending_withdrawal_directory / compute_digest(content)).write_bytes(content)
+    (directory := site.layout.directory / "pending-withdrawals").mkdir(exist_ok=True)
+    (path := directory / compute_digest(content)).write_bytes(content)
     flip_bit(path, content.index(b"1"))
     with pytest.raises(FedmatchError, match="is damaged"):
-        resume_withdrawals(site.layout)
-    with pytest.raises(UnavailableError, match="has not yet searched"):
+        migrate_site(site.layout)
+    with pytest.raises(UnavailableError, match="is incomplete"):
         site.read_outputs()
 
 
@@ -202,7 +204,7 @@ def test_migration_keeps_the_intact_one_of_two_manifests_without_a_checksum(site
     content, prefix = paths[0].read_bytes(), prefix.format(gene=site.source_gene).encode()
     flip_bit(paths[copy_index], content.index(prefix) + len(prefix))
     assert not old_site.is_dataset_intact()
-    assert old_site.read_outputs() == site.expected
     add_dataset_checksums(old_site.layout, site.digest)
     assert [path.read_bytes() for path in paths] == [append_checksum(content)] * 2
+    migrate_site(old_site.layout)
     assert old_site.read_outputs() == site.expected

@@ -18,6 +18,7 @@ from fedmatch.site.commands.prepare import register_dataset, restore_dataset
 from fedmatch.site.governance.policy import Policy
 from fedmatch.site.governance.prepare_command import format_prepare_command
 from fedmatch.site.migration.checksums import add_dataset_checksums
+from fedmatch.site.migration.steps import migrate_site
 from fedmatch.site.storage.catalog import find_registration
 from fedmatch.site.storage.columns import ColumnStore
 from fedmatch.site.storage.datasets import open_dataset
@@ -100,17 +101,18 @@ def test_table_of_the_previous_release_is_prepared_again_after_it_gained_a_numer
     scores = np.random.default_rng(0).random(len(rows))
     Path(registration.source).write_text("\n".join([f"{header},XQ7", *map("{},{}".format, rows, scores), ""]))
     for root in layout.dataset_roots:
-        shutil.rmtree(root)
-    restore_dataset(layout, registration, thread_count=1)
+        shutil.rmtree(root / registration.info.digest)
+    migrate_site(layout)
     assert open_dataset(layout, registration.info.digest).cell_count == len(rows)
 
 
 def test_dataset_of_version_1_releases_although_its_donor_column_has_a_placeholder(archive):
     layout = load_layout(archive.get_node_directory("rna"))
-    registration = find_registration(layout, "cells")
-    cells = anndata.read_h5ad(registration.source)
+    cells = anndata.read_h5ad(path := find_registration(layout, "cells").source)
     cells.obs["donor"] = np.where(np.arange(len(cells)) % 50, cells.obs["donor"].astype(str), "unassigned")
-    cells.write_h5ad(registration.source)
+    cells.write_h5ad(path)
+    migrate_site(layout)
+    registration = find_registration(layout, "cells")
     dataset = apply_donor_floor(layout, open_dataset(layout, registration.info.digest), 3)
     assert DatasetSender(layout, registration, dataset).label_column("label").values
 

@@ -78,6 +78,8 @@ def _find_obstacle(layout: SiteLayout, registration: Registration, policy: Polic
     dataset = open_dataset(layout, info.digest)
     if (format_version := registration.dataset_format_version) < FORMAT_VERSION:
         return f"it has format version {format_version}, which serves only its finished runs; {command}"
+    if dataset.has_weak_floors:
+        return f"it has the weaker donor floor of release 0.3.0; restart the site, or {command}"
     try:
         policy.get_rules(info.name).check_floors(dataset.floors.min_cell_count, dataset.floors.min_donor_count)
     except PolicyError as error:

@@ -31,7 +31,11 @@ def find_dataset_person(layout: SiteLayout, name: str, value: str) -> DonorId:
     """Return the person who has the id `value` in the newest version of the dataset `name` that has it."""
     registry, normal_form = read_registry(layout), DonorId.create("", value).normal_form
     if not (attributions := registry.list_attributions(name)):
-        find_registration(layout, name)
+        if find_registration(layout, name).options.donor_column:
+            raise InputError(
+                f"an earlier release prepared dataset {name}, and its donors cannot be read; put its source back, or "
+                "restore its files from a backup"
+            )
         raise InputError(f"dataset {name} was prepared without donors; name its column with --donor-column")
     for attribution in reversed(attributions):
         donors = {donor.id.normal_form: donor for donor in attribution.donors.values()}

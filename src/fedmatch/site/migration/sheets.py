@@ -59,7 +59,7 @@ def erase_withdrawn_rows(layout: SiteLayout) -> None:
     def list_edits() -> list[Registration]:
         return [edited for item in list_registrations(layout) if (edited := _erase_rows(layout, item)) != item]
 
-    if list_edits():
+    if list_withdrawals(layout) and list_edits():
         with lock_datasets(layout):
             for registration in list_edits():
                 write_registration(layout, registration)

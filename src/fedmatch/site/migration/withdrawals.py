@@ -80,10 +80,13 @@ def enter_old_withdrawals(layout: SiteLayout) -> bool:
 
 def complete_deferred_searches(layout: SiteLayout) -> None:
     """Call it once the readable datasets have been attributed and compared."""
+    attributed_digests = {digest for _, digest in read_registry(layout).attributions}
     for tombstone_id, search in list_due_searches(layout).items():
         with suppress(DamagedDatasetError):
-            open_dataset(layout, search.digest)
-            if search.is_related:
+            if search.digest not in attributed_digests:
+                open_dataset(layout, search.digest)
                 person = create_id(search.dataset_name, search.donor)
-                add_suspicions(layout, [Suspicion(person, None, search.dataset_name, search.digest)])
+                add_suspicions(
+                    layout, [Suspicion(person, None, search.dataset_name, search.digest)] * search.is_related
+                )
             mark_search_complete(layout, tombstone_id)

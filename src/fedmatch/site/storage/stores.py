@@ -76,7 +76,7 @@ def _repair_dataset_files(layout: SiteLayout, digest: str, directories: list[Pat
             yield Damage("datasets", f"{digest}/{status.name}", paths, is_lost=not status.content)
 
 
-def _repair_cell_files(layout: SiteLayout) -> Iterator[Damage]:
+def repair_cell_files(layout: SiteLayout) -> Iterator[Damage]:
     store = create_cell_store(layout)
     for name in sorted(list_referenced_names(list_all_registrations(layout))):
         if (status := store.repair_file(name)).content and status.damaged_paths:
@@ -88,7 +88,7 @@ def _repair_cell_files(layout: SiteLayout) -> Iterator[Damage]:
 def repair_site_files(layout: SiteLayout) -> Iterator[Damage]:
     """Like `repair_stored_files`, and also for the registered datasets and cells. Call it without `lock_datasets`."""
     yield from repair_stored_files(layout)
-    yield from _repair_cell_files(layout)
+    yield from repair_cell_files(layout)
     for digest in sorted({registration.info.digest for registration in list_all_registrations(layout)}):
         directories = get_dataset_directories(layout, digest)
         if not is_awaiting_redaction(layout, digest):
