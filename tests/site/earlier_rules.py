@@ -2,9 +2,10 @@
 
 from unittest.mock import patch
 
+from fedmatch.datasets.preparation import prepare
 from fedmatch.datasets.preparation.prepare import prepare_dataset
 from fedmatch.datasets.preparation.rules import Rules
-from fedmatch.site.commands import prepare
+from fedmatch.site.commands import prepare as prepare_command
 
 
 def use_earlier_rules():
@@ -13,7 +14,7 @@ def use_earlier_rules():
     def prepare_earlier_dataset(*arguments, **options):
         return prepare_dataset(*arguments, **options | {"expected_digest": "0" * 64})
 
-    return patch.object(prepare, "prepare_dataset", prepare_earlier_dataset)
+    return patch.object(prepare_command, "prepare_dataset", prepare_earlier_dataset)
 
 
 def use_rules_of_0_4():

@@ -27,6 +27,7 @@ def _raise_floors(layout: "SiteLayout", registration: "Registration") -> "Prepar
         rules = load_policy(layout.policy_path).get_rules(registration.info.name)
         options = replace(
             options,
+            mixes_lineages=rules.mix_lineages and max(options.min_metacell_donors, rules.min_metacell_donors) > 1,
             min_metacell_size=max(options.min_metacell_size, rules.min_metacell_size),
             min_metacell_donors=max(
                 options.min_metacell_donors, rules.min_metacell_donors if options.donor_column else 1
