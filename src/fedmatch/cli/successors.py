@@ -17,7 +17,7 @@ if TYPE_CHECKING:
 
 
 def _raise_floors(layout: "SiteLayout", registration: "Registration") -> "PrepareOptions":
-    """Return the options of `registration` with the floors that the policy has since raised."""
+    """Return the options of `registration` with the floors that the policy has since raised, and its mixing."""
     from msgspec.structs import replace
 
     from fedmatch.site.governance.policy import load_policy
@@ -27,12 +27,12 @@ def _raise_floors(layout: "SiteLayout", registration: "Registration") -> "Prepar
         rules = load_policy(layout.policy_path).get_rules(registration.info.name)
         options = replace(
             options,
-            mixes_lineages=rules.mix_lineages and max(options.min_metacell_donors, rules.min_metacell_donors) > 1,
             min_metacell_size=max(options.min_metacell_size, rules.min_metacell_size),
             min_metacell_donors=max(
                 options.min_metacell_donors, rules.min_metacell_donors if options.donor_column else 1
             ),
         )
+        options = replace(options, mixes_lineages=rules.mix_lineages and options.min_metacell_donors > 1)
     return options
 
 

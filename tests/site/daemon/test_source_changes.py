@@ -13,7 +13,6 @@ import psutil
 import pytest
 from msgspec.structs import replace
 
-from fedmatch.datasets.sources.anndata_files import AnnDataFile
 from fedmatch.protocol import messages
 from fedmatch.protocol.spec import CellFilter
 from fedmatch.site.daemon import release_jobs
@@ -37,6 +36,11 @@ def edit_columns(path, **columns):
     cells.write_h5ad(path)
 
 
+def import_columns(sites, path, **columns):
+    edit_columns(path, **columns)
+    sites.rna.prepare_dataset("cells")
+
+
 def swap_labels(table):
     return table["label"].astype(str).replace({"B naive": "CD4 naive", "CD4 naive": "B naive"})
 
@@ -51,7 +55,7 @@ def test_abandoned_transfer_does_not_answer_one_after_a_correction(sites, source
         patch.setattr(release_jobs, "_WAIT_SECONDS", 0.001)
         sites.call(sites.rna.releases.handle_message(sites.request_key("labels", "label"), "server-1"))
     wait_for_jobs(sites)
-    edit_columns(source_path, label=lambda table: "corrected " + table["label"].astype(str))
+    import_columns(sites, source_path, label=lambda table: "corrected " + table["label"].astype(str))
     assert sites.deliver_release("labels", "label") is None
     labels = load_result(sites.protein.layout.directory, sites.archive.run_ids["succeeded"]).obs["match_label"]
     assert set(labels.dropna().str.partition(" ")[0]) == {"corrected"}
@@ -63,23 +67,32 @@ def test_refusal_of_an_abandoned_filter_does_not_outlast_a_correction(sites, sou
         patch.setattr(release_jobs, "_WAIT_SECONDS", 0.001)
         sites.rna.send_message(messages.Open(sites.create_run(rna_where=cell_filter)))
     wait_for_jobs(sites)
-    edit_columns(source_path, added=lambda table: table["label"])
+    import_columns(sites, source_path, added=lambda table: table["label"])
     assert sites.rna.open_run(sites.create_run(rna_where=cell_filter)) is None
 
 
-def test_new_run_gets_no_stored_cells_unless_the_source_confirms_them(sites, source_path, tmp_path):
+def test_edit_of_the_source_refuses_labels_and_new_filtered_runs_but_no_genes(sites, source_path, tmp_path):
     def open_new_run():
         rejection = sites.rna.open_run(sites.create_run(rna_where=FILTER))
         return rejection and rejection.kind
 
-    assert open_new_run() is None
+    sites.rna.prepare_dataset("cells")  # The next import would supersede the floors of release 0.3.0.
+    assert open_new_run() is sites.deliver_release("labels", "label") is None
     edit_columns(source_path, label=swap_labels)
     with h5py.File(source_path, "r+"):
-        assert open_new_run() in ("unavailable", "refused")
+        assert open_new_run() == "refused"
+    rejection = sites.deliver_release("labels", "label")
+    assert rejection.kind == "failed" and "site prepare" in rejection.reason and str(tmp_path) not in rejection.reason
+    assert (
+        sites.deliver_release("genes", find_registration(sites.rna.layout, "cells").manifest.feature_names[-1]) is None
+    )
     shutil.move(source_path, tmp_path / "moved.h5ad")
-    assert open_new_run() == "refused"
+    assert open_new_run() is None
     shutil.move(tmp_path / "moved.h5ad", source_path)
     assert open_new_run() == "refused"
+    sites.rna.prepare_dataset("cells")
+    assert open_new_run() == "refused"  # The filter now selects other cells.
+    assert sites.deliver_release("labels", "label") is None
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a paused copy cannot be told from a truncated file")
@@ -92,15 +105,19 @@ def test_filtered_run_waits_for_a_paused_copy_of_its_source(sites, source_path):
 
 def test_filter_of_the_previous_release_still_refuses_an_edit(sites, source_path):
     cell_filter = sites.read_record("filtered").request.spec.rna_where
+    info = find_registration(sites.rna.layout, "cells").info
     edit_columns(source_path, gaps=lambda table: np.where(table["label"] == "B naive", cell_filter.values[0], "other"))
-    assert sites.rna.open_run(sites.create_run(rna_where=cell_filter)).kind == "refused"
+    sites.rna.prepare_dataset("cells")
+    job = release_jobs.FilterJob("cells", info.digest, cell_filter)
+    assert "has been edited" in compute_output(sites.rna.layout.directory, job).result.reason
 
 
 def test_admitted_run_keeps_its_cells_through_an_edit_and_the_loss_of_a_disk(sites, source_path):
+    sites.rna.prepare_dataset("cells")
     record = sites.create_run(rna_where=FILTER)
     assert sites.rna.open_run(record) is None
     expected = sites.rna.host._get_selection(record)[0]
-    edit_columns(source_path, label=swap_labels)
+    import_columns(sites, source_path, label=swap_labels)
     shutil.rmtree(sites.rna.layout.data_directory)
     sites.start_site("rna")
     assert sites.rna.open_run(record) is None
@@ -109,11 +126,11 @@ def test_admitted_run_keeps_its_cells_through_an_edit_and_the_loss_of_a_disk(sit
 
 def test_new_run_selects_metacells_by_their_current_labels_and_an_earlier_run_keeps_its_own(sites, source_path):
     cell_filter, values = CellFilter("mixed", ("a",)), np.random.default_rng(0).choice(["a", "b", "c"], 2000)
-    edit_columns(source_path, mixed=values)
+    import_columns(sites, source_path, mixed=values)
     earlier = sites.create_run(rna_where=cell_filter)
     assert sites.rna.open_run(earlier) is None
     earlier_mask = sites.rna.host._get_selection(earlier)[1]
-    edit_columns(source_path, mixed=np.char.replace(values, "c", "b"), copy=lambda table: table["mixed"])
+    import_columns(sites, source_path, mixed=np.char.replace(values, "c", "b"), copy=lambda table: table["mixed"])
     later, reference = (sites.create_run(rna_where=CellFilter(column, ("a",))) for column in ("mixed", "copy"))
     assert sites.rna.open_run(later) is sites.rna.open_run(reference) is None
     masks = [sites.rna.host._get_selection(record)[1].tolist() for record in (earlier, later, reference)]
@@ -134,19 +151,15 @@ def test_stopped_worker_is_killed_and_frees_its_queue(sites, monkeypatch):
         patch.setattr(release_jobs, "_MIN_STALL_TIMEOUT_SECONDS", 1.0)
         patch.setattr(asyncio, "create_subprocess_exec", create_stopped_process)
         rejection = sites.deliver_release("labels", "label")
-    assert (rejection.kind, rejection.reason) == ("unavailable", "reading the source has stalled for 1 s")
+    assert (rejection.kind, rejection.reason) == ("unavailable", "reading the cells has stalled for 1 s")
     assert sites.call(workers[0].wait()) < 0
     assert sites.deliver_release("labels", "label") is None
 
 
-def test_full_temporary_disk_makes_a_filter_wait(sites, monkeypatch):
-    def fail_creation(*arguments, **options):
-        raise OSError(errno.ENOSPC, "No space left on device")
-
-    job = release_jobs.FilterJob(
-        "cells", find_registration(sites.rna.layout, "cells").info.digest, CellFilter("x", ("y",))
-    )
-    monkeypatch.setattr(AnnDataFile, "load_matrix", fail_creation)
+def test_lost_cells_make_a_filter_wait(sites):
+    job = release_jobs.FilterJob("cells", find_registration(sites.rna.layout, "cells").info.digest, FILTER)
+    for root in sites.rna.layout.cell_roots:
+        shutil.rmtree(root)
     assert compute_output(sites.rna.layout.directory, job).result.kind == "unavailable"
 
 

@@ -19,15 +19,14 @@ def test_dataset_with_earlier_lineage_calls_is_superseded_under_its_name(shared_
     assert [item.info.digest for item in register_source().predecessors] == [earlier.info.digest]
 
 
-def test_dataset_with_earlier_floors_keeps_its_digest_under_its_name(tmp_path):
+def test_dataset_with_earlier_floors_is_superseded_and_both_versions_are_restorable(tmp_path):
     site, cohort = Site(tmp_path), create_cohort()
     with use_earlier_rules():
         earlier = site.prepare_cells("blood", cohort, min_metacell_donors=3)
     restore_dataset(site.layout, earlier, thread_count=1)
     later = site.prepare_source("blood", site.write_source("moved", cohort), min_metacell_donors=3)
-    assert (later.info.digest, later.source) == (earlier.info.digest, str(tmp_path / "moved.h5ad"))
+    assert [item.info for item in later.predecessors] == [earlier.info] and later.info.digest != earlier.info.digest
     with pytest.raises(InputError, match="use another name"):
         site.prepare_cells("blood", cohort, min_metacell_donors=3, metacell_count=50)
-    strict = site.prepare_cells("other", cohort, min_metacell_donors=3)
-    assert strict.info.digest != earlier.info.digest
-    restore_dataset(site.layout, strict, thread_count=1)
+    for version in later.list_versions():
+        restore_dataset(site.layout, version, thread_count=1)

@@ -17,6 +17,7 @@ from fedmatch.protocol.spec import CellFilter
 from fedmatch.releases.interfaces import ReleaseError
 from fedmatch.releases.kinds import KINDS
 from fedmatch.site.commands.prepare import register_dataset
+from fedmatch.site.migration.steps import load_migrated_layout
 from fedmatch.site.storage.catalog import list_registrations
 from fedmatch.site.storage.columns import ColumnStore
 from fedmatch.site.storage.datasets import delete_columns, open_dataset
@@ -148,7 +149,7 @@ def test_dry_run_stores_no_labels(site):
 
 
 def test_dataset_of_version_1_releases_under_the_donor_floor_of_its_first_release(archive):
-    layout = load_layout(archive.get_node_directory("rna"))
+    layout = load_migrated_layout(archive.get_node_directory("rna"))
     (registration,) = list_registrations(layout)
     dataset = open_dataset(layout, registration.info.digest)
     assert dataset.floors.min_donor_count < 5
