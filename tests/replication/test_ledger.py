@@ -319,12 +319,9 @@ def test_corrupt_cursor_skips_no_record(open_ledger, tmp_path):
     assert ledger.read_cursor("peer") == Cursor()
 
 
-_NO_SEQUENCE_MARK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.3.0 stored no last_sequence")
-
-
 @pytest.mark.parametrize("is_restarted", [True, False])
-@pytest.mark.parametrize("has_sequence", [True, pytest.param(False, marks=_NO_SEQUENCE_MARK)])
-def test_old_database_under_a_newer_wal_file_skips_no_record(open_ledger, tmp_path, is_restarted, has_sequence):
+@pytest.mark.parametrize("is_earlier_format", [False, True])
+def test_old_database_under_a_newer_wal_file_skips_no_record(open_ledger, tmp_path, is_restarted, is_earlier_format):
     source, ledger, records = open_ledger("source"), open_ledger(), [create_run(0), create_run(1)]
     directory, copy_directory = tmp_path / "ledger", tmp_path / "copy"
     source.store_records(records[:1])
@@ -338,9 +335,9 @@ def test_old_database_under_a_newer_wal_file_skips_no_record(open_ledger, tmp_pa
     else:
         execute_sql(directory, "PRAGMA wal_checkpoint(TRUNCATE)")
     ledger.store_setting("other", 1)  # The WAL file now has the page with the cursor, and none with a record.
-    if not has_sequence:
-        execute_sql(directory, "DELETE FROM settings WHERE name = 'last_sequence'")
     shutil.copy(directory / f"{LEDGER_FILE_NAME}-wal", copy_directory)
+    for statement in ("DROP TABLE totals", "PRAGMA user_version = 3") if is_earlier_format else ():
+        execute_sql(copy_directory, statement)
     restored = open_ledger("copy")
     with suppress(LedgerError):
         restored.list_sites()
@@ -368,7 +365,6 @@ def test_old_database_under_a_wal_file_with_commits_lists_every_run(open_ledger,
     assert listed_rows == [(record.run_id,) for record in records]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rebuilt ledger restarts its sequence numbers")
 def test_old_database_under_the_wal_file_of_a_rebuilt_ledger_skips_no_record(open_ledger, tmp_path):
     source, old_ledger, rebuilt_ledger = open_ledger("source"), open_ledger("copy"), open_ledger("rebuilt")
     records = [create_run(0, commits=COMMITS), create_run(1)]
@@ -386,6 +382,29 @@ def test_old_database_under_the_wal_file_of_a_rebuilt_ledger_skips_no_record(ope
         restored.list_sites()
     pull_records(source, restored)
     assert restored.list_unsettled_records() == records
+
+
+def test_kill_repeats_no_pull(open_ledger, tmp_path):
+    source, ledger = open_ledger("source"), open_ledger()
+    source.store_records([create_run(0), create_run(1)])
+    pull_records(source, ledger)
+    source.store_records([changed := create_run(1, commits=COMMITS)])
+    shutil.copytree(tmp_path / "ledger", tmp_path / "killed")
+    assert pull_records(source, open_ledger("killed")) == [changed]
+
+
+def test_reader_creates_no_ledger_and_writes_none(open_ledger, tmp_path):
+    reader = open_ledger(is_owner=False)
+    assert (reader.read_record("0" * 24), reader.read_setting("name", int), list(tmp_path.iterdir())) == (
+        None,
+        None,
+        [],
+    )
+    open_ledger().store_records([record := create_run(0)])
+    for ledger in (reader, open_ledger(is_owner=False)):
+        with pytest.raises(LedgerError, match="readonly"):
+            ledger.store_records([create_run(1)])
+        assert ledger.list_unsettled_records() == [record]
 
 
 def test_quarantine_during_a_pull_does_not_skip_the_earlier_records(open_ledger, tmp_path):

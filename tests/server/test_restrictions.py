@@ -7,10 +7,14 @@ from msgspec.structs import replace
 
 from fedmatch.deploy.backup import restore_backup, write_backup
 from fedmatch.errors import InputError, PolicyError, UnavailableError
+from fedmatch.protocol.restrictions import (
+    RegistrationSupersession,
+    encode_restriction,
+)
 from fedmatch.protocol.spec import SIDES
 from fedmatch.site.export import load_result
 from fedmatch.site.governance.policy import load_policy, write_policy
-from fedmatch.site.governance.restriction_keys import Kind, create_dataset_restriction
+from fedmatch.site.governance.restriction_keys import create_dataset_restriction
 from fedmatch.site.storage.catalog import list_registrations
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.restores import is_restored
@@ -113,7 +117,7 @@ def test_restored_site_with_its_own_mirror_needs_no_steward_after_a_restart_of_i
 
 def test_restored_site_releases_nothing_from_a_replaced_source(cluster, layout, tmp_path):
     run_id = complete_run(cluster).run_id
-    key = create_dataset_restriction(Kind.SUPERSESSION, list_registrations(layout)[0].key).encode_key()
+    key = encode_restriction(create_dataset_restriction(RegistrationSupersession, list_registrations(layout)[0].key))
     write_backup(layout.directory, tmp_path / "site.zip")
     source = shutil.copy(list_registrations(layout)[0].source, tmp_path / "corrected.h5ad")
     prepare_dataset(cluster, "rna", "T,NK,B,myeloid", source)

@@ -14,7 +14,7 @@ from fedmatch.pki.identity import Identity
 from fedmatch.pki.tls import create_client_context
 from fedmatch.transport.config import ServerAddress
 from fedmatch.transport.connection import LinkOptions
-from fedmatch.transport.endpoints import accept, dial, get_request_identity, start_listener
+from fedmatch.transport.endpoints import accept, dial, get_request_identity, read_body, start_listener
 from fedmatch.transport.https import ServerEndpoint
 
 TEST_TIMEOUT_SECONDS = 60
@@ -91,7 +91,7 @@ class Consortium:
         async def serve_post(request):
             self.request_count += 1
             identity = get_request_identity(request, "researcher")
-            return web.Response(body=identity.name.encode() + await request.read())
+            return web.Response(body=identity.name.encode() + await read_body(request))
 
         application = web.Application()
         application.add_routes([web.get("/link", serve_link), web.post("/post", serve_post)])

@@ -37,3 +37,34 @@ async def test_reconnection_verifies_the_identity_before_it_sends(consortium):
     assert consortium.request_count == 1
     async with consortium.listen():
         assert await post_request(endpoint) == (200, b"researcher-1")
+
+
+async def read_until_closed(consortium, request):
+    context = create_client_context(consortium.researcher)
+    reader, writer = await asyncio.open_connection("127.0.0.1", consortium.port, ssl=context)
+    writer.write(request)
+    try:
+        return await reader.read()
+    finally:
+        writer.close()
+
+
+@pytest.mark.parametrize("request_count", [0, 1])
+@run_async
+async def test_server_closes_an_idle_connection(consortium, monkeypatch, request_count):
+    monkeypatch.setattr("fedmatch.transport.endpoints._IDLE_SECONDS", 0.5)
+    async with consortium.listen(), consortium.connect() as link:
+        request = b"POST /post HTTP/1.1\r\nHost: server\r\nContent-Length: 0\r\n\r\n" * request_count
+        assert (await read_until_closed(consortium, request)).count(b"200 OK") == request_count
+        assert not link.is_closed
+
+
+@run_async
+async def test_server_stops_waiting_for_a_body(consortium, monkeypatch):
+    monkeypatch.setattr("fedmatch.transport.endpoints._BODY_SECONDS", 0.1)
+    async with consortium.listen():
+        context = create_client_context(consortium.researcher)
+        reader, writer = await asyncio.open_connection("127.0.0.1", consortium.port, ssl=context)
+        writer.write(b"POST /post HTTP/1.1\r\nHost: server\r\nContent-Length: 2\r\n\r\n1")
+        assert b"503" in await reader.readline()
+        writer.close()

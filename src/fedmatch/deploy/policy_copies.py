@@ -11,7 +11,6 @@ from fedmatch.site.daemon.restrictions import (
     read_policy_restriction,
     select_newest_policies,
 )
-from fedmatch.site.governance.restriction_keys import Kind, decode_key
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.transport.servers import ServerPool
 
@@ -23,13 +22,13 @@ class OutdatedPolicyError(PolicyError):
 def has_unconfirmed_policy_edit(layout: SiteLayout) -> bool:
     """Return whether too few servers confirm the last edit of the policy, or raise `OutdatedPolicyError`."""
     servers, site_key = ServerPool(layout.directory), get_site_key(read_identity(layout.directory).name)
-    request = messages.Withdrawals(frozenset())
+    request = messages.Withdrawals()
     replies = servers.broadcast_to_holders(site_key, request, messages.Withdrawals, messages.WITHDRAWALS_PATH)
-    reported = {decode_key(key) for reply in replies.values() for key in reply.restrictions}
+    reported = {item for reply in replies.values() for item in reply.restrictions}
     own, subject = read_policy_restriction(layout), compute_policy_subject(layout)
-    newest = select_newest_policies(own, [item for item in reported if item.kind == Kind.POLICY])
+    newest = select_newest_policies(own, reported)
     if current := next((item for item in newest if item.subject == subject), None):
-        outdated_servers = {name for name, reply in replies.items() if current.encode_key() not in reply.restrictions}
+        outdated_servers = {name for name, reply in replies.items() if current not in reply.restrictions}
         return not has_majority(replies.keys() - outdated_servers, servers.members.placement.get_holders(site_key))
     if own not in newest:
         raise OutdatedPolicyError(OUTDATED_POLICY_MESSAGE)

@@ -4,8 +4,9 @@ from typing import Annotated, Literal
 
 import msgspec
 
-from fedmatch.protocol.messages import Catalog, Cursor, DatasetInfo, Level, Membership, Message, Page, WithdrawalKey
+from fedmatch.protocol.messages import Catalog, Cursor, DatasetInfo, Level, Membership, Message, Page
 from fedmatch.protocol.records import Name, RunId, RunRecord, Signed, TerminalState
+from fedmatch.protocol.restrictions import WithdrawalKey
 from fedmatch.protocol.text import escape_text
 
 API_PATH = "/v1/api"
@@ -201,6 +202,8 @@ class RunList(msgspec.Struct, frozen=True):
     """By run id, the datasets of each listed run of another researcher."""
     replying_sites: frozenset[str] = frozenset()
     """For a client of release 0.4.0: like `current_sites`, but at any level."""
+    unlisted_sites: frozenset[str] = frozenset()
+    """Retired sites whose catalog the server has lost, so that it omits runs of other researchers."""
     uncertain_run_ids: set[str] = set()
     """The runs whose status a client of release 0.4.0 has to read."""
     copy_sites: dict[str, frozenset[str]] | None = None
@@ -276,14 +279,17 @@ class ReadMovedRecords(Message, frozen=True):
     version: int
     cursor: Cursor
     known_sites: frozenset[Name]
+    accepts_typed_records: bool = False
+    """False from release 0.4.0."""
 
 
 class MovedRecords(msgspec.Struct, frozen=True):
-    """The last page comes with every withdrawal, and with the catalogs of the sites that the reader does not know."""
+    """The last page comes with the catalogs of the sites that the reader does not know."""
 
     page: Page
     catalogs: dict[Name, Catalog] = {}
     withdrawals: dict[Name, frozenset[WithdrawalKey]] = {}
+    """From and to release 0.4.0, instead of `Page.typed_records`: all withdrawals and encoded restrictions."""
     withdrawal_sites: frozenset[str] = frozenset()
     """The sites of which the source has lost no withdrawal."""
 

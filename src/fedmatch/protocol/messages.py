@@ -14,7 +14,15 @@ from typing import Annotated, Literal
 import msgspec
 
 from fedmatch.protocol.records import MAX_ROUND_COUNT, Digest, Name, Outcome, RunId, RunRecord, Signed
+from fedmatch.protocol.restrictions import (
+    Restriction,
+    WithdrawalKey,
+    decode_restriction,
+    encode_restriction,
+    merge_restrictions,
+)
 from fedmatch.protocol.spec import ALGORITHM_VERSION, Parameters, RoundReport, Side
+from fedmatch.protocol.typed_records import TypedRecord
 from fedmatch.protocol.versions import compute_digest
 
 MAX_MESSAGE_BYTES = 128 << 20
@@ -25,8 +33,8 @@ RECORD_PATH = "/v1/record"
 """A site's command posts `GetRecord` there, for a run of that site."""
 WITHDRAWALS_PATH = "/v1/withdrawals"
 MAX_WITHDRAWAL_COUNT = 100_000
-RESTRICTION_PREFIX = "0" * 63
-"""The start of the `dataset_digest` of each key in `Withdrawals.restrictions`."""
+MAX_WITHDRAWALS_BYTES = 3 * 140 * MAX_WITHDRAWAL_COUNT
+"""Of a `Withdrawals`, which has three collections whose encoded elements are smaller than 140 bytes."""
 
 
 class NodeVersion(msgspec.Struct, frozen=True, order=True):
@@ -246,6 +254,8 @@ class Page(Message, frozen=True):
     """False from a site that has yet to offer the records which a change of servers has moved."""
     catalog_version: int = 0
     """From a server: that of the site's catalog which it holds."""
+    typed_records: Annotated[tuple[TypedRecord, ...], msgspec.Meta(max_length=PAGE_RECORD_COUNT)] = ()
+    """Between servers. A site exchanges its own with `Withdrawals`."""
 
 
 class Membership(Message, frozen=True):
@@ -264,20 +274,30 @@ class Membership(Message, frozen=True):
         return msgspec.msgpack.encode(("membership", *fields), order="deterministic")
 
 
-class WithdrawalKey(msgspec.Struct, frozen=True, order=True, array_like=True):
-    dataset_digest: Digest
-    token: Digest
-    """As in `SiteNotice`."""
+_MAX_LENGTH = msgspec.Meta(max_length=MAX_WITHDRAWAL_COUNT)
 
 
 class Withdrawals(Message, frozen=True):
-    """A site's withdrawals. The server stores them, and replies with all that it holds for the site."""
+    """A site's withdrawals and restrictions. The server stores them, and replies with all that it holds of the site."""
 
-    keys: Annotated[frozenset[WithdrawalKey], msgspec.Meta(max_length=MAX_WITHDRAWAL_COUNT)]
+    keys: Annotated[frozenset[WithdrawalKey], _MAX_LENGTH] = frozenset()
     is_complete: bool | None = None
     """From a server: whether it can tell that it has lost none."""
-    restrictions: Annotated[frozenset[WithdrawalKey], msgspec.Meta(max_length=MAX_WITHDRAWAL_COUNT)] = frozenset()
-    """The site's removals, supersessions and policy edits."""
+    restrictions: Annotated[frozenset[Restriction], _MAX_LENGTH] = msgspec.field(
+        default=frozenset(), name="typed_restrictions"
+    )
+    encoded_restrictions: Annotated[frozenset[WithdrawalKey], _MAX_LENGTH] = msgspec.field(
+        default=frozenset(), name="restrictions"
+    )
+    """The same for release 0.4.0. Either field is filled from the other."""
+
+    def __post_init__(self) -> None:
+        if not self.encoded_restrictions:
+            encoded = frozenset(map(encode_restriction, self.restrictions))
+            msgspec.structs.force_setattr(self, "encoded_restrictions", encoded)
+        elif not self.restrictions:
+            decoded = merge_restrictions(filter(None, map(decode_restriction, self.encoded_restrictions)))
+            msgspec.structs.force_setattr(self, "restrictions", decoded)
 
 
 class RecordsChanged(Message, frozen=True):

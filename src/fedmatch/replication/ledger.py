@@ -1,4 +1,4 @@
-"""The durable store of run records that servers and sites keep."""
+"""The durable store of run records and typed records that servers and sites keep."""
 
 import asyncio
 import logging
@@ -6,27 +6,32 @@ import sqlite3
 import threading
 import uuid
 import zlib
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import closing, contextmanager
+from itertools import islice
 from pathlib import Path
 from typing import TypeVar
 
 import msgspec
 
 from fedmatch.errors import InputError, UnavailableError
-from fedmatch.protocol.messages import PAGE_RECORD_COUNT, Catalog, Cursor, Page, WithdrawalKey
+from fedmatch.protocol.messages import PAGE_RECORD_COUNT, Catalog, Cursor, Page
 from fedmatch.protocol.records import RunRecord, merge_records
+from fedmatch.protocol.typed_records import Record, TypedRecord
 from fedmatch.replication.ledger_format import (
     FORMAT_VERSION,
     LAST_SEQUENCE,
-    SEQUENCE_SETTING,
     VERSION_SETTING,
     CorruptionError,
+    advance_sequence,
     decode_record,
     encode_record,
     is_corruption,
+    merge_typed_record,
     migrate_database,
     read_format_version,
+    replace_row,
+    select_typed_records,
     verify_checksum,
     verify_database,
     verify_write_version,
@@ -40,6 +45,10 @@ LEDGER_FILE_NAME = "ledger.sqlite"
 
 _LOGGER = logging.getLogger(__name__)
 _CHANGES = "SELECT sequence, run_id FROM runs WHERE sequence > ?1 AND ?2 IS NULL ORDER BY sequence"
+_ALL_CHANGES = (
+    "SELECT sequence, run_id FROM runs WHERE sequence > ?1 AND ?2 IS NULL UNION ALL"
+    " SELECT sequence, NULL FROM typed_records WHERE sequence > ?1 ORDER BY sequence"
+)
 _SITE_CHANGES = (
     "SELECT sequence, run_id FROM runs WHERE protein_site = ?2 AND sequence > ?1 UNION ALL"
     " SELECT sequence, run_id FROM runs WHERE rna_site = ?2 AND sequence > ?1 ORDER BY sequence"
@@ -49,6 +58,7 @@ _PAGE_ROW_COUNT = 4000
 _RETRY_SECONDS = 0.5
 _DATABASE_ERRORS = sqlite3.Error, OSError, UnicodeDecodeError, CorruptionError
 _Result = TypeVar("_Result")
+_Record = TypeVar("_Record", bound=Record)
 
 
 class LedgerError(UnavailableError):
@@ -90,9 +100,25 @@ class Ledger:
                 _LOGGER.error("%s", error)
                 await asyncio.sleep(_RETRY_SECONDS)
 
+    def _open_for_reading(self) -> sqlite3.Connection:
+        """A ledger that its owner has yet to create is empty. A reader's queries fit every format version."""
+        if self._path.exists():
+            uri = f"{self._path.absolute().as_uri()}?mode=ro"
+            self._database = database = sqlite3.connect(uri, uri=True, check_same_thread=False)
+            database.text_factory = bytes.decode
+            if read_format_version(database):
+                return database
+            self.close()
+        self._database = database = sqlite3.connect(":memory:", check_same_thread=False)
+        migrate_database(database, 0)
+        database.execute("PRAGMA query_only = ON")
+        return database
+
     def _open_database(self) -> sqlite3.Connection:
+        if not self._is_owner:
+            return self._open_for_reading()
         create_directory(self._path.parent)
-        is_first_open = self._is_owner and not self._epoch
+        is_first_open = not self._epoch
         if is_first_open and self._path.exists():
             verify_write_version(self._path)
         self._database = database = sqlite3.connect(self._path, check_same_thread=False)
@@ -102,17 +128,15 @@ class Ledger:
         if version and is_first_open:
             verify_database(database, version)
         database.executescript("PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;")
-        # The owner may still be a process of the earlier release, and a reader's queries fit every version.
-        if version == 0 or (version < FORMAT_VERSION and self._is_owner):
+        if version < FORMAT_VERSION:
             if version == 0:
                 invalidate_stamp(self._path.parent)
             migrate_database(database, version)
             sync_path(self._path.parent)
-        if self._is_owner:
-            self._epoch = uuid.uuid4().hex
-            with database:
-                database.execute(f"INSERT INTO epochs (epoch, start) VALUES (?, {LAST_SEQUENCE})", (self._epoch,))
-                _replace_setting(database, VERSION_SETTING, FORMAT_VERSION)
+        self._epoch = uuid.uuid4().hex
+        with database:
+            database.execute(f"INSERT INTO epochs (epoch, start) VALUES (?, {LAST_SEQUENCE})", (self._epoch,))
+            _replace_setting(database, VERSION_SETTING, FORMAT_VERSION)
         return database
 
     def _quarantine_database(self) -> None:
@@ -207,15 +231,27 @@ class Ledger:
             return _select_setting(database, f"cursors/{peer}", Cursor) or Cursor()
 
     def read_page(self, cursor: Cursor, site: str | None, is_selected: Callable[[str], bool] = bool) -> Page:
-        """Return the records that changed after `cursor`: those of `site`, or of any, whose run id `is_selected`."""
+        """Return the runs that changed after `cursor`: those of `site`, or of any, whose run id `is_selected`."""
+        return self._read_page(_SITE_CHANGES if site else _CHANGES, cursor, site, is_selected)
+
+    def read_changes(self, cursor: Cursor, is_selected: Callable[[str], bool]) -> Page:
+        """Return the records of all types that changed after `cursor`, and whose placement key `is_selected`."""
+        return self._read_page(_ALL_CHANGES, cursor, None, is_selected)
+
+    def _read_page(self, query: str, cursor: Cursor, site: str | None, is_selected: Callable[[str], bool]) -> Page:
         with self._open_transaction() as database:
-            sequence = _resolve_cursor(database, cursor)
-            records, row_count = list[RunRecord](), 0
-            with closing(database.execute(_SITE_CHANGES if site else _CHANGES, (sequence, site))) as rows:
-                while len(records) < PAGE_RECORD_COUNT and row_count < _PAGE_ROW_COUNT and (row := rows.fetchone()):
-                    (sequence, run_id), row_count = row, row_count + 1
-                    records += _select_records(database, "sequence = ?", sequence) if is_selected(run_id) else []
-            return Page(tuple(records), Cursor(self._epoch, sequence), is_last=row is None)
+            sequence, runs, others = _resolve_cursor(database, cursor), list[RunRecord](), list[TypedRecord]()
+            with closing(database.execute(query, (sequence, site))) as rows:
+                for sequence, run_id in islice(rows, _PAGE_ROW_COUNT):
+                    if run_id is None:
+                        (record,) = select_typed_records(database, "sequence = ?", sequence)
+                        others += [record] if is_selected(record.placement_key) else []
+                    elif is_selected(run_id):
+                        runs += _select_records(database, "sequence = ?", sequence)
+                    if len(runs) + len(others) == PAGE_RECORD_COUNT:
+                        break
+                is_last = rows.fetchone() is None
+            return Page(tuple(runs), Cursor(self._epoch, sequence), is_last, typed_records=tuple(others))
 
     def select_pulled(self, queries: Sequence[tuple[str, str]], cursors: Mapping[str, Cursor]) -> list[tuple[str, str]]:
         """Return each run id and peer of `queries` whose cursor has passed the run's last change."""
@@ -260,21 +296,24 @@ class Ledger:
         with self._open_transaction() as database:
             return frozenset(site for (site,) in database.execute(query))
 
-    def list_withdrawal_sites(self) -> list[str]:
+    def has_other_run(self, site: str, researcher: str, min_sort_time: float) -> bool:
+        """Return whether `site` has a listed run of anyone but `researcher` from `min_sort_time` on."""
+        query = (
+            "SELECT 1 FROM listings JOIN runs USING (run_id) WHERE researcher != ?1 AND listings.submitted_at >= ?2"
+            " AND ?3 IN (protein_site, rna_site) LIMIT 1"
+        )
         with self._open_transaction() as database:
-            rows = database.execute(
-                "SELECT name FROM settings WHERE name LIKE 'withdrawals/%' OR name LIKE 'restrictions/%'"
-            )
-            return [name.partition("/")[2] for (name,) in rows]
+            return bool(database.execute(query, (researcher, min_sort_time, site)).fetchone())
 
-    def merge_withdrawals(self, site: str, keys: frozenset[WithdrawalKey], kind: str) -> frozenset[WithdrawalKey]:
-        """Add `keys` to the withdrawals or the restrictions of `site`, as `kind` says, and return all of them."""
-        name = f"{kind}/{site}"
+    def merge_records(self, records: Iterable[TypedRecord]) -> bool:
+        """Merge `records` in one durable transaction, and return whether any stored record has changed."""
         with self._open_transaction() as database:
-            stored = _select_setting(database, name, frozenset[WithdrawalKey]) or frozenset()
-            if not keys <= stored:
-                _replace_setting(database, name, stored | keys)
-        return stored | keys
+            return sum(merge_typed_record(database, record) for record in records) > 0
+
+    def list_records(self, record_type: type[_Record], key_prefix: str = "") -> list[_Record]:
+        with self._open_transaction() as database:
+            records = select_typed_records(database, "key GLOB ?", f"{record_type.__name__}/{key_prefix}*")
+        return [record for record in records if isinstance(record, record_type)]
 
 
 def _resolve_cursor(database: sqlite3.Connection, cursor: Cursor) -> int:
@@ -299,10 +338,9 @@ def _select_setting(database: sqlite3.Connection, name: str, value_type: type[_R
 
 
 def _replace_setting(database: sqlite3.Connection, name: str, value: object) -> None:
-    (last_sequence,) = database.execute(f"SELECT {LAST_SEQUENCE}").fetchone()
-    for row_name, row_value in ((name, value), (SEQUENCE_SETTING, last_sequence)):
-        data = msgspec.msgpack.encode(row_value)
-        database.execute("REPLACE INTO settings VALUES (?, ?, ?)", (row_name, zlib.crc32(data), data))
+    data = msgspec.msgpack.encode(value)
+    database.execute("REPLACE INTO settings VALUES (?, ?, ?)", (name, zlib.crc32(data), data))
+    advance_sequence(database)
 
 
 def _select_records(database: sqlite3.Connection, condition: str, *parameters: object) -> list[RunRecord]:
@@ -319,7 +357,5 @@ def _select_record(database: sqlite3.Connection, run_id: str) -> RunRecord | Non
 
 def _replace_record(database: sqlite3.Connection, record: RunRecord) -> None:
     flags = (record.is_settled, record.tombstone is not None, record.has_result)
-    database.execute(
-        "REPLACE INTO runs VALUES (NULL, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
-        (record.run_id, *record.request.sites, record.sort_time, *flags, *encode_record(record)),
-    )
+    columns = (record.run_id, *record.request.sites, record.sort_time, *flags, *encode_record(record))
+    replace_row(database, "runs", "run_id", *columns)

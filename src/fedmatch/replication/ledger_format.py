@@ -1,14 +1,19 @@
 """The ledger's tables, their migrations, and the checks that tell a damaged file from one of another version."""
 
+import re
 import sqlite3
 import zlib
 from contextlib import closing
 from pathlib import Path
+from typing import Any
 
 import msgspec
 
 from fedmatch.errors import InputError
+from fedmatch.pki.identity import NAME_PATTERN
 from fedmatch.protocol.records import RunRecord
+from fedmatch.protocol.restrictions import WithdrawalKey, decode_restriction
+from fedmatch.protocol.typed_records import SiteRestriction, SiteWithdrawal, TypedRecord
 from fedmatch.replication.listings import update_listing
 
 MIGRATIONS = (
@@ -52,18 +57,35 @@ MIGRATIONS = (
     CREATE INDEX IF NOT EXISTS listings_by_researcher ON listings (researcher, submitted_at, run_id);
     CREATE INDEX IF NOT EXISTS listings_by_datasets ON listings (protein_key, rna_key, submitted_at, run_id);
     """,
+    # Nothing shows whether an earlier ledger matches its WAL file, so it and its peers pull everything once more.
+    """
+    DELETE FROM epochs;
+    DELETE FROM settings WHERE name GLOB 'cursors/*' OR name IN ('last_sequence', 'mirror_merged_time');
+    CREATE TABLE IF NOT EXISTS typed_records (
+        sequence INTEGER PRIMARY KEY,
+        key TEXT NOT NULL UNIQUE,  -- The type's name, a slash and `Record.key`.
+        checksum INTEGER NOT NULL,
+        record BLOB NOT NULL
+    );
+    CREATE TABLE IF NOT EXISTS totals (
+        sequence INTEGER NOT NULL,  -- The last one of `runs`, `typed_records` and the writes of `settings`.
+        total INTEGER NOT NULL  -- `sequence`, plus the sequence and the checksum of every record.
+    );
+    DELETE FROM totals;
+    INSERT INTO totals
+        SELECT coalesce(max(sequence), 0), coalesce(max(sequence) + sum(sequence + checksum), 0) FROM runs;
+    """,
 )
 """Script i turns format version i into i + 1. Append a script to change the tables; a new ledger runs them all."""
 
 FORMAT_VERSION = len(MIGRATIONS)
 VERSION_SETTING = "format_version"
 """A second copy of the version in the header, which has no checksum. A migration deletes it."""
-SEQUENCE_SETTING = "last_sequence"
-"""The value of `LAST_SEQUENCE` at the last write of a setting, such as a cursor. Release 0.3.0 stored none."""
-LAST_SEQUENCE = "(SELECT coalesce(max(sequence), 0) FROM runs)"
+LAST_SEQUENCE = "(SELECT sequence FROM totals)"
 _MAX_FORMAT_VERSION = 0xFFFF
 """Any larger value is a corrupt header."""
 _DECODER = msgspec.msgpack.Decoder(RunRecord)
+_TYPED_DECODER: msgspec.msgpack.Decoder[TypedRecord] = msgspec.msgpack.Decoder(TypedRecord)
 _MAX_RECENT_RECORD_COUNT = 256
 _recent_records: dict[int, tuple[bytes, RunRecord]] = {}
 """By checksum. Every round reads the record that the previous one has written, at a site three times."""
@@ -91,7 +113,8 @@ def read_format_version(database: sqlite3.Connection) -> int:
     """Return the format version, which is 0 for a new database. Raise `InputError` if a later release wrote it."""
     (version,) = database.execute("PRAGMA user_version").fetchone()
     # The next version is always taken for a later release's, because a refusal, unlike a quarantine, changes nothing.
-    if not 0 <= version <= _MAX_FORMAT_VERSION or (version > FORMAT_VERSION + 1 and _has_current_content(database)):
+    is_unexpected = version == 0 or version > FORMAT_VERSION + 1
+    if not 0 <= version <= _MAX_FORMAT_VERSION or (is_unexpected and _has_current_content(database)):
         raise CorruptionError(f"the database header has the format version {version}")
     if version > FORMAT_VERSION:
         raise InputError(
@@ -109,6 +132,50 @@ def migrate_database(database: sqlite3.Connection, version: int) -> None:
         database.execute("DELETE FROM settings WHERE name = ?", (VERSION_SETTING,))
         for row in database.execute("SELECT checksum, record FROM runs") if version < 3 else ():
             update_listing(database, None, decode_record(*row))
+        _move_withdrawals(database)
+
+
+def _move_withdrawals(database: sqlite3.Connection) -> None:
+    """Format 3 has one setting for the withdrawals of each site, and one for its encoded restrictions."""
+    condition = "name GLOB 'withdrawals/*' OR name GLOB 'restrictions/*'"
+    for name, data in database.execute(f"SELECT name, value FROM settings WHERE {condition}").fetchall():
+        kind, _, site = name.partition("/")
+        for key in msgspec.msgpack.decode(data, type=set[WithdrawalKey]) if re.fullmatch(NAME_PATTERN, site) else ():
+            if kind == "withdrawals":
+                merge_typed_record(database, SiteWithdrawal(site, key))
+            elif restriction := decode_restriction(key):
+                merge_typed_record(database, SiteRestriction(site, restriction))
+    database.execute(f"DELETE FROM settings WHERE {condition}")
+
+
+def advance_sequence(database: sqlite3.Connection) -> None:
+    """Every transaction writes the page of `totals`, so that every WAL file has it."""
+    database.execute("UPDATE totals SET sequence = sequence + 1, total = total + 1")
+
+
+def replace_row(database: sqlite3.Connection, table: str, key_column: str, *values: object) -> None:
+    """Store a record under a new sequence number. `values` start with its key, and end with its checksum and data."""
+    previous = f"coalesce((SELECT sequence + checksum FROM {table} WHERE {key_column} = ?), 0)"
+    update = f"UPDATE totals SET sequence = sequence + 1, total = total + sequence + 2 + ? - {previous}"
+    database.execute(update, (values[-2], values[0]))
+    database.execute(f"REPLACE INTO {table} VALUES ({LAST_SEQUENCE}{', ?' * len(values)})", values)
+
+
+def select_typed_records(database: sqlite3.Connection, condition: str, *parameters: object) -> list[TypedRecord]:
+    rows = database.execute(f"SELECT checksum, record FROM typed_records WHERE {condition}", parameters).fetchall()
+    for checksum, data in rows:
+        verify_checksum(checksum, data)
+    return [_TYPED_DECODER.decode(data) for _, data in rows]
+
+
+def merge_typed_record(database: sqlite3.Connection, received: TypedRecord) -> bool:
+    """Return whether the stored record has changed."""
+    key = f"{type(received).__name__}/{received.key}"
+    stored: Any = next(iter(select_typed_records(database, "key = ?", key)), None)
+    if is_changed := (merged := stored.merge(received) if stored else received) != stored:
+        data = msgspec.msgpack.encode(merged)
+        replace_row(database, "typed_records", "key", key, zlib.crc32(data), data)
+    return bool(is_changed)
 
 
 def verify_write_version(path: Path) -> None:
@@ -149,14 +216,17 @@ def verify_database(database: sqlite3.Connection, version: int) -> None:
     verify_tables(database, version)
     if database.execute("PRAGMA integrity_check(1)").fetchone() != ("ok",):
         raise CorruptionError("the database fails its integrity check")
-    for checksum, data in database.execute("SELECT checksum, record FROM runs"):
+    total = last_sequence = 0
+    for table in ("runs", "typed_records")[: 1 + (version >= 4)]:
+        for sequence, checksum, data in database.execute(f"SELECT sequence, checksum, record FROM {table}"):
+            verify_checksum(checksum, data)
+            total, last_sequence = total + sequence + checksum, max(last_sequence, sequence)
+    for checksum, data in database.execute("SELECT checksum, value FROM settings") if version >= 3 else ():
         verify_checksum(checksum, data)
-    query = f"SELECT name, checksum, value, {LAST_SEQUENCE} FROM settings"
-    for name, checksum, data, last_sequence in database.execute(query) if version >= 3 else ():
-        verify_checksum(checksum, data)
-        # SQLite applies a WAL file also to an older copy of its database, and the cursors would then skip records.
-        if name == SEQUENCE_SETTING and msgspec.msgpack.decode(data) > last_sequence:
-            raise CorruptionError("the settings are newer than the run records")
+    # SQLite applies a WAL file also to another copy of its database, and the cursors would then skip records.
+    query = "SELECT total - sequence, sequence >= ? FROM totals"
+    if version >= 4 and database.execute(query, (last_sequence,)).fetchall() != [(total, True)]:
+        raise CorruptionError("the run records differ from those that the last transaction has left")
     query = "SELECT run_id FROM runs WHERE NOT is_removed EXCEPT SELECT run_id FROM listings"
     if version >= 3 and database.execute(query).fetchone():
         raise CorruptionError("the table listings lacks a run that is not removed")
@@ -164,7 +234,7 @@ def verify_database(database: sqlite3.Connection, version: int) -> None:
 
 def verify_checksum(checksum: int, data: bytes) -> None:
     if not isinstance(data, bytes) or zlib.crc32(data) != checksum:
-        raise CorruptionError("a run record does not match its checksum")
+        raise CorruptionError("a run record or another entry does not match its checksum")
 
 
 def _cache_record(checksum: int, data: bytes, record: RunRecord) -> RunRecord:

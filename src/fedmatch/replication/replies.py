@@ -176,6 +176,12 @@ def _describe_group_gap(run_lists: Mapping[str, RunList], sites: frozenset[str],
         return f"none of {absent_servers} has answered"
     if not sites:
         return "no site has reported its runs since the servers started"
+    unlisted_sites = {site for reply in replies for site in reply.unlisted_sites}
+    if unlisted_sites := unlisted_sites.difference(*(reply.catalogs for reply in replies)):
+        return (
+            f"the servers have lost the policy of the retired site {min(unlisted_sites)}, and omit the runs of other "
+            "researchers with it; restore a server's backup, start the site once, or have those runs removed"
+        )
     pulled_sets = (reply.caught_up_sites for reply in replies)
     pulled_sites = frozenset() if absent_servers else sites.intersection(*pulled_sets)
     if pulled_sites == sites:

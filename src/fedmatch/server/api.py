@@ -17,7 +17,7 @@ from fedmatch.server.responses import create_response
 from fedmatch.server.scheduler import Scheduler
 from fedmatch.server.waits import SITE_REPLY_SECONDS
 from fedmatch.server.writes import RunWriter
-from fedmatch.transport.endpoints import get_request_identity
+from fedmatch.transport.endpoints import get_request_identity, read_body
 
 _REQUESTS_PER_ITERATION = 16
 """Further requests wait for the next iteration of the event loop, so that heartbeats and rounds pass in between."""
@@ -35,7 +35,7 @@ class ResearcherApi:
 
     async def handle_request(self, request: web.Request) -> web.Response:
         researcher = get_request_identity(request, "researcher")
-        body = await request.read()
+        body = await read_body(request)
         async with self._request_starts:
             await asyncio.sleep(0)
 

@@ -45,11 +45,13 @@ class ListReader:
         transitive_sites = self._select_transitive_sites(pulled_sites)
         run_list = await self._list_statuses(researcher, request)
         is_truncated = len(run_list.statuses) >= request.count and not request.include_unfinished
-        removed_run_ids = await self._runs.worker.call(
-            self._runs.ledger.list_removed_run_ids,
-            run_list.get_sort_time(run_list.statuses[-1]) if is_truncated else 0.0,
-            api.MAX_LIST_COUNT,
-        )
+        ledger, min_time = self._runs.ledger, run_list.get_sort_time(run_list.statuses[-1]) if is_truncated else 0.0
+        removed_run_ids = await self._runs.worker.call(ledger.list_removed_run_ids, min_time, api.MAX_LIST_COUNT)
+        unlisted_sites = [
+            site
+            for site in retired_sites.difference(catalogs)
+            if await self._runs.worker.call(ledger.has_other_run, site, researcher, min_time)
+        ]
         self._catch_up.check_epoch(epoch)
         return replace(
             run_list,
@@ -63,6 +65,7 @@ class ListReader:
             servers=placement.servers if self._members.list_configured_servers() else frozenset(),
             catalogs={site: create_catalog_view(catalog, researcher) for site, catalog in self._sites.catalogs.items()},
             replying_sites=frozenset(pulls),
+            unlisted_sites=frozenset(unlisted_sites),
         )
 
     async def _pull_sites(self, sites: Collection[str], timeout_seconds: float) -> dict[str, messages.Page | None]:

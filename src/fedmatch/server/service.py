@@ -20,11 +20,10 @@ from fedmatch.server.scheduler import Scheduler
 from fedmatch.server.transfers import MembershipApi
 from fedmatch.transport.config import load_node_config
 from fedmatch.transport.connection import LinkOptions
-from fedmatch.transport.endpoints import accept, get_request_identity, start_listener
+from fedmatch.transport.endpoints import accept, get_request_identity, read_body, start_listener
 from fedmatch.transport.membership import MembershipStore
 
 _LOGGER = logging.getLogger(__name__)
-_MAX_WITHDRAWALS_BYTES = 140 * messages.MAX_WITHDRAWAL_COUNT
 _SITE_LINK = LinkOptions(messages.SiteToServer, messages.MAX_MESSAGE_BYTES, heartbeat_seconds=1.0)
 _SHARD_LINK = LinkOptions(messages.ShardToServer, messages.MAX_MESSAGE_BYTES, heartbeat_seconds=1.0)
 
@@ -57,12 +56,12 @@ async def serve_server(directory: Path) -> None:
 
     async def store_withdrawals(request: web.Request) -> web.Response:
         site = get_request_identity(request, "site").name
-        body = await request.clone(client_max_size=_MAX_WITHDRAWALS_BYTES).read()
+        body = await read_body(request.clone(client_max_size=messages.MAX_WITHDRAWALS_BYTES))
         decode = msgspec.msgpack.Decoder(messages.Withdrawals).decode
         return await create_response(lambda: scheduler.sites.merge_withdrawals(site, decode(body)))
 
     async def send_record(request: web.Request) -> web.Response:
-        site, body = get_request_identity(request, "site").name, await request.read()
+        site, body = get_request_identity(request, "site").name, await read_body(request)
         decode = msgspec.msgpack.Decoder(api.GetRecord).decode
         return await create_response(lambda: researcher_api.reader.read_site_record(site, decode(body)))
 

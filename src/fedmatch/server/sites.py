@@ -16,11 +16,12 @@ from fedmatch.protocol import messages
 from fedmatch.protocol.ownership import select_owner
 from fedmatch.protocol.records import RunRecord, merge_records
 from fedmatch.protocol.spec import ALGORITHM_VERSION
+from fedmatch.protocol.typed_records import TypedRecord
 from fedmatch.replication.ledger import LedgerError
 from fedmatch.replication.puller import RecordPuller
 from fedmatch.replication.server_state import ServerCatchUp
 from fedmatch.replication.verifier import RecordVerifier
-from fedmatch.replication.withdrawals import merge_withdrawals, select_restrictions
+from fedmatch.replication.withdrawals import create_site_records, merge_withdrawals
 from fedmatch.server.members import Members
 from fedmatch.server.runs import RunTable
 from fedmatch.server.waits import CATCH_UP_SECONDS
@@ -271,11 +272,13 @@ class SiteRegistry:
             link.connection.notify(messages.RecordsChanged())
 
     async def merge_withdrawals(self, site: str, message: messages.Withdrawals) -> messages.Withdrawals:
-        arguments = self._members.directory, self._runs.ledger, site, message.keys | message.restrictions
         is_complete = site in self.catch_up.withdrawal_sites
-        keys = await self._runs.worker.call(merge_withdrawals, *arguments)
-        restrictions = select_restrictions(keys)
-        return messages.Withdrawals(keys - restrictions, is_complete, restrictions)
+        return replace(await self.store_site_records(site, create_site_records(site, message)), is_complete=is_complete)
+
+    async def store_site_records(self, site: str, records: Sequence[TypedRecord]) -> messages.Withdrawals:
+        return await self._runs.worker.call(
+            merge_withdrawals, self._members.directory, self._runs.ledger, site, records
+        )
 
     async def _handle_message(self, link: SiteLink, message: messages.SiteToServer) -> messages.ServerToSite | None:
         site = link.connection.peer.name

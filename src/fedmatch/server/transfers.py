@@ -1,6 +1,7 @@
 """The servers' side of a change of servers. The operator's command, in `deploy/servers.py`, directs every step."""
 
 import asyncio
+from collections import defaultdict
 from pathlib import Path
 
 import msgspec
@@ -9,19 +10,32 @@ from msgspec.structs import replace
 
 from fedmatch.errors import InputError
 from fedmatch.protocol import api
-from fedmatch.protocol.messages import Page, Withdrawals
+from fedmatch.protocol.messages import Page
 from fedmatch.protocol.placement import get_site_key
+from fedmatch.protocol.restrictions import decode_restriction
+from fedmatch.protocol.typed_records import SiteRestriction, SiteWithdrawal, TypedRecord
 from fedmatch.replication.quorum import intersects_majorities
 from fedmatch.replication.verifier import RecordVerifier
 from fedmatch.replication.withdrawals import read_withdrawals
 from fedmatch.server.responses import create_response
 from fedmatch.server.scheduler import Scheduler
-from fedmatch.transport.endpoints import get_request_identity
+from fedmatch.transport.endpoints import get_request_identity, read_body
 from fedmatch.transport.membership import MembershipStore
 from fedmatch.transport.servers import ServerPool
 
 _DECODER = msgspec.msgpack.Decoder(api.MembershipRequest)
 _READ_SECONDS = 20.0
+
+
+def _group_site_records(moved: api.MovedRecords) -> dict[str, list[TypedRecord]]:
+    groups = defaultdict[str, list[TypedRecord]](list)
+    for record in moved.page.typed_records:
+        groups[record.site].append(record)
+    for site, keys in moved.withdrawals.items():
+        for key in keys:
+            restriction = decode_restriction(key)
+            groups[site].append(SiteRestriction(site, restriction) if restriction else SiteWithdrawal(site, key))
+    return groups
 
 
 class MembershipApi:
@@ -33,7 +47,7 @@ class MembershipApi:
         """For each membership version and source, the sites whose withdrawals it had in full when they were copied."""
 
     async def handle_request(self, request: web.Request) -> web.Response:
-        sender, body = get_request_identity(request, "researcher", "server"), await request.read()
+        sender, body = get_request_identity(request, "researcher", "server"), await read_body(request)
 
         async def dispatch_request() -> object:
             match message := _DECODER.decode(body):
@@ -56,32 +70,41 @@ class MembershipApi:
 
     async def _read_records(self, target: str, request: api.ReadMovedRecords) -> api.MovedRecords:
         self._check_change(request.version)
-        placement, ledger = self._members.placement, self._runs.ledger
-        is_caught_up = self._sites.catch_up.history.peers >= self._sites.catch_up.known_sites
-        page = await self._runs.worker.call(
-            ledger.read_page, request.cursor, None, lambda run_id: target in placement.get_copy_targets(run_id)
-        )
-        moved = api.MovedRecords(replace(page, is_caught_up=is_caught_up))
-        if not page.is_last:
-            return moved
+        catch_up, placement, ledger = self._sites.catch_up, self._members.placement, self._runs.ledger
+        is_caught_up = catch_up.history.peers >= catch_up.known_sites
+
+        async def read_page() -> Page:
+            page = await self._runs.worker.call(
+                ledger.read_changes, request.cursor, lambda key: target in placement.get_copy_targets(key)
+            )
+            return replace(page, is_caught_up=is_caught_up)
+
+        if not (page := await read_page()).is_last:
+            return api.MovedRecords(page)
         catalogs = {site: catalog for site, catalog in self._sites.catalogs.items() if site not in request.known_sites}
-        withdrawal_sites = self._sites.catch_up.previous_withdrawal_sites
+        withdrawal_sites = catch_up.previous_withdrawal_sites
+        # This also adds to the ledger what only the node directory holds, so the page is read again.
         withdrawals = await self._runs.worker.call(read_withdrawals, self._directory, ledger)
-        return replace(moved, catalogs=catalogs, withdrawals=withdrawals, withdrawal_sites=withdrawal_sites)
+        if not request.accepts_typed_records:
+            keys = {site: message.keys | message.encoded_restrictions for site, message in withdrawals.items()}
+            return api.MovedRecords(page, catalogs, keys, withdrawal_sites)
+        page = await read_page()
+        sites = (site for site in withdrawal_sites if target in placement.get_copy_targets(get_site_key(site)))
+        return api.MovedRecords(page, catalogs, withdrawal_sites=frozenset(sites if page.is_last else ()))
 
     async def _copy_records(self, request: api.CopyRecords) -> Page:
         """Store one page of the records that this server gains from `request.source`; return it without them."""
         self._check_change(request.version)
         moved = await asyncio.to_thread(self._fetch_records, request, frozenset(self._sites.links))
         await self._runs.store_records(moved.page.records)
-        for site, keys in moved.withdrawals.items():
-            await self._sites.merge_withdrawals(site, Withdrawals(keys))
+        for site, records in _group_site_records(moved).items():
+            await self._sites.store_site_records(site, records)
         for site, catalog in moved.catalogs.items():
             if site not in self._sites.catalogs or catalog.version > self._sites.catalogs[site].version:
                 await self._sites.store_catalog(site, catalog)
         self._check_change(request.version)
         self._sites.catch_up.withdrawal_sites.update(self._count_source(request, moved.withdrawal_sites))
-        return replace(moved.page, records=())
+        return replace(moved.page, records=(), typed_records=())
 
     def _count_source(self, request: api.CopyRecords, sites: frozenset[str]) -> list[str]:
         """Return those of `sites` whose withdrawals have been copied from a read quorum of their earlier holders."""
@@ -96,7 +119,7 @@ class MembershipApi:
         return list(filter(has_quorum, sites))
 
     def _fetch_records(self, request: api.CopyRecords, known_sites: frozenset[str]) -> api.MovedRecords:
-        read = api.ReadMovedRecords(request.version, request.cursor, known_sites)
+        read = api.ReadMovedRecords(request.version, request.cursor, known_sites, accepts_typed_records=True)
         servers = ServerPool(self._directory, self._store)
         moved = servers.post_request(request.source, read, api.MovedRecords, _READ_SECONDS, api.MEMBERSHIP_PATH)
         for record in moved.page.records:

@@ -34,6 +34,9 @@ _TCP_NOTSENT_LOWAT = 25
 _MAX_UNSENT_BYTES = 64 << 10
 _LISTEN_BACKLOG = 2048
 _SHUTDOWN_TIMEOUT_SECONDS = 0.1
+_IDLE_SECONDS = 60.0
+"""An HTTP connection without a request is closed after this time. A client stops reusing it after 20 s."""
+_BODY_SECONDS, _MIN_BODY_BYTES_PER_SECOND = 30.0, 100_000
 _MIN_BACKOFF_SECONDS = 0.05
 _MAX_BACKOFF_SECONDS = 2.0
 # aiohttp refuses a message whose size equals max_msg_size. Without autoclose and autoping the reader never writes.
@@ -84,7 +87,13 @@ async def start_listener(directory: Path, application: web.Application, host: st
     context = credentials.server_context
     context.sni_callback = select_context
     logger.addFilter(_redact_malformed_request)
-    runner = web.AppRunner(application, access_log=None, logger=logger, shutdown_timeout=_SHUTDOWN_TIMEOUT_SECONDS)
+    runner = web.AppRunner(
+        application,
+        access_log=None,
+        logger=logger,
+        keepalive_timeout=_IDLE_SECONDS,
+        shutdown_timeout=_SHUTDOWN_TIMEOUT_SECONDS,
+    )
     await runner.setup()
     try:
         await web.TCPSite(runner, host, port, ssl_context=context, backlog=_LISTEN_BACKLOG).start()
@@ -117,6 +126,16 @@ def get_request_identity(request: web.Request, *roles: Role) -> Identity:
         logger.warning("refused a request: %s", rejection)
         raise web.HTTPForbidden(text=rejection)
     return certificate.identity
+
+
+async def read_body(request: web.Request) -> bytes:
+    """Raise HTTP 503 if the sender stalls, so that a vanished client does not keep its handler and its buffer."""
+    byte_count = min(request.content_length or 0, request.client_max_size)
+    try:
+        async with asyncio.timeout(_BODY_SECONDS + byte_count / _MIN_BODY_BYTES_PER_SECOND):
+            return await request.read()
+    except TimeoutError:
+        raise web.HTTPServiceUnavailable(text="the body of the request has not arrived in time") from None
 
 
 async def accept(request: web.Request, options: LinkOptions, *roles: Role) -> AcceptedConnection:

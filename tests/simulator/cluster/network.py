@@ -176,6 +176,7 @@ class Network:
         for middleware in application.middlewares:
             handler = partial(middleware, handler=handler)
         request = SimpleNamespace(path=parts.path, query=dict(parse_qsl(parts.query)), **fields)
+        request.content_length = request.client_max_size = 0
         request.identity, request.clone = self._identities[sender], lambda **_: request
         return asyncio.create_task(handler(request), context=process.context.copy())
 

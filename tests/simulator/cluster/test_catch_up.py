@@ -197,7 +197,7 @@ def test_server_whose_disk_is_blocked_raises_no_error_in_the_handler_of_withdraw
     async def execute_schedule(scenario):
         connection = scenario.consortium.processes["rna-1"].connections[-1]
         with patch.object(sites, "merge_withdrawals", side_effect=LedgerError("blocked")):
-            assert await connection.call(messages.Withdrawals(frozenset())) is None
+            assert await connection.call(messages.Withdrawals()) is None
 
     simulate_scenario(execute_schedule, 1)
 

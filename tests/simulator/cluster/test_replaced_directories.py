@@ -11,10 +11,14 @@ import pytest
 
 from fedmatch.cli.governance import execute_dataset_removal, execute_run_removal
 from fedmatch.errors import UnavailableError
-from fedmatch.protocol.messages import WithdrawalKey, Withdrawals
+from fedmatch.protocol.messages import Withdrawals
+from fedmatch.protocol.restrictions import (
+    SUBJECT_LENGTH,
+    DirectoryStart,
+    WithdrawalKey,
+)
 from fedmatch.site.governance import confirmation
 from fedmatch.site.governance.confirmation import _publish_keys, publish_removals
-from fedmatch.site.governance.restriction_keys import Kind, Restriction
 from fedmatch.site.governance.staleness import check_site_is_current
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.tombstones import read_removed_runs
@@ -113,8 +117,8 @@ def test_withdrawal_in_a_copy_leaves_the_site_unchanged():
 
 
 async def register_other_directory(scenario):
-    key = Restriction(Kind.DIRECTORY, "a", int(1e6 * time.time())).encode_key()
-    message = Withdrawals(frozenset(), restrictions=frozenset([key]))
+    key = DirectoryStart("a" * SUBJECT_LENGTH, int(1e6 * time.time()))
+    message = Withdrawals(restrictions=frozenset([key]))
     assert await scenario.consortium.start_steward(SITE, _publish_keys, get_layout(scenario), message)
     for connection in list(scenario.consortium.processes[SITE].connections):
         connection.close("replaced by a new connection")

@@ -11,6 +11,8 @@ from msgspec.structs import replace
 from fedmatch.deploy.servers import list_servers
 from fedmatch.errors import PolicyError, UnavailableError
 from fedmatch.protocol import messages
+from fedmatch.protocol.restrictions import WithdrawalKey
+from fedmatch.protocol.typed_records import SiteWithdrawal
 from fedmatch.replication import withdrawals
 from fedmatch.replication.ledger import Ledger, LedgerError
 from fedmatch.report.monitor import merge_overviews
@@ -91,15 +93,15 @@ def test_server_is_down_while_its_node_directory_cannot_store_a_key():
         await scenario.submit_runs()
         assert await is_listed_as_up()
         with patch.object(withdrawals, "write_file", side_effect=OSError(errno.ENOSPC, "No space left on device")):
-            key = messages.WithdrawalKey("a" * 64, "b" * 64)
+            key = WithdrawalKey("a" * 64, "b" * 64)
             with patch.object(sites, "merge_withdrawals", partial(merge_with_key, key)):
                 await scenario.restart_nodes(SITE)
                 await asyncio.sleep(STEP_SECONDS)
                 assert not await is_listed_as_up()
         assert await is_listed_as_up()
 
-    def merge_with_key(key, directory, ledger, site, keys):
-        return withdrawals.merge_withdrawals(directory, ledger, site, keys | {key})
+    def merge_with_key(key, directory, ledger, site, records):
+        return withdrawals.merge_withdrawals(directory, ledger, site, [*records, SiteWithdrawal(site, key)])
 
     simulate_scenario(execute_schedule, 1)
 

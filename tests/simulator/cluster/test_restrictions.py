@@ -11,7 +11,8 @@ from fedmatch.deploy import diagnosis
 from fedmatch.deploy.nodes import get_node_directory
 from fedmatch.errors import UnavailableError
 from fedmatch.protocol.instructions import RejectionError
-from fedmatch.protocol.messages import Catalog, WithdrawalKey
+from fedmatch.protocol.messages import Catalog
+from fedmatch.protocol.restrictions import WithdrawalKey
 from fedmatch.site.daemon import restrictions
 from fedmatch.site.daemon.host import SiteHost
 from fedmatch.site.governance import confirmation

@@ -129,7 +129,7 @@ async def remove_another_listed_run_at_each_server(scenario):
         scenario.checker.runs[run_id].is_removal_requested = True
         body = msgspec.msgpack.encode(RunCommand("remove", run_id))
         tombstone = Signed(body, *sign_message(scenario.consortium.directory, body))
-        with closing(Ledger(scenario.consortium.get_data_directory(server), is_owner=False)) as ledger:
+        with closing(Ledger(scenario.consortium.get_data_directory(server))) as ledger:
             ledger.store_records([replace(ledger.read_record(run_id), tombstone=tombstone)])
     await scenario.keep_running("server-1", "server-2")
 

@@ -15,6 +15,7 @@ from fedmatch.pki.authority import issue_node
 from fedmatch.pki.identity import Identity
 from fedmatch.protocol.messages import Catalog
 from fedmatch.protocol.spec import SIDES
+from fedmatch.replication.client import IncompleteListError
 from fedmatch.site.daemon.service import _Site
 from fedmatch.site.governance.egress import Egress
 from tests.simulator.cluster.consortium import SITES
@@ -106,15 +107,18 @@ def test_catalog_does_not_count_if_its_site_starts_with_an_edit_on_a_full_disk()
     simulate_scenario(execute_schedule, 1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no node sends a retired site's catalog again")
-def test_server_with_an_empty_disk_lists_the_run_of_a_retired_site():
+def test_list_is_incomplete_while_it_omits_a_run_of_a_retired_site_whose_catalog_is_lost():
     async def execute_schedule(scenario):
         run_id = await scenario.submit_runs()
         scenario.kill_nodes("rna-1", "server-1")
         edit_config(scenario, "server-1", retired_sites=("rna-1",))
         scenario.consortium.replace_disk("server-1")
         await scenario.restart_nodes("server-1")
-        assert await list_as_colleague(scenario) == [run_id]
+        with pytest.raises(IncompleteListError, match="lost the policy of the retired site rna-1"):
+            await list_as_colleague(scenario)
+        assert [status.run_id for status in await scenario.call_client("list_runs")] == [run_id]
+        await scenario.send_request(scenario.checker.remove_run, run_id)
+        assert await list_as_colleague(scenario) == []
 
     simulate_scenario(execute_schedule, 1)
 

@@ -13,6 +13,6 @@ def test_backup_from_before_the_damage_of_the_policy_needs_no_confirmation(archi
     backup = load_layout(shutil.copytree(layout.directory, tmp_path / "backup"))
     layout.policy_path.write_bytes(bytes(layout.policy_path.stat().st_size))
     tracker.follow_files(is_caught_up=True, is_confirmed=False)
-    (restored := RestrictionTracker(backup, lambda: None)).add_reported_keys(tracker.local_keys)
+    (restored := RestrictionTracker(backup, lambda: None)).add_reported_restrictions(tracker.local_restrictions)
     restored.follow_files(is_caught_up=True, is_confirmed=False)
     assert not restored.is_policy_outdated

@@ -35,5 +35,5 @@ def test_corrupt_policy_key_is_replaced_by_that_of_the_servers(archive):
     layout = load_layout(archive.get_node_directory("rna"))
     (first := RestrictionTracker(layout, lambda: None)).follow_files(is_caught_up=True, is_confirmed=False)
     for _ in flip_each_bit(layout.directory / POLICY_KEY_FILE):
-        (tracker := RestrictionTracker(layout, lambda: None)).add_reported_keys(first.local_keys)
-        assert (tracker.local_keys, tracker.is_policy_outdated) == (first.local_keys, False)
+        (tracker := RestrictionTracker(layout, lambda: None)).add_reported_restrictions(first.local_restrictions)
+        assert (tracker.local_restrictions, tracker.is_policy_outdated) == (first.local_restrictions, False)

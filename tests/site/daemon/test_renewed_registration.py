@@ -11,8 +11,8 @@ from fedmatch.site.storage.supersessions import mark_superseded
 
 
 def list_names_after_catch_up(backup, layout):
-    (tracker := RestrictionTracker(backup, lambda: None)).add_reported_keys(
-        restriction.encode_key() for restriction in read_dataset_restrictions(layout)
+    (tracker := RestrictionTracker(backup, lambda: None)).add_reported_restrictions(
+        restriction for restriction in read_dataset_restrictions(layout)
     )
     tracker.follow_files(is_caught_up=True, is_confirmed=False)
     return [item.info.name for item in list_registrations(backup)]

@@ -4,10 +4,13 @@ from functools import partial
 import pytest
 
 from fedmatch.errors import InputError
+from fedmatch.protocol.restrictions import (
+    RegistrationSupersession,
+)
 from fedmatch.site.daemon.restrictions import RestrictionTracker
 from fedmatch.site.governance.inventory import list_required_actions
 from fedmatch.site.governance.policy import load_policy
-from fedmatch.site.governance.restriction_keys import Kind, create_dataset_restriction, read_dataset_restrictions
+from fedmatch.site.governance.restriction_keys import create_dataset_restriction, read_dataset_restrictions
 from fedmatch.site.storage.catalog import find_registration, list_registrations, register_dataset
 from fedmatch.site.storage.supersessions import mark_superseded
 from tests.site.governance.cohorts import Site, create_cohort
@@ -18,7 +21,7 @@ def test_dataset_that_the_servers_know_as_superseded_is_named_until_it_is_prepar
 
     def read_state():
         tracker = RestrictionTracker(layout, lambda: None)
-        tracker.add_reported_keys([create_dataset_restriction(Kind.SUPERSESSION, original.key).encode_key()])
+        tracker.add_reported_restrictions([create_dataset_restriction(RegistrationSupersession, original.key)])
         actions = list_required_actions(layout, load_policy(layout.policy_path))
         return bool(tracker.superseded_datasets), any("was superseded" in line for line in actions)
 
@@ -51,7 +54,7 @@ def test_withdrawn_dataset_is_superseded_only_once_its_successor_is_replaced(tmp
     site = Site(tmp_path)
     prepare_source = partial(site.prepare_source, "blood", min_metacell_donors=3)
     original = prepare_source(site.write_source("blood", create_cohort()))
-    restriction = create_dataset_restriction(Kind.SUPERSESSION, original.key)
+    restriction = create_dataset_restriction(RegistrationSupersession, original.key)
     site.withdraw_donor("blood", "P1")
     site.withdraw_donor("blood", "P2")
     prepare_source(original.source)
@@ -71,4 +74,4 @@ def test_withdrawn_dataset_is_superseded_by_a_successor_with_other_options(tmp_p
     moved_path = path.rename(tmp_path / "offline.h5ad")
     site.withdraw_donor("blood", "P1")
     prepare_source(moved_path.rename(path), min_metacell_size=original.options.min_metacell_size + 1)
-    assert create_dataset_restriction(Kind.SUPERSESSION, original.key) in read_dataset_restrictions(site.layout)
+    assert create_dataset_restriction(RegistrationSupersession, original.key) in read_dataset_restrictions(site.layout)

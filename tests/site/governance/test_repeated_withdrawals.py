@@ -8,6 +8,9 @@ import numpy as np
 import pytest
 
 from fedmatch.datasets.sources.base import Exclusion, SourceOptions
+from fedmatch.protocol.restrictions import (
+    RegistrationRemoval,
+)
 from fedmatch.replication.ledger import Ledger
 from fedmatch.site.daemon.catch_up import CatchUp
 from fedmatch.site.daemon.erasures import ErasureWorker
@@ -15,7 +18,7 @@ from fedmatch.site.daemon.restrictions import RestrictionTracker
 from fedmatch.site.governance.confirmation import read_withdrawal_keys
 from fedmatch.site.governance.erasure import complete_erasures
 from fedmatch.site.governance.removal import remove_dataset
-from fedmatch.site.governance.restriction_keys import Kind, create_dataset_restriction
+from fedmatch.site.governance.restriction_keys import create_dataset_restriction
 from fedmatch.site.governance.withdrawal import repeat_withdrawal
 from fedmatch.site.storage.catalog import list_registrations
 from fedmatch.site.storage.layout import load_layout
@@ -70,13 +73,13 @@ def test_tokens_are_restored_after_the_steward_has_named_another_dataset(site, c
 
 
 def test_withdrawal_is_repeated_before_the_removal_of_its_dataset(site, cohort):
-    removal = create_dataset_restriction(Kind.DATASET_REMOVAL, site.prepare_cells("study", cohort).key)
+    removal = create_dataset_restriction(RegistrationRemoval, site.prepare_cells("study", cohort).key)
     (key,) = withdraw_and_restore(site)
     layout, tracker = site.layout, RestrictionTracker(site.layout, lambda: None)
     with closing(Ledger(layout.data_directory)) as ledger:
         catch_up = CatchUp(layout, "north", ledger, MembershipStore(layout.directory, layout.config), tracker)
     catch_up.reported_withdrawals.add(key)
-    tracker.add_reported_keys([removal.encode_key()])
+    tracker.add_reported_restrictions([removal])
     assert tracker.has_unapplied_keys
     host = SimpleNamespace(registry=SimpleNamespace(suspended_digests=set()))
     ErasureWorker(layout, host, catch_up, lambda: None)._repeat_withdrawal(key)

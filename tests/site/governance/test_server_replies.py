@@ -7,9 +7,10 @@ import pytest
 
 from fedmatch.errors import InputError, UnavailableError
 from fedmatch.pki.signatures import sign_message
-from fedmatch.protocol.messages import WithdrawalKey, Withdrawals
+from fedmatch.protocol.messages import Withdrawals
 from fedmatch.protocol.placement import Placement
 from fedmatch.protocol.records import Signed, SiteNotice
+from fedmatch.protocol.restrictions import WithdrawalKey
 from fedmatch.site.governance.confirmation import publish_removals
 from fedmatch.site.governance.staleness import check_site_is_current
 from fedmatch.site.storage.layout import load_layout

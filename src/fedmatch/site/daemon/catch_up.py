@@ -3,8 +3,9 @@
 import time
 from contextlib import suppress
 
-from fedmatch.protocol.messages import Page, Rejected, WithdrawalKey
+from fedmatch.protocol.messages import Page, Rejected
 from fedmatch.protocol.placement import Placement
+from fedmatch.protocol.restrictions import WithdrawalKey
 from fedmatch.replication.ledger import Ledger
 from fedmatch.replication.site_state import SiteCatchUp
 from fedmatch.site.daemon.restrictions import RestrictionTracker
@@ -148,7 +149,12 @@ class CatchUp:
         `has_applied_withdrawals` says that the caller's pass started with a withdrawal quorum and left no search
         pending. The pass has applied the records that were pulled before the previous call.
         """
-        previous = self.restrictions.local_keys, self.has_withdrawals, self._is_stamped, self.state.offered_servers
+        previous = (
+            self.restrictions.local_restrictions,
+            self.has_withdrawals,
+            self._is_stamped,
+            self.state.offered_servers,
+        )
         has_applied_records = self._had_pulled_all_servers
         self._had_pulled_all_servers = self.state.has_pulled_all_servers
         is_confirmed = self._adopt_confirmation()
@@ -175,7 +181,7 @@ class CatchUp:
             self.restrictions.skip_backoff()
         self.restrictions.follow_files(is_caught_up=self.has_withdrawals, is_confirmed=is_confirmed)
         return previous != (
-            self.restrictions.local_keys,
+            self.restrictions.local_restrictions,
             self.has_withdrawals,
             self._is_stamped,
             self.state.offered_servers,

@@ -10,8 +10,9 @@ import msgspec
 
 from fedmatch.errors import FedmatchError
 from fedmatch.pki.signatures import sign_message
-from fedmatch.protocol.messages import Cursor, WithdrawalKey
+from fedmatch.protocol.messages import Cursor
 from fedmatch.protocol.records import OutcomeStage, RunRecord, Signed, SiteNotice
+from fedmatch.protocol.restrictions import WithdrawalKey
 from fedmatch.site.daemon.catch_up import CatchUp
 from fedmatch.site.daemon.changes import POLL_SECONDS, ChangeDetector
 from fedmatch.site.daemon.host import SiteHost

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from fedmatch.errors import FedmatchError, UnavailableError
 from fedmatch.protocol import messages
 from fedmatch.protocol.records import RunRecord
+from fedmatch.protocol.restrictions import Restriction, WithdrawalKey
 from fedmatch.replication.puller import RecordPuller
 from fedmatch.site.daemon.catch_up import CatchUp
 from fedmatch.site.daemon.host import SiteHost
@@ -48,7 +49,7 @@ class ServerLink:
     puller: RecordPuller
     server_status: messages.ServerStatus = _UNKNOWN_STATUS
     are_withdrawals_due: asyncio.Event = field(default_factory=asyncio.Event)
-    stored_withdrawals: frozenset[messages.WithdrawalKey] | None = None
+    stored_withdrawals: frozenset[WithdrawalKey | Restriction] | None = None
     withdrawal_reply: tuple[int, bool] | None = None
     """The site's membership version at the last exchange of withdrawals, and the reply's `is_complete`."""
     announced_progress: _Progress | None = None
@@ -96,8 +97,8 @@ class ServerLinks:
     def _reload_catalog(self) -> None:
         self._host.registry.reload_catalog()
 
-    def _list_own_keys(self) -> frozenset[messages.WithdrawalKey]:
-        return self.catch_up.known_withdrawals | self.catch_up.restrictions.local_keys
+    def _list_own_keys(self) -> frozenset[WithdrawalKey | Restriction]:
+        return self.catch_up.known_withdrawals | self.catch_up.restrictions.local_restrictions
 
     async def dial_continuously(self) -> None:
         dials: dict[str, asyncio.Task[None]] = {}
@@ -208,7 +209,7 @@ class ServerLinks:
         """Wait until an exchange is due, and repeat it until it succeeds."""
         await link.are_withdrawals_due.wait()
         link.are_withdrawals_due.clear()
-        keys, restrictions = self.catch_up.known_withdrawals, self.catch_up.restrictions.local_keys
+        keys, restrictions = self.catch_up.known_withdrawals, self.catch_up.restrictions.local_restrictions
         known_keys = keys | restrictions
         version = self._members.membership.version
         with suppress(FedmatchError, OSError):  # The erasure thread logs it.
@@ -221,7 +222,9 @@ class ServerLinks:
                     self.catch_up.reported_withdrawals |= reply.keys
                     self._host.registry.suspended_digests |= {key.dataset_digest for key in reply.keys}
                     with suppress(FedmatchError, OSError):  # The erasure thread logs it, and tries again.
-                        await asyncio.to_thread(self.catch_up.restrictions.add_reported_keys, reply.restrictions)
+                        await asyncio.to_thread(
+                            self.catch_up.restrictions.add_reported_restrictions, reply.restrictions
+                        )
                     is_complete = bool(reply.is_complete)
                     break
             await asyncio.sleep(_RETRY_SECONDS)

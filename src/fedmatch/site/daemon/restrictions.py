@@ -11,17 +11,24 @@ from typing import Literal
 import msgspec
 
 from fedmatch.errors import FedmatchError, PolicyError, is_transient_error
-from fedmatch.protocol.messages import WithdrawalKey
-from fedmatch.protocol.records import RUN_ID_LENGTH
+from fedmatch.protocol.restrictions import (
+    SUBJECT_LENGTH,
+    DirectoryStart,
+    PolicyEdit,
+    RegistrationRemoval,
+    RegistrationSupersession,
+    Restriction,
+    RunRemoval,
+    WithdrawalKey,
+    decode_restriction,
+    encode_restriction,
+    merge_restrictions,
+)
 from fedmatch.protocol.versions import compute_digest
 from fedmatch.site.daemon.changes import ChangeDetector
 from fedmatch.site.governance.policy import Policy, load_policy
 from fedmatch.site.governance.restriction_keys import (
-    SUBJECT_LENGTH,
-    Kind,
-    Restriction,
     create_dataset_restriction,
-    decode_key,
     read_dataset_restrictions,
     read_directory_subject,
     sort_directories,
@@ -40,7 +47,7 @@ OUTDATED_POLICY_MESSAGE = (
     "`fedmatch site confirm-withdrawals`"
 )
 POLICY_KEY_FILE = "policy-key.toml"
-"""It has no copy outside the node directory, where it would vouch for a restored policy.toml."""
+"""It has no copy outside the node directory, where it would pass for the key of a restored policy.toml."""
 
 
 class _PolicyKeyFile(msgspec.Struct, frozen=True):
@@ -57,13 +64,13 @@ def _compute_checksum(key: WithdrawalKey) -> int:
     return zlib.crc32(msgspec.msgpack.encode(key))
 
 
-def read_policy_restriction(layout: SiteLayout) -> Restriction:
+def read_policy_restriction(layout: SiteLayout) -> PolicyEdit:
     """Return the content of `POLICY_KEY_FILE`, or the number 0 if that is missing or corrupt."""
-    try:
+    with suppress(OSError, ValueError, msgspec.DecodeError):
         content = (layout.directory / POLICY_KEY_FILE).read_bytes()
-        return decode_key(msgspec.toml.decode(content, type=_PolicyKeyFile).key)
-    except (OSError, ValueError, msgspec.DecodeError):
-        return Restriction(Kind.POLICY, "")
+        if isinstance(edit := decode_restriction(msgspec.toml.decode(content, type=_PolicyKeyFile).key), PolicyEdit):
+            return edit
+    return PolicyEdit("")
 
 
 def compute_policy_subject(layout: SiteLayout) -> str:
@@ -77,10 +84,11 @@ def compute_policy_subject(layout: SiteLayout) -> str:
     return compute_digest(msgspec.msgpack.encode(policy, order="deterministic"))[:SUBJECT_LENGTH]
 
 
-def select_newest_policies(own: Restriction, reported: list[Restriction]) -> set[Restriction]:
-    """Return those of `reported` with the highest number, or `own` if its number is higher."""
-    number = max(item.number for item in (own, *reported))
-    return {item for item in reported if item.number == number} or {own}
+def select_newest_policies(own: PolicyEdit, reported: Iterable[Restriction]) -> set[PolicyEdit]:
+    """Return the edits among `reported` with the highest number, or `own` if its number is higher."""
+    edits = [item for item in reported if isinstance(item, PolicyEdit)]
+    number = max(item.number for item in (own, *edits))
+    return {item for item in edits if item.number == number} or {own}
 
 
 class RestrictionTracker:
@@ -94,10 +102,10 @@ class RestrictionTracker:
         self._policy = read_policy_restriction(layout)
         """The last one that this node directory has numbered or adopted."""
         self._stored_policy = self._policy
-        self._directory: Restriction | None = None
+        self._directory: DirectoryStart | None = None
         """The key with which this process has replaced another node directory."""
         self._next_registration_time, self._backoff_seconds = 0.0, 1.0
-        self.local_keys: frozenset[WithdrawalKey] = frozenset()
+        self.local_restrictions: frozenset[Restriction] = frozenset()
         """Without the removals of runs: a serving site replicates those as notices."""
         self.superseded_datasets: frozenset[tuple[str, str]] = frozenset()
         """The name and the digest of each current dataset whose successor the site has lost."""
@@ -106,11 +114,11 @@ class RestrictionTracker:
         self.list_needed_digests: Callable[[], set[str]] = set
         """The datasets whose removal has to wait, because only they can resolve the token of a withdrawal."""
 
-    def add_reported_keys(self, keys: Iterable[WithdrawalKey]) -> None:
+    def add_reported_restrictions(self, restrictions: Iterable[Restriction]) -> None:
         with self._lock:
-            if new := set(map(decode_key, keys)) - self._reported:
+            if new := set(restrictions) - self._reported:
                 self._reported |= new
-                self.has_unapplied_keys |= not new <= set(map(decode_key, self.local_keys))
+                self.has_unapplied_keys |= not new <= self.local_restrictions
                 self._apply_restrictions(is_caught_up=False)
 
     def follow_files(self, *, is_caught_up: bool, is_confirmed: bool) -> None:
@@ -133,7 +141,7 @@ class RestrictionTracker:
         if self._changes.poll_paths() or self.has_unapplied_keys:
             is_complete = self._repeat_removals()
             current = (item.key for item in list_registrations(self._layout))
-            superseded = self._select_datasets(Kind.SUPERSESSION, current)
+            superseded = self._select_datasets(RegistrationSupersession, current)
             for key in superseded:
                 mark_superseded(self._layout, key)
             self.superseded_datasets = frozenset((key.name, key.digest) for key in superseded)
@@ -141,34 +149,34 @@ class RestrictionTracker:
             self.has_unapplied_keys = not is_complete
         restrictions = self._dataset_restrictions.union([self._policy] if self._policy.number else [])
         restrictions.update([self._directory] if self._directory else [])
-        # A rebuilt server vouches with what it gets from this site, so that includes the keys that the site has lost.
-        restrictions.update(item for item in self._reported if item.kind != Kind.RUN_REMOVAL)
-        self.local_keys = frozenset(restriction.encode_key() for restriction in restrictions)
+        # A rebuilt server counts as complete with what it gets from this site, which includes what the site had lost.
+        restrictions.update(item for item in self._reported if not isinstance(item, RunRemoval))
+        self.local_restrictions = merge_restrictions(restrictions)
 
     def _register_directory(self) -> None:
         """The backoff limits the keys of two processes that keep replacing each other."""
         with suppress(OSError):  # The next pass tries again.
             ensure_directory_id(self._layout)
         subject, now = read_directory_subject(self._layout), time.monotonic()
-        newest = sort_directories(filter(None, (*self._reported, self._directory)))[-1:]
+        newest = sort_directories((*self._reported, self._directory))[-1:]
         if subject and now >= self._next_registration_time and all(item.subject != subject for item in newest):
             number = max([int(1e6 * time.time()), *(item.number + 1 for item in newest)])
-            self._directory = Restriction(Kind.DIRECTORY, subject, number)
+            self._directory = DirectoryStart(subject, number)
             self._next_registration_time = now + self._backoff_seconds
             self._backoff_seconds = min(2 * self._backoff_seconds, _MAX_BACKOFF_SECONDS)
 
-    def _list_reported(self, kind: Kind) -> list[Restriction]:
-        return [restriction for restriction in self._reported if restriction.kind == kind]
-
-    def _select_datasets(self, kind: Kind, datasets: Iterable[RegistrationKey]) -> tuple[RegistrationKey, ...]:
+    def _select_datasets(
+        self, kind: type[RegistrationRemoval | RegistrationSupersession], datasets: Iterable[RegistrationKey]
+    ) -> tuple[RegistrationKey, ...]:
         return tuple(dataset for dataset in datasets if create_dataset_restriction(kind, dataset) in self._reported)
 
     def _repeat_removals(self) -> bool:
         """Return False if a removal has to wait."""
-        for removal in self._list_reported(Kind.RUN_REMOVAL):
-            write_run_tombstone(self._layout, removal.subject[:RUN_ID_LENGTH])
+        for removal in self._reported:
+            if isinstance(removal, RunRemoval):
+                write_run_tombstone(self._layout, removal.subject)
         datasets = (item.key for item in list_all_registrations(self._layout))
-        reported, needed_digests = self._select_datasets(Kind.DATASET_REMOVAL, datasets), self.list_needed_digests()
+        reported, needed_digests = self._select_datasets(RegistrationRemoval, datasets), self.list_needed_digests()
         needed_names = {key.name for key in reported if key.digest in needed_digests}
         if removed := tuple(key for key in reported if key.name not in needed_names):
             write_tombstone(self._layout, DatasetRemoval(removed))
@@ -178,18 +186,18 @@ class RestrictionTracker:
 
     def _compare_policy(self, is_caught_up: bool, is_confirmed: bool) -> None:
         subject, own = compute_policy_subject(self._layout), self._policy
-        newest = select_newest_policies(own, self._list_reported(Kind.POLICY))
+        newest = select_newest_policies(own, self._reported)
         number = max(item.number for item in newest)
-        if (current := Restriction(Kind.POLICY, subject, number)) in newest:
+        if (current := PolicyEdit(subject, number)) in newest:
             own = current
         elif is_confirmed or (is_caught_up and own in newest):
-            own = current._replace(number=number + 1)
+            own = PolicyEdit(subject, number + 1)
         is_outdated = own.number <= number and own not in newest
         if is_outdated and not self.is_policy_outdated:
             _LOGGER.error("%s", OUTDATED_POLICY_MESSAGE)
         self.is_policy_outdated, self._policy = is_outdated, own
         if own != self._stored_policy:
             with suppress(OSError):  # The next pass tries again.
-                key_file = _PolicyKeyFile(1, key := own.encode_key(), _compute_checksum(key))
+                key_file = _PolicyKeyFile(1, key := encode_restriction(own), _compute_checksum(key))
                 write_file(self._layout.directory / POLICY_KEY_FILE, msgspec.toml.encode(key_file))
                 self._stored_policy = own

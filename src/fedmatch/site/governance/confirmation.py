@@ -7,16 +7,19 @@ from fedmatch.errors import InputError, UnavailableError
 from fedmatch.pki.signatures import read_identity
 from fedmatch.protocol import messages
 from fedmatch.protocol.placement import get_site_key
+from fedmatch.protocol.restrictions import (
+    RegistrationRemoval,
+    Restriction,
+    RunRemoval,
+    WithdrawalKey,
+)
 from fedmatch.replication.quorum import has_majority
 from fedmatch.site.daemon.registry import DatasetRegistry
 from fedmatch.site.governance.audit import AuditLog
 from fedmatch.site.governance.egress import Egress
 from fedmatch.site.governance.restriction_keys import (
-    Kind,
-    Restriction,
     compute_directory_subject,
     create_dataset_restriction,
-    decode_key,
     sort_directories,
 )
 from fedmatch.site.storage.catalog import list_removed_keys
@@ -40,8 +43,8 @@ _OTHER_DIRECTORY = (
 )
 
 
-def read_withdrawal_keys(layout: SiteLayout) -> frozenset[messages.WithdrawalKey]:
-    return frozenset(messages.WithdrawalKey(item.digest, item.token) for item in list_withdrawals(layout))
+def read_withdrawal_keys(layout: SiteLayout) -> frozenset[WithdrawalKey]:
+    return frozenset(WithdrawalKey(item.digest, item.token) for item in list_withdrawals(layout))
 
 
 def publish_withdrawals(layout: SiteLayout) -> bool:
@@ -59,9 +62,11 @@ def publish_removals(layout: SiteLayout, run_ids: Iterable[str] = ()) -> None:
             f"{_LOCAL_REMOVAL}, because the directory was restored or copied and has not caught up; "
             "if it is to be the site, run `fedmatch site serve`, then repeat"
         )
-    removals = [create_dataset_restriction(Kind.DATASET_REMOVAL, key) for key in list_removed_keys(layout)]
-    removals += [Restriction(Kind.RUN_REMOVAL, run_id) for run_id in run_ids]
-    message = messages.Withdrawals(frozenset(), restrictions=frozenset(removal.encode_key() for removal in removals))
+    removals: list[Restriction] = [
+        create_dataset_restriction(RegistrationRemoval, key) for key in list_removed_keys(layout)
+    ]
+    removals += [RunRemoval(run_id) for run_id in run_ids]
+    message = messages.Withdrawals(restrictions=frozenset(removals))
     if layout.config.servers and not (
         _confirm_directory(layout, directory_id, _LOCAL_REMOVAL, requires_key=False) and _publish_keys(layout, message)
     ):
@@ -93,9 +98,9 @@ def _confirm_directory(layout: SiteLayout, directory_id: bytes | None, consequen
     Raise `UnavailableError` if another directory has served last. A rebuilt server has no key.
     """
     servers, key = ServerPool(layout.directory), get_site_key(read_identity(layout.directory).name)
-    request = messages.Withdrawals(frozenset())
+    request = messages.Withdrawals()
     replies = servers.broadcast_to_holders(key, request, messages.Withdrawals, messages.WITHDRAWALS_PATH)
-    directories = sort_directories(decode_key(item) for reply in replies.values() for item in reply.restrictions)
+    directories = sort_directories(item for reply in replies.values() for item in reply.restrictions)
     if directories and directories[-1].subject != compute_directory_subject(directory_id):
         raise UnavailableError(f"{consequence}, {_OTHER_DIRECTORY}")
     if requires_key and not directories:

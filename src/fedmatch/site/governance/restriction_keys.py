@@ -1,49 +1,27 @@
 """The keys under which the servers hold a site's removals, supersessions and policy edits. None reveals a name."""
 
-import enum
 from collections.abc import Iterable
 from itertools import pairwise
-from typing import NamedTuple
 
-from fedmatch.protocol.messages import RESTRICTION_PREFIX, WithdrawalKey
+from fedmatch.protocol.restrictions import (
+    SUBJECT_LENGTH,
+    DirectoryStart,
+    RegistrationRemoval,
+    RegistrationSupersession,
+    Restriction,
+)
 from fedmatch.protocol.versions import compute_digest
 from fedmatch.site.storage.catalog import Registration, list_registrations, list_removed_keys
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.restores import read_directory_id
 from fedmatch.site.storage.tombstones import RegistrationKey, list_withdrawals
 
-SUBJECT_LENGTH = 48
+_DatasetRestriction = RegistrationRemoval | RegistrationSupersession
 
 
-class Kind(enum.IntEnum):
-    RUN_REMOVAL = 1
-    DATASET_REMOVAL = 2
-    SUPERSESSION = 3
-    POLICY = 4
-    DIRECTORY = 5
-    """The node directory with the highest number has served last. Only its removals are the site's."""
-
-
-class Restriction(NamedTuple):
-    kind: int
-    subject: str
-    """Hexadecimal digits: a run id followed by zeros, or a digest of a dataset, a policy or a directory id."""
-    number: int = 0
-    """A policy's serial number, or the time in microseconds of a dataset's registration or a directory's start."""
-
-    def encode_key(self) -> WithdrawalKey:
-        return WithdrawalKey(
-            f"{RESTRICTION_PREFIX}{self.kind:x}", f"{self.subject:0<{SUBJECT_LENGTH}}{self.number:016x}"
-        )
-
-
-def decode_key(key: WithdrawalKey) -> Restriction:
-    return Restriction(int(key.dataset_digest, 16), key.token[:SUBJECT_LENGTH], int(key.token[SUBJECT_LENGTH:], 16))
-
-
-def create_dataset_restriction(kind: Kind, dataset: RegistrationKey) -> Restriction:
+def create_dataset_restriction(kind: type[_DatasetRestriction], dataset: RegistrationKey) -> _DatasetRestriction:
     subject = compute_digest(f"{dataset.name}/{dataset.digest}".encode())[:SUBJECT_LENGTH]
-    return Restriction(kind, subject, int(1e6 * dataset.registered_at))
+    return kind(subject, int(1e6 * dataset.registered_at))
 
 
 def read_directory_subject(layout: SiteLayout) -> str | None:
@@ -54,9 +32,10 @@ def compute_directory_subject(directory_id: bytes | None) -> str | None:
     return None if directory_id is None else compute_digest(directory_id)[:SUBJECT_LENGTH]
 
 
-def sort_directories(restrictions: Iterable[Restriction]) -> list[Restriction]:
-    """Return the `restrictions` of `Kind.DIRECTORY`, in the order in which the directories have served."""
-    return sorted((item for item in restrictions if item.kind == Kind.DIRECTORY), key=lambda item: (item.number, item))
+def sort_directories(restrictions: Iterable[Restriction | None]) -> list[DirectoryStart]:
+    """Return the directories among `restrictions`, in the order in which they have served."""
+    starts = (item for item in restrictions if isinstance(item, DirectoryStart))
+    return sorted(starts, key=lambda item: (item.number, item.subject))
 
 
 def _is_rebuilt_by_withdrawals(versions: list[Registration], withdrawn_digests: set[str]) -> bool:
@@ -76,6 +55,7 @@ def read_dataset_restrictions(layout: SiteLayout) -> set[Restriction]:
             if not _is_rebuilt_by_withdrawals(versions[index:], withdrawn_digests):
                 superseded.append(item.key)
         superseded += (key for item in versions for key in item.list_keys() if key != item.key)
-    return {create_dataset_restriction(Kind.SUPERSESSION, key) for key in superseded} | {
-        create_dataset_restriction(Kind.DATASET_REMOVAL, key) for key in list_removed_keys(layout)
+    return {
+        *(create_dataset_restriction(RegistrationSupersession, key) for key in superseded),
+        *(create_dataset_restriction(RegistrationRemoval, key) for key in list_removed_keys(layout)),
     }

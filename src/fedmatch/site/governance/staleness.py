@@ -12,10 +12,13 @@ from fedmatch.pki.signatures import read_identity
 from fedmatch.protocol import api, messages
 from fedmatch.protocol.placement import get_site_key
 from fedmatch.protocol.records import RunRecord
+from fedmatch.protocol.restrictions import (
+    RunRemoval,
+    WithdrawalKey,
+)
 from fedmatch.replication.ledger import Ledger
 from fedmatch.replication.quorum import intersects_majorities
 from fedmatch.replication.verifier import RecordVerifier
-from fedmatch.site.governance.restriction_keys import Kind, Restriction
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.records import read_site_record
 from fedmatch.site.storage.restores import has_regained_tombstones, is_restored
@@ -24,7 +27,7 @@ from fedmatch.storage.continuity import has_valid_stamp
 from fedmatch.transport.servers import ServerPool
 
 _TIMEOUT_SECONDS = 2.0
-_KEY_REQUEST = messages.Withdrawals(frozenset())
+_KEY_REQUEST = messages.Withdrawals()
 _Reply = TypeVar("_Reply")
 
 
@@ -46,17 +49,17 @@ def _ask_holders(
     return list(servers.broadcast_to_holders(key, request, reply_type, path, _TIMEOUT_SECONDS).values())
 
 
-def _check_withdrawals(layout: SiteLayout, keys: set[messages.WithdrawalKey]) -> None:
-    if keys := keys - {messages.WithdrawalKey(item.digest, item.token) for item in list_withdrawals(layout)}:
+def _check_withdrawals(layout: SiteLayout, keys: set[WithdrawalKey]) -> None:
+    if keys := keys - {WithdrawalKey(item.digest, item.token) for item in list_withdrawals(layout)}:
         with closing(Ledger(layout.data_directory, is_owner=False)) as ledger:
-            keys -= ledger.read_setting("accepted_withdrawals", frozenset[messages.WithdrawalKey]) or frozenset()
+            keys -= ledger.read_setting("accepted_withdrawals", frozenset[WithdrawalKey]) or frozenset()
         if keys and not has_valid_stamp(layout.directory):  # That stamp is the steward's confirmation.
             raise _create_error(f"it lacks {len(keys)} withdrawal(s)")
 
 
 def _check_keys(layout: SiteLayout, run_id: str | None, replies: list[messages.Withdrawals]) -> None:
     _check_withdrawals(layout, {key for reply in replies for key in reply.keys})
-    if run_id and any(Restriction(Kind.RUN_REMOVAL, run_id).encode_key() in reply.restrictions for reply in replies):
+    if run_id and any(RunRemoval(run_id) in reply.restrictions for reply in replies):
         raise InputError(f"run {run_id} has been removed")
 
 
@@ -69,7 +72,7 @@ def _check_record(layout: SiteLayout, run_id: str, copies: list[RunRecord]) -> N
     if any(notice.kind == "removed" for notice in notices):
         raise InputError(f"run {run_id} has been removed")
     digest = record.request.spec.get_dataset(side)
-    _check_withdrawals(layout, {messages.WithdrawalKey(digest, n.token) for n in notices if n.kind == "withdrawn"})
+    _check_withdrawals(layout, {WithdrawalKey(digest, n.token) for n in notices if n.kind == "withdrawn"})
     times = {item.digest: item.received_at for item in sorted(record.deliveries)}
     for copy in copies:
         if copy.tombstone is not None and not RecordVerifier(layout.directory).has_revoked_tombstone(copy):
@@ -90,8 +93,10 @@ def _is_run_confirmed(layout: SiteLayout, run_id: str) -> bool:
     replies = servers.broadcast_to_holders(key, _KEY_REQUEST, messages.Withdrawals, messages.WITHDRAWALS_PATH)
     _check_keys(layout, run_id, list(replies.values()))
     _check_record(layout, run_id, list(copies.values()))
-    vouching = {server for server, reply in replies.items() if reply.is_complete}
-    has_quorum = all(intersects_majorities(vouching, group) for group in servers.members.placement.get_groups(key))
+    complete_servers = {server for server, reply in replies.items() if reply.is_complete}
+    has_quorum = all(
+        intersects_majorities(complete_servers, group) for group in servers.members.placement.get_groups(key)
+    )
     return has_quorum and not any(layout.pending_withdrawal_directory.glob("[0-9a-f]*"))
 
 
