@@ -19,7 +19,7 @@ DONOR_PREFIX = "first-donor:"
 _CELL_COUNT = 4000
 _EDITED_CELL_COUNT = 20
 _FIRST_SITE_INDEX = 1000
-"""Each index has its own donors and cell names, so a withdrawal covers no other dataset."""
+"""Each index has its own donors and cell names, so an import asks no question."""
 
 
 @dataclass
@@ -29,6 +29,8 @@ class FileDataset:
     site: str
     path: Path
     donor: str
+    lineages: str
+    """As for --lineages."""
     job: Job
     reference_run_id: str | None = None
 
@@ -63,4 +65,4 @@ def prepare_file_dataset(cluster, index, job, side):
     options = {"donor_column": DONOR_COLUMN, "lineages": list_lineages(description)}
     cluster.prepare_site(site, side, path, dataset_name=name, **options)
     job = job._replace(**{f"{side}_dataset": name})
-    return FileDataset(name, side, site, path, donor, job)
+    return FileDataset(name, side, site, path, donor, ",".join(options["lineages"]), job)

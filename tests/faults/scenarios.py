@@ -46,6 +46,8 @@ class Scenario:
     def edit_source(self, event, edit):
         fields = {"site": self.dataset.site, "dataset": self.dataset.name, "start_time": time.time()}
         edit(self.dataset)
+        site = getattr(self, self.dataset.side)
+        self.researcher.retry_call(lambda: site.steward.take_over_edit(site.node, self.dataset) or None)
         self.protein.writer.write_event(event, **fields)
 
     def block_servers(self, sites, reachable_server=None):
@@ -137,7 +139,7 @@ def lose_all_ledgers(scenario):
 
 
 def lose_both_disks_after_filter_edit(scenario):
-    """The filter's cells can no longer be read from the source, so the replay needs their third copy."""
+    """The filter's cells can no longer be read from the annotations, so the replay needs their third copy."""
     scenario.edit_source("filter-edit", FileDataset.add_cells_to_filter)
     replace_disks(replace(getattr(scenario, scenario.dataset.side), kind="empty-disk-and-mirror"))
 

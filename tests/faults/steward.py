@@ -28,6 +28,8 @@ from tests.faults.losses import record_intact_files
 from tests.faults.recorder import MARKER_FILE_NAME
 
 _GROUPS = ("site", "cluster", "certs")
+_SPARE_SITE_INDEX = 999
+"""No other dataset has its donors or cell names."""
 _HOST = "127.0.0.1"
 _COMMAND_TIMEOUT_SECONDS = 120.0
 _CONFIRMATION_SECONDS = 10.0
@@ -41,7 +43,9 @@ class Steward:
         self._directory = cluster.directory.parent / "steward"
         self._directory.mkdir()
         self._source_path = self._directory / "spare.h5ad"
-        write_site(SyntheticSite("protein", 2000, 0, 0), self._source_path, thread_count=1)
+        write_site(
+            SyntheticSite("protein", 2000, 0, 0, site_index=_SPARE_SITE_INDEX), self._source_path, thread_count=1
+        )
         self.reference_run_ids, self._withdrawn_datasets = set(), {}
         self.disk_locks = defaultdict(threading.RLock, {name: threading.RLock() for name in cluster.nodes})
         """Held during a command, because nobody replaces a disk that is in use."""
@@ -149,14 +153,20 @@ class Steward:
         fields = {"site": site.name, "dataset": dataset.name, "start_time": time.time()}
         self._withdrawn_datasets[dataset.name] = dataset
         if kill_operation:
+            self._run_fedmatch(site, *arguments, "--dry-run")
             self._run_fedmatch(site, *arguments, kill_operation=kill_operation)
         code, output = self._run_fedmatch(site, *arguments)
-        # An error about the confirmation or about other datasets leaves the withdrawal from this one complete.
-        has_other_error = code in (2, 3) and bool(re.search("too few servers|that could not be searched", output))
-        fields["is_complete"] = code == 0 or (has_other_error and "deletion is incomplete" not in output)
+        is_only_unconfirmed = code == 3 and "too few servers" in output and "deletion is incomplete" not in output
+        fields["is_complete"] = code == 0 or is_only_unconfirmed
         fields["is_confirmed"] = fields["is_complete"] and "too few servers" not in output
         self._writer.write_event("withdrawal", **fields, code=code, text=output[-2000:])
         return fields["is_confirmed"]
+
+    def take_over_edit(self, site, dataset):
+        """Repeat `site prepare` for the edited source of the `FileDataset`, and return whether that succeeded."""
+        options = "--name", dataset.name, "--side", dataset.side, "--donor-column", DONOR_COLUMN, "--threads", 1
+        with self.disk_locks[site.name]:
+            return self._run_command(site, "prepare", dataset.path, *options, "--lineages", dataset.lineages) == 0
 
     def confirm_withdrawals(self):
         """Complete and confirm the list of withdrawals at each site whose runs have paused for that."""
@@ -193,7 +203,7 @@ class Steward:
     def prepare_and_remove_dataset(self, site, kill_operation):
         name = f"spare-{uuid.uuid4().hex[:8]}"
         options = "--name", name, "--side", "protein", "--donor-column", DONOR_COLUMN, "--threads", 1
-        options += "--lineages", "none"
+        options += "--lineages", "none", "--cohort", "spare"
         with self.disk_locks[site.name]:
             if self._run_command(site, "prepare", self._source_path, *options) == 0:
                 registrations = list_registrations(load_layout(site.directory))

@@ -58,7 +58,7 @@ def test_snapshot_exports_nothing_that_its_servers_know_to_be_outdated(cluster, 
 
     donor = anndata.read_h5ad(tmp_path / "data" / "protein.h5ad").obs["donor"].iloc[0]
     run_command("site", "withdraw", "--dataset", "cells", "--donor", donor, *options)
-    with pytest.raises(UnavailableError, match="lacks 1 withdrawal"):
+    with pytest.raises(UnavailableError, match="lacks a withdrawal"):
         load_result(snapshot, other_id)
 
     issue_node(cluster.directory / "authority", tmp_path / "west", "west", "site")

@@ -5,7 +5,7 @@ import os
 import random
 import shutil
 from collections import Counter
-from contextlib import suppress
+from contextlib import closing, suppress
 from itertools import count
 
 import pytest
@@ -21,7 +21,7 @@ from fedmatch.site.governance.withdrawal import repeat_withdrawals
 from fedmatch.site.storage.catalog import list_all_registrations, list_registrations
 from fedmatch.site.storage.cells import create_cell_store, list_referenced_names, open_cells
 from fedmatch.site.storage.datasets import get_dataset_directories, open_dataset
-from fedmatch.site.storage.records import read_site_record
+from fedmatch.site.storage.records import SiteLedger, read_site_record
 from fedmatch.site.storage.restores import end_restored_state
 from fedmatch.site.storage.stores import repair_site_files
 from tests.site.donors.model import Batch, Dataset, Model, Sample, Version, list_cell_names
@@ -213,6 +213,8 @@ class Experiment:
 
     def lose_disk(self):
         shutil.rmtree(self.random.choice([self.layout.data_directory, self.layout.mirror_directory]))
+        with closing(SiteLedger(self.layout)) as ledger:  # This and the following are what a serving site does.
+            ledger.restore_records()
         complete_erasures(self.layout)
         assert not any(damage.is_lost for damage in repair_site_files(self.layout))
 

@@ -51,7 +51,7 @@ def _check_withdrawals(layout: SiteLayout, keys: set[messages.WithdrawalKey]) ->
         with closing(Ledger(layout.data_directory, is_owner=False)) as ledger:
             keys -= ledger.read_setting("accepted_withdrawals", frozenset[messages.WithdrawalKey]) or frozenset()
         if keys and not has_valid_stamp(layout.directory):  # That stamp is the steward's confirmation.
-            raise _create_error(f"it lacks {len(keys)} withdrawal(s)")
+            raise _create_error("it lacks a withdrawal")
 
 
 def _check_keys(layout: SiteLayout, run_id: str | None, replies: list[messages.Withdrawals]) -> None:
