@@ -2,7 +2,7 @@
 
 import hashlib
 import hmac
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from functools import cached_property
 from pathlib import Path
@@ -233,20 +233,34 @@ class PreparedDataset:
         return self.coordinates
 
 
+def _start_checksum(data_type: np.dtype[Any], shape: tuple[int, ...]) -> "hashlib._Hash":
+    return hashlib.sha256(msgspec.json.encode([data_type.str, shape]))
+
+
 def _compute_checksum(array: Array) -> str:
-    checksum = hashlib.sha256(msgspec.json.encode([array.dtype.str, array.shape]))
+    checksum = _start_checksum(array.dtype, array.shape)
     checksum.update(array.data)
     return checksum.hexdigest()
 
 
-def write_array(directory: Path, name: str, array: Array) -> str:
-    """Write `array` durably and return its checksum."""
-    path, array = directory / f"{name}.npy", np.ascontiguousarray(array)
+def write_blocks(
+    directory: Path, name: str, data_type: np.dtype[Any], shape: tuple[int, ...], blocks: Iterable[Array]
+) -> str:
+    """Durably write the array that consists of the consecutive `blocks`, and return its checksum."""
+    path, checksum = directory / f"{name}.npy", _start_checksum(data_type, shape)
     with path.open("wb") as file:  # `np.save` ignores an error in writing its last buffer.
-        np.lib.format.write_array_header_1_0(file, np.lib.format.header_data_from_array_1_0(array))
-        file.write(array.data)
+        header = {"descr": np.lib.format.dtype_to_descr(data_type), "fortran_order": False, "shape": shape}
+        np.lib.format.write_array_header_1_0(file, header)
+        for block in map(np.ascontiguousarray, blocks):
+            file.write(block.data)
+            checksum.update(block.data)
     sync_path(path)
-    return _compute_checksum(array)
+    return checksum.hexdigest()
+
+
+def write_array(directory: Path, name: str, array: Array) -> str:
+    array = np.ascontiguousarray(array)
+    return write_blocks(directory, name, array.dtype, array.shape, [array])
 
 
 def _store_manifest(directory: Path, manifest: _Manifest) -> None:

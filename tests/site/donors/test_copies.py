@@ -1,5 +1,7 @@
 """The check for cells that a site already has. It asks, and never erases."""
 
+from itertools import product
+
 import numpy as np
 import pytest
 
@@ -19,23 +21,27 @@ from tests.site.governance.cohorts import (
 
 
 @pytest.mark.parametrize("slice_size", [50, 2**21])
-@pytest.mark.parametrize("seed", range(5))
-def test_comparison_equals_one_of_sets(seed, slice_size, monkeypatch):
+@pytest.mark.parametrize("is_nested", [False, True])
+@pytest.mark.parametrize("seed", range(3))
+def test_comparison_equals_one_of_sets(seed, is_nested, slice_size, monkeypatch):
     monkeypatch.setattr(copies, "_MAX_SLICE_SIZE", slice_size)
     generator = np.random.default_rng(seed)
     donors, other_donors = np.arange(600) // 100, np.arange(-100, 500) // 100
-    hashes, other_hashes = (generator.integers(60, size=(2, 600)) + 10 * np.abs([donors, other_donors])).astype(
-        np.uint64
-    )
-    other_hashes[other_donors == 4] = hashes[donors == 2]
+    hashes = (generator.integers(200, size=600) + 100 * donors).astype(np.uint64)
+    other_hashes = np.where(generator.random(600) < 0.9, np.roll(hashes, 100), generator.permutation(hashes))
+    other_hashes[other_donors == 4] = hashes[donors == 4]
+    other_hashes[100] += np.uint64(0 if is_nested else 1001)
+    sets = [set(hashes[donors == index]) - {0} for index in range(6)]
+    other_sets = [set(other_hashes[other_donors == index]) - {0} for index in range(5)]
     expected = set()
-    for index, other_index in np.ndindex(6, 5):
-        own, other = set(hashes[donors == index]) - {0}, set(other_hashes[other_donors == other_index]) - {0}
+    for (index, own), (other_index, other) in product(enumerate(sets), enumerate(other_sets)):
         informative = {value for value in own if value % 5}
-        if 2 * len(informative & other) > min(len(informative), len(other)):
+        is_copy = 2 * len(informative & other) > min(len(informative), len(other))
+        is_moved = any(sum(value in item for item in (*sets, *other_sets)) == 2 for value in informative & other)
+        if is_copy or (is_nested and is_moved):
             expected.add((index, other_index, len(own & other), own == other))
     actual = set(copies.compare_hashes(CellHashes(hashes, hashes % 5 > 0), donors, other_hashes, other_donors))
-    assert actual == expected and 1 < len(expected) < 30
+    assert actual == expected and (len(expected) > 5 if is_nested else len(expected) == 5)
 
 
 @pytest.mark.parametrize("features", [slice(None), slice(None, None, -1), slice(20, None), slice(None, 25)])

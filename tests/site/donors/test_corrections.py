@@ -207,3 +207,21 @@ def test_dataset_that_counts_a_person_twice_sends_nothing_under_a_donor_floor(si
         assert "repeat `fedmatch site donors link`" in status.problem
         with pytest.raises(RejectionError, match="count one person twice"):
             host.registry.authorize_run(request, is_finished=True)
+
+
+@pytest.mark.parametrize("is_withdrawn_first", [False, True])
+def test_few_cells_that_move_to_another_id_are_a_question(site, cohort, is_withdrawn_first):
+    mislabelled = cohort.copy()
+    mislabelled.obs["donor"] = np.where(
+        (get_persons(cohort) == 1) & (np.arange(len(cohort)) < 120), "P0", cohort.obs["donor"]
+    )
+    site.prepare_cells("blood", mislabelled, min_metacell_donors=3)
+    if is_withdrawn_first:
+        site.withdraw_donor("blood", "P1")
+    with pytest.raises(InputError, match="'P1' of cohort default has 20 cells that dataset blood has for 'P0'"):
+        site.prepare_cells("blood", cohort, min_metacell_donors=3)
+    site.prepare_cells("blood", cohort, min_metacell_donors=3, reassigns_donors=True)
+    site.withdraw_donor("blood", "P1")
+    assert site.count_cells("blood") == REMAINING_COUNTS
+    assert site.count_cells("blood", 0) == [0, 0, 200, 200, 200, 200]
+    assert site.read_stored_cells("blood") == site.read_cells("blood")

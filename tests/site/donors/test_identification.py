@@ -110,6 +110,7 @@ def test_pseudonyms_are_the_persons_of_the_donor_map_in_every_later_import(site,
     site.prepare_cells("blood", cohort)
     donor_map = {f"S{person}": [f"P{person}"] for person in range(6)}
     site.prepare_cells("biopsies", rename_donors(create_other_cohort(1)), cohort="trial", donor_map=donor_map)
+    assert site.notes == ["The source has 6 known and 0 new person(s)."]
     site.withdraw_donor("blood", "P1")
     site.prepare_cells("relapses", rename_donors(create_other_cohort(2)), cohort="trial")
     assert site.count_cells("biopsies", 0) == site.count_cells("relapses") == REMAINING_COUNTS

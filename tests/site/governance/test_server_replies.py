@@ -47,7 +47,7 @@ def test_snapshot_asks_again_after_it_has_learned_of_other_servers(cluster):
         return Withdrawals(frozenset([WithdrawalKey("a" * 64, "b" * 64)])) if is_current else None
 
     cluster.create_reply = create_reply
-    with pytest.raises(UnavailableError, match="lacks 1 withdrawal"):
+    with pytest.raises(UnavailableError, match="lacks a withdrawal"):
         check_site_is_current(cluster.layout)
 
 
@@ -58,7 +58,7 @@ def test_snapshot_obeys_its_own_notice_in_the_servers_record(cluster, kind, erro
     check_site_is_current(cluster.layout, cluster.run_id)
     body = msgspec.msgpack.encode(SiteNotice(cluster.run_id, "rna", kind, "b" * 64))
     record = record.add_notice(Signed(body, *sign_message(cluster.layout.directory, body)))
-    with pytest.raises(error_type, match=r"has been removed|lacks 1 withdrawal"):
+    with pytest.raises(error_type, match=r"has been removed|lacks a withdrawal"):
         check_site_is_current(cluster.layout, cluster.run_id)
 
 

@@ -12,8 +12,6 @@ from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
-import pyarrow as pa
-import pyarrow.compute as pc
 
 from fedmatch.arrays import Array
 from fedmatch.datasets.options import MIN_METACELL_COUNT, PrepareOptions
@@ -139,29 +137,16 @@ def _select_rules(
     return write_arrays(Rules.RELEASE_0_3)
 
 
-def _is_renamed_by_deletion(names: pa.Array, stored_names: pa.Array) -> bool:
-    """A deletion creates other names. It changes the suffixes of repeated ones, and shifts row numbers in order."""
-    stored_rows = np.asarray(pc.index_in(names, value_set=stored_names).fill_null(-1))
-    if len(names) != len(stored_names) or (stored_rows >= 0).all():
-        return False
-    stems = (pc.replace_substring_regex(items, r"(-\d+)+$", "") for items in (names, stored_names))
-    is_moved = np.asarray(pc.not_equal(*stems)) & (stored_rows >= 0)
-    return bool((np.diff(stored_rows[is_moved]) > 0).all())
-
-
 def verify_source(
     dataset: PreparedDataset,
     source: CellSource,
     *,
     thread_count: int = 1,
     report_progress: Callable[[str, float], None] | None = None,
-    ignores_names: bool = False,
 ) -> None:
     """Raise InputError unless `source` has the feature names, cell names and values that `dataset` was made from."""
     workers = Workers(thread_count, report_progress)
     names = source.read_cell_names()
-    if ignores_names and _is_renamed_by_deletion(names, dataset.read_cell_names()):
-        names = dataset.read_cell_names()
     if source.cell_count != dataset.cell_count or not hmac.compare_digest(
         scan_source(source, names, dataset.value_scale, workers).source_hash,
         dataset.source_hash,

@@ -71,24 +71,6 @@ def hash_rows(block: Block) -> Array:
     return hashes
 
 
-@compile_kernel
-def find_hash_extensions(hashes: Array, full_hashes: Array, is_missing: Array) -> Array:
-    """Return the index of the full hash that each of `hashes` gives with one value of a missing feature, or -1.
-
-    The difference of two such hashes is one term of `hash_rows`, whose finaliser is inverted here.
-    """
-    indices = np.full(len(hashes), -1)
-    for row in np.flatnonzero(hashes):
-        for index in range(len(full_hashes)):
-            state = full_hashes[index] - hashes[row]
-            state = (state ^ state >> np.uint64(31) ^ state >> np.uint64(62)) * np.uint64(0x319642B2D24D8EC3)
-            state = (state ^ state >> np.uint64(27) ^ state >> np.uint64(54)) * np.uint64(0x96DE1B173F119089)
-            feature = np.int64((state ^ state >> np.uint64(30)) >> np.uint64(32))
-            if feature < len(is_missing) and is_missing[feature]:
-                indices[row] = index
-    return indices
-
-
 def _check_values(block: Block, first_row: int, source: CellSource, value_scale: ValueScale) -> None:
     if len(block.values) == 0:
         return

@@ -86,46 +86,6 @@ def _read_sample_sheet(sheet_path: Path, paths: Sequence[Path]) -> dict[Path, di
     return rows
 
 
-def _list_id_columns(rows: Sequence[_Row], samples: Sequence[Sample], column: str) -> list[str]:
-    """Return `column`, or if it was renamed, the new columns that have at least half of the ids of `samples`."""
-    header, ids = rows[0].annotations if rows else {}, {sample.annotations.get(column) for sample in samples}
-    if column in header:
-        return [column]
-    new_columns = (name for name in header if name not in samples[0].annotations)
-    return [name for name in new_columns if 2 * len(ids & {row.annotations[name] for row in rows}) >= len(ids)]
-
-
-def _find_moved_rows(rows: Sequence[_Row], directory: Path, sample: Sample) -> list[_Row]:
-    """Return the `rows` that end with `sample.path`, and with the most parts of `directory` before it."""
-    parts = (directory / sample.path).parts
-    for part_count in range(len(parts), len(Path(sample.path).parts) - 1, -1):
-        if matches := [row for row in rows if row.path.parts[-part_count:] == parts[-part_count:]]:
-            return matches
-    return []
-
-
-def read_sheet_column(
-    sheet_path: Path, directory: Path, samples: Sequence[Sample], column: str
-) -> tuple[dict[str, str], set[str]]:
-    """Return the present value in `column` for each `Sample.path` that has one, and the values of all rows.
-
-    The sheet may have been edited since `samples` were collected. Of several values, a changed one is returned.
-    """
-    if not sheet_path.is_file():  # Reading a pipe again would block.
-        raise InputError(f"the sample sheet {sheet_path} is missing or not a regular file")
-    rows, paths = list(_read_rows(sheet_path)), [directory / sample.path for sample in samples]
-    columns, values = _list_id_columns(rows, samples, column), {}
-    rows_by_path: dict[Path | None, list[_Row]] = {}
-    for row in rows:
-        matches = _match_paths(row, paths)
-        rows_by_path.setdefault(matches[0] if len(matches) == 1 else None, []).append(row)
-    for path, sample in zip(paths, samples, strict=True):
-        sample_rows = rows_by_path.get(path) or _find_moved_rows(rows_by_path.get(None, []), directory, sample)
-        if candidates := {row.annotations[name] for row in sample_rows for name in columns} - {""}:
-            values[sample.path] = min(candidates - {sample.annotations.get(column, "")} or candidates)
-    return values, {row.annotations[name] for row in rows for name in columns}
-
-
 def collect_samples(
     paths: Sequence[Path], sheet_path: Path | None = None, name_pattern: str | None = None
 ) -> tuple[Path, tuple[Sample, ...]]:

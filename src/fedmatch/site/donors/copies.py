@@ -30,7 +30,10 @@ _MAX_SLICE_SIZE = 2**21
 
 
 class Copy(NamedTuple):
-    """Over half of the smaller of two donors' distinct cells have the exact values of one of the other's."""
+    """Two donors with over half of the smaller one's distinct cells in common.
+
+    If a source and a dataset are nested, one cell suffices that no other donor of either has: it is the same cell.
+    """
 
     donor_index: int
     dataset_name: str
@@ -68,9 +71,10 @@ def compare_hashes(
     """Yield both donor indices, `Copy.cell_count` and `Copy.is_exact` of each copy. Hash 0 and donor -1 are skipped."""
     if not other_hashes.any() or other_donor_indices.max() < 0:
         return
-    counts = int(donor_indices.max()) + 1, int(other_donor_indices.max()) + 1
-    shared, informative_shared = csr_array(counts, dtype=np.int64), csr_array(counts, dtype=np.int64)
-    sizes, informative_sizes, other_sizes = (np.zeros(count, np.int64) for count in (counts[0], *counts))
+    shape = int(donor_indices.max()) + 1, int(other_donor_indices.max()) + 1
+    shared, informative_shared, exclusive_shared = (csr_array(shape, dtype=np.int64) for _ in range(3))
+    sizes, informative_sizes, other_sizes = (np.zeros(count, np.int64) for count in (shape[0], *shape))
+    is_subset = is_superset = True
     slice_count = (len(donor_indices) + len(other_hashes)) // _MAX_SLICE_SIZE + 1
     for remainder in range(slice_count):
         rows, other_rows = (
@@ -78,16 +82,26 @@ def compare_hashes(
             for hashes, donors in ((cells.hashes, donor_indices), (other_hashes, other_donor_indices))
         )
         distinct, indices = np.unique(np.append(cells.hashes[rows], other_hashes[other_rows]), return_inverse=True)
-        indices, other_indices, is_informative = *np.split(indices, [len(rows)]), cells.is_informative[rows]
-        own = _create_incidence(indices, donor_indices[rows], (counts[0], len(distinct)))
-        informative = _create_incidence(indices[is_informative], donor_indices[rows][is_informative], own.shape)
-        other = _create_incidence(other_indices, other_donor_indices[other_rows], (counts[1], len(distinct)))
-        shared, informative_shared = shared + own @ other.T, informative_shared + informative @ other.T
-        for totals, matrix in ((sizes, own), (informative_sizes, informative), (other_sizes, other)):
-            totals += np.diff(matrix.indptr)
+        indices, other_indices = np.split(indices, [len(rows)])
+        own = _create_incidence(indices, donor_indices[rows], (shape[0], len(distinct)))
+        other = _create_incidence(other_indices, other_donor_indices[other_rows], (shape[1], len(distinct)))
+        is_informative = np.zeros(len(distinct), bool)
+        is_informative[indices] = cells.is_informative[rows]
+        donor_counts, other_donor_counts = own.sum(axis=0), other.sum(axis=0)
+        is_exclusive, transposed = is_informative & (donor_counts == 1) & (other_donor_counts == 1), other.T.tocsr()
+        shared = shared + own @ transposed
+        informative_shared = informative_shared + own.multiply(is_informative) @ transposed
+        exclusive_shared = exclusive_shared + own.multiply(is_exclusive) @ transposed
+        sizes += own.sum(axis=1)
+        informative_sizes += own @ is_informative
+        other_sizes += other.sum(axis=1)
+        is_subset, is_superset = is_subset and other_donor_counts.all(), is_superset and donor_counts.all()
     pairs = coo_array(informative_shared)
     is_copy = 2 * pairs.data > np.minimum(informative_sizes[pairs.row], other_sizes[pairs.col])
-    for index, other_index in zip(pairs.row[is_copy].tolist(), pairs.col[is_copy].tolist(), strict=True):
+    copies = set(zip(pairs.row[is_copy].tolist(), pairs.col[is_copy].tolist(), strict=True))
+    if is_subset or is_superset:
+        copies.update(zip(*(indices.tolist() for indices in exclusive_shared.nonzero()), strict=True))
+    for index, other_index in sorted(copies):
         count = int(shared[index, other_index])
         yield index, other_index, count, bool(sizes[index] == other_sizes[other_index] == count)
 

@@ -9,6 +9,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from fedmatch.datasets.donor_ids import normalize_id
 from fedmatch.datasets.sources.cell_file import list_names
 from fedmatch.errors import InputError
 from fedmatch.site.donors.copies import Copy
@@ -23,8 +24,8 @@ class SourceDonors(NamedTuple):
     """What is known of a source before its import."""
 
     dataset_name: str
-    is_registered: bool
-    """Whether the catalog has a dataset of that name."""
+    current_digest: str | None
+    """That of the dataset that has the name so far."""
     values: Sequence[str]
     """Those of the donor column; empty without one."""
     names_digests: Sequence[str]
@@ -39,9 +40,9 @@ def _format_findings(findings: Iterable[str]) -> str:
 
 def _list_own_attributions(registry: Registry, source: SourceDonors) -> list[Attribution]:
     """A removed dataset's name may be reused for other persons, but a killed import must be repeatable."""
-    attributions = registry.list_attributions(source.dataset_name)
+    attributions = registry.list_attributions(source.dataset_name, source.current_digest)
     digests = {donor.names_digest for item in attributions[-1:] for donor in item.donors.values()}
-    return attributions if source.is_registered or not digests.isdisjoint(source.names_digests) else []
+    return attributions if source.current_digest or not digests.isdisjoint(source.names_digests) else []
 
 
 def _find_proven_ids(registry: Registry, source: SourceDonors) -> dict[str, DonorId]:
@@ -55,7 +56,7 @@ def _find_proven_ids(registry: Registry, source: SourceDonors) -> dict[str, Dono
     for attribution in _list_own_attributions(registry, source):
         for item in (*attribution.omitted_ids, *(donor.id for donor in attribution.donors.values())):
             known_ids[item.normal_form] = item
-    forms = {value: DonorId.create("", value).normal_form for value in source.values}
+    forms = {value: normalize_id(value) for value in source.values}
     return {value: DonorId.create(known_ids[form].cohort, value) for value, form in forms.items() if form in known_ids}
 
 
@@ -82,14 +83,15 @@ def identify_donors(
     cohorts = [item.cohort for item in _list_own_attributions(registry, source)[-1:]]
     cohort = [*cohorts, *sorted({item.cohort for item in proven_ids.values()}), DEFAULT_COHORT][0]
     ids = {value: proven_ids.get(value) or DonorId.create(cohort, value) for value in source.values}
-    undeclared = (value for value in ids if value not in proven_ids and value not in declaration.donor_map)
+    mapped_forms = set(map(normalize_id, declaration.donor_map))
+    undeclared = (value for value in ids if value not in proven_ids and ids[value].normal_form not in mapped_forms)
     _check_no_known_ids(registry, map(ids.__getitem__, undeclared))
     return cohort, ids
 
 
 def create_aliases(registry: Registry, ids: dict[str, DonorId], declaration: Declaration) -> tuple[Alias, ...]:
     """Return what the donor map adds to the registry. It may list further ids than those of the source."""
-    donor_map = {DonorId.create("", value).normal_form: targets for value, targets in declaration.donor_map.items()}
+    donor_map = {normalize_id(value): targets for value, targets in declaration.donor_map.items()}
     if len(donor_map) < len(declaration.donor_map):
         raise InputError("the donor map has an id in two spellings; give each id one spelling")
     entries = [Alias(item, donor_map[item.normal_form]) for item in ids.values() if item.normal_form in donor_map]
@@ -110,15 +112,33 @@ class CopyReview:
     """Compares the persons of each copy. `registry` already has the aliases of the source's `ids`."""
 
     def __init__(
-        self, registry: Registry, source: SourceDonors, ids: dict[str, DonorId], unrelated_names: Iterable[str]
+        self,
+        registry: Registry,
+        source: SourceDonors,
+        ids: dict[str, DonorId],
+        unrelated_names: Iterable[str],
+        reassigns_donors: bool,
     ) -> None:
         self._registry, self._source, self._ids = registry, source, [ids[value] for value in source.values]
         self._unrelated_names = set(unrelated_names).union(
             item.dataset_name for item in registry.attributions.values() if source.dataset_name in item.unrelated_names
         )
+        self._unchanged_indices = {
+            copy.donor_index for copy in source.copies if self._is_unchanged(copy) and not reassigns_donors
+        }
+        """Repeating them adds no overlap to those that a site from an earlier release may already have."""
         self._copies = [
-            copy for copy in source.copies if copy.is_exact or copy.dataset_name not in self._unrelated_names
+            copy
+            for copy in source.copies
+            if (copy.is_exact or copy.dataset_name not in self._unrelated_names)
+            and (copy.is_erased or copy.donor_index not in self._unchanged_indices)
         ]
+
+    def _is_unchanged(self, copy: Copy) -> bool:
+        """Return whether the dataset that has the name has exactly these cells, for the same persons or for none."""
+        persons = self._registry.find_persons(self._ids[copy.donor_index : copy.donor_index + 1])
+        is_current = (copy.dataset_name, copy.digest) == (self._source.dataset_name, self._source.current_digest)
+        return is_current and copy.is_exact and persons == self._get_owners(*copy[1:4])
 
     def _get_owners(self, dataset_name: str, digest: str, value: str | None) -> frozenset[DonorId]:
         attribution = self._registry.attributions.get((dataset_name, digest))
@@ -204,7 +224,8 @@ class CopyReview:
         findings = [
             (name, f"donor {item} has the cell names that dataset {name} has for {describe_persons(persons)}")
             for name in dict.fromkeys(name for _, name in owners)
-            for item, digest in zip(self._ids, self._source.names_digests, strict=True)
+            for index, (item, digest) in enumerate(zip(self._ids, self._source.names_digests, strict=True))
+            if index not in self._unchanged_indices
             if (persons := owners.get((digest, name))) and persons.isdisjoint(registry.find_persons([item]))
         ]
         if findings:

@@ -66,11 +66,11 @@ class DonorAdmission:
         indices, values = read_donors(source, donor_column) if donor_column else (np.zeros(source.cell_count, int), ())
         digests = compute_names_digests(source.read_cell_names(), indices, len(values)) if values else []
         copies = find_copies(self._layout, stored, source, indices, workers)
-        donors = SourceDonors(self._name, self._current is not None, values, digests, copies)
+        donors = SourceDonors(self._name, self._current.info.digest if self._current else None, values, digests, copies)
         cohort, ids = identify_donors(stored, donors, declaration)
         self._add_ids(ids)
         unrelated_names = tuple(sorted({*declaration.unrelated_names, *self._attribution.unrelated_names}))
-        review = CopyReview(self._registry, donors, ids, unrelated_names)
+        review = CopyReview(self._registry, donors, ids, unrelated_names, declaration.reassigns_donors)
         if donor_column is None:
             review.check_anonymous_source()
             return frozenset()
@@ -92,6 +92,10 @@ class DonorAdmission:
             self._attribution, cohort=cohort, omitted_ids=omitted_ids, unrelated_names=unrelated_names
         )
         self.notes += [f"Left out the withdrawn donor {value!r}." for value in omitted]
+        if declaration.cohort or declaration.donor_map:  # The counts show a misspelled cohort or id.
+            persons = self._registry.find_persons(ids.values())
+            known_count = sum(map(stored.has_id, persons))
+            self.notes.append(f"The source has {known_count:,} known and {len(persons) - known_count:,} new person(s).")
         return frozenset(omitted)
 
     def _update_entry(self, entry: RegistryEntry) -> None:

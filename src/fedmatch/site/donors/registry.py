@@ -119,9 +119,10 @@ class Registry:
     def has_withdrawn_person(self, ids: Iterable[DonorId]) -> bool:
         return not self.withdrawn_persons.isdisjoint(self.find_persons(ids))
 
-    def list_attributions(self, dataset_name: str) -> list[Attribution]:
-        """Return those of every version that the name has had, oldest first."""
-        return [item for item in self.attributions.values() if item.dataset_name == dataset_name]
+    def list_attributions(self, dataset_name: str, current_digest: str | None = None) -> list[Attribution]:
+        """Return those of every version that the name has had, oldest first, and that of `current_digest` last."""
+        attributions = (item for item in self.attributions.values() if item.dataset_name == dataset_name)
+        return sorted(attributions, key=lambda item: item.digest == current_digest)
 
     def select_donors(self, attribution: Attribution, persons: frozenset[DonorId]) -> dict[str, Donor]:
         """Return the donors whose cells include those of one of `persons`."""

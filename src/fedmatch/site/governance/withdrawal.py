@@ -3,6 +3,7 @@
 from collections.abc import Collection
 from contextlib import suppress
 
+from fedmatch.datasets.donor_ids import normalize_id
 from fedmatch.errors import FedmatchError, InputError, NotFoundError
 from fedmatch.protocol.messages import WithdrawalKey
 from fedmatch.site.donors.records import (
@@ -15,7 +16,7 @@ from fedmatch.site.donors.records import (
 from fedmatch.site.donors.registry import read_registry
 from fedmatch.site.donors.tokens import GENERATION_SCOPE, read_withdrawal_keys, select_reported_ids
 from fedmatch.site.migration.tokens import resolve_old_keys
-from fedmatch.site.storage.catalog import find_registration
+from fedmatch.site.storage.catalog import find_registration, read_registration
 from fedmatch.site.storage.datasets import lock_withdrawals
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.secret import load_site_secret
@@ -29,8 +30,9 @@ OUTDATED_REGISTRY_MESSAGE = (
 
 def find_dataset_person(layout: SiteLayout, name: str, value: str) -> DonorId:
     """Return the person who has the id `value` in the newest version of the dataset `name` that has it."""
-    registry, normal_form = read_registry(layout), DonorId.create("", value).normal_form
-    if not (attributions := registry.list_attributions(name)):
+    registry, normal_form = read_registry(layout), normalize_id(value)
+    current = read_registration(layout, name)
+    if not (attributions := registry.list_attributions(name, current.info.digest if current else None)):
         if find_registration(layout, name).options.donor_column:
             raise InputError(
                 f"an earlier release prepared dataset {name}, and its donors cannot be read; put its source back, or "
