@@ -1,11 +1,8 @@
 import numpy as np
 import pytest
-from scipy.sparse import csr_matrix
 
 from fedmatch.datasets.options import PrepareOptions
-from fedmatch.datasets.preparation.prepare import prepare_dataset, verify_source
-from fedmatch.datasets.sources.formats import open_source
-from fedmatch.errors import InputError
+from fedmatch.datasets.preparation.prepare import prepare_dataset
 from tests.datasets.preparation.fixtures import (
     LINKABLE_GENES,
     cap_values,
@@ -147,19 +144,6 @@ def test_donor_correction_mixes_donors_within_types(tmp_path):
         assert compute_purity(dataset, donors) < 0.7
         assert compute_purity(dataset, labels) > 0.95
         assert dataset.metacell_count > 150
-
-
-def test_verify_source_detects_changed_content(tmp_path):
-    counts, _ = generate_counts(300)
-    dataset = prepare_matrix(tmp_path, counts)
-    with open_source(write_matrix(tmp_path, csr_matrix(counts), label=["a"] * 300), "protein") as source:
-        verify_source(dataset, source)
-    changed = counts.copy()
-    changed[299, 29] += 1
-    renamed = write_matrix(tmp_path, counts, [f"other-{index}" for index in range(300)])
-    for path in (write_matrix(tmp_path, changed), write_matrix(tmp_path, counts[1:]), renamed):
-        with open_source(path, "protein") as source, pytest.raises(InputError, match="differs"):
-            verify_source(dataset, source)
 
 
 def test_every_stage_reports_completion(tmp_path):

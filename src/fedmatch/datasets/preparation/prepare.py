@@ -1,7 +1,6 @@
 """Dataset preparation: streaming passes from a source file to meta-cells."""
 
 import hashlib
-import hmac
 import shutil
 import tempfile
 from collections.abc import Callable
@@ -135,23 +134,6 @@ def _select_rules(
             if description.compute_digest(secret) == expected_digest:
                 return description, secret
     return write_arrays(Rules.RELEASE_0_3)
-
-
-def verify_source(
-    dataset: PreparedDataset,
-    source: CellSource,
-    *,
-    thread_count: int = 1,
-    report_progress: Callable[[str, float], None] | None = None,
-) -> None:
-    """Raise InputError unless `source` has the feature names, cell names and values that `dataset` was made from."""
-    workers = Workers(thread_count, report_progress)
-    names = source.read_cell_names()
-    if source.cell_count != dataset.cell_count or not hmac.compare_digest(
-        scan_source(source, names, dataset.value_scale, workers).source_hash,
-        dataset.source_hash,
-    ):
-        raise InputError(f"the source differs from the content that dataset {dataset.digest} was prepared from")
 
 
 def _check_cell_count(cell_count: int, kind: str, options: PrepareOptions) -> None:
