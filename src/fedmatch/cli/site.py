@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING, Annotated, Literal
 
 import typer
 
-from fedmatch.cli import governance, inspect, serve, source_options
+from fedmatch.cli import donors, governance, inspect, serve, source_options
 from fedmatch.cli.lineages import Lineages, parse_required_lineages, print_lineage_table
 from fedmatch.cli.options import (
     DEFAULT_METACELL_COUNT,
@@ -15,12 +15,14 @@ from fedmatch.cli.options import (
     print_warning,
 )
 from fedmatch.cli.progress import show_progress, warn_if_stalled
-from fedmatch.errors import PolicyError
+from fedmatch.cli.successors import apply_declarations
+from fedmatch.errors import InputError, PolicyError
 from fedmatch.protocol.spec import Side
 from fedmatch.system import count_cores
 
 if TYPE_CHECKING:
     from fedmatch.datasets.prepared import PreparedDataset
+    from fedmatch.site.storage.catalog import Registration
 
 app = typer.Typer(
     help="Prepare and serve datasets, export results, and govern what leaves a site.", no_args_is_help=True
@@ -28,6 +30,7 @@ app = typer.Typer(
 app.command("inspect")(inspect.inspect_file)
 app.command("serve", epilog="Example: fedmatch site serve --directory site")(serve.start_site)
 app.add_typer(governance.app)
+app.add_typer(donors.app, name="donors")
 
 ValueScaleOption = Annotated[
     Literal["counts", "intensities", "log", "scaled"] | None,
@@ -42,12 +45,19 @@ ValueScaleOption = Annotated[
 )
 def prepare_file(
     directory: NodeDirectory,
-    side: Annotated[Side, typer.Option(help="What the file measures.")],
     name: Annotated[str, typer.Option(help="The dataset's name: lower-case letters, digits and hyphens.")],
     paths: source_options.Files = None,
+    side: Annotated[Side | None, typer.Option(help="What the file measures.")] = None,
     lineages: Lineages = None,
+    is_addition: Annotated[
+        bool, typer.Option("--add", help="Add the files to the dataset as a further batch of donors.")
+    ] = False,
     metacell_count: MetacellCount = DEFAULT_METACELL_COUNT,
     donor_column: Annotated[str | None, typer.Option(help="The column that identifies each cell's donor.")] = None,
+    cohort: donors.Cohort = None,
+    map_path: donors.DonorMapPath = None,
+    reassigns_donors: donors.ReassignFlag = False,
+    unrelated_names: donors.UnrelatedNames = None,
     correct_donors: Annotated[
         bool | None,
         typer.Option(help="Remove each donor's offset; the default with --donor-column."),
@@ -70,6 +80,12 @@ def prepare_file(
     accept_missing_chunks: source_options.AcceptMissingChunks = False,
     sheet_path: source_options.SheetPath = None,
     name_pattern: source_options.NamePattern = None,
+    dropped_columns: Annotated[
+        list[str] | None,
+        typer.Option(
+            "--drop-annotation", metavar="COLUMN", help="Do not store this column or glob pattern; repeatable."
+        ),
+    ] = None,
     links_path: Annotated[
         Path | None, typer.Option("--links", help="CSV whose genes stay linkable, besides those of the built-in table.")
     ] = None,
@@ -77,28 +93,38 @@ def prepare_file(
         int | None, typer.Option("--threads", min=1, help="At most 8 are used. Default: one per core.")
     ] = None,
 ) -> None:
-    """Reduce files to meta-cells that meet the policy's floors. The policy decides whether they are published.
+    """Import files, and reduce them to meta-cells that meet the policy's floors. The policy decides about publishing.
 
-    --lineages is required. Keep the files: releases and recovery read them again.
+    --side and --lineages are required, except with --add. Repeat the command to take over an edit of the files.
     """
     from fedmatch.datasets.options import PrepareOptions
     from fedmatch.datasets.sources.samples import collect_samples
     from fedmatch.links.resolve import read_links
+    from fedmatch.site.commands.additions import add_batch
+    from fedmatch.site.commands.prepare import register_dataset
+    from fedmatch.site.donors.registry import read_registry
     from fedmatch.site.governance.policy import Policy, load_policy
     from fedmatch.site.governance.staleness import check_site_is_current
-    from fedmatch.site.storage.catalog import register_dataset
+    from fedmatch.site.migration.steps import load_migrated_layout
+    from fedmatch.site.storage.catalog import find_registration
     from fedmatch.site.storage.datasets import open_dataset
-    from fedmatch.site.storage.layout import load_layout
 
-    layout = load_layout(directory)
-    check_site_is_current(layout)
+    layout = load_migrated_layout(directory)
+    registry = read_registry(layout)
+    if not (reassigns_donors and registry.is_outdated):  # Such a site catches up only after this command.
+        check_site_is_current(layout)
     try:
         policy = load_policy(layout.policy_path) if layout.policy_path.exists() else Policy()
     except PolicyError as error:
         raise PolicyError(f"{layout.policy_path} is invalid: {str(error.__cause__).replace('`$.', '`')}") from error
     rules = policy.get_rules(name)
+    if is_addition:
+        earlier = find_registration(layout, name).options
+        side, donor_column = side or earlier.side, donor_column or earlier.donor_column
+    elif side is None:
+        raise InputError("--side is required: protein or rna")
     rules.check_donor_column(donor_column)
-    declared_lineages = parse_required_lineages(lineages)
+    declared_lineages = None if is_addition and not lineages else parse_required_lineages(lineages)
     path, samples = collect_samples(paths or (), sheet_path, name_pattern)
     source = source_options.create_source_options(
         layer=layer,
@@ -129,9 +155,10 @@ def prepare_file(
         lineages=declared_lineages,
         mixes_lineages=rules.mix_lineages and rules.min_metacell_donors > 1,
     )
+    declaration, notes = donors.create_declaration(cohort, map_path, reassigns_donors, unrelated_names), list[str]()
     layout.record_mount_points()
     with show_progress() as report_progress, source_options.draft_panel_on_error(source):
-        registration = register_dataset(
+        registration = (add_batch if is_addition else register_dataset)(
             layout,
             name,
             str(path),
@@ -139,17 +166,20 @@ def prepare_file(
             thread_count=thread_count or count_cores(),
             report_progress=report_progress,
             sheet_path=str(sheet_path.absolute()) if sheet_path else None,
+            dropped_columns=dropped_columns or (),
+            declaration=declaration,
+            report_note=notes.append,
         )
     info = registration.info
-    for exclusion in registration.options.source.exclusions:
-        if exclusion.is_withdrawal:
-            print(f"Left out the withdrawn donor {exclusion.values[0]!r} of column {exclusion.column!r}.")
-    if withdrawn_names := [sample.name for sample in samples if sample not in registration.options.source.samples]:
-        print(f"Left out these files of withdrawn donors: {', '.join(withdrawn_names)}.")
+    for note in notes:
+        print(note)
     print(f"The values were read as {registration.value_scale}; --value-scale overrides that.")
     _print_dataset(name, open_dataset(layout, info.digest))
+    _print_batches(registration)
     if not policy.is_published(name):
         print(f'To publish it, add "{name}" to datasets in {layout.policy_path}.')
+    if reassigns_donors or read_registry(layout).dataset_withdrawals != registry.dataset_withdrawals:
+        apply_declarations(layout)
 
 
 def _print_dataset(name: str, dataset: "PreparedDataset") -> None:
@@ -172,8 +202,33 @@ def _print_dataset(name: str, dataset: "PreparedDataset") -> None:
             f"Mixed lineages: {', '.join(dataset.mixed_lineages)}. Their cells that differ between donors are shared "
             "as means of three or more donors, as mix_lineages in the policy allows."
         )
-    for warning in (*(dataset.interpretation.warnings if dataset.interpretation else ()), *composition.warnings):
+    for warning in composition.warnings:
         print_warning(warning)
+
+
+def _print_batches(registration: "Registration") -> None:
+    batches = registration.manifest.batches if registration.manifest else ()
+    for number, batch in enumerate(batches if len(batches) > 1 else (), 1):
+        cell_count = sum(partition.cell_count for partition in batch.partitions)
+        prefix = f", with {batch.name_prefix} before each cell name" if batch.name_prefix else ""
+        print(f"Batch {number}: {cell_count:,} cells from {batch.origin.path}{prefix}.")
+    for name, error in (item for batch in batches for item in batch.unreadable_columns.items()):
+        print_warning(f"column {name!r} was not imported: {error}")
+    interpretations = filter(None, (batch.origin.interpretation for batch in batches))
+    for warning in dict.fromkeys(text for item in interpretations for text in item.warnings):
+        print_warning(warning)
+
+
+@app.command("detach-source", epilog="Example: fedmatch site detach-source pbmc --directory site")
+def detach_dataset_source(
+    name: Annotated[str, typer.Argument(help="The dataset's name.")], directory: NodeDirectory
+) -> None:
+    """Keep a dataset as it was imported, and stop comparing it with its source files."""
+    from fedmatch.site.migration.steps import load_migrated_layout
+    from fedmatch.site.storage.source_check import detach_source
+
+    detach_source(load_migrated_layout(directory), name)
+    print(f"Dataset {name} no longer depends on its source. Make a new backup, which will include its cells.")
 
 
 @app.command("export", epilog="Example: fedmatch site export RUN_ID --directory site --output result.h5ad")

@@ -5,12 +5,14 @@ from contextlib import closing
 from pathlib import Path, PurePosixPath
 from zipfile import BadZipFile
 
+from fedmatch.deploy.backup_cells import import_missing_cells
 from fedmatch.deploy.backup_format import Manifest, get_checksums, open_archive
 from fedmatch.deploy.lost_results import list_incomplete_runs
 from fedmatch.errors import FedmatchError, InputError, PolicyError, UnavailableError
 from fedmatch.pki.identity import Role
 from fedmatch.pki.tls import create_client_context
 from fedmatch.protocol.spec import SIDES
+from fedmatch.site.donors.registry import list_withdrawals
 from fedmatch.site.governance.policy import load_policy
 from fedmatch.site.governance.removal import list_runs
 from fedmatch.site.storage.catalog import list_all_registrations
@@ -20,7 +22,7 @@ from fedmatch.site.storage.records import SiteLedger
 from fedmatch.site.storage.secret import load_site_secret
 from fedmatch.site.storage.segments import create_audit_store
 from fedmatch.site.storage.stores import repair_site_files
-from fedmatch.site.storage.tombstones import DatasetRemoval, list_withdrawals, read_tombstones
+from fedmatch.site.storage.tombstones import DatasetRemoval, read_tombstones
 from fedmatch.storage.temporary import create_temporary_directory
 
 _SECRET_MEMBER = "data/secrets/site"
@@ -61,6 +63,7 @@ def _repair_files(layout: SiteLayout, role: Role) -> Iterator[str]:
             load_site_secret(layout)  # This creates it, so that a restored site cannot create a second one.
     except InputError:
         yield "its secret"
+    list(import_missing_cells(layout))  # The repair names what stays missing.
     yield from (f"{damage.kind}/{damage.name}" for damage in repair_site_files(layout) if damage.is_lost)
     yield from (f"the result or a release of run {run_id}" for run_id in list_incomplete_runs(layout))
 

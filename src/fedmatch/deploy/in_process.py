@@ -38,6 +38,7 @@ from fedmatch.site.storage.datasets import open_dataset
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.releases import read_releases, write_release
 from fedmatch.site.storage.sender import DatasetSender
+from fedmatch.storage.files import create_directory
 from fedmatch.system import count_cores, release_free_memory
 from fedmatch.transport.config import NodeConfig
 
@@ -144,9 +145,12 @@ def match_in_process(
         paths, options, links, label_columns, imputed_genes, filters, accept_conflicting_links
     )
     layouts = {side: SiteLayout(scratch_directory / side, NodeConfig(mirror_directory="mirror")) for side in SIDES}
-    registrations = register_inputs(layouts, paths, options, lambda stage, fraction: None)
+    for layout in layouts.values():
+        create_directory(layout.directory)
+    columns = {*label_columns, *(item.column for item in filters.values() if item)}
+    registrations = register_inputs(layouts, paths, options, columns, lambda stage, fraction: None)
     datasets = {side: open_dataset(layouts[side], registrations[side].info.digest) for side in SIDES}
-    lineage_counts = check_declarations(datasets, report_warning)
+    lineage_counts = check_declarations(registrations, datasets, report_warning)
     protein, rna = (registrations[side].info for side in SIDES)
     resolved = resolve_links(
         protein.linkable_features,

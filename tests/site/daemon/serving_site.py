@@ -14,6 +14,7 @@ from fedmatch.protocol.records import RunRecord, RunRequest, Signed
 from fedmatch.protocol.releases import create_release_request
 from fedmatch.protocol.spec import ALGORITHM_VERSION
 from fedmatch.replication.verifier import RecordVerifier
+from fedmatch.site.commands.prepare import register_dataset
 from fedmatch.site.daemon.host import RunContext, SiteHost
 from fedmatch.site.daemon.registry import DatasetRegistry
 from fedmatch.site.daemon.release_jobs import JobQueues
@@ -22,8 +23,8 @@ from fedmatch.site.daemon.selection import SelectionResolver
 from fedmatch.site.governance.audit import AuditLog
 from fedmatch.site.governance.egress import Egress
 from fedmatch.site.governance.policy import load_policy, write_policy
-from fedmatch.site.storage.catalog import find_registration, register_dataset
-from fedmatch.site.storage.layout import load_layout
+from fedmatch.site.migration.steps import load_migrated_layout
+from fedmatch.site.storage.catalog import find_registration
 from fedmatch.site.storage.records import SiteLedger
 from fedmatch.site.storage.runs import RunStorage
 
@@ -34,7 +35,7 @@ class ServingSite:
     """Create it on the event loop."""
 
     def __init__(self, directory, name):
-        self.layout = layout = load_layout(directory)
+        self.layout = layout = load_migrated_layout(directory)
         self.registry, self.jobs = DatasetRegistry(layout, name, 1), JobQueues(directory)
         self.host = SiteHost(
             name,

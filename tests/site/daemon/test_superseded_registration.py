@@ -4,14 +4,13 @@ from functools import partial
 import pytest
 
 from fedmatch.errors import InputError
-from fedmatch.protocol.restrictions import (
-    RegistrationSupersession,
-)
+from fedmatch.protocol.restrictions import RegistrationSupersession
+from fedmatch.site.commands.prepare import prepare_successor
 from fedmatch.site.daemon.restrictions import RestrictionTracker
 from fedmatch.site.governance.inventory import list_required_actions
 from fedmatch.site.governance.policy import load_policy
 from fedmatch.site.governance.restriction_keys import create_dataset_restriction, read_dataset_restrictions
-from fedmatch.site.storage.catalog import find_registration, list_registrations, register_dataset
+from fedmatch.site.storage.catalog import find_registration, list_registrations
 from fedmatch.site.storage.supersessions import mark_superseded
 from tests.site.governance.cohorts import Site, create_cohort
 
@@ -44,9 +43,7 @@ def test_superseded_registration_gets_no_automatic_successor(sites):
     layout, original = sites.rna.layout, sites.rna.prepare_dataset("cells")
     mark_superseded(layout, original.key)
     with pytest.raises(InputError, match="changed after the site's backup"):
-        register_dataset(
-            layout, "cells", original.source, original.options, thread_count=1, predecessor_digest=original.info.digest
-        )
+        prepare_successor(layout, "cells", thread_count=1)
 
 
 @pytest.mark.parametrize("change", ["source", "floor"])
@@ -66,7 +63,6 @@ def test_withdrawn_dataset_is_superseded_only_once_its_successor_is_replaced(tmp
     assert restriction in read_dataset_restrictions(site.layout)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the source of a successor is compared")
 def test_withdrawn_dataset_is_superseded_by_a_successor_with_other_options(tmp_path):
     site = Site(tmp_path)
     prepare_source = partial(site.prepare_source, "blood", min_metacell_donors=3)

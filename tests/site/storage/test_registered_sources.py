@@ -14,13 +14,15 @@ from fedmatch.datasets.options import PrepareOptions
 from fedmatch.datasets.sources.base import Exclusion, PanelRow, Sample, SourceOptions
 from fedmatch.deploy.nodes import write_open_policy
 from fedmatch.protocol.spec import CellFilter
+from fedmatch.site.commands.prepare import register_dataset, restore_dataset
 from fedmatch.site.governance.policy import Policy
 from fedmatch.site.governance.prepare_command import format_prepare_command
-from fedmatch.site.storage.catalog import find_registration, register_dataset, restore_dataset
+from fedmatch.site.migration.checksums import add_dataset_checksums
+from fedmatch.site.migration.steps import migrate_site
+from fedmatch.site.storage.catalog import find_registration
 from fedmatch.site.storage.columns import ColumnStore
 from fedmatch.site.storage.datasets import open_dataset
 from fedmatch.site.storage.layout import load_layout
-from fedmatch.site.storage.migration import migrate_dataset
 from fedmatch.site.storage.sender import DatasetSender, apply_donor_floor
 from tests.archives.archive import extract_archive
 from tests.datasets.preparation.fixtures import generate_counts, write_matrix
@@ -40,12 +42,12 @@ def paths(tmp_path):
     )
 
 
-def register_files(layout, paths, populations, lineages=None, exclusions=()):
+def register_files(layout, paths, populations, lineages=None, **source_options):
     samples = (
         Sample(path.name, path.stem, {"population": name}) for path, name in zip(paths, populations, strict=True)
     )
     options = PrepareOptions(
-        "protein", source=SourceOptions(samples=tuple(samples), exclusions=exclusions), lineages=lineages
+        "protein", source=SourceOptions(samples=tuple(samples), **source_options), lineages=lineages
     )
     return register_dataset(layout, "cells", str(paths[0].parent), options, thread_count=1)
 
@@ -93,23 +95,24 @@ def test_later_registration_wins_over_a_restored_copy(layout, paths, copy):
 
 def test_table_of_the_previous_release_is_prepared_again_after_it_gained_a_numeric_column(tmp_path):
     layout = load_layout(extract_archive(tmp_path, "0.3.0").get_node_directory("protein"))
-    migrate_dataset(layout, find_registration(layout, "table").info.digest)
+    add_dataset_checksums(layout, find_registration(layout, "table").info.digest)
     registration = find_registration(layout, "table")
     header, *rows = Path(registration.source).read_text().splitlines()
     scores = np.random.default_rng(0).random(len(rows))
     Path(registration.source).write_text("\n".join([f"{header},XQ7", *map("{},{}".format, rows, scores), ""]))
     for root in layout.dataset_roots:
-        shutil.rmtree(root)
-    restore_dataset(layout, registration, thread_count=1)
+        shutil.rmtree(root / registration.info.digest)
+    migrate_site(layout)
     assert open_dataset(layout, registration.info.digest).cell_count == len(rows)
 
 
 def test_dataset_of_version_1_releases_although_its_donor_column_has_a_placeholder(archive):
     layout = load_layout(archive.get_node_directory("rna"))
-    registration = find_registration(layout, "cells")
-    cells = anndata.read_h5ad(registration.source)
+    cells = anndata.read_h5ad(path := find_registration(layout, "cells").source)
     cells.obs["donor"] = np.where(np.arange(len(cells)) % 50, cells.obs["donor"].astype(str), "unassigned")
-    cells.write_h5ad(registration.source)
+    cells.write_h5ad(path)
+    migrate_site(layout)
+    registration = find_registration(layout, "cells")
     dataset = apply_donor_floor(layout, open_dataset(layout, registration.info.digest), 3)
     assert DatasetSender(layout, registration, dataset).label_column("label").values
 
@@ -137,8 +140,8 @@ def test_printed_command_repeats_every_option(layout, paths):
 
 
 def test_printed_command_has_a_placeholder_for_each_file_that_is_not_stored(layout, paths):
-    registration = register_files(layout, paths, "AAB")
-    source = replace(registration.options.source, panel=(PanelRow("CD3", "feature"),))
-    registration = replace(registration, options=replace(registration.options, source=source, extra_genes=("CD3E",)))
+    panel = (PanelRow(anndata.read_h5ad(paths[0]).var_names[0], "feature"),)
+    registration = register_files(layout, paths, "AAB", panel=panel)
+    registration = replace(registration, options=replace(registration.options, extra_genes=("CD3E",)))
     command = format_prepare_command(layout, registration, Policy())
     assert "--links LINKS_FILE --panel PANEL_FILE --samples SAMPLE_SHEET" in command

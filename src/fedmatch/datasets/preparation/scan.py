@@ -56,7 +56,7 @@ def encode_cell_names(cell_names: Any) -> tuple[Array, Array]:
 
 
 @compile_kernel
-def _hash_rows(block: Block) -> Array:
+def hash_rows(block: Block) -> Array:
     """Return each row's sum of the SplitMix64 finaliser over its pairs of feature and value."""
     hashes, bits = np.empty(len(block.offsets) - 1, np.uint64), block.values.view(np.uint32)
     for row in range(len(hashes)):
@@ -69,24 +69,6 @@ def _hash_rows(block: Block) -> Array:
             total += state ^ state >> np.uint64(31)
         hashes[row] = total
     return hashes
-
-
-@compile_kernel
-def find_hash_extensions(hashes: Array, full_hashes: Array, is_missing: Array) -> Array:
-    """Return the index of the full hash that each of `hashes` gives with one value of a missing feature, or -1.
-
-    The difference of two such hashes is one term of `_hash_rows`, whose finaliser is inverted here.
-    """
-    indices = np.full(len(hashes), -1)
-    for row in np.flatnonzero(hashes):
-        for index in range(len(full_hashes)):
-            state = full_hashes[index] - hashes[row]
-            state = (state ^ state >> np.uint64(31) ^ state >> np.uint64(62)) * np.uint64(0x319642B2D24D8EC3)
-            state = (state ^ state >> np.uint64(27) ^ state >> np.uint64(54)) * np.uint64(0x96DE1B173F119089)
-            feature = np.int64((state ^ state >> np.uint64(30)) >> np.uint64(32))
-            if feature < len(is_missing) and is_missing[feature]:
-                indices[row] = index
-    return indices
 
 
 def _check_values(block: Block, first_row: int, source: CellSource, value_scale: ValueScale) -> None:
@@ -126,7 +108,7 @@ def scan_source(source: CellSource, cell_names: Any, value_scale: ValueScale, wo
     def scan_block(rows: slice) -> tuple[bytes, Block, Array]:
         block = read_block(source, rows)
         _check_values(block, rows.start, source, value_scale)
-        cell_hashes[rows] = _hash_rows(block)
+        cell_hashes[rows] = hash_rows(block)
         return _hash_arrays(*block), *subsample_block(block, cell_hashes[rows], initial_rate)
 
     digest = hashlib.sha256(msgspec.json.encode([source.cell_count, source.feature_names]))

@@ -13,11 +13,11 @@ from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.datasets.verified import DamagedDatasetError, VerifiedDataset
 from fedmatch.errors import FedmatchError, NotFoundError
 from fedmatch.site.governance.erasure import is_redacted
-from fedmatch.site.storage.catalog import Registration, list_all_registrations, restore_dataset
+from fedmatch.site.migration.steps import migrate_site
+from fedmatch.site.storage.catalog import Registration, list_all_registrations
 from fedmatch.site.storage.dataset_loss import record_preparation_failure
 from fedmatch.site.storage.datasets import get_dataset_directories, open_copies, repair_dataset
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.site.storage.migration import migrate_dataset
 
 _LOGGER = logging.getLogger(__name__)
 _POLL_SECONDS = 1.0
@@ -128,20 +128,23 @@ class IntegrityMonitor:
             state.next_repair_time = time.monotonic() + (state.retry_delay_seconds or _SCRUB_INTERVAL_SECONDS)
 
     def _repair_dataset(self, registration: Registration, state: _State) -> None:
+        if registration.manifest is None:  # The files of an old dataset, or its source, may have come back.
+            migrate_site(self._layout, thread_count=self._thread_count)
         try:
             repair_dataset(self._layout, state.directories, self._open_dataset(state))
         except DamagedDatasetError as error:
             state.is_lost = True
-            _LOGGER.warning("%s; preparing dataset %s again from its source", error, registration.info.name)
+            _LOGGER.warning("%s; preparing dataset %s again from its cells", error, registration.info.name)
             self._restore_dataset(registration.info.digest)
         except OSError:
             state.is_lost = False  # A copy cannot be written. Runs can still read the other one.
             raise
         state.is_lost = False
-        migrate_dataset(self._layout, registration.info.digest)
 
     def _restore_dataset(self, digest: str) -> None:
-        """Try the source of each name that has `digest`. The catalog is read again: it may have been removed."""
+        """Try the cells of each name that has `digest`. The catalog is read again: it may have been removed."""
+        from fedmatch.site.commands.prepare import restore_dataset  # The preparation takes a second to import.
+
         registrations = [item for item in list_all_registrations(self._layout) if item.info.digest == digest]
         for registration in registrations:
             try:

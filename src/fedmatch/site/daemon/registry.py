@@ -14,15 +14,16 @@ from fedmatch.protocol.instructions import RejectionError
 from fedmatch.protocol.messages import Catalog, DatasetInfo
 from fedmatch.protocol.records import RunRequest
 from fedmatch.protocol.spec import MIN_LINK_COUNT, Side, Spec
+from fedmatch.site.daemon.cell_integrity import CellMonitor
 from fedmatch.site.daemon.changes import POLL_SECONDS, ChangeDetector
 from fedmatch.site.daemon.integrity import IntegrityMonitor
+from fedmatch.site.donors.registry import list_withdrawals
 from fedmatch.site.governance.inventory import list_required_actions
 from fedmatch.site.governance.policy import Policy, Rules, load_policy
+from fedmatch.site.migration.blocks import describe_block
 from fedmatch.site.storage.catalog import Registration, create_catalog_store, find_run_registration, list_registrations
 from fedmatch.site.storage.datasets import get_unpublished_directory, list_unpublished_digests
-from fedmatch.site.storage.deferred_searches import describe_incomplete_search
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.site.storage.tombstones import list_withdrawals
 
 _LOGGER = logging.getLogger(__name__)
 _REMEDY = "the steward has to repeat `fedmatch site prepare`, as `fedmatch site datasets` shows"
@@ -34,7 +35,7 @@ def _round_cell_count(cell_count: int) -> int:
 
 
 class DatasetRegistry:
-    """All methods are thread-safe. Two daemon threads follow the catalog and repair the datasets."""
+    """All methods are thread-safe. Daemon threads follow the catalog, and repair the datasets and their cells."""
 
     def __init__(self, layout: SiteLayout, site: str, thread_count: int) -> None:
         self._layout, self._site = layout, site
@@ -42,8 +43,11 @@ class DatasetRegistry:
         self._catalog_changes = ChangeDetector(create_catalog_store(layout).roots)
         self._reload_lock = threading.Lock()
         self._monitor = IntegrityMonitor(layout, self._list_versions, thread_count)
+        self._cell_monitor = CellMonitor(layout, self._list_versions, thread_count)
         self.suspended_digests: set[str] = set()
         """Datasets from which, according to a run record, a donor was withdrawn after the site's last backup."""
+        self.overcounting_digests: frozenset[str] = frozenset()
+        """A copy of `Registry.overcounting_digests`, which the erasure thread keeps current."""
 
     def start_threads(self, on_change: Callable[[], None]) -> None:
         with suppress(FedmatchError):
@@ -51,6 +55,7 @@ class DatasetRegistry:
                 _LOGGER.warning("%s", line)
         threading.Thread(target=self._follow_catalog, args=(on_change,), daemon=True).start()
         self._monitor.start_thread()
+        self._cell_monitor.start_thread()
 
     def _follow_catalog(self, on_change: Callable[[], None]) -> None:
         marker_directory = get_unpublished_directory(self._layout)
@@ -174,18 +179,19 @@ class DatasetRegistry:
             if is_finished and dataset.format_version == 1 and dataset.options.donor_column:
                 rules = replace(rules, min_metacell_donors=1)  # `apply_donor_floor` pools the release up to the floor.
             _check_floors(rules, info.name, dataset)
+            if info.digest in self.overcounting_digests and policy.get_rules(info.name).min_metacell_donors > 1:
+                raise PolicyError(f"the floors of dataset {info.name} count one person twice; {_REMEDY}")
         return dataset
 
     def _open_dataset(self, info: DatasetInfo, spec: Spec) -> PreparedDataset:
         """The tombstones are read for every message, so that a withdrawal takes effect at once."""
-        is_searched = describe_incomplete_search(self._layout, info.digest) is None
         if info.digest in self.suspended_digests or list_withdrawals(self._layout, info.digest):
             raise RejectionError(
                 "failed",
                 f"a donor has been withdrawn from dataset {info.name}; submit a new run once the site's steward has "
                 "prepared its successor",
             )
-        if not is_searched:
+        if describe_block(self._layout, info.digest):
             raise RejectionError("unavailable", f"dataset {info.name} waits for the completion of a donor's withdrawal")
         if (dataset := self._monitor.get_dataset(info.digest)) is None:
             raise RejectionError("unavailable", f"dataset {info.name} is lost and has to be prepared again")

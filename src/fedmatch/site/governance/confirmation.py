@@ -11,10 +11,10 @@ from fedmatch.protocol.restrictions import (
     RegistrationRemoval,
     Restriction,
     RunRemoval,
-    WithdrawalKey,
 )
 from fedmatch.replication.quorum import has_majority
 from fedmatch.site.daemon.registry import DatasetRegistry
+from fedmatch.site.donors.tokens import read_withdrawal_keys
 from fedmatch.site.governance.audit import AuditLog
 from fedmatch.site.governance.egress import Egress
 from fedmatch.site.governance.restriction_keys import (
@@ -32,7 +32,6 @@ from fedmatch.site.storage.restores import (
     read_user_id,
     recover_directory_id,
 )
-from fedmatch.site.storage.tombstones import list_withdrawals
 from fedmatch.storage.continuity import has_valid_stamp
 from fedmatch.transport.servers import ServerPool
 
@@ -41,10 +40,6 @@ _OTHER_DIRECTORY = (
     "because another directory has served as this site last; "
     "if this one is to be the site, restart `fedmatch site serve`, then repeat"
 )
-
-
-def read_withdrawal_keys(layout: SiteLayout) -> frozenset[WithdrawalKey]:
-    return frozenset(WithdrawalKey(item.digest, item.token) for item in list_withdrawals(layout))
 
 
 def publish_withdrawals(layout: SiteLayout) -> bool:

@@ -11,10 +11,13 @@ from fedmatch.datasets.prepared import FORMAT_VERSION
 from fedmatch.datasets.verified import DamagedDatasetError
 from fedmatch.errors import PolicyError
 from fedmatch.protocol.spec import Side
+from fedmatch.site.donors.registry import list_withdrawals, read_registry
 from fedmatch.site.governance.erasure import list_removed_digests
 from fedmatch.site.governance.policy import Policy
 from fedmatch.site.governance.prepare_command import format_prepare_command
 from fedmatch.site.governance.removal import list_runs, select_dataset_runs
+from fedmatch.site.migration.blocks import describe_block
+from fedmatch.site.migration.checksums import have_conflicting_manifests
 from fedmatch.site.storage.catalog import Registration, list_all_registrations, list_registrations
 from fedmatch.site.storage.dataset_loss import is_awaiting_redaction, was_erased
 from fedmatch.site.storage.datasets import (
@@ -27,11 +30,8 @@ from fedmatch.site.storage.datasets import (
     open_copies,
     open_dataset,
 )
-from fedmatch.site.storage.deferred_searches import describe_incomplete_search
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.site.storage.migration import have_conflicting_manifests
 from fedmatch.site.storage.supersessions import is_marked_superseded
-from fedmatch.site.storage.tombstones import list_withdrawals
 
 _State = Literal["published", "private", "withdrawn", "superseded", "unregistered"]
 
@@ -61,7 +61,7 @@ def _get_source_name(registration: Registration) -> str:
 def _find_obstacle(layout: SiteLayout, registration: Registration, policy: Policy) -> str | None:
     """Return why the current dataset `registration` has to be prepared again, and how. This reads no large array."""
     info, command = registration.info, format_prepare_command(layout, registration, policy)
-    if reason := describe_incomplete_search(layout, info.digest):
+    if reason := describe_block(layout, info.digest):
         return reason
     if is_marked_superseded(layout, registration.key):
         return (
@@ -70,9 +70,16 @@ def _find_obstacle(layout: SiteLayout, registration: Registration, policy: Polic
         )
     if list_withdrawals(layout, info.digest):
         return f"a donor has been withdrawn and it has no successor yet; repeat `fedmatch site withdraw`, or {command}"
+    if (
+        info.digest in read_registry(layout).overcounting_digests
+        and policy.get_rules(info.name).min_metacell_donors > 1
+    ):
+        return f"its floors count one person twice; repeat `fedmatch site donors link`, or {command}"
     dataset = open_dataset(layout, info.digest)
-    if registration.format_version < FORMAT_VERSION:
-        return f"it has format version {registration.format_version}, which serves only its finished runs; {command}"
+    if (format_version := registration.dataset_format_version) < FORMAT_VERSION:
+        return f"it has format version {format_version}, which serves only its finished runs; {command}"
+    if dataset.has_weak_floors:
+        return f"it has the weaker donor floor of release 0.3.0; restart the site, or {command}"
     try:
         policy.get_rules(info.name).check_dataset(dataset)
     except PolicyError as error:
