@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from fedmatch.cli.donors import clear_dataset
 from fedmatch.errors import InputError, UnavailableError
-from fedmatch.protocol.messages import WithdrawalKey
+from fedmatch.protocol.restrictions import WithdrawalKey
 from fedmatch.protocol.versions import compute_digest
 from fedmatch.site.commands.prepare import register_dataset
 from fedmatch.site.donors.declaration import Declaration

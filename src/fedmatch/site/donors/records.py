@@ -11,7 +11,7 @@ import numpy as np
 
 from fedmatch.arrays import Array, Arrays, decode_arrays, encode_arrays
 from fedmatch.datasets.donor_ids import normalize_id
-from fedmatch.protocol.messages import WithdrawalKey
+from fedmatch.protocol.restrictions import WithdrawalKey
 from fedmatch.site.storage.tombstones import Tombstone
 
 DEFAULT_COHORT = "default"

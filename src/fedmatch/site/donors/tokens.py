@@ -12,7 +12,7 @@ from collections.abc import Iterable
 
 import msgspec
 
-from fedmatch.protocol.messages import WithdrawalKey
+from fedmatch.protocol.restrictions import WithdrawalKey
 from fedmatch.site.donors.records import DonorId
 from fedmatch.site.donors.registry import Registry, list_withdrawals, read_registry
 from fedmatch.site.storage.layout import SiteLayout

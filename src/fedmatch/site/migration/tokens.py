@@ -6,7 +6,7 @@ from contextlib import suppress
 
 from fedmatch.datasets.verified import DamagedDatasetError
 from fedmatch.errors import InputError
-from fedmatch.protocol.messages import WithdrawalKey
+from fedmatch.protocol.restrictions import WithdrawalKey
 from fedmatch.site.donors.records import Attribution, DonorId
 from fedmatch.site.donors.registry import Registry
 from fedmatch.site.donors.tokens import GENERATION_SCOPE, PERSON_SCOPE
