@@ -15,9 +15,8 @@ import pandas as pd
 from benchmarks import DATA_DIRECTORY, REPOSITORY
 from benchmarks.accuracy.datasets import REAL_DATASETS
 from benchmarks.accuracy.inputs import Input, InputCache, Simulation
-from benchmarks.accuracy.parts import cohorts, contamination, invariance, links, overlap, real, simulations
-from benchmarks.accuracy.parts.base import REFERENCE_PATH, SCORE_COLUMNS, Check, Settings, Trial, average_seeds
-from benchmarks.accuracy.runs import execute_run
+from benchmarks.accuracy.parts import cohorts, contamination, floor, invariance, links, overlap, real, simulations
+from benchmarks.accuracy.parts.base import REFERENCE_PATH, SCORE_COLUMNS, Check, Part, Settings, Trial, average_seeds
 from fedmatch.cli.progress import show_progress
 from fedmatch.protocol.spec import SIDES
 from fedmatch.synthetic.sites import SCENARIOS
@@ -38,6 +37,7 @@ PARTS = {
     "scales": invariance.SCALES,
     "tissue": cohorts.TISSUE,
     "donors": cohorts.DONORS,
+    "floor": floor.FLOOR,
     "large-tumour": cohorts.LARGE_TUMOUR,
     "held-out": simulations.HELD_OUT,
     "independent": simulations.INDEPENDENT,
@@ -99,7 +99,7 @@ def _create_executor(job_count: int) -> ProcessPoolExecutor:
 
 
 def measure_trials(
-    trials: list[Trial], cache: InputCache, executor: ProcessPoolExecutor, job_count: int
+    part: Part, trials: list[Trial], cache: InputCache, executor: ProcessPoolExecutor, job_count: int
 ) -> pd.DataFrame:
     """Return one row for each trial."""
     inputs = dict.fromkeys(site_input for trial in trials for site_input in (trial.run.protein, trial.run.rna))
@@ -109,7 +109,9 @@ def measure_trials(
     with _create_executor(job_count // _THREADS_PER_LARGE_INPUT) as large_executor:
         prepare_input = partial(cache.prepare_input, thread_count=_THREADS_PER_LARGE_INPUT)
         _map_items(large_executor, "Preparing large inputs", prepare_input, filter(_is_large, inputs))
-    records = _map_items(executor, "Matching", partial(execute_run, cache=cache), {trial.run: None for trial in trials})
+    records = _map_items(
+        executor, "Matching", partial(part.execute, cache=cache), {trial.run: None for trial in trials}
+    )
     rows = [
         {"dataset": dataset, "case": case, "group": group, "seed": run.seed, "link_count": run.link_count}
         | {name: value for name, value in records[run].items() if value is not None}
@@ -142,7 +144,7 @@ def main() -> None:
             if not (trials := list(part.list_trials(settings))):
                 print(f"Skipping {name}: the options select none of its cases", file=sys.stderr)
                 continue
-            results, checks = measure_trials(trials, cache, executor, arguments.jobs), []
+            results, checks = measure_trials(part, trials, cache, executor, arguments.jobs), []
             if arguments.update_reference and part.has_reference:
                 update_reference(results)
             print(f"\n# {name}: {part.description} ({len(trials)} runs)\n")

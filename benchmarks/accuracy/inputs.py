@@ -81,6 +81,10 @@ class Input:
     declaration: Declaration = "undeclared"
     lineage_share: LineageShare | None = None
     dimming: Dimming | None = None
+    has_donor_floor: bool = True
+    """False keeps only the donor column of `has_donors`."""
+    secret_seed: int | None = None
+    """Selects the site's secret. With None, the cells key the noise."""
 
 
 class PreparedInput(NamedTuple):
@@ -139,18 +143,22 @@ class InputCache:
             output_directory.mkdir()
             path, labels, links = self._write_source(site_input, Path(temporary_name), thread_count)
             pd.DataFrame(links, columns=["protein", "gene"]).to_csv(output_directory / "links.csv", index=False)
+            has_floor = site_input.has_donors and site_input.has_donor_floor
+            secret = None if site_input.secret_seed is None else np.random.default_rng(site_input.secret_seed).bytes(32)
             options = PrepareOptions(
                 site_input.side,
                 extra_genes=tuple(gene for _, gene in links) if site_input.side == "rna" else (),
                 donor_column=DONOR_COLUMN if site_input.has_donors else None,
-                min_metacell_donors=DEFAULT_MIN_DONOR_COUNT if site_input.has_donors else 1,
-                mixes_lineages=site_input.has_donors,
+                min_metacell_donors=DEFAULT_MIN_DONOR_COUNT if has_floor else 1,
+                mixes_lineages=has_floor,
                 lineages=self._declare_lineages(site_input, labels),
                 value_scale=MODIFIED_SCALES.get(site_input.modification)
                 or STATED_SCALES.get((str(site_input.source), site_input.side)),
             )
             try:
-                dataset = prepare_dataset(path, output_directory / "dataset", options, thread_count=thread_count)
+                dataset = prepare_dataset(
+                    path, output_directory / "dataset", options, thread_count=thread_count, site_secret=secret
+                )
                 np.save(output_directory / "labels.npy", labels[dataset.cell_order])
             except InputError as error:
                 (output_directory / _REFUSAL_NAME).write_text(str(error))

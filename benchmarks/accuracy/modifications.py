@@ -95,6 +95,7 @@ REORDERINGS: dict[str, Modification] = {
 MODIFICATIONS: dict[str, Modification] = {
     **{name: _transform_values(function) for name, function in VALUE_SCALES.items()},
     **REORDERINGS,
+    "third": lambda table, context: table[context.generator.integers(3, size=table.n_obs) == 1].copy(),
     "permuted-values": _permute_values,
     "permuted-names": _permute_gene_names,
 }

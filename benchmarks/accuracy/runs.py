@@ -11,7 +11,8 @@ from msgspec.structs import replace
 from benchmarks.accuracy.datasets import REAL_DATASETS, get_lineages
 from benchmarks.accuracy.inputs import Input, InputCache, PreparedInput, Subset
 from benchmarks.accuracy.metrics import SiteOutcome, compute_foscttm, score_labels, score_lineages
-from fedmatch.arrays import Array
+from fedmatch.arrays import Array, Arrays
+from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.errors import InputError
 from fedmatch.links.resolve import resolve_links
 from fedmatch.method.in_process import run_rounds
@@ -79,6 +80,15 @@ def _resolve_filter(run: Run, side: Side, prepared: PreparedInput) -> Selection 
     return Selection(*select_cells(cell_filter, column, dataset.metacell_count))
 
 
+def match_datasets(
+    datasets: dict[Side, PreparedDataset], spec: Spec, selections: dict[Side, Selection | None] | None = None
+) -> dict[Side, Arrays] | str:
+    """Return each site's cell-level result, or the reason of the failure."""
+    models = {side: SiteModel(datasets[side], side, spec, selection=(selections or {}).get(side)) for side in SIDES}
+    states, reports = run_rounds(models, spec.parameters)
+    return reports[-1].failure or {side: expand_cells(models[side].compute_result(states[side])) for side in SIDES}
+
+
 def execute_run(run: Run, cache: InputCache) -> dict[str, object]:
     """Return the metrics of `run`, prefixed by side. A run that fails or is refused has none."""
     try:
@@ -95,11 +105,9 @@ def execute_run(run: Run, cache: InputCache) -> dict[str, object]:
     spec = replace(Spec(protein.digest, rna.digest, links, Parameters(seed=run.seed)), **filters)
 
     start_seconds = time.process_time()
-    models = {side: SiteModel(inputs[side].dataset, side, spec, selection=selections[side]) for side in SIDES}
-    states, reports = run_rounds(models, spec.parameters)
-    if reports[-1].failure is not None:
-        return {"failed": True, "failure": reports[-1].failure}
-    results = {side: expand_cells(models[side].compute_result(states[side])) for side in SIDES}
+    results = match_datasets({"protein": protein, "rna": rna}, spec, selections)
+    if isinstance(results, str):
+        return {"failed": True, "failure": results}
     record: dict[str, object] = {"failed": False, "cpu_seconds": time.process_time() - start_seconds}
 
     source, outcomes, embeddings = run.protein.source, {}, []

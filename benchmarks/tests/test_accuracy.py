@@ -1,8 +1,11 @@
+import os
+
 import numpy as np
 import pandas as pd
 import pytest
 from anndata import AnnData
 
+from benchmarks import DATA_DIRECTORY
 from benchmarks.accuracy.inputs import Input, InputCache, Simulation, Subset
 from benchmarks.accuracy.metrics import (
     SiteOutcome,
@@ -13,11 +16,13 @@ from benchmarks.accuracy.metrics import (
     score_lineages,
 )
 from benchmarks.accuracy.modifications import modify_table
-from benchmarks.accuracy.parts.base import Check, read_reference
+from benchmarks.accuracy.parts.base import Check, Settings, read_reference
+from benchmarks.accuracy.parts.floor import FLOOR
 from benchmarks.accuracy.parts.invariance import SCALES
 from benchmarks.accuracy.parts.links import WRONG_LINKS
 from benchmarks.accuracy.parts.overlap import OVERLAP
 from benchmarks.accuracy.parts.simulations import HELD_OUT
+from benchmarks.accuracy.released_labels import score_received_labels
 from benchmarks.accuracy.runs import Run, draw_links, execute_run
 from fedmatch.protocol.spec import SIDES
 
@@ -126,3 +131,32 @@ def test_a_small_simulation_is_matched_far_above_chance(is_independent, tmp_path
     record = execute_run(Run(*inputs), cache)
     assert min(record["protein_accuracy"], record["rna_accuracy"]) > 0.5
     assert record["foscttm"] < 0.25
+
+
+def test_received_labels_are_scored_where_the_sender_has_them():
+    types = ["Carcinoma", "Carcinoma", "CD4 T", "CD4 T", "Mast", "unlabelled"]
+    lineages = ["epithelial", "epithelial", "T/NK", "T/NK", "myeloid", "unlabelled"]
+    truth = pd.DataFrame({"lineage": lineages, "type": types, "donor": [0, 0, 1, 1, 2, 2]})
+    received = pd.DataFrame(
+        {
+            "lineage": ["epithelial", "T/NK", "T/NK", "unlabelled", "T/NK", "T/NK"],
+            "type": ["Normal epithelium", "CD8 T", "CD4 T", "unlabelled", "CD8 T", "CD8 T"],
+        }
+    )
+    expected = {"coverage": 0.75, "lineage_accuracy": 0.5, "wrong_lineage": 0.25, "type_accuracy": 0.25}
+    expected |= {"carcinoma_as_normal": 0.5, "cd4_correlation": 1}
+    assert score_received_labels(truth, truth[:4], received) == pytest.approx(expected)
+
+
+@pytest.mark.skipif(not DATA_DIRECTORY.is_dir() and os.environ.get("CI") != "true", reason="no public data")
+def test_real_tumours_keep_their_labels_under_the_default_policy(tmp_path):
+    """Release 0.4.0 gave a fifth of the protein cells a label, and 12% the right type."""
+    cache = InputCache(DATA_DIRECTORY, tmp_path)
+    trials = FLOOR.list_trials(Settings(DATA_DIRECTORY, ["mibi_dcis"], 1, 0, [], []))
+    run = next(trial.run for trial in trials if "third" in trial.dataset and trial.case == "default policy")
+    for side in SIDES:
+        cache.prepare_input(run.get_input(side))
+    record = FLOOR.execute(run, cache)
+    assert min(record["protein_coverage"], record["rna_coverage"]) > 0.9
+    assert min(record["protein_type_accuracy"], record["rna_type_accuracy"]) > 0.65
+    assert record["protein_carcinoma_as_normal"] < 0.2

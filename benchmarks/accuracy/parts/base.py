@@ -8,7 +8,8 @@ import numpy as np
 import pandas as pd
 
 from benchmarks.accuracy.datasets import REAL_DATASETS
-from benchmarks.accuracy.runs import Run
+from benchmarks.accuracy.inputs import InputCache
+from benchmarks.accuracy.runs import Run, execute_run
 from fedmatch.protocol.spec import SIDES
 
 REFERENCE_PATH = Path(__file__).parents[1] / "reference.csv"
@@ -51,9 +52,10 @@ class Part(NamedTuple):
     description: str
     list_trials: Callable[[Settings], Iterable[Trial]]
     summarize: Callable[[pd.DataFrame], Iterator[Table | Check]]
-    """Receives one row for each trial, with the fields of the trial and the record of `execute_run`."""
+    """Receives one row for each trial, with the fields of the trial and the record of `execute`."""
     needs_real_data: bool = True
     has_reference: bool = False
+    execute: Callable[[Run, InputCache], dict[str, object]] = execute_run
 
 
 def average_seeds(results: pd.DataFrame, keys: list[str]) -> pd.DataFrame:
