@@ -29,7 +29,15 @@ The plan was to read one donor after the other, in batches of 2,048 cells, and t
 
 The price is small segments when many donors are interleaved.
 
-MEASUREMENTS
+| 200,000 cells, 69 million counts, one busy core | Read the h5ad and write both copies, s | Read, s | Bytes per count |
+|---|---|---|---|
+| 12 donors, one after the other | 2.8, 3.1 | 1.1, 1.0 | 1.20 |
+| 12 donors, interleaved | 3.2, 3.4 | 1.4, 1.2 | 1.20 |
+| 500 donors, interleaved | 9.9, 11.6 | 3.3, 4.2 | 1.31 |
+
+The second figures are under a profiler. Of the time for 500 donors, 3 s are the flushes of 2,000 files. On three busy cores, the
+whole `site prepare` of those cells took 32, 42 and 42 s, alternating with 25, 33 and 38 s for release 0.4.0; the import itself
+is 2.5 s of that. A reader's window of nine decoded blocks raised the peak from 1.45 to 1.85 GB, so it now has five.
 
 ### A container instead of Arrow's file format
 
@@ -66,3 +74,10 @@ import.
 | A list of files to delete, written with each commit | Misses a withdrawn partition that returns with a restored disk |
 | Delete whatever no manifest lists | Destroys the store if the catalog is lost |
 | The same, but only under a name that is registered, removed, or marked by an unfinished first import | Chosen |
+
+## After the loss of both disks
+
+Accepting a source only with the manifest's digests made any corrected label stop the replay of every run until the steward
+returned, which release 0.4.0 did not need. The site now prepares the lost dataset from the edited source if all digests of values
+are equal, because the dataset's digest then proves the order. It does not install the edited annotations: that would take over an edit
+silently.

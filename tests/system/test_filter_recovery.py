@@ -18,6 +18,7 @@ from fedmatch.protocol.spec import SIDES
 from fedmatch.releases.interfaces import describe_refusal
 from fedmatch.site.commands.prepare import register_dataset
 from fedmatch.site.export import load_result
+from fedmatch.site.storage.catalog import find_registration
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.synthetic.writer import simulate_pair
 from fedmatch.transport.config import NodeConfig
@@ -41,6 +42,8 @@ class FilteredRun:
         assert (self.expected["match_pair"][is_edited] >= 0).any()
         cells.obs["quality"] = np.where(is_edited, "poor", "good")
         cells.write_h5ad(self.source_path)
+        options = find_registration(layout := load_layout(self.directory), "cells").options
+        register_dataset(layout, "cells", str(self.source_path), options, thread_count=1)
 
     def restart_without(self, *patterns):
         self.cluster.stop_processes(["rna"])

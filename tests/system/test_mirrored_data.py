@@ -9,7 +9,10 @@ from fedmatch.deploy.consortium import start_cluster
 from fedmatch.deploy.nodes import get_node_directory
 from fedmatch.errors import FedmatchError, InputError
 from fedmatch.protocol.spec import SIDES
+from fedmatch.site.commands.prepare import register_dataset
 from fedmatch.site.export import load_result
+from fedmatch.site.storage.catalog import find_registration
+from fedmatch.site.storage.layout import load_layout
 from tests.system.commands import run_command, run_json_command, wait_until
 from tests.system.test_custody import TIMEOUT_SECONDS, client, cluster, first_run, layout, sources
 
@@ -85,6 +88,10 @@ def test_old_backup_does_not_export_corrected_labels(cluster, client, layout, so
     source = anndata.read_h5ad(sources / "rna.h5ad")
     source.obs["label"] = source.obs["label"].cat.rename_categories(lambda name: f"corrected {name}")
     source.write_h5ad(sources / "rna.h5ad")
+    options = find_registration(
+        rna_layout := load_layout(get_node_directory(cluster.directory, "rna")), "cells"
+    ).options
+    register_dataset(rna_layout, "cells", str(sources / "rna.h5ad"), options, thread_count=1)
     process = cluster.find_process("protein")
     client.transfer_labels(first_run.run_id, "label", sender="rna")
     process.kill()  # No server can pull the delivery after its confirmation.
@@ -104,6 +111,8 @@ def test_old_backup_does_not_export_corrected_labels(cluster, client, layout, so
 
 def test_export_after_a_permanent_loss_is_a_final_error(layout, sources, first_run):
     anndata.read_h5ad(sources / "protein.h5ad")[1:].copy().write_h5ad(sources / "protein.h5ad")
+    for root in layout.cell_roots:
+        shutil.rmtree(root)
     for root in layout.dataset_roots:
         for path in root.glob("*/cell_name_bytes.npy"):
             corrupt_file(path)

@@ -219,7 +219,7 @@ def test_changed_source_is_refused_without_naming_its_path(client, data_director
     changed.X.data[0] += 1
     shutil.copy(path, tmp_path / "original.h5ad")
     changed.write_h5ad(path)
-    with pytest.raises(InputError, match="differs from the prepared one") as error:
+    with pytest.raises(InputError, match="differs from the imported cells") as error:
         client.transfer_labels(run_id, "label")
     shutil.copy(tmp_path / "original.h5ad", path)
     assert str(data_directory) not in str(error.value)

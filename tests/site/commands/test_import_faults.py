@@ -6,12 +6,16 @@ import re
 import shutil
 from itertools import count
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 
+from fedmatch.cli.withdraw import withdraw_site_donor
 from fedmatch.datasets.store.files import is_copy_intact
 from fedmatch.errors import InputError, UnavailableError
+from fedmatch.site.commands import imports
 from fedmatch.site.commands.prepare import restore_dataset
+from fedmatch.site.daemon import cell_integrity
 from fedmatch.site.daemon.cell_integrity import CellMonitor
 from fedmatch.site.governance.erasure import complete_erasures
 from fedmatch.site.storage.catalog import list_all_registrations
@@ -131,7 +135,7 @@ def test_every_batch_returns_from_its_source_after_the_loss_of_both_disks(stewar
     steward.assert_stored_cells(FIRST, SECOND)
 
 
-@pytest.mark.parametrize("cells", [RELABELLED, FIRST[1:], None])
+@pytest.mark.parametrize("cells", [FIRST[1:], None])
 def test_lost_cells_are_not_replaced_by_other_ones(steward, cells):
     version = steward.prepare_files(path := steward.write_source(FIRST))
     for root in steward.layout.cell_roots:
@@ -142,3 +146,35 @@ def test_lost_cells_are_not_replaced_by_other_ones(steward, cells):
     assert steward.list_files() < set(version.manifest.list_file_names())
     assert steward.prepare_files(steward.write_source(FIRST)) == steward.get_version()
     steward.assert_stored_cells(FIRST)
+
+
+def test_dataset_returns_from_a_source_with_other_annotations_which_stay_unused(steward, monkeypatch):
+    version = steward.prepare_files(path := steward.write_source(FIRST))
+    for directory in (*steward.layout.cell_roots, *steward.layout.dataset_roots):
+        shutil.rmtree(directory)
+    steward.write_source(RELABELLED)
+    restore_dataset(steward.layout, version, thread_count=1)
+    assert steward.open_dataset().digest == version.info.digest
+    assert steward.list_files() == {item.values_name for item in version.manifest.partitions}
+    monkeypatch.setattr(imports, "write_batch", write_batch := Mock(wraps=imports.write_batch))
+    monkeypatch.setattr(cell_integrity, "_POLL_SECONDS", 0)
+    monitor = create_monitor(steward)
+    for _ in range(3):
+        monitor.repair_files()
+    assert write_batch.call_count == 1
+    assert steward.prepare_files(path).info == version.info
+    steward.assert_stored_cells(RELABELLED)
+
+
+def test_successor_returns_although_the_withdrawn_donors_file_was_deleted(steward):
+    paths = [steward.write_source(create_cells(donor, 1), f"{donor}.h5ad") for donor in range(5)]
+    steward.prepare_files(*paths)
+    withdraw_site_donor(steward.layout.directory, NAME, "P1")
+    paths[1].unlink()
+    for directory in (
+        *steward.layout.cell_roots,
+        *(root / steward.get_version().info.digest for root in steward.layout.dataset_roots),
+    ):
+        shutil.rmtree(directory)
+    restore_dataset(steward.layout, steward.get_version(), thread_count=1)
+    assert steward.open_dataset().donor_names == ("P0", "P2", "P3", "P4")

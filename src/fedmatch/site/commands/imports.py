@@ -35,8 +35,8 @@ from fedmatch.site.storage.cells import (
 from fedmatch.site.storage.datasets import lock_datasets
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.scratch import create_scratch_directory
-from fedmatch.site.storage.source_check import has_source
-from fedmatch.storage.files import create_directory
+from fedmatch.site.storage.source_check import has_source, select_needed_files
+from fedmatch.storage.files import create_directory, lock_file
 
 SelectOmitted = Callable[[CellSource], Collection[str]]
 """Returns the values of the donor column whose cells must not be stored."""
@@ -232,22 +232,27 @@ class Staging:
             origin = replace(batch.origin, interpretation=interpretation or cells.get_interpretation(), files=files)
         return replace(manifest, batches=(replace(batch, origin=origin),))
 
-    def repeat_import(self, version: Registration, batch: Batch) -> None:
-        """Stage the source of `batch` again. Only an unchanged partition gets the file names that it had."""
-        manifest, origin = get_manifest(version), batch.origin
+    def repeat_import(self, version: Registration, batch: Batch) -> Batch:
+        """Stage the donors of `batch` again. Only an unchanged partition gets the file names that it had."""
+        manifest, origin = get_manifest(version), select_needed_files(batch)
+        if origin.path and not has_source(origin):
+            raise InputError(f"their source {origin.path} is missing or detached")
+        keys = {partition.donor: partition.person_key for partition in batch.partitions}
         with ExitStack() as stack:
             path = self._materialize_source(origin.path or version.source, stack)
             cells = stack.enter_context(open_source(path, manifest.side, origin.options, stored=origin.interpretation))
             donors = read_donors(cells, manifest.donor_column, checks_values=False)[1] if manifest.donor_column else ()
-            self.import_cells(
+            imported = self.import_cells(
                 cells,
                 origin,
                 manifest.value_scale,
                 manifest.donor_column,
-                omitted_donors=set(donors) - {partition.donor for partition in batch.partitions},
+                omitted_donors=set(donors) - keys.keys(),
                 select_columns=lambda _: batch.column_names,
                 feature_names=manifest.feature_names,
             )
+        imported = imported.map_partitions(lambda partition: replace(partition, person_key=keys[partition.donor]))
+        return replace(imported.batches[0], name_prefix=batch.name_prefix)
 
     def open_cells(self, name: str, manifest: Manifest) -> StoredCells:
         """Open staged partitions, and installed ones of the dataset `name`."""
@@ -288,8 +293,6 @@ def _is_intact(path: Path) -> bool:
 
 def _restore_batch(layout: SiteLayout, version: Registration, batch: Batch, thread_count: int) -> None:
     name = version.info.name
-    if batch.origin.path and not has_source(batch.origin):
-        raise InputError(f"their source {batch.origin.path} is missing or detached")
     with stage_import(layout, thread_count=thread_count) as staging:
         staging.repeat_import(version, batch)
         with lock_datasets(layout):  # A withdrawal or a removal may have followed.
@@ -298,17 +301,21 @@ def _restore_batch(layout: SiteLayout, version: Registration, batch: Batch, thre
                     staging.install_files(name, item.manifest)
 
 
+def has_lost_files(layout: SiteLayout, version: Registration, batch: Batch) -> bool:
+    """Return whether a file of `batch` has no intact copy, although the catalog still lists it."""
+    names = _list_lost_names(layout, [replace(version, manifest=replace(get_manifest(version), batches=(batch,)))])
+    return bool(names and names & list_referenced_names(list_all_registrations(layout)))
+
+
 def restore_cells(layout: SiteLayout, version: Registration, *, thread_count: int) -> None:
     """Import the partitions of `version` that have no intact copy again. Raise `InputError` unless they are equal."""
-    manifest = get_manifest(version)
-    for batch in manifest.batches:
-        versions = [replace(version, manifest=replace(manifest, batches=(batch,)))]
-        if not _list_lost_names(layout, versions):
-            continue
+    for batch in get_manifest(version).batches:
         try:
-            _restore_batch(layout, version, batch, thread_count)
-            if _list_lost_names(layout, versions) & list_referenced_names(list_all_registrations(layout)):
-                raise InputError(f"their source {batch.origin.path} has changed")
+            with lock_file(layout.directory / "reimport.lock"):  # Whoever waits here finds nothing left to do.
+                if has_lost_files(layout, version, batch):
+                    _restore_batch(layout, version, batch, thread_count)
+                    if has_lost_files(layout, version, batch):
+                        raise InputError(f"their source {batch.origin.path} has changed")
         except InputError as error:
             raise InputError(
                 f"both copies of imported cells of dataset {version.info.name} are lost or corrupt, and they cannot be "

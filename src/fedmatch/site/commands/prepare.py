@@ -20,7 +20,7 @@ from fedmatch.datasets.verified import DamagedDatasetError
 from fedmatch.errors import InputError
 from fedmatch.pki.identity import validate_name
 from fedmatch.protocol.messages import DatasetInfo
-from fedmatch.site.commands.imports import Staging, estimate_dataset_size, restore_cells, stage_import
+from fedmatch.site.commands.imports import Staging, estimate_dataset_size, has_lost_files, restore_cells, stage_import
 from fedmatch.site.commands.versions import (
     check_added_persons,
     create_name_error,
@@ -330,14 +330,35 @@ def prepare_successor(
     return register_version(layout, name, create_plan, thread_count, report_progress)
 
 
+def _recover_cells(layout: SiteLayout, staging: Staging, version: Registration) -> Manifest:
+    """Return readable cells for `version`. Those of an edited source stay staged, for the dataset's digest to verify.
+
+    Its runs therefore resume without the steward if only annotations, or a withdrawn donor's rows, have changed.
+    """
+    manifest = get_manifest(version)
+    try:
+        restore_cells(layout, version, thread_count=staging.workers.thread_count)
+    except InputError as error:
+        try:
+            batches = [
+                staging.repeat_import(version, item) if has_lost_files(layout, version, item) else item
+                for item in manifest.batches
+            ]
+        except InputError:
+            raise error from None
+        if list_values_digests(batches) != list_values_digests(manifest.batches):
+            raise
+        return replace(manifest, batches=tuple(batches))
+    return manifest
+
+
 def restore_dataset(layout: SiteLayout, registration: Registration, *, thread_count: int) -> None:
     """Prepare a dataset again after the loss of both copies; raise `InputError` unless that gives the same digest."""
     info = registration.info
     if not registration.is_reproducible or list_withdrawals(layout, info.digest):
         raise InputError(f"dataset {info.name} cannot be prepared again from its cells; restore it from a backup")
-    restore_cells(layout, registration, thread_count=thread_count)
     with stage_import(layout, thread_count=thread_count) as staging:
-        plan = Plan(registration.source, registration.options, get_manifest(registration))
+        plan = Plan(registration.source, registration.options, _recover_cells(layout, staging, registration))
         dataset = prepare_cells(layout, staging, info.name, plan, info.digest, info.linkable_features)
         if dataset.digest != info.digest:
             raise InputError(f"preparing dataset {info.name} again gives another digest; restore it from a backup")

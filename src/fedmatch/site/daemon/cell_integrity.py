@@ -6,7 +6,7 @@ import time
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 
-from fedmatch.errors import FedmatchError
+from fedmatch.errors import FedmatchError, InputError
 from fedmatch.site.storage.catalog import Registration, list_all_registrations
 from fedmatch.site.storage.cells import create_cell_store, list_referenced_names
 from fedmatch.site.storage.layout import SiteLayout
@@ -33,6 +33,8 @@ class CellMonitor:
         self._verified_stats: dict[str, list[tuple[int, ...]]] = {}
         """The state of the copies when each file was last found intact, or lost."""
         self._lost_names: set[str] = set()
+        self._failed_sources: set[str] = set()
+        """The fingerprints of the sources that do not give the lost files. Importing them again would be in vain."""
         self._next_scrub_time = self._next_import_time = 0.0
         self._import_delay_seconds = _POLL_SECONDS
 
@@ -69,6 +71,7 @@ class CellMonitor:
         names, errors = list_referenced_names(self._list_versions()), []
         if time.monotonic() >= self._next_scrub_time:
             self._verified_stats, self._next_scrub_time = {}, time.monotonic() + _SCRUB_INTERVAL_SECONDS
+            self._failed_sources.clear()
         self._verified_stats = {name: stats for name, stats in self._verified_stats.items() if name in names}
         for name in sorted(names):
             try:
@@ -88,7 +91,9 @@ class CellMonitor:
     def _import_lost_files(self) -> None:
         """The catalog is read again: a command may have deleted the files."""
         for version in reversed(list_all_registrations(self._layout)):
-            if self._lost_names & list_referenced_names([version]):
+            if self._lost_names.isdisjoint(list_referenced_names([version])):
+                continue
+            if (fingerprint := version.read_source_state().fingerprint) not in self._failed_sources:
                 from fedmatch.site.commands.imports import restore_cells  # The readers take a second to import.
 
                 _LOGGER.warning("importing lost cells of dataset %s again from their source", version.info.name)
@@ -96,3 +101,5 @@ class CellMonitor:
                     restore_cells(self._layout, version, thread_count=self._thread_count)
                 except FedmatchError as error:
                     _LOGGER.error("%s", error)
+                    if fingerprint and isinstance(error, InputError):
+                        self._failed_sources.add(fingerprint)

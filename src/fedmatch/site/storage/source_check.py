@@ -1,6 +1,7 @@
 """Compares a dataset's source files with those that were imported, so that no correction is ignored silently."""
 
 from contextlib import suppress
+from itertools import compress
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -54,6 +55,26 @@ def check_source_is_unchanged(layout: SiteLayout, version: Registration) -> None
 def has_source(origin: Origin) -> bool:
     """Return whether the batch can be imported again, unless its files have changed."""
     return bool(origin.files and origin.interpretation) and all(map(_is_present, origin.files))
+
+
+def select_needed_files(batch: Batch) -> Origin:
+    """Return the origin of `batch` without the deleted files that have no stored cell, such as a withdrawn donor's."""
+    origin, used_paths = batch.origin, {path for partition in batch.partitions for path in partition.sample_paths}
+    if not (origin.path and origin.interpretation and origin.options.samples):
+        return origin
+    paths = [Path(origin.path, sample.path) for sample in origin.options.samples]
+    is_needed = [
+        sample.path in used_paths or path.exists() for sample, path in zip(origin.options.samples, paths, strict=True)
+    ]
+    deleted_paths = {path for path, is_kept in zip(paths, is_needed, strict=True) if not is_kept}
+    return replace(
+        origin,
+        options=replace(origin.options, samples=tuple(compress(origin.options.samples, is_needed))),
+        interpretation=origin.interpretation.select_files(list(compress(range(len(paths)), is_needed))),
+        files=tuple(
+            item for item in origin.files if deleted_paths.isdisjoint((Path(item.path), *Path(item.path).parents))
+        ),
+    )
 
 
 def _is_reimportable(layout: SiteLayout, origin: Origin) -> bool:
