@@ -8,6 +8,6 @@ from tests.site.daemon.serving_site import SitePair
 
 @pytest.fixture
 def sites(tmp_path):
-    """The sites of the archive of release 0.3.0."""
-    with closing(SitePair(extract_archive(tmp_path, "0.3.0"))) as sites:
+    """The sites of the archive of release 0.4.0."""
+    with closing(SitePair(extract_archive(tmp_path, "0.4.0"))) as sites:
         yield sites

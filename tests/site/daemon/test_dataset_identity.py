@@ -14,7 +14,7 @@ from fedmatch.site.governance.inventory import list_required_actions
 from fedmatch.site.storage.annotations import read_annotations
 from fedmatch.site.storage.catalog import find_registration
 from fedmatch.site.storage.datasets import open_dataset
-from tests.site.earlier_rules import use_earlier_rules
+from tests.site.earlier_rules import use_rules_of_0_4
 
 FILTER = CellFilter("label", ("B naive",))
 
@@ -27,7 +27,7 @@ def revised(sites, tmp_path):
     cells.obs["label"] = cells.obs["label"].astype(str).replace({"B naive": "private", "CD4 naive": "B naive"})
     cells.write_h5ad(tmp_path / "revised.h5ad")
     sites.rna.edit_policy(datasets=("cells", "revised"))
-    with use_earlier_rules():  # "cells" is a dataset of release 0.3.0.
+    with use_rules_of_0_4():  # "cells" is a dataset of release 0.4.0.
         registration = sites.rna.prepare_dataset("revised", tmp_path / "revised.h5ad")
     assert registration.info.digest == original.info.digest
     return registration

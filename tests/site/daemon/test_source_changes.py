@@ -76,7 +76,7 @@ def test_edit_of_the_source_refuses_labels_and_new_filtered_runs_but_no_genes(si
         rejection = sites.rna.open_run(sites.create_run(rna_where=FILTER))
         return rejection and rejection.kind
 
-    sites.rna.prepare_dataset("cells")  # The next import would supersede the floors of release 0.3.0.
+    sites.rna.prepare_dataset("cells")  # The next import would supersede the dataset of release 0.4.0.
     assert open_new_run() is sites.deliver_release("labels", "label") is None
     edit_columns(source_path, label=swap_labels)
     with h5py.File(source_path, "r+"):

@@ -20,7 +20,7 @@ FORBIDDING_VALUES = {"min_metacell_size": 1000, "min_metacell_donors": 1000}
 
 @pytest.fixture(scope="module")
 def sites(tmp_path_factory):
-    with closing(SitePair(extract_archive(tmp_path_factory.mktemp("archive"), "0.3.0"))) as sites:
+    with closing(SitePair(extract_archive(tmp_path_factory.mktemp("archive"), "0.4.0"))) as sites:
         yield sites
 
 

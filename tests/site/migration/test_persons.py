@@ -23,7 +23,7 @@ from fedmatch.site.migration.steps import load_migrated_layout, migrate_site
 from fedmatch.site.storage.catalog import find_registration
 from fedmatch.site.storage.layout import load_layout
 from tests.archives.archive import extract_archive, extract_site
-from tests.site.migration.old_sites import list_blocked_names, read_prepared_names, withdraw_donor
+from tests.site.migration.old_sites import list_blocked_names, read_prepared_names, read_stored_names, withdraw_donor
 from tests.site.sites import remove_servers
 
 
@@ -114,8 +114,7 @@ def test_request_of_a_killed_withdrawal_blocks_the_site_until_the_migration_comp
 @pytest.mark.parametrize("name", ["cohort", "subset", "panel"])
 def test_repeated_import_omits_a_donor_of_an_old_withdrawal(tmp_path, name):
     expected = read_prepared_names(layout := extract_site(tmp_path, "withdrawn"))
-    digest = find_registration(layout, name).info.digest
-    assert prepare_again(layout, name).info.digest == digest
+    assert set(read_stored_names(layout, prepare_again(layout, name))) == expected[name]
     assert read_prepared_names(layout) == expected
 
 

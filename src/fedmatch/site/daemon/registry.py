@@ -175,6 +175,10 @@ class DatasetRegistry:
                 policy.check_run(request, self._site, info.name)
                 _check_links(request, side, info.linkable_features)
             dataset = self._open_dataset(info, request.spec)
+            if dataset.has_weak_floors and not is_finished:
+                if all(item.info.digest != info.digest for item in self._registrations):
+                    raise PolicyError(_describe_superseded(info))
+                raise PolicyError(f"dataset {info.name} has the weaker donor floor of release 0.3.0; {_REMEDY}")
             rules = policy.get_rules(info.name)
             if is_finished and dataset.format_version == 1 and dataset.options.donor_column:
                 rules = replace(rules, min_metacell_donors=1)  # `apply_donor_floor` pools the release up to the floor.

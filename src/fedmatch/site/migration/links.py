@@ -43,6 +43,28 @@ class Evidence(NamedTuple):
     is_proof: bool
 
 
+class Findings(NamedTuple):
+    """What the site's other datasets have of one version's cells."""
+
+    version: Registration
+    donors: RowValues | None
+    copies: list[Copy]
+
+    def get_value(self, copy: Copy) -> str | None:
+        return self.donors[1][copy.donor_index] if self.donors else None
+
+    def list_major_copies(self) -> list[Copy]:
+        """Return those with most cells of the version's donor, and none that was erased."""
+        if self.donors is None:
+            return []
+        sizes = np.bincount(self.donors[0] + 1)[1:]
+        return [
+            copy
+            for copy in self.copies
+            if not copy.is_erased and (copy.is_exact or 2 * copy.cell_count > sizes[copy.donor_index])
+        ]
+
+
 def find_version_copies(
     layout: SiteLayout,
     registry: Registry,
@@ -88,13 +110,15 @@ def _list_erased_ids(layout: SiteLayout, registry: Registry, copy: Copy) -> list
     return ids or [holder.id for holder in holders if holder.id]
 
 
-def list_copy_evidence(
-    layout: SiteLayout, registry: Registry, version: Registration, values: Sequence[str], copies: Iterable[Copy]
-) -> Iterator[Evidence]:
+def list_copy_evidence(layout: SiteLayout, registry: Registry, findings: Findings) -> Iterator[Evidence]:
     """Shared cells prove one person only if the ids or all the cells are equal too. Otherwise one may be a pool."""
-    name, digest = version.info.name, version.info.digest
-    for copy in (copy for copy in copies if (copy.dataset_name, copy.digest) != (name, digest)):
-        holders = _list_holders(registry, name, digest, values[copy.donor_index] if values else None)
+    name, digest, major_copies = (
+        findings.version.info.name,
+        findings.version.info.digest,
+        set(findings.list_major_copies()),
+    )
+    for copy in (copy for copy in findings.copies if (copy.dataset_name, copy.digest) != (name, digest)):
+        holders = _list_holders(registry, name, digest, findings.get_value(copy))
         if copy.is_erased:
             others = [Holder(copy.dataset_name, copy.digest, item) for item in _list_erased_ids(layout, registry, copy)]
         else:
@@ -102,7 +126,7 @@ def list_copy_evidence(
         for first, second in product(holders, others):
             has_equal_ids = bool(first.id and second.id and first.id.normal_form == second.id.normal_form)
             is_proof = (copy.is_exact or has_equal_ids) and copy.cell_count >= _MIN_PROVING_CELL_COUNT
-            yield Evidence(first, second, is_proof and not copy.is_erased)
+            yield Evidence(first, second, is_proof and copy in major_copies)
 
 
 def _describe_ids(version: Registration) -> tuple[str | None, frozenset[Path]] | None:

@@ -4,7 +4,6 @@ import logging
 from collections import defaultdict
 from collections.abc import Collection, Iterator, Sequence
 from contextlib import suppress
-from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
@@ -12,7 +11,6 @@ from msgspec.structs import replace
 from fedmatch.datasets.preparation.workers import Workers
 from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.datasets.verified import DamagedDatasetError
-from fedmatch.site.donors.copies import Copy
 from fedmatch.site.donors.hashes import compute_names_digests
 from fedmatch.site.donors.records import Attribution, Donor, DonorId, RegistryEntry, RowDonors
 from fedmatch.site.donors.registry import Registry, read_registry
@@ -22,6 +20,7 @@ from fedmatch.site.migration.blocks import Suspicion, add_suspicions, list_undec
 from fedmatch.site.migration.donors import RowValues, may_gain_donors, read_version_donors
 from fedmatch.site.migration.links import (
     Evidence,
+    Findings,
     describe_links,
     find_version_copies,
     list_copy_evidence,
@@ -37,12 +36,6 @@ from fedmatch.site.storage.tombstones import read_tombstones, write_tombstone
 _LOGGER = logging.getLogger(__name__)
 VersionKey = tuple[str, str]
 """A dataset's name and digest."""
-
-
-class _Findings(NamedTuple):
-    version: Registration
-    values: tuple[str, ...]
-    copies: list[Copy]
 
 
 def _get_key(version: Registration) -> VersionKey:
@@ -96,14 +89,14 @@ def _list_new_attributions(
                 yield _create_attribution(layout, name, cohorts.get(name, get_cohort(name)), dataset, donors)
 
 
-def _follow_corrections(attribution: Attribution, findings: _Findings, newest: Attribution | None) -> Attribution:
+def _follow_corrections(attribution: Attribution, findings: Findings, newest: Attribution | None) -> Attribution:
     """If the newest version of the name has a donor's cells only under other ids, those are the corrected ones."""
     if newest is None or newest.digest == attribution.digest:
         return attribution
-    owners = defaultdict[str, set[DonorId]](set)
-    for copy in findings.copies:
-        if (copy.dataset_name, copy.digest) == (newest.dataset_name, newest.digest) and not copy.is_erased:
-            owners[findings.values[copy.donor_index]].update(newest.donors[copy.stored_donor or ""].owner_ids)
+    owners = defaultdict[str | None, set[DonorId]](set)
+    for copy in findings.list_major_copies():
+        if (copy.dataset_name, copy.digest) == (newest.dataset_name, newest.digest):
+            owners[findings.get_value(copy)].update(newest.donors[copy.stored_donor or ""].owner_ids)
     corrected = {
         value: replace(donor, reassigned_ids=tuple(sorted(owners[value])))
         for value, donor in attribution.donors.items()
@@ -112,11 +105,11 @@ def _follow_corrections(attribution: Attribution, findings: _Findings, newest: A
     return replace(attribution, donors=attribution.donors | corrected)
 
 
-def _compare_version(layout: SiteLayout, registry: Registry, version: Registration, workers: Workers) -> _Findings:
+def _compare_version(layout: SiteLayout, registry: Registry, version: Registration, workers: Workers) -> Findings:
     dataset, attribution = open_dataset(layout, version.info.digest), registry.attributions.get(_get_key(version))
     donors = read_row_donors(layout, attribution, dataset) if attribution else None
     copies = find_version_copies(layout, registry, version, dataset, donors, workers)
-    return _Findings(version, donors[1] if donors else (), copies)
+    return Findings(version, donors, copies)
 
 
 def _list_undecided_donors(layout: SiteLayout, attribution: Attribution) -> Iterator[Suspicion]:
@@ -153,10 +146,10 @@ def attribute_versions(
         key = _get_key(item.version)
         attributions[key] = _follow_corrections(attributions[key], item, newest[key[0]])
     registry, evidence = stored.add_entry(create_entry()), list[Evidence]()
-    for version, values, copies in findings:
-        evidence += list_copy_evidence(layout, registry, version, values, copies)
-        if attribution := attributions.get(_get_key(version)):
-            evidence += list_name_evidence(registry, version, attribution, versions)
+    for item in findings:
+        evidence += list_copy_evidence(layout, registry, item)
+        if attribution := attributions.get(_get_key(item.version)):
+            evidence += list_name_evidence(registry, item.version, attribution, versions)
     aliases, suspicions = weigh_evidence(registry, evidence)
     for attribution in attributions.values():
         suspicions += _list_undecided_donors(layout, attribution)
