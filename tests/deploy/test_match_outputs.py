@@ -60,8 +60,11 @@ def test_edited_output_is_not_replaced(export_run, tmp_path, is_in_place):
     _check_output_directory(directory, {})
     if is_in_place:
         with h5py.File(directory / "rna.h5ad", "a") as file:
-            file["obs/manual_gate"] = file["obs/match_pair"][:]
+            file["obs/match_pair"][0] += 1
     else:
         anndata.read_h5ad(directory / "rna.h5ad")[:10].copy().write_h5ad(directory / "rna.h5ad")
     with pytest.raises(InputError, match="would overwrite"):
         _check_output_directory(directory, {})
+    _check_output_directory(directory, {}, force=True)
+    with pytest.raises(InputError, match="would overwrite"):
+        _check_output_directory(directory, {"rna": directory / "rna.h5ad"}, force=True)

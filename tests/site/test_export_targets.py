@@ -1,6 +1,7 @@
 """An export replaces no file of a source, and omits no notice."""
 
 import anndata
+import h5py
 import numpy as np
 import pandas as pd
 import pytest
@@ -14,6 +15,7 @@ from fedmatch.site.export import export_result
 from fedmatch.site.storage.catalog import register_dataset
 from tests.archives.archive import extract_archive
 from tests.site.sites import create_site
+from tests.system.commands import run_command
 
 GENES = [f"GENE{index}" for index in range(300)]
 COUNTS = pd.DataFrame(np.random.default_rng(0).poisson(5, (600, 300)), [f"c{row}" for row in range(600)], GENES)
@@ -42,7 +44,7 @@ def test_file_of_a_source_is_not_an_output(tmp_path, write_source):
     (tmp_path / "link").symlink_to(directory)
     for output_path in (path, tmp_path / "link" / path.name):
         with pytest.raises(InputError, match="would overwrite the source of dataset blood"):
-            export_result(layout.directory, "0" * 24, output_path)
+            export_result(layout.directory, "0" * 24, output_path, force=True)
 
 
 def test_csv_export_prints_the_notice_of_a_withdrawal(tmp_path):
@@ -55,7 +57,7 @@ def test_csv_export_replaces_only_an_export_or_an_empty_file(tmp_path):
     archive, path = extract_archive(tmp_path, "0.3.0"), tmp_path / "sheet.csv"
     arguments = archive.get_node_directory("protein"), archive.run_ids["released"], path
     path.write_text(sheet := "file,donor\n0.csv,a\n")
-    with pytest.raises(InputError, match="not an export"):
+    with pytest.raises(InputError, match="not an unchanged earlier output"):
         export_result(*arguments)
     assert path.read_text() == sheet
     path.write_text("")
@@ -81,7 +83,7 @@ def test_export_keeps_an_earlier_export_with_added_fields(tmp_path, element, nam
         getattr(cells, element)[name] = cells.obs["match_score"].to_numpy()
         cells.write_h5ad(path)
     content = path.read_bytes()
-    with pytest.raises(InputError, match="reviewed"):
+    with pytest.raises(InputError, match="not an unchanged earlier output"):
         export_result(*arguments)
     assert path.read_bytes() == content
 
@@ -89,6 +91,24 @@ def test_export_keeps_an_earlier_export_with_added_fields(tmp_path, element, nam
 def test_export_keeps_a_table_of_coordinates(tmp_path):
     archive, path = extract_archive(tmp_path, "0.3.0"), tmp_path / "coordinates.parquet"
     pd.DataFrame({"cell": ["a"], "x": [1.0], "y": [2.0]}).to_parquet(path)
-    with pytest.raises(InputError, match="is not an export"):
+    with pytest.raises(InputError, match="not an unchanged earlier output"):
         export_result(archive.get_node_directory("protein"), archive.run_ids["released"], path)
     assert list(pd.read_parquet(path)) == ["cell", "x", "y"]
+
+
+@pytest.mark.parametrize("suffix", ["csv", "h5ad"])
+def test_export_with_an_edited_value_is_replaced_only_with_force(tmp_path, suffix):
+    archive, path = extract_archive(tmp_path, "0.3.0"), tmp_path / f"result.{suffix}"
+    arguments = "site", "export", archive.run_ids["released"], "--directory", archive.get_node_directory("protein")
+    run_command(*arguments, "--output", path)
+    exported = path.read_bytes()
+    if suffix == "csv":
+        path.write_bytes(exported.replace(b"pivot", b"other", 1))
+    else:
+        with h5py.File(path, "a") as file:
+            file["obs/match_pair"][0] += 1
+    edited = path.read_bytes()
+    assert "--force" in run_command(*arguments, "--output", path, expected_code=2).stderr
+    assert path.read_bytes() == edited != exported
+    run_command(*arguments, "--output", path, "--force")
+    assert path.read_bytes() == exported

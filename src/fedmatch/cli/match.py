@@ -94,6 +94,7 @@ def match_datasets(
     min_counts: source_options.MinCounts = None,
     accept_missing_chunks: source_options.AcceptMissingChunks = False,
     as_json: JsonFlag = False,
+    force: Annotated[bool, typer.Option("--force", help="Also replace outputs that have been edited.")] = False,
 ) -> None:
     """Match two files that you hold, on site, server and shard processes that this command starts and stops.
 
@@ -153,6 +154,7 @@ def match_datasets(
             {"protein": protein_path, "rna": rna_path},
             {"protein": protein_options, "rna": rna_options},
             output_directory,
+            force=force,
             links_path=links_path,
             label_columns=tuple(dict.fromkeys(label_columns or ())),
             imputed_genes=() if genes is None else parse_genes(",".join(genes)),

@@ -187,6 +187,7 @@ def export_site_result(
     accept_lost_releases: Annotated[
         bool, typer.Option("--accept-lost-releases", help="Export even if delivered labels or genes have been lost.")
     ] = False,
+    force: Annotated[bool, typer.Option("--force", help="Also replace an edited export, or another file.")] = False,
 ) -> None:
     """Write this site's result of a succeeded run, one row for each cell, with the labels and genes received."""
     from fedmatch.site.export import export_result
@@ -196,7 +197,7 @@ def export_site_result(
     with warn_if_stalled(directory):
         run_id = expand_site_run_id(load_readable_layout(directory), run_id)
         warnings = export_result(
-            directory, run_id, output_path, label_column, accept_lost_releases=accept_lost_releases
+            directory, run_id, output_path, label_column, accept_lost_releases=accept_lost_releases, force=force
         )
     for warning in warnings:
         print_warning(warning)

@@ -22,6 +22,7 @@ from fedmatch.site.storage.catalog import PrepareOptions, ReportProgress
 from fedmatch.site.storage.datasets import open_dataset
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.storage.files import create_directory, is_any_of, write_file
+from fedmatch.storage.outputs import check_replaceable, compute_output_digest
 from fedmatch.storage.temporary import create_temporary_directory, replace_private_files
 from fedmatch.transport.config import NodeConfig
 
@@ -50,6 +51,7 @@ def match_files(
     protein_region: Where | None = None,
     rna_region: Where | None = None,
     accept_conflicting_links: bool = False,
+    force: bool = False,
     report_progress: ReportProgress,
     report_warning: Callable[[str], None],
 ) -> tuple[RunPlan, RunStatus, dict[Side, tuple[str, list[LineageCount]]]]:
@@ -62,7 +64,7 @@ def match_files(
         "protein": create_filter("protein", protein_where, protein_region),
         "rna": create_filter("rna", rna_where, rna_region),
     }
-    _check_output_directory(output_directory, paths)
+    _check_output_directory(output_directory, paths, force)
     requested = None if links_path is None else read_links(links_path)
     with create_temporary_directory() as scratch_directory:
         cluster = LocalCluster.create(scratch_directory, SIDES, 1, shard_count, NodeConfig(worker_count=0))
@@ -113,7 +115,7 @@ def match_files(
                 _call_with_retries(cluster, client.impute_genes, plan.run_id, imputed_genes, on_progress=on_progress)
         finally:
             cluster.stop_processes()
-        _check_output_directory(output_directory, paths)  # A file may have appeared during the run.
+        _check_output_directory(output_directory, paths, force)  # A file may have appeared during the run.
         _export_results(cluster, status, output_directory, report_warning)
     return plan, status, {side: (registrations[side].value_scale, lineage_counts[side]) for side in SIDES}
 
@@ -144,31 +146,26 @@ def _call_with_retries(
     return request(*arguments, **options)
 
 
-def _is_earlier_output(path: Path) -> bool:
-    """A file with further elements is the user's. anndata adds groups such as `obsp` whenever it saves one."""
-    from fedmatch.storage.hdf5 import open_hdf5_file
+class _RunFile(msgspec.Struct):
+    """The fields that identify a run.json. Release 0.4.0 wrote no `output_digests`."""
 
-    try:
-        if path.suffix == ".json":
-            return {"run_id", "protein_site", "rna_site"} <= msgspec.json.decode(path.read_bytes(), type=dict).keys()
-        with open_hdf5_file(path) as file:
-            return (
-                "uns/match/run_id" in file
-                and set(file) == {"obs", "obsm", "uns", "var"}
-                and set(file["uns"]) == {"match"}
-                and set(file["obsm"]) <= {"X_match", "spatial", "match_imputed"}
-                and all(name == "_index" or name.startswith("match_") for name in file["obs"])
-            )
-    except (OSError, msgspec.DecodeError):
-        return False
+    run_id: str
+    output_digests: list[str] = []
 
 
-def _check_output_directory(output_directory: Path, paths: Mapping[Side, Path]) -> None:
+def _check_output_directory(output_directory: Path, paths: Mapping[Side, Path], force: bool = False) -> None:
     if output_directory.exists() and not output_directory.is_dir():
         raise InputError(f"the output {output_directory} is not a directory")
-    for path in _list_output_paths(output_directory):
-        if is_any_of(path, paths.values()) or (path.exists() and not _is_earlier_output(path)):
+    *_, status_path = output_paths = _list_output_paths(output_directory)
+    own_digests = []
+    with suppress(OSError, msgspec.DecodeError):
+        own_digests = msgspec.json.decode(status_path.read_bytes(), type=_RunFile).output_digests
+        own_digests.append(compute_output_digest(status_path))
+    for path in reversed(output_paths):
+        if is_any_of(path, paths.values()) or path.is_dir():
             raise InputError(f"the output would overwrite {path}; choose another output directory")
+        if not force:
+            check_replaceable(path, own_digests.__contains__)
 
 
 def _export_results(
@@ -184,4 +181,5 @@ def _export_results(
                 write_result(fields, path, path.suffix)
                 if warning := fields.description.get("filter_warning"):
                     report_warning(warning)
-        write_file(status_path, msgspec.json.format(msgspec.json.encode(status)), b"\n", mode=0o666)
+        content = msgspec.to_builtins(status) | {"output_digests": list(map(compute_output_digest, result_paths))}
+        write_file(status_path, msgspec.json.format(msgspec.json.encode(content)), b"\n", mode=0o666)

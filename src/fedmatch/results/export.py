@@ -3,9 +3,7 @@
 A file is written in parts, so the imputed values are never all in memory.
 """
 
-import csv
 import os
-import re
 import tempfile
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -27,15 +25,9 @@ import pyarrow.parquet
 from fedmatch.arrays import Arrays
 from fedmatch.errors import InputError
 from fedmatch.results.fields import ResultFields
-from fedmatch.storage.hdf5 import open_hdf5_file, write_hdf5_file
+from fedmatch.storage.hdf5 import write_hdf5_file
 
 _FORMULA_PATTERN = r"^(\s*[=+\-@]|[\t\r])"
-_EXPORTED_FIELD_PATTERN = re.compile(
-    r"|cell|x|y|imputed_.*|__index_level_0__|(obsm/)?X_match|obsm/(match_imputed|spatial)|uns/match|(obs|var)/_index"
-    r"|(obs/)?match_(pair|status|score|metacell|population|lineage|local|reason|warning|label|label_score)",
-    re.S,
-)
-"""It includes the names under which pandas saves an index."""
 _NO_FEATURES = pd.DataFrame(index=pd.Index([], dtype=object))
 _WARNING = "inconclusive quality check"
 _NAMES_PER_WRITE = 2**16
@@ -178,39 +170,6 @@ def check_output_path(output_path: Path) -> None:
         raise InputError(f"the output {output_path} must end in one of {', '.join(_WRITERS)}")
     if output_path.is_dir() or not output_path.parent.is_dir():
         raise InputError(f"the output {output_path} must be a file in an existing directory")
-
-
-def _read_field_names(path: Path) -> list[str]:
-    if path.suffix.lower() == ".parquet":
-        return list(pyarrow.parquet.read_schema(path).names)
-    if path.suffix.lower() == ".csv":
-        with path.open(encoding="utf-8-sig", errors="replace", newline="") as text:
-            return next(csv.reader(text), [])
-    names = []
-    with open_hdf5_file(path) as file:
-        for name, node in file.items():
-            if isinstance(node, h5py.Group):
-                names += [f"{name}/{child}" for child in node]
-            elif node.size:
-                names.append(name)
-    return names
-
-
-def check_no_added_fields(output_path: Path) -> None:
-    """Raise `InputError` if the file at `output_path` is no export, or has a field that no export has."""
-    try:
-        names = _read_field_names(output_path)
-    except (OSError, pa.ArrowInvalid, csv.Error):  # It is missing, empty or corrupt.
-        return
-    labels = {name for name in names if re.match("(obs/)?match_label_", name) and f"{name}_score" in names}
-    labels |= {f"{name}_score" for name in labels}
-    if added_names := [name for name in names if name not in labels and not _EXPORTED_FIELD_PATTERN.fullmatch(name)]:
-        raise InputError(
-            f"the output would overwrite {output_path}, whose field {added_names[0]!r} is not part of an export; "
-            "choose another output, or delete that file"
-        )
-    if names and {"match_pair", "obs/match_pair"}.isdisjoint(names):
-        raise InputError(f"the output would overwrite {output_path}, which is not an export; choose another output")
 
 
 def write_result(result: ResultFields, path: Path, suffix: str) -> None:

@@ -1,14 +1,14 @@
 """Exports the result of a run from a site's directory."""
 
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import anndata
 
 from fedmatch.errors import InputError
 from fedmatch.protocol.spec import PARTNER_SIDES
-from fedmatch.results.export import build_anndata, check_no_added_fields, check_output_path, write_result
+from fedmatch.results.export import build_anndata, check_output_path, write_result
 from fedmatch.results.fields import ResultFields
 from fedmatch.site.governance.staleness import check_site_is_current
 from fedmatch.site.storage.catalog import list_all_registrations
@@ -18,7 +18,8 @@ from fedmatch.site.storage.layout import SiteLayout, load_readable_layout
 from fedmatch.site.storage.releases import find_releases
 from fedmatch.site.storage.results import load_stored_result
 from fedmatch.site.storage.scratch import replace_output_file
-from fedmatch.storage.files import is_any_of
+from fedmatch.storage.files import create_directory, is_any_of, write_file
+from fedmatch.storage.outputs import check_replaceable, compute_output_digest
 
 WARNING_KEYS = "warning", "filter_warning", "notice"
 """The entries of `uns["match"]` that a user is shown, because a CSV file has no such metadata."""
@@ -66,12 +67,18 @@ def _check_sources_are_kept(layout: SiteLayout, output_path: Path) -> None:
         source, options = registration.source, registration.options.source
         if isinstance(source, str) and is_any_of(output_path, list_source_files(Path(source), options)):
             raise InputError(f"the output would overwrite the source of dataset {registration.info.name}")
-    if output_path.suffix.lower() == ".csv" and output_path.stat().st_size:
-        with output_path.open("rb") as file:  # No registration has the path of its sample sheet, panel or links.
-            if b"match_pair" not in file.readline():
-                raise InputError(
-                    f"the output would overwrite {output_path}, which is not an export; choose another output"
-                )
+
+
+def _get_marker_path(layout: SiteLayout, digest: str) -> Path:
+    """An empty file there says that the site has written an export with `digest`."""
+    return layout.directory / "exports" / digest
+
+
+def _mark_export(layout: SiteLayout, path: Path) -> None:
+    marker_path = _get_marker_path(layout, compute_output_digest(path))
+    with suppress(OSError):  # A full or read-only node directory must not prevent an export to another disk.
+        create_directory(marker_path.parent)
+        write_file(marker_path)
 
 
 def export_result(
@@ -81,15 +88,21 @@ def export_result(
     label_column: str | None = None,
     *,
     accept_lost_releases: bool = False,
+    force: bool = False,
 ) -> list[str]:
-    """Write the result of `load_result` in the format of the suffix of `output_path`. Return its warnings."""
+    """Write the result of `load_result` in the format of the suffix of `output_path`. Return its warnings.
+
+    Without `force`, it replaces only an unchanged export of this site. It never replaces a dataset's source.
+    """
     check_output_path(output_path)
     layout = load_readable_layout(directory)
     _check_sources_are_kept(layout, output_path)
-    check_no_added_fields(output_path)
+    if not force:
+        check_replaceable(output_path, lambda digest: _get_marker_path(layout, digest).exists())
     with (
         open_fields(directory, run_id, label_column, accept_lost_releases) as fields,
         replace_output_file(layout, output_path) as temporary_path,
     ):
         write_result(fields, temporary_path, output_path.suffix)
+        _mark_export(layout, temporary_path)
     return list(filter(None, (*map(fields.description.get, WARNING_KEYS), layout.disk_error)))
