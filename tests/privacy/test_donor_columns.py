@@ -100,3 +100,25 @@ def test_filter_on_one_donors_value_is_refused_and_audited_like_one_on_an_absent
         distinct_reasons=(len({status.reason.replace(name, "") for name, status in refusals.items()}), 1),
         unaudited_refusals=(sum(not count_audit_entries(consortium, status.run_id) for status in refusals.values()), 0),
     )
+
+
+def test_declared_column_leaves_under_the_floors_until_the_declaration_is_revoked(consortium, cells, run):
+    """The most frequent type has two clusters of different donors. Another type has a cluster of one donor."""
+    donors, labels = get_donors(cells), cells.obs["label"].astype(str)
+    first, second, third = labels.value_counts().index[:3]
+    clusters = labels.mask(labels == first, np.where(donors % 2, "odd", "even"))
+    consortium.add_columns(DATASET, cells, cluster=clusters.mask((labels == second) & (donors == 0), "clone"))
+
+    def get_filter_state(value):
+        return consortium.finish_plan(consortium.plan_run(DATASET, rna_where=f"cluster={value}")).state
+
+    with pytest.raises(InputError, match="describes donors"):
+        consortium.receive_labels(run, "cluster")
+    with consortium.restrict_policy(cell_columns=["cluster"]):
+        received = consortium.receive_labels(run, "cluster")[0]
+        assert {second, third, "odd", "even"} <= set(received)
+        assert "clone" not in received
+        assert (get_filter_state(third), get_filter_state("clone")) == ("succeeded", "refused")
+    with pytest.raises(InputError, match="describes donors"):  # The site has cached the labels and the filter's cells.
+        consortium.receive_labels(run, "cluster")
+    assert get_filter_state(third) == "refused"

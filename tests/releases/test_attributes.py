@@ -4,7 +4,6 @@ import numpy as np
 import pytest
 
 from fedmatch.releases.attributes import count_cells, describes_donors
-from fedmatch.releases.interfaces import ReleaseError
 from tests.releases.test_columns import DONORS, TRUE_TYPES, assert_refused, label_column
 
 UNDETECTED = pytest.mark.xfail(
@@ -49,8 +48,13 @@ def test_subtypes_that_partition_the_donors_describe_them_whatever_their_metacel
     assert describes_donors(count_cells(codes, donors), np.ones(5, bool)) == expected
 
 
-@pytest.mark.xfail(strict=True, raises=ReleaseError, reason="the donor tells the two clusters apart, like a diagnosis")
-def test_column_with_two_clusters_that_are_frequent_in_different_donors_is_accepted():
+def test_column_with_two_clusters_that_are_frequent_in_different_donors_is_accepted_once_it_is_declared():
     is_other_cluster = np.random.default_rng(0).random(len(DONORS)) < 0.03
     clusters = np.array(["cluster 1", "cluster 2"], object)[(DONORS + is_other_cluster) % 2]
-    assert {"NK", "T", "monocyte"} <= set(label_column(np.where(TRUE_TYPES == "B", clusters, TRUE_TYPES)).values)
+    assert_refused(cells := np.where(TRUE_TYPES == "B", clusters, TRUE_TYPES))
+    assert {"NK", "T", "monocyte"} <= set(label_column(cells, is_cell_column=True).values)
+
+
+@pytest.mark.parametrize("min_donor_count", [1, 3])
+def test_declared_copy_of_the_donor_column_is_refused(min_donor_count):
+    assert_refused(DONORS, min_donor_count=min_donor_count, is_cell_column=True)

@@ -26,7 +26,7 @@ def create_types(seed=1):
     return np.where(generator.random(CELL_COUNT) < 0.5, TRUE_TYPES, generator.permutation(TRUE_TYPES))
 
 
-def label_column(cells, min_donor_count=3, donors=DONORS, secret=b"secret"):
+def label_column(cells, min_donor_count=3, donors=DONORS, secret=b"secret", is_cell_column=False):
     dataset = SimpleNamespace(
         find_contributing_metacells=lambda: METACELLS,
         cell_order=np.arange(CELL_COUNT),
@@ -37,7 +37,7 @@ def label_column(cells, min_donor_count=3, donors=DONORS, secret=b"secret"):
         mixed_lineages=(),
     )
     column = pd.Categorical(cells)
-    return label_metacells(dataset, "type", column.categories, column.codes, donors)
+    return label_metacells(dataset, "type", column.categories, column.codes, donors, is_cell_column=is_cell_column)
 
 
 def assert_refused(cells, *filter_values, **options):

@@ -170,7 +170,7 @@ def test_server_and_shard_store_no_release(cluster, run_id):
         ({"researchers": ()}, "researcher"),
         ({"partners": ()}, "partner"),
         ({"min_metacell_size": 50}, "at least 50 cells"),
-        ({"format_version": 3}, "missing or invalid"),
+        ({"format_version": 4}, "missing or invalid"),
     ],
 )
 def test_policy_refuses_before_anything_leaves(cluster, client, run_id, fields, cause):

@@ -93,7 +93,7 @@ def _compute_run(spec: Spec, models: Mapping[Side, SiteModel]) -> tuple[RunRecor
 
 def _create_sender(layout: SiteLayout, dataset: PreparedDataset) -> DatasetSender:
     (registration,) = list_registrations(layout)
-    return DatasetSender(layout, registration, dataset)
+    return DatasetSender(layout, registration, dataset, is_cell_column=True)  # Nothing leaves the custodian.
 
 
 def _resolve_filter(layout: SiteLayout, dataset: PreparedDataset, cell_filter: CellFilter | None) -> Selection | None:

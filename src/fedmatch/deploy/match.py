@@ -18,6 +18,7 @@ from fedmatch.errors import InputError, RunError, UnavailableError
 from fedmatch.links.resolve import read_links
 from fedmatch.protocol.api import RunStatus
 from fedmatch.protocol.spec import SIDES, CellFilter, Side
+from fedmatch.site.governance.policy import WILDCARD
 from fedmatch.site.storage.catalog import PrepareOptions, ReportProgress
 from fedmatch.site.storage.datasets import open_dataset
 from fedmatch.site.storage.layout import load_layout
@@ -75,8 +76,8 @@ def match_files(
                 paths, options, requested, label_columns, imputed_genes, filters, accept_conflicting_links
             )
             layouts = {side: load_layout(get_node_directory(cluster.directory, side)) for side in SIDES}
-            for side in SIDES:  # Nothing leaves the custodian, so no donors are needed.
-                write_open_policy(layouts[side].directory, options[side].min_metacell_donors)
+            for side in SIDES:  # Nothing leaves the custodian, so no donors are needed, and a column may describe them.
+                write_open_policy(layouts[side].directory, options[side].min_metacell_donors, (WILDCARD,))
             registrations = register_inputs(layouts, paths, options, report_progress)
             datasets = {side: open_dataset(layouts[side], registrations[side].info.digest) for side in SIDES}
             lineage_counts = check_declarations(datasets, report_warning)

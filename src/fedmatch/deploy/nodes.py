@@ -85,7 +85,9 @@ def create_nodes(directory: Path, nodes: Sequence[Node], defaults: NodeConfig) -
             files.write_config(node_directory, config)
 
 
-def write_open_policy(node_directory: Path, min_metacell_donors: int = DEFAULT_MIN_DONOR_COUNT) -> None:
+def write_open_policy(
+    node_directory: Path, min_metacell_donors: int = DEFAULT_MIN_DONOR_COUNT, cell_columns: tuple[str, ...] = ()
+) -> None:
     """Allow the cluster's researcher everything above the floors. For synthetic data, or for one custodian's files."""
     policy = Policy(
         researchers=(RESEARCHER_NAME,),
@@ -93,6 +95,7 @@ def write_open_policy(node_directory: Path, min_metacell_donors: int = DEFAULT_M
         datasets=(WILDCARD,),
         linkable_features=(WILDCARD, BUILT_IN_LINKS),
         released_labels=(WILDCARD,),
+        cell_columns=cell_columns,
         released_genes=(WILDCARD,),
         min_metacell_donors=min_metacell_donors,
         accept_inconclusive=True,

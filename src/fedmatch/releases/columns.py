@@ -150,9 +150,15 @@ def _is_noisy_attribute(dataset: PreparedDataset, voters: Voters, codes: Array, 
 
 
 def label_metacells(
-    dataset: PreparedDataset, column: str, names: Sequence[object], codes: Array, donors: Array | None
+    dataset: PreparedDataset,
+    column: str,
+    names: Sequence[object],
+    codes: Array,
+    donors: Array | None,
+    *,
+    is_cell_column: bool = False,
 ) -> LabelledColumn:
-    """Label the shared meta-cells, or raise `ReleaseError` if `column` describes donors.
+    """Label the shared meta-cells. Raise `ReleaseError` if `column` seems to describe donors, unless `is_cell_column`.
 
     `codes` and `donors` are in stored order. A code is an index into `names`, or -1 for a missing value.
     """
@@ -161,9 +167,10 @@ def label_metacells(
     is_identifier = donors is not None and identifies_donors(table, len(names))
     voters = _draw_subset(all_voters, codes[all_voters.cells], dataset.secret)
     is_shareable = _find_shareable_values(voters, codes[voters.cells], len(names), dataset.floors, is_identifier)
-    if (
-        not is_shareable.any()
-        or describes_donors(table, is_shareable)
+    if not is_shareable.any():
+        raise ReleaseError(describe_refusal(column))
+    if not is_cell_column and (
+        describes_donors(table, is_shareable)
         or _is_noisy_attribute(dataset, all_voters, codes[all_voters.cells], is_shareable)
     ):
         raise ReleaseError(describe_refusal(column))

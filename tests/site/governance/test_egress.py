@@ -77,11 +77,12 @@ def test_each_policy_key_stops_arrays(sites, site, message_type, key, monkeypatc
 def test_each_policy_key_stops_a_release(sites, site, key):
     record, kind = sites.read_record(), "genes" if key == "released_genes" else "labels"
     request = create_release_request(record.run_id, record.commits[-1].version, "rna", kind, ("name",))
-    site.edit_policy(released_labels=("name",), released_genes=("name",))
+    site.edit_policy(released_labels=("name",), cell_columns=("name",), released_genes=("name",))
     site.host.egress.authorize_release(request, record)
+    release = PlainRelease(sites.sign_statement(request), None, None, is_cell_column=kind == "labels")
     forbid_key(site, key)
     with pytest.raises((PolicyError, RejectionError), match="policy"):
-        site.host.egress.authorize_message(PlainRelease(sites.sign_statement(request), None, None), "server-1", record)
+        site.host.egress.authorize_message(release, "server-1", record)
 
 
 @pytest.mark.parametrize("key", MESSAGE_RULES[messages.Catalog].policy_keys)

@@ -235,7 +235,10 @@ class SiteHost:
             self.registry.check_not_superseded(request)
             if cell_filter := request.spec.get_filter(request.get_side(self.site)):
                 assert self.selections is not None
-                mask = self.selections.check_filter(self.registry.find_registration(request), cell_filter)
+                is_cell_column = self.registry.get_rules(request).is_cell_column(cell_filter.column)
+                mask = self.selections.check_filter(
+                    self.registry.find_registration(request), cell_filter, is_cell_column
+                )
                 with self.disk_timer.track_operation():
                     self.storage.write_metacell_mask(record.run_id, mask)
         with self.disk_timer.track_operation():
@@ -246,8 +249,9 @@ class SiteHost:
         if (cell_filter := record.request.spec.get_filter(record.request.get_side(self.site))) is None:
             return None
         assert self.selections is not None
+        is_cell_column = self.registry.get_rules(record.request).is_cell_column(cell_filter.column)
         cells, first_metacells = self.selections.resolve_filter(
-            self.registry.find_registration(record.request), cell_filter
+            self.registry.find_registration(record.request), cell_filter, is_cell_column
         )
         metacells = self.storage.read_metacell_mask(record.run_id)
         return Selection(cells, first_metacells if metacells is None else metacells)

@@ -34,6 +34,8 @@ class ReleaseJob(msgspec.Struct, frozen=True, tag=True):
     request: ReleaseRequest
     min_donor_count: int
     """The policy's floor."""
+    is_cell_column: bool = False
+    """Whether the policy declares that the requested column describes cells."""
 
 
 class FilterJob(msgspec.Struct, frozen=True, tag=True):
@@ -42,6 +44,7 @@ class FilterJob(msgspec.Struct, frozen=True, tag=True):
     dataset_name: str
     dataset_digest: str
     cell_filter: CellFilter
+    is_cell_column: bool = False
 
 
 Job = ReleaseJob | FilterJob

@@ -25,9 +25,10 @@ from fedmatch.site.storage.sender import DatasetSender, apply_donor_floor
 def _run_job(layout: SiteLayout, registration: Registration, job: Job) -> JobResult:
     dataset = open_dataset(layout, job.dataset_digest)
     if isinstance(job, FilterJob):
-        DatasetSender(layout, registration, dataset).freeze_filter(job.cell_filter)
+        DatasetSender(layout, registration, dataset, is_cell_column=job.is_cell_column).freeze_filter(job.cell_filter)
         return None
-    sender = DatasetSender(layout, registration, apply_donor_floor(layout, dataset, job.min_donor_count))
+    pooled_dataset = apply_donor_floor(layout, dataset, job.min_donor_count)
+    sender = DatasetSender(layout, registration, pooled_dataset, is_cell_column=job.is_cell_column)
     record = read_record(layout, job.request.run_id)
     try:
         result = read_stored_result(layout, record, dataset)

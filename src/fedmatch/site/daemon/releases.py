@@ -103,7 +103,8 @@ class ReleaseHandler:
             raise UnavailableError(
                 f"dataset {info.name} was superseded after the site's backup; its steward has to prepare it again"
             )
-        return ReleaseJob(info.name, info.digest, request, rules.min_metacell_donors), record
+        is_cell_column = request.kind == "labels" and rules.is_cell_column(request.names[0])
+        return ReleaseJob(info.name, info.digest, request, rules.min_metacell_donors, is_cell_column), record
 
     async def _send_release(self, signed_release: Signed, signed_key: Signed, server: str) -> messages.SiteToServer:
         job, record = await asyncio.to_thread(self._authorize_request, signed_release, signed_key)
@@ -114,7 +115,11 @@ class ReleaseHandler:
         except RejectionError as error:  # The audit entry of a refusal needs the record.
             result = messages.Rejected(error.kind, str(error))
         assert result is not None
-        reply = PlainRelease(signed_release, signed_key, result) if isinstance(result, ReleaseContent) else result
+        reply = (
+            PlainRelease(signed_release, signed_key, result, job.is_cell_column)
+            if isinstance(result, ReleaseContent)
+            else result
+        )
         return await asyncio.to_thread(self._host.egress.authorize_message, reply, server, record)
 
     async def _create_key(self, signed_release: Signed) -> messages.ReleaseKey:

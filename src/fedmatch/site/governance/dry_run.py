@@ -113,8 +113,11 @@ def simulate_run(
         reports, pair_metacells = _run_rounds(dataset, record, send_output)
         report_progress("Matching", 1.0)
         finished = replace(record, commits=tuple(Commit(_VERSION, report) for report in reports))
-        sender = DatasetSender(layout, registration, dataset, report_progress, is_dry_run=True)
         for request in requests:
+            is_cell_column = registry.get_rules(run_request).is_cell_column(request.names[0])
+            sender = DatasetSender(
+                layout, registration, dataset, report_progress, is_dry_run=True, is_cell_column=is_cell_column
+            )
             content = KINDS[request.kind].compute_release(request, sender, dataset, pair_metacells)
             egress.audit_release(request, content, _SERVER, finished)
     except RejectionError as error:

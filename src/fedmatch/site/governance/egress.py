@@ -8,7 +8,7 @@ from prometheus_client import Counter
 
 from fedmatch.arrays import decode_arrays, describe_arrays
 from fedmatch.datasets.prepared import PreparedDataset
-from fedmatch.errors import InputError
+from fedmatch.errors import InputError, PolicyError
 from fedmatch.method.schema import check_message
 from fedmatch.pki.encryption import encrypt_message
 from fedmatch.pki.identity import Identity
@@ -86,10 +86,12 @@ class Egress:
         return plaintext
 
     def _encrypt_release(self, release: PlainRelease, server: str, record: RunRecord | None) -> messages.Release:
-        signed_release, signed_key, content = release
+        signed_release, signed_key, content, is_cell_column = release
         request = decode_release_request(signed_release)
         if record is None or record.run_id != request.run_id:
             raise ValueError(f"a release of run {request.run_id} needs that run's record")
+        if is_cell_column and not self._registry.get_rules(record.request).is_cell_column(request.names[0]):
+            raise PolicyError(f"the policy no longer lists column {request.names[0]} in cell_columns")
         plaintext = self.audit_release(request, content, server, record)
         recipient = Identity(record.request.get_partner(self._site), "site")
         return messages.Release(

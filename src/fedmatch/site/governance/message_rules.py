@@ -16,6 +16,8 @@ class PlainRelease(NamedTuple):
     signed_release: Signed
     signed_key: Signed
     content: ReleaseContent
+    is_cell_column: bool = False
+    """Whether `content` was computed under the policy's declaration that its column describes cells."""
 
 
 class MessageRule(NamedTuple):
@@ -31,6 +33,7 @@ class MessageRule(NamedTuple):
 
 _PARTY_KEYS = ("datasets", "researchers", "partners")
 _FLOOR_KEYS = ("min_metacell_size", "min_metacell_donors")
+_LABEL_KEYS = ("released_labels", "cell_columns")
 _ARRAYS = MessageRule(True, "arrays", (*_PARTY_KEYS, *_FLOOR_KEYS, "linkable_features"))
 _REFUSAL = MessageRule(True, "refusal")
 _CONTROL = MessageRule(True)
@@ -56,7 +59,7 @@ MESSAGE_RULES: dict[type, MessageRule] = {
     messages.ReleaseKey: _CONTROL,
     messages.ComputeRelease: _DATA_REQUEST,
     messages.ReleasePending: _CONTROL,
-    PlainRelease: MessageRule(True, "release", (*_PARTY_KEYS, *_FLOOR_KEYS, "released_labels", "released_genes")),
+    PlainRelease: MessageRule(True, "release", (*_PARTY_KEYS, *_FLOOR_KEYS, *_LABEL_KEYS, "released_genes")),
     messages.Release: _REQUEST,
     messages.ReleaseStored: _CONTROL,
     # Catalog, status, catch-up and membership.

@@ -40,6 +40,10 @@ accept_inconclusive = false
 
 # Annotation columns whose meta-cell labels may be released to the partner of a succeeded run, or filter a run.
 released_labels = []
+# Those of released_labels that describe cells although their values differ between donors, such as a clustering of
+# tumour cells. Others are refused if the donor predicts their values. The floors still apply to each label, but the
+# labels of a listed column can show which donors a meta-cell has. Never list a diagnosis or another fact about donors.
+cell_columns = []
 # Genes whose pooled means may be released to the partner of a succeeded run.
 released_genes = []
 
@@ -68,6 +72,8 @@ class Rules(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     linkable_features: tuple[str, ...] = ()
     released_labels: tuple[str, ...] = ()
     """The annotation columns that a label transfer may release and that a run may filter on."""
+    cell_columns: tuple[str, ...] = ()
+    """The columns that describe cells by the steward's declaration, so they are not tested for describing donors."""
     released_genes: tuple[str, ...] = ()
     min_metacell_size: Annotated[int, msgspec.Meta(ge=2)] = 10
     min_metacell_donors: Annotated[int, msgspec.Meta(ge=1)] = DEFAULT_MIN_DONOR_COUNT
@@ -87,6 +93,9 @@ class Rules(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     def check_column(self, column: str) -> None:
         check_allowed(self.released_labels, column, "the release of column")
+
+    def is_cell_column(self, column: str) -> bool:
+        return is_allowed(self.cell_columns, column)
 
     def check_gene(self, gene: str) -> None:
         check_allowed(self.released_genes, gene, "the release of gene")

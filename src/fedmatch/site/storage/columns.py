@@ -29,11 +29,13 @@ class _CachedColumn(msgspec.Struct, frozen=True):
     source_fingerprint: str
     values: tuple[str, ...]
     arrays: bytes
+    is_cell_column: bool = False
 
 
 class _Comparison(msgspec.Struct, frozen=True):
     source_fingerprint: str | None
     arrays: bytes
+    is_cell_column: bool = False
 
 
 def create_column_store(layout: SiteLayout) -> MirroredStore[_FrozenArrays]:
@@ -44,9 +46,12 @@ def create_column_store(layout: SiteLayout) -> MirroredStore[_FrozenArrays]:
 class ColumnStore:
     """Hold `lock_datasets` for every write. A withdrawal or a removal deletes the files under the same lock."""
 
-    def __init__(self, layout: SiteLayout, digest: str, dataset_name: str | None) -> None:
-        """Releases up to 0.3.0 stored masks without a `dataset_name`. The donors do not depend on it."""
-        self._files, self._digest = create_column_store(layout), digest
+    def __init__(self, layout: SiteLayout, digest: str, dataset_name: str | None, is_cell_column: bool = False) -> None:
+        """Releases up to 0.3.0 stored masks without a `dataset_name`. The donors do not depend on it.
+
+        A cache or a comparison is valid only under the policy's declaration `is_cell_column` with which it was written.
+        """
+        self._files, self._digest, self._is_cell_column = create_column_store(layout), digest, is_cell_column
         self._name_suffix = "" if dataset_name is None else f"-{compute_digest(dataset_name.encode())}"
 
     def _get_name(self, prefix: str, *key: object) -> str:
@@ -69,13 +74,16 @@ class ColumnStore:
     def read_cached_column(self, name: str, source_fingerprint: str | None) -> LabelledColumn | None:
         """Return the column `name` if it was last read from a source with `source_fingerprint`."""
         cached = read_content(self._get_cache_path(name), _CachedColumn)
-        if cached is None or cached.source_fingerprint != source_fingerprint:
+        if cached is None or (cached.source_fingerprint, cached.is_cell_column) != (
+            source_fingerprint,
+            self._is_cell_column,
+        ):
             return None
         return LabelledColumn(cached.values, **decode_arrays(cached.arrays))
 
     def write_cached_column(self, name: str, source_fingerprint: str, column: LabelledColumn) -> None:
         arrays = column._asdict()
-        cached = _CachedColumn(source_fingerprint, arrays.pop("values"), encode_arrays(arrays))
+        cached = _CachedColumn(source_fingerprint, arrays.pop("values"), encode_arrays(arrays), self._is_cell_column)
         write_content(self._get_cache_path(name), cached)
 
     def read_masks(self, cell_filter: CellFilter) -> tuple[Array, Array] | None:
@@ -96,11 +104,13 @@ class ColumnStore:
     def are_masks_current(self, cell_filter: CellFilter, source_fingerprint: str | None) -> bool:
         """Return whether `mark_masks_current` was last called with `source_fingerprint`, and that is not None."""
         comparison = read_content(self._get_comparison_path(cell_filter), _Comparison)
-        return bool(source_fingerprint and comparison and comparison.source_fingerprint == source_fingerprint)
+        if comparison is None or comparison.is_cell_column != self._is_cell_column:
+            return False
+        return bool(source_fingerprint and comparison.source_fingerprint == source_fingerprint)
 
     def mark_masks_current(self, cell_filter: CellFilter, source_fingerprint: str | None, metacells: Array) -> None:
         """The source gives the stored cells, and `metacells`. An edit of any value can change a meta-cell's label."""
-        comparison = _Comparison(source_fingerprint, encode_arrays({"metacells": metacells}))
+        comparison = _Comparison(source_fingerprint, encode_arrays({"metacells": metacells}), self._is_cell_column)
         write_content(self._get_comparison_path(cell_filter), comparison)
 
     def read_current_metacells(self, cell_filter: CellFilter) -> Array | None:

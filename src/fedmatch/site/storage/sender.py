@@ -47,7 +47,10 @@ def apply_donor_floor(layout: SiteLayout, dataset: PreparedDataset, min_donor_co
 
 
 class DatasetSender:
-    """A `Sender`. With `is_dry_run` it gives the same values, but freezes nothing."""
+    """A `Sender`. With `is_dry_run` it gives the same values, but freezes nothing.
+
+    `is_cell_column` is whether the policy declares that the requested column describes cells.
+    """
 
     def __init__(
         self,
@@ -57,10 +60,11 @@ class DatasetSender:
         report_progress: Callable[[str, float], None] | None = None,
         *,
         is_dry_run: bool = False,
+        is_cell_column: bool = False,
     ) -> None:
         self._layout, self._registration, self._dataset = layout, registration, dataset
-        self._report_progress, self._is_dry_run = report_progress, is_dry_run
-        self._store = ColumnStore(layout, dataset.digest, registration.info.name)
+        self._report_progress, self._is_dry_run, self._is_cell_column = report_progress, is_dry_run, is_cell_column
+        self._store = ColumnStore(layout, dataset.digest, registration.info.name, is_cell_column)
 
     @contextmanager
     def _lock_store(self) -> Iterator[None]:
@@ -124,7 +128,9 @@ class DatasetSender:
                 raise ReleaseError(describe_refusal(column))
             annotations, donors = source.read_column(column), self._read_donors(source)
         codes = annotations.codes[dataset.cell_order[:]]
-        labelled = label_metacells(dataset, column, annotations.categories, codes, donors)
+        labelled = label_metacells(
+            dataset, column, annotations.categories, codes, donors, is_cell_column=self._is_cell_column
+        )
         if fingerprint and not self._is_dry_run:
             with self._lock_store():
                 self._store.write_cached_column(column, fingerprint, labelled)
