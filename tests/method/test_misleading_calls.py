@@ -11,7 +11,7 @@ from fedmatch.datasets.composition import compute_composition
 from fedmatch.lineages.tables import DEFINING_MARKERS, find_markers
 from tests.archives.previous_release import extract_previous_release
 from tests.method.harness import compute_result
-from tests.method.tissues import BLOOD, TUMOUR, match_tissues
+from tests.method.tissues import BLOOD, TUMOUR, compute_partner_shares, match_tissues
 
 
 def has_prefix(cells, prefix):
@@ -62,6 +62,14 @@ def test_an_undeclared_run_with_doublets_fails_and_the_declaration_leaves_their_
     protein, _, run = match_sites(BLOOD, ("T", "NK", "myeloid"))
     assert run.reports[-1].failure is None
     assert (compute_result(run, "protein")["pair"][protein.labels == "B"] >= 0).mean() < 0.02
+
+
+def test_metacells_that_hold_cells_of_a_large_missing_lineage_are_left_out(tissues):
+    protein = tissues.prepare_tissue("mibi_breast", "protein", TUMOUR, enrich_cells("Myeloid"))
+    lineages = tuple(name for name in TUMOUR if name != "myeloid")
+    rna = tissues.prepare_tissue("mibi_breast", "rna", lineages, leave_doublets("Myeloid", 0.01))
+    run = match_tissues(protein, rna, tissues.read_links("mibi_breast"))
+    assert compute_partner_shares(run, "rna", protein, protein.labels == "Myeloid").mean() < 0.13
 
 
 def dim_panel(cells):

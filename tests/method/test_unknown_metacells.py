@@ -20,7 +20,7 @@ def forget_lineage(tissue, label):
     sizes = np.diff(dataset.metacell_offsets)
     is_unknown = 2 * np.add.reduceat(tissue.labels == label, dataset.metacell_offsets[:-1], dtype=int) > sizes
     masks = dataset.metacell_lineage_masks.copy()
-    masks[:, is_unknown] = np.array([FULL_MASK, 0, FULL_MASK])[:, None]
+    masks[:3, is_unknown] = np.array([FULL_MASK, 0, FULL_MASK])[:, None]
     lineages = np.where(is_unknown, np.uint8(UNKNOWN_INDEX), dataset.metacell_lineages)
     dataset = replace_arrays(dataset, metacell_lineages=lineages, metacell_lineage_masks=masks)
     return tissue._replace(dataset=dataset), np.repeat(is_unknown, sizes)

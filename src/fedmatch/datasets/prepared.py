@@ -137,7 +137,7 @@ class PreparedDataset:
     metacell_lineages: Array | None = None
     """uint8[meta-cell]: an index into `lineages.names.CALL_NAMES`."""
     metacell_lineage_masks: Array | None = None
-    """uint16[field of `LineageMasks`, meta-cell]"""
+    """uint16[field of `LineageMasks`, meta-cell]. A further row may hold the masks of `find_admixed_lineages`."""
     cell_lineage_masks: Array | None = None
     """uint16[cell] in stored order: the lineages that its markers permit. Only in a declared protein dataset."""
     feature_backgrounds: Array | None = None

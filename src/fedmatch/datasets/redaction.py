@@ -14,6 +14,7 @@ from fedmatch.datasets.prepared import (
     write_edited_manifest,
 )
 from fedmatch.lineages.names import UNKNOWN_INDEX
+from fedmatch.lineages.stored import LineageMasks
 from fedmatch.numerics.derived import DerivedArrays
 from fedmatch.storage.files import create_directory, sync_path
 
@@ -49,6 +50,8 @@ def _redact_array(dataset: PreparedDataset, name: str, is_erased: Array) -> Arra
     elif name in ("metacell_lineages", "metacell_lineage_masks"):
         is_emptied = np.logical_and.reduceat(is_erased[dataset.cell_order], dataset.metacell_offsets[:-1])
         array[..., is_emptied] = UNKNOWN_INDEX if name == "metacell_lineages" else 0
+        if name == "metacell_lineage_masks":  # Further rows describe single meta-cells, and only runs read them.
+            array[len(LineageMasks._fields) :] = 0
     elif name in ("linkable_values", *DerivedArrays._fields):  # Only runs read them.
         array[:] = 0
     return array

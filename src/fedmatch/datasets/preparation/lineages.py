@@ -1,4 +1,4 @@
-"""The lineage calls of a dataset. Those of meta-cells read only means that meet the floors, by population."""
+"""The lineage calls of a dataset. Those of meta-cells read only means that meet the floors."""
 
 from collections.abc import Sequence
 from functools import partial
@@ -16,7 +16,7 @@ from fedmatch.datasets.preparation.partition import Partition
 from fedmatch.datasets.preparation.rules import Rules
 from fedmatch.datasets.preparation.workers import Workers
 from fedmatch.datasets.sources.base import CellSource, ValueScale
-from fedmatch.lineages.calls import call_cells, call_populations, find_omitted_lineages
+from fedmatch.lineages.calls import call_cells, call_populations, find_admixed_lineages, find_omitted_lineages
 from fedmatch.lineages.evidence import (
     MarkerPanel,
     compute_gene_evidence,
@@ -81,6 +81,12 @@ def _call_source_rows(
     return np.concatenate(list(workers.map_items(call_rows, get_block_ranges(source), "Calling lineages")))
 
 
+def _convert_to_levels(means: Array, normalization: Normalization) -> Array:
+    """Return the linear intensities of the normalised `means` of markers."""
+    levels = divide_safely(np.maximum(compute_exponential(means) - 1, 0), normalization.feature_factors)
+    return levels + np.maximum(normalization.feature_baselines, 0)
+
+
 def _count_detected_genes(source: CellSource, inputs: LineageInput, workers: Workers) -> Array:
     """Return the mean number of positive values in the cells of each population."""
 
@@ -101,6 +107,7 @@ def call_lineages(
     structure, declared, arrays = inputs.structure, normalize_lineages(options.lineages or ()), {}
     means, sizes = structure.average_populations(inputs.values.T), np.bincount(structure.populations)
     shared_count, is_ambient = structure.shared_population_count, np.zeros(len(sizes), bool)
+    further_masks: list[Array] = []
     if options.side == "rna":
         programs = _find_program_features(source.feature_names)
         has_levels = inputs.value_scale != "scaled" or not inputs.uses_first_rules
@@ -117,9 +124,8 @@ def call_lineages(
         is_progenitor = find_myeloid_progenitors(means[:, np.isin(inputs.feature_indices, granule_features)])
     else:
         is_progenitor = np.zeros(len(sizes), bool)
-        levels = divide_safely(np.maximum(compute_exponential(means) - 1, 0), normalization.feature_factors)
         names = resolve_marker_names(source.feature_names, options.source.get_marker_genes())
-        panel = MarkerPanel(names, levels + np.maximum(normalization.feature_baselines, 0), sizes, shared_count)
+        panel = MarkerPanel(names, _convert_to_levels(means, normalization), sizes, shared_count)
         evidence, undeclared_evidence = panel.compute_evidence(declared), panel.compute_evidence(())
         if not declared and not inputs.uses_first_rules:  # In a choice among declared lineages, this amplifies noise.
             evidence = panel.correct_for_background(evidence)
@@ -128,6 +134,9 @@ def call_lineages(
         if inputs.cell_order is not None and (declared or is_image):
             masks = _call_source_rows(source, normalization, panel, declared or detected, workers)
             arrays["cell_lineage_masks"] = masks[inputs.cell_order]
+        if inputs.cell_order is not None and declared and inputs.rules > Rules.RELEASE_0_4:
+            ratios = panel.compute_ratios(_convert_to_levels(inputs.values.T, normalization), declared)
+            further_masks.append(find_admixed_lineages(ratios, declared))
     calls = call_populations(evidence, options.side, declared, sizes[:shared_count], is_ambient)
     lineages = calls.dataset
     if inputs.uses_first_rules:
@@ -138,7 +147,7 @@ def call_lineages(
         lineages = replace(lineages, omitted=omitted)
     return lineages, arrays | {
         "metacell_lineages": calls.indices[structure.populations],
-        "metacell_lineage_masks": np.stack(calls.masks)[:, structure.populations],
+        "metacell_lineage_masks": np.vstack([np.stack(calls.masks)[:, structure.populations], *further_masks]),
     }
 
 

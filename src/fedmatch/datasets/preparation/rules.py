@@ -8,4 +8,4 @@ class Rules(IntEnum):
     RELEASE_0_4 = 4
     """Adds the strict floors, and the unit of small genes."""
     CURRENT = 5
-    """Adds the mixed and the local lineages."""
+    """Adds the mixed, the local and the admixed lineages."""

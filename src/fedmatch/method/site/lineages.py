@@ -33,7 +33,9 @@ class LineageCalls:
                 "the dataset has no lineage calls, because an earlier version prepared it; prepare it again"
             )
         self.header = create_header(dataset.lineages, dataset.declared_lineages, dataset.partly_marked_lineages)
-        self.masks = LineageMasks(*dataset.metacell_lineage_masks)
+        likely, evident, permitted, *further_masks = dataset.metacell_lineage_masks
+        self.masks = LineageMasks(likely, evident, permitted)
+        self._admixed = further_masks[0] if further_masks else likely & 0
         self.indices, self._shared_count = dataset.metacell_lineages, dataset.shared_metacell_count
         self._covered = encode_lineages(dataset.lineages.covered)
 
@@ -42,7 +44,7 @@ class LineageCalls:
 
         It has none if a declared lineage that the partner lacks fits it as well as any other. Every lineage that is
         not covered fits an unknown meta-cell. If much of a dataset has none, its unclear meta-cells probably have none
-        either.
+        either, and neither have some cells of those whose own markers show such a lineage.
         """
         reasons = np.full(len(self.indices), MATCHED, np.uint8)
         if not self.header.is_callable or not (partner.is_declared or partner.is_callable):
@@ -52,6 +54,7 @@ class LineageCalls:
         absent = (self.header.shared | self.header.unconfirmed) & ~partner.possible if self.header.is_declared else 0
         is_ambiguous = np.where(self.indices == UNKNOWN_INDEX, absent & ~self._covered, self.masks.likely & absent) != 0
         reasons[is_ambiguous] = UNCLEAR_LINEAGE
+        is_unclear |= self._admixed & absent != 0
         # Local meta-cells must not affect the decision on shared ones.
         for counted, decided in (
             (slice(self._shared_count), slice(None)),
