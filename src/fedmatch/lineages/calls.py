@@ -13,8 +13,6 @@ from fedmatch.protocol.spec import Side
 _MIN_KNOWN_RATIO = 1.2
 _PERMITTED_FACTOR = 0.5
 """Of the best ratio."""
-_ADMIXED_FACTOR = 0.25
-"""Of a meta-cell's best ratio."""
 _HIDING_UNKNOWN_SHARE = 0.05
 """From this share on, the unknown meta-cells may hold a lineage that the dataset declares or cannot test."""
 _CONFIRMING_FACTOR, _RARE_SHARE = 0.55, 0.05
@@ -142,7 +140,7 @@ def find_omitted_lineages(
 def find_admixed_lineages(ratios: Array, declared: tuple[str, ...]) -> Array:
     """Return the mask of the `declared` lineages of which each meta-cell may hold cells, by its own `ratios`."""
     ratios = ratios * unpack_masks(encode_lineages(declared))
-    return pack_masks(ratios >= _ADMIXED_FACTOR * ratios.max(axis=1, keepdims=True))
+    return pack_masks(ratios >= _PERMITTED_FACTOR * ratios.max(axis=1, keepdims=True))
 
 
 def call_cells(ratios: Array, declared: tuple[str, ...]) -> Array:
