@@ -149,7 +149,6 @@ def test_the_few_shared_metacells_of_a_mostly_local_tumour_confirm_its_lineage(t
     assert "epithelial" in set(lineages.shared) - set(lineages.unconfirmed)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="mixed meta-cells have the ratio of doublets")
 def test_the_mixed_shared_metacells_of_a_mostly_local_tumour_confirm_its_lineage(tissues):
     rna = tissues.prepare_tissue(
         "mibi_dcis", "rna", TUMOUR, lambda cells: cells[np.random.default_rng(3).random(len(cells)) < 0.5], b"1"
@@ -220,9 +219,14 @@ def test_only_declared_progenitors_are_exempt_from_the_omitted_myeloid_cells(tis
 
 
 def test_ambient_transcripts_do_not_stand_for_a_local_tumour(tissues):
-    protein = tissues.prepare_tissue("mibi_breast", "protein", TUMOUR, site_secret=b"1")
+    protein = tissues.prepare_tissue("mibi_breast", "protein", TUMOUR, site_secret=b"1", mixes_lineages=False)
     rna = tissues.prepare_tissue(
-        "mibi_dcis", "rna", TUMOUR, lambda cells: cells[np.random.default_rng(18).random(len(cells)) < 0.5], bytes([6])
+        "mibi_dcis",
+        "rna",
+        TUMOUR,
+        lambda cells: cells[np.random.default_rng(18).random(len(cells)) < 0.5],
+        bytes([6]),
+        mixes_lineages=False,
     )
     errors = compute_partner_shares(
         match_tissues(protein, rna), "protein", rna, ~np.isin(rna.labels, EPITHELIAL_LABELS)

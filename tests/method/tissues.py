@@ -46,7 +46,9 @@ class Tissues:
     def read_donors(self, name, side):
         return anndata.read_h5ad(self._data_directory / name / f"{side}.h5ad").obs["donor"].to_numpy(str)
 
-    def prepare_tissue(self, name, side, lineages=None, edit_cells=lambda cells: cells, site_secret=None):
+    def prepare_tissue(
+        self, name, side, lineages=None, edit_cells=lambda cells: cells, site_secret=None, mixes_lineages=True
+    ):
         """With a `site_secret`, the dataset has a floor of 3 donors."""
         directory, output_directory = self._data_directory / name, self._tmp_path_factory.mktemp(name)
         cells = anndata.read_h5ad(directory / f"{side}.h5ad")
@@ -56,7 +58,7 @@ class Tissues:
         options = PrepareOptions(side, lineages=lineages, extra_genes=tuple(gene for _, gene in self.read_links(name)))
         options = replace(options, value_scale=STATED_SCALES.get((name, side)))
         if site_secret:
-            options = replace(options, donor_column="donor", min_metacell_donors=3)
+            options = replace(options, donor_column="donor", min_metacell_donors=3, mixes_lineages=mixes_lineages)
         dataset = prepare_dataset(path, output_directory / "dataset", options, thread_count=1, site_secret=site_secret)
         path.unlink()
         return Tissue(dataset, cells.obs["label"].to_numpy(str)[dataset.cell_order])
