@@ -17,3 +17,7 @@ the rule has no exception.
 
 **Cost.** Such a run fails even if the lineage is rare, or declared by mistake. With a partial marker, the cells that are clearly
 called as a common lineage are still matched: under 20% of the tumour of `mibi_breast` with only CD138, instead of 71%.
+
+**Partial markers.** Since 0.5.0, a lineage that has a pan marker needs one in the panel, or the run is inconclusive. The rule reads only
+the markers' names, so it also holds for stored datasets. Requiring the lineage to be *covered* would also catch a failed stain, but it
+refuses every image with over 25% unknown meta-cells, and every dataset of 0.3.0.

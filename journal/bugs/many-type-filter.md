@@ -8,7 +8,7 @@ A quadrant without its T cells matched all T cells of the partner.
 mix labelled types with unlabelled cells, so the counts are those of a region. The share of meta-cells on the far side of their population
 was 0.37 to 0.41 for these filters and 0.39 for a true region, so no stricter limit helped.
 
-**Fix.** The site has thousands of cells to decide with. `method/regions.py` now tests whether the selected cells of each lineage are
+**Fix**, until [the researcher stated the kind](../filter-kinds.md). The site has thousands of cells to decide with. `method/regions.py` now tests whether the selected cells of each lineage are
 [typical of their populations](../../docs/method.md#filters), and sends one bit for each population. The lead's test and the three levels are deleted.
 
 I tried 4,125 filters on 15 pairs of real datasets or samples of them. The table has the mean percentage of the partner's cells that are in

@@ -5,6 +5,5 @@
   cells get a wrong lineage. In eight of nine subsets of the RNA, 15% to 29% of the tumour cells are matched; the ninth is refused.
 - **Cause.** Without declarations, only detected lineages are left out, and the run fails only above a share of such
   meta-cells. These inputs are just below it.
-- **Open.** No fix was built. A lower limit would also refuse more correct runs on images; see
-  [the false alarms](lineage-check-false-alarms.md).
-- **Test.** `test_undeclared_tumour_is_not_matched_with_rna_that_lacks_it` (xfail).
+- **Fix.** A lower limit would also refuse more correct runs on images. [Traces of a lineage](../lineage-traces.md) now count as absent.
+- **Test.** `test_undeclared_tumour_is_not_matched_with_rna_that_lacks_it`.
