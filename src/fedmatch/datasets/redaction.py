@@ -18,6 +18,7 @@ from fedmatch.datasets.prepared import (
     write_edited_manifest,
 )
 from fedmatch.lineages.names import UNKNOWN_INDEX
+from fedmatch.lineages.stored import LineageMasks
 from fedmatch.numerics.derived import DerivedArrays
 from fedmatch.storage.files import create_directory, sync_path
 
@@ -87,6 +88,7 @@ class _Redaction:
                     block[is_emptied[rows]] = UNKNOWN_INDEX
                 else:
                     block[:, is_emptied] = 0
+                    block[len(LineageMasks._fields) :] = 0  # They describe single meta-cells, and only runs read them.
             elif name in ("linkable_values", *DerivedArrays._fields):  # Only runs read them.
                 block[:] = 0
             yield block

@@ -137,6 +137,12 @@ def find_omitted_lineages(
     return tuple(LINEAGES[index] for index in np.unique(calls.indices[rows]))
 
 
+def find_admixed_lineages(ratios: Array, declared: tuple[str, ...]) -> Array:
+    """Return the mask of the `declared` lineages of which each meta-cell may hold cells, by its own `ratios`."""
+    ratios = ratios * unpack_masks(encode_lineages(declared))
+    return pack_masks(ratios >= _PERMITTED_FACTOR * ratios.max(axis=1, keepdims=True))
+
+
 def call_cells(ratios: Array, declared: tuple[str, ...]) -> Array:
     """Return the mask of the lineages that each cell's `ratios` permit: all, unless a `declared` one is evident."""
     ratios = ratios * unpack_masks(encode_lineages(declared))
