@@ -1,5 +1,7 @@
 # What a withdrawal covers
 
+Release 0.5.0 replaced this search by [a registry of persons](persons-registry.md).
+
 **Problem.** Release 0.3.0 treated a dataset as related if it had the requested name or path, and then erased the named id
 in it. Any other dataset was searched once, by hashes that depend on the feature list. Independent tests found errors in both
 directions: other people were erased, and the donor stayed.

@@ -2,6 +2,7 @@
 
 import re
 
+import anndata
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -151,3 +152,15 @@ def test_exclusion_may_name_a_file_of_the_withdrawn_donor(site, cohort):
         "subset", site.directory, source=replace(source, exclusions=(Exclusion("image", ("I1", "I2")),))
     )
     assert site.count_cells("subset") == [200, 0, 0, 200, 200, 200]
+
+
+def test_withdrawal_from_one_real_cohort_leaves_an_unrelated_one_with_numbered_cells_alone(site, shared_data):
+    scales = {"mibi_dcis": "log", "mibi_breast": "intensities"}
+    for name, scale in scales.items():
+        cells = anndata.read_h5ad(shared_data / name / "protein.h5ad")[:8000]
+        site.prepare_cells(name.replace("_", "-"), cells, value_scale=scale, metacell_count=100)
+    digest = site.get_digest("mibi-breast")
+    site.withdraw_donor("mibi-dcis", "1078")
+    assert site.get_digest("mibi-breast") == digest and site.is_usable("mibi-breast") and site.is_usable("mibi-dcis")
+    site.withdraw_donor("mibi-breast", "21")
+    assert [item.dataset_name for item in list_withdrawals(site.layout)] == ["mibi-dcis", "mibi-breast"]

@@ -1,0 +1,63 @@
+# Persons are declared, not inferred
+
+**Problem.** Up to release 0.4.0, a withdrawal searched the site's datasets and sources for the donor's cells
+([what it covered](withdrawal-coverage.md)). Each example that it got wrong gained a rule, and each rule broke another example.
+At the end, a withdrawal from `mibi_dcis` blocked the unrelated `mibi_breast` in 7 of 7 tries, an id was local to a dataset at a
+withdrawal but site-wide at a preparation, and 15 known issues concerned the search. It asked its questions at the withdrawal,
+when the steward may already have deleted the evidence, and a wrong answer erased somebody.
+
+## Options
+
+| Option | Result |
+|---|---|
+| More rules for the search | Rejected. The files of a pool can equal those of one person under a pseudonym, so no rule on values is right for both |
+| An id is one person everywhere | Rejected. Unrelated cohorts number their donors alike, and a withdrawal would erase both |
+| An id is local to a dataset | Rejected. A person's second sample would stay, and the floors and the noise would count it as another person |
+| **A registry, filled by questions at import** | Chosen. A question then destroys nothing, and the withdrawal is a lookup |
+
+## Decisions within it
+
+**What a withdrawal erases is derived, not stored.** The first design wrote the person's tombstone and then one for each dataset,
+as 0.4.0 did. That needs a pending state that blocks the whole site, and a deferred one for lost datasets. Instead, the registry
+records whose cells each version has, so one tombstone puts every dataset out of use, also one that a backup brings back later.
+The rows and hashes are written only before their deletion, in the format of the old tombstones, which therefore need no migration.
+
+**Aliases are permanent.** A union-find of ids cannot undo a wrong link, and revocable aliases need a way to void tokens at the
+servers: otherwise a restored site resolves an old pseudonym's token to its new person. A correction therefore uses a new cohort
+and `--reassign-donors`, which moves the cells and leaves the old ids alone. For the same reason, a link to a withdrawn person is
+refused: a typing error must not erase anybody.
+
+**The donor map names the person's cohort in every row.** Either default, `default` or the import's own cohort, silently creates
+new persons for a steward who expects the other. The import prints how many persons were known, which shows a misspelled id.
+
+**A reassignment blocks a restored site.** A person's token would make it erase the cells under the uncorrected id. Each
+reassignment adds one key to the withdrawals at the servers. The existing catch-up rule then needs no change, since a site that
+lacks any key sends nothing. The tokens of datasets got a new formula, so that a pool's token cannot be taken for an old one, which
+named a person.
+
+**The check for copies** compares exact hashes, and only asks.
+
+| Rule | Why |
+|---|---|
+| Cells with at least 5 nonzero values, over half of the smaller donor | Unrelated real donors shared at most 3%. Simulated cohorts with the same types and 2, 3, 10 or 300 counts a cell raise no question |
+| One cell, if the source and the dataset are nested and no other donor has it | The first rule missed a correction that moves one image of three to another donor. The earlier version then kept those cells after that person's withdrawal |
+| Exactly equal cell names | They survive a normalisation. Row numbers can be equal by chance, so `--unrelated-to` answers it. An explicit `--cohort` does not, because stewards pass it by habit |
+
+The comparison is a product of sparse donor-by-hash matrices, in slices of 2 million hashes. Sampling the hashes would have bounded
+the memory too, but lost small donors and the test for exactly equal cells.
+
+## Wrong guesses
+
+- Deleting a run's checkpoints before redacting its result looked harmless. A result of 0.1.0 is completed from its final
+  checkpoint, so that lost it; the archive test showed it.
+- An earlier version took over a re-imported partition by the digest of its values. After a corrected swap it then had the new
+  ids, while the registry had the old ones. It now requires an equal id too.
+- The command deleted first and left a lost dataset to the serving site. But no dataset can be prepared again after a withdrawal,
+  so the other donors' results were lost with it. It now restores such a dataset before the commit.
+
+## Evidence
+
+`tests/site/donors/test_model.py` compares a site with a dictionary from persons to cells after each random step.
+`FEDMATCH_MODEL_SEEDS=40` runs more than the 3 seeds of CI.
+
+MEASUREMENTS
