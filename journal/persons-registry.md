@@ -41,6 +41,7 @@ named a person.
 |---|---|
 | Cells with at least 5 nonzero values, over half of the smaller donor | Unrelated real donors shared at most 3%. Simulated cohorts with the same types and 2, 3, 10 or 300 counts a cell raise no question |
 | One cell, if the source and the dataset are nested and no other donor has it | The first rule missed a correction that moves one image of three to another donor. The earlier version then kept those cells after that person's withdrawal |
+| A withdrawn id in a column that was its donor column, but is not named now | 0.4.0 dropped those cells silently, which erased other cohorts' persons. Not looking would readmit the person |
 | Exactly equal cell names | They survive a normalisation. Row numbers can be equal by chance, so `--unrelated-to` answers it. An explicit `--cohort` does not, because stewards pass it by habit |
 
 The comparison is a product of sparse donor-by-hash matrices, in slices of 2 million hashes. Sampling the hashes would have bounded
@@ -60,4 +61,16 @@ the memory too, but lost small donors and the test for exactly equal cells.
 `tests/site/donors/test_model.py` compares a site with a dictionary from persons to cells after each random step.
 `FEDMATCH_MODEL_SEEDS=40` runs more than the 3 seeds of CI.
 
-MEASUREMENTS
+CPU seconds of the commands at a site with two unrelated simulated protein datasets of 5,000 meta-cells. They are single runs on
+three cores of an overloaded machine, where wall times meant little. The preparations of 0.5.0 include the import into the store.
+
+| Command | 10,000 cells, 0.4.0 | 0.5.0 | 1 million cells, 0.4.0 | 0.5.0 |
+|---|---|---|---|---|
+| First `site prepare` | 5.6 | 5.9 | 37.8 | 45.1 |
+| Second `site prepare` | 5.3 | 5.9 | 39.2 | 48.4 |
+| Of which the questions | | 0.05 | | 3.4 |
+| `site withdraw`, with the successor | 5.4 | 5.7 | 45.7 | 38.9 |
+| `site withdraw --dry-run` | | 5.3 | | 35.6 |
+
+The questions cost one pass over the source for each distinct list of features at the site. They use the prepared datasets' hashes,
+and read stored values only if the source lacks some of a dataset's features.

@@ -31,7 +31,9 @@ ReassignFlag = Annotated[
 ]
 UnrelatedNames = Annotated[
     list[str] | None,
-    typer.Option("--unrelated-to", metavar="DATASET", help="A dataset that has equal cell names only by chance."),
+    typer.Option(
+        "--unrelated-to", metavar="DATASET", help="A dataset that has equal cell names or ids only by chance."
+    ),
 ]
 
 

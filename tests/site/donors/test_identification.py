@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from fedmatch.cli.governance import remove_site_dataset
+from fedmatch.datasets.sources.base import Exclusion, SourceOptions
 from fedmatch.errors import InputError
 from fedmatch.site.donors.registry import read_registry
 from fedmatch.site.storage.catalog import list_registrations
@@ -172,3 +173,22 @@ def test_equal_cell_names_are_a_question_once(site, cohort):
         site.prepare_source(name, site.directory / f"{name}.h5ad")
     site.withdraw_donor("blood", "P1")
     assert site.count_cells("unrelated") == ALL_COUNTS
+
+
+@pytest.mark.parametrize("donor_column", [None, "specimen"])
+def test_withdrawn_id_in_an_unused_donor_column_is_a_question(site, cohort, donor_column):
+    site.prepare_cells("blood", cohort)
+    site.withdraw_donor("blood", "P1")
+    remove_site_dataset("blood", site.layout.directory)
+    cells = create_other_cohort()
+    cells.obs["specimen"] = "S" + cells.obs["donor"]
+    with pytest.raises(InputError, match="--exclude donor=P1, or pass --unrelated-to blood"):
+        site.prepare_cells("biopsies", cells, donor_column=donor_column)
+    if donor_column:
+        site.prepare_cells("biopsies", cells, donor_column=donor_column, donor_map={"SP1": ["P1"]})
+    else:
+        source = SourceOptions(exclusions=(Exclusion("donor", ("P1",)),))
+        site.prepare_cells("biopsies", cells, donor_column=None, source=source)
+    assert site.count_cells("biopsies") == REMAINING_COUNTS
+    site.prepare_cells("other", create_other_cohort(2), donor_column=None, unrelated_names=["blood"])
+    assert site.count_cells("other") == ALL_COUNTS

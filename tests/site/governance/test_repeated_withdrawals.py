@@ -22,6 +22,7 @@ from fedmatch.site.governance.withdrawal import repeat_withdrawals
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.restores import end_restored_state
 from fedmatch.site.storage.secret import load_site_secret
+from fedmatch.storage.continuity import invalidate_stamp
 from fedmatch.transport.config import ServerAddress
 from fedmatch.transport.membership import MembershipStore
 from tests.site.governance.cohorts import (
@@ -160,3 +161,13 @@ def test_confirmation_lists_the_persons_and_accepts_a_lost_reassignment(outdated
     repeat_withdrawals(site.layout, keys)
     site.run_command("confirm-withdrawals")
     assert re.findall(r"  donor (.*)", capsys.readouterr().out) == ["'P1' of cohort default"]
+
+
+def test_restored_site_asks_for_lost_reassignments_before_it_has_served(outdated_site, monkeypatch):
+    site = outdated_site
+    invalidate_stamp(site.layout.directory)
+    monkeypatch.setattr(staleness, "_ask_holders", lambda *_: [Withdrawals(frozenset(site.server_keys))])
+    (site.directory / "blood.h5ad").unlink()
+    with pytest.raises(InputError, match="restored from before a correction"):
+        site.withdraw_donor("blood", "P0")
+    assert site.count_cells("blood") == ALL_COUNTS

@@ -54,7 +54,7 @@ def _find_proven_ids(registry: Registry, source: SourceDonors) -> dict[str, Dono
         if donor and donor.id == DonorId.create(donor.id.cohort, source.values[copy.donor_index]):
             known_ids[donor.id.normal_form] = donor.id
     for attribution in _list_own_attributions(registry, source):
-        for item in (*attribution.omitted_ids, *(donor.id for donor in attribution.donors.values())):
+        for item in attribution.list_ids():
             known_ids[item.normal_form] = item
     forms = {value: normalize_id(value) for value in source.values}
     return {value: DonorId.create(known_ids[form].cohort, value) for value, form in forms.items() if form in known_ids}

@@ -14,6 +14,7 @@ from fedmatch.datasets.sources.base import CellSource
 from fedmatch.datasets.store.manifest import Batch, Manifest, Partition
 from fedmatch.errors import InputError
 from fedmatch.site.donors.assignment import assign_rows
+from fedmatch.site.donors.columns import check_other_columns
 from fedmatch.site.donors.copies import find_copies
 from fedmatch.site.donors.declaration import Declaration
 from fedmatch.site.donors.hashes import compute_names_digests
@@ -73,6 +74,7 @@ class DonorAdmission:
         review = CopyReview(self._registry, donors, ids, unrelated_names, declaration.reassigns_donors)
         if donor_column is None:
             review.check_anonymous_source()
+            check_other_columns(self._registry, source, None, indices == 0, unrelated_names)
             return frozenset()
         versions = self._current.list_versions() if self._current else []
         anonymous_versions = (item for item in versions if (self._name, item.info.digest) not in stored.attributions)
@@ -87,9 +89,15 @@ class DonorAdmission:
             value: Donor(ids[value], value, "", digests[index]) for index, value in enumerate(values)
         }
         omitted = {value: item for value, item in ids.items() if self._registry.has_withdrawn_person([item])}
+        is_kept = np.array([value not in omitted for value in values])[indices]
+        check_other_columns(self._registry, source, donor_column, is_kept, unrelated_names)
         omitted_ids = tuple(dict.fromkeys((*self._attribution.omitted_ids, *omitted.values())))
         self._attribution = replace(
-            self._attribution, cohort=cohort, omitted_ids=omitted_ids, unrelated_names=unrelated_names
+            self._attribution,
+            cohort=cohort,
+            omitted_ids=omitted_ids,
+            unrelated_names=unrelated_names,
+            donor_column=donor_column,
         )
         self.notes += [f"Left out the withdrawn donor {value!r}." for value in omitted]
         if declaration.cohort or declaration.donor_map:  # The counts show a misspelled cohort or id.

@@ -82,6 +82,10 @@ class Attribution(msgspec.Struct, frozen=True, omit_defaults=True):
     """Those of withdrawn persons, which the source had and the dataset lacks."""
     unrelated_names: tuple[str, ...] = ()
     """The datasets whose equal cells or cell names are, by the steward's declaration, those of other persons."""
+    donor_column: str | None = None
+
+    def list_ids(self) -> list[DonorId]:
+        return [*self.omitted_ids, *(donor.id for donor in self.donors.values())]
 
 
 class RegistryEntry(Tombstone, frozen=True):

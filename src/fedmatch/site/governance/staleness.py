@@ -49,6 +49,12 @@ def _ask_holders(
     return list(servers.broadcast_to_holders(key, request, reply_type, path, _TIMEOUT_SECONDS).values())
 
 
+def fetch_withdrawal_keys(layout: SiteLayout) -> set[WithdrawalKey]:
+    """Return those of the servers that answer."""
+    replies = _ask_holders(layout, None, _KEY_REQUEST, messages.Withdrawals, messages.WITHDRAWALS_PATH)
+    return {key for reply in replies for key in reply.keys}
+
+
 def _check_withdrawals(layout: SiteLayout, keys: set[WithdrawalKey]) -> None:
     if keys := keys - read_withdrawal_keys(layout):
         with closing(Ledger(layout.data_directory, is_owner=False)) as ledger:

@@ -15,10 +15,12 @@ from fedmatch.site.donors.records import (
 )
 from fedmatch.site.donors.registry import read_registry
 from fedmatch.site.donors.tokens import GENERATION_SCOPE, read_withdrawal_keys, select_reported_ids
+from fedmatch.site.governance.staleness import fetch_withdrawal_keys
 from fedmatch.site.migration.tokens import resolve_old_keys
 from fedmatch.site.storage.catalog import find_registration, read_registration
 from fedmatch.site.storage.datasets import lock_withdrawals
 from fedmatch.site.storage.layout import SiteLayout
+from fedmatch.site.storage.restores import is_restored
 from fedmatch.site.storage.secret import load_site_secret
 from fedmatch.site.storage.tombstones import write_tombstone
 
@@ -55,6 +57,10 @@ def find_dataset_person(layout: SiteLayout, name: str, value: str) -> DonorId:
 
 def withdraw_person(layout: SiteLayout, person: DonorId) -> None:
     """Write the tombstone of `person`, unless it exists. From then on, no dataset with their cells is used."""
+    if is_restored(layout):  # It may lack a reassignment, of which it has not heard yet.
+        repeat_withdrawals(
+            layout, [key for key in fetch_withdrawal_keys(layout) if key.dataset_digest == GENERATION_SCOPE]
+        )
     with suppress(FedmatchError, OSError):  # It keys the person's tokens, but its loss must not delay the withdrawal.
         load_site_secret(layout)
     with lock_withdrawals(layout):

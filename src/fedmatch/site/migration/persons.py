@@ -60,7 +60,8 @@ def _create_attribution(
     omitted_ids = {DonorId.create(cohort, value) for value in omitted_values} - {
         item.id for item in attributed.values()
     }
-    return Attribution(name, dataset.digest, cohort, attributed, tuple(sorted(omitted_ids)))
+    donor_column = dataset.options.donor_column
+    return Attribution(name, dataset.digest, cohort, attributed, tuple(sorted(omitted_ids)), donor_column=donor_column)
 
 
 def _store_row_donors(layout: SiteLayout, name: str, dataset: PreparedDataset, donors: RowValues) -> None:
