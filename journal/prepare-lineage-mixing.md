@@ -1,0 +1,82 @@
+# Mixed and local lineages
+
+## Problem
+
+Every published figure came from `match`, which has no donor floor. Under the default policy, a run of the protein cells of
+`mibi_dcis` with its RNA succeeded without a warning and labelled 89% of the carcinoma cells as normal epithelium. With a third of
+that RNA, 19% of the cells got a label. The floor kept 85% of the RNA cells local: donor effects differ by type, one offset
+for each donor cannot remove them, and so regions hold one or two donors. The few shared cells then attracted the partner's
+whole lineage. The simulated donors differed too little for any benchmark to show it.
+
+A first prototype had tried donor-weighted means, a limit on the cells of one pair, larger meta-cells and larger regions.
+None raised the shared share above 24%. It then mixed a lineage if unmixable regions held half of it. With swaps between
+the mixed meta-cells, one patient's tumour was recovered at r = 0.70, so the splits have to be stratified by donor.
+
+## When to mix
+
+Each option ran on six draws: 97% of each file's cells, and six different thirds of the RNA. A single draw misleads,
+because one pair often takes a thousand cells and its label is luck. Entries are the lineage accuracy of the protein cells and
+of the RNA cells of `mibi_breast` with all of the RNA, and the worst run's Spearman correlation of the donors' CD4 shares. Labels are model-labelled.
+
+| Mix a lineage if unmixable regions hold | Protein | RNA | Worst CD4 correlation: all RNA, a third |
+|---|---|---|---|
+| No floor | 0.798 | 0.915 | 0.92, 0.87 |
+| Half of it (a quarter of RNA epithelium) | 0.774 | 0.907 | 0.50, 0.47 |
+| A quarter | 0.776 | 0.929 | 0.93, 0.72; one run fails |
+| A tenth | 0.791 | 0.929 | 0.90, 0.83 |
+| **Any part** | 0.791 | 0.929 | 0.90, 0.83 |
+
+The guess was that ordinary meta-cells represent a lineage better as long as they hold half of it. They do not: the
+half that is missing is whole subtypes. So there is no such threshold. Mixing has to share over 5% of the lineage, because less
+is one clone with a few strays of other donors, which gains nothing and discloses the clone.
+
+## Which donors count
+
+| Option | Result |
+|---|---|
+| A donor with a third of some unmixable region, so that strays in another's clone never count | One donor has 80% of the T cells, so no other has a third anywhere. T stayed local in all six thirds, and coverage fell from 0.91 to 0.71 |
+| The same for counting only, with all their cells mixed | The same loss |
+| **A donor with a meta-cell's worth of unmixable cells; only such donors' cells are mixed** | Chosen |
+
+With all but one real carcinoma removed, under 1% of it is shared, in three of three cases. With two left, one of three cases
+shares 30%, because the third donor has 611 normal epithelial cells of its own kind. Only labels could tell those apart.
+
+## When to abstain
+
+A lineage that is not mixed stays local as a whole if unmixable regions hold over 75% of it. At 50%, one patient's clone made an
+equally large, well shared type of the same lineage local. RNA epithelium has 25%, because its shared part is normal
+tissue. Without mixing, the real pairs now label 14% to 16% of the protein cells, give 4% to 5% a wrong lineage, and call no carcinoma
+normal. The lineage is also removed from the dataset's list, since a few of its cells remain in regions with another call.
+
+The regions are called among the declared lineages. Calls without the declaration gave the same meta-cells on the real files.
+
+## Labels
+
+Dealing gives a large donor exactly half of a meta-cell, so it often has the majority of the 80% who vote, with every
+neighbour too. One pure meta-cell of B cells thus had no label, and it was the partner of 4,100 cells.
+
+| Option | Coverage of `mibi_breast` with a third of the RNA | RNA lineage accuracy, six draws |
+|---|---|---|
+| The voters must meet the floors | 0.84 | 0.890 |
+| Drop the largest donor's surplus of votes | 0.93 | 0.931 |
+| **The voters or all cells must meet the floors** | 0.93 | 0.907 |
+
+The second is the most accurate, but releases labels of which one donor has most cells, which lowers the floor.
+
+## From RNA to protein
+
+With the floor, one protein meta-cell of `mibi_dcis` takes 800 of the RNA T cells. Its cells have the authors' label `TCELL`, which the
+harmonised labels leave out. Counted as no label, that is a loss of 0.05 in lineage accuracy; counted as T cells, as `CD3_Cell` of
+`mibi_breast` is, there is none. The benchmark counts them as T cells. They are not CD4 or CD8 cells, so the accuracy of the RNA
+cells' type stays 0.07 to 0.11 below that without a floor.
+
+## Stored datasets
+
+The format version stays 3, since datasets without the fault have to stay usable. The field `lineage_floor` marks the new rules.
+An earlier dataset has the fault if its stored calls show a lineage that it shares but would now keep local. The surplus of
+a donor who has most of all cells does not count.
+
+## The simulated cohort
+
+Effects of each donor on every feature of every lineage reached the real share of local cells, but also erased the lineage
+markers: four of five runs failed even without a floor. `carcinoma` applies them to the gene programs only.
