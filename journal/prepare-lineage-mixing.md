@@ -63,6 +63,11 @@ neighbour too. One pure meta-cell of B cells thus had no label, and it was the p
 
 The second is the most accurate, but releases labels of which one donor has most cells, which lowers the floor.
 
+Mixed meta-cells have equal shares of donors, so the donor predicts one patient's normal epithelium better than the meta-cell
+does, and the real type columns were refused as attributes of donors. The prototype left every value that misses the floors
+in a mixed lineage out of that test. Of 20 random attributes of the four donors with 30% wrong values, only 10 to 14 were then refused.
+Leaving out only values of which one donor has over 90% (or 80%) refuses all 20 and no real column; 70% lets some pass.
+
 ## From RNA to protein
 
 With the floor, one protein meta-cell of `mibi_dcis` takes 800 of the RNA T cells. Its cells have the authors' label `TCELL`, which the

@@ -39,7 +39,9 @@ def measure_edits(dataset, metacells, generator):
 
 with tempfile.TemporaryDirectory() as name:
     directory, generator = Path(sys.argv[1]) / "mibi_breast", np.random.default_rng(0)
-    options = PrepareOptions("protein", min_metacell_donors=3, donor_column="donor")
+    options = PrepareOptions(
+        "protein", min_metacell_donors=3, donor_column="donor", value_scale="intensities", mixes_lineages=True
+    )
     dataset = prepare_dataset(directory / "protein.h5ad", Path(name) / "dataset", options, thread_count=2)
     cell_labels = pd.read_csv(directory / "protein_labels.csv", index_col="cell")["label"]
     types = cell_labels[dataset.read_cell_names().to_pylist()].factorize()[0][dataset.cell_order]

@@ -58,12 +58,15 @@ def print_refusals(dataset, labels):
         print(f"  {error_rate:.0%} wrong: {counts[0]} of {DRAW_COUNT}; joined to the type: {counts[1]}")
 
 
-for name, side in (("mibi_breast", "protein"), ("mibi_dcis", "protein"), ("mibi_dcis", "rna")):
+FILES = (("mibi_breast", "protein", "intensities"), ("mibi_dcis", "protein", "log"), ("mibi_dcis", "rna", "counts"))
+for name, side, scale in FILES:
     for floor in (3, 1):
         with tempfile.TemporaryDirectory() as directory:
             source, options = (
                 Path(sys.argv[1], name),
-                PrepareOptions(side, min_metacell_donors=floor, donor_column="donor"),
+                PrepareOptions(
+                    side, min_metacell_donors=floor, donor_column="donor", value_scale=scale, mixes_lineages=True
+                ),
             )
             print(name, side, "with a donor floor of", floor)
             dataset = prepare_dataset(source / f"{side}.h5ad", Path(directory, "dataset"), options, thread_count=2)

@@ -131,3 +131,13 @@ def test_a_diagnosis_within_the_tumour_label_is_refused(tmp_path, carrier_count)
     assert "lineage-0" in label_column(labels).values
     with pytest.raises(ReleaseError):
         label_column(labels.mask(cells.obs["is_tumour"] & (get_donors(cells) < carrier_count), "other diagnosis"))
+
+
+@pytest.mark.parametrize("cohort", ["mibi_dcis"], indirect=True)
+def test_noisy_attributes_of_few_donors_are_refused(cohort):
+    """One donor has the majority of either value in most mixed lineages."""
+    dataset, random = prepare_cells(*cohort[:2]), np.random.default_rng(0)
+    for _ in range(20):
+        codes = (random.permutation(4) % 2)[dataset.cell_donors] ^ (random.random(dataset.cell_count) < 0.3)
+        with pytest.raises(ReleaseError):
+            label_metacells(dataset, "diagnosis", ["first", "second"], codes, dataset.cell_donors)

@@ -22,6 +22,8 @@ from fedmatch.releases.interfaces import LabelledColumn, ReleaseError, describe_
 _VOTER_FRACTION = 0.8
 _MAX_FREQUENCY_RATIO = 3
 """One donor has at most twice the other donors' cells in a meta-cell, so it cannot suppress their common label."""
+_MAX_TESTED_SHARE = 0.9
+"""Of one donor in a value's cells. At the floor's limit of a half, noisy attributes of four donors escape the tests."""
 
 
 class Voters(NamedTuple):
@@ -127,7 +129,7 @@ def _find_mixed_values(voters: Voters, codes: Array, value_count: int) -> Array:
 
 
 def _find_tested_voters(dataset: PreparedDataset, voters: Voters, codes: Array, metacells: Array) -> Array:
-    """Omit the voters of a mixed lineage whose value misses the floors there, such as one donor's normal epithelium.
+    """Omit the voters of a mixed lineage whose value nearly only one donor has there, such as normal epithelium.
 
     Its meta-cells have equal shares of donors, so the donor always predicts such a value better than the meta-cell.
     """
@@ -137,7 +139,9 @@ def _find_tested_voters(dataset: PreparedDataset, voters: Voters, codes: Array, 
         rows = np.flatnonzero(dataset.metacell_clusters[:][metacells] == cluster)
         rows = rows[np.argsort(codes[rows], kind="stable")]
         for carriers in np.split(rows, np.flatnonzero(np.diff(codes[rows])) + 1):
-            is_tested[carriers] = meets_floors(voters.donors[carriers], MIN_CONTRIBUTOR_COUNT, voters.min_donor_count)
+            is_tested[carriers] = np.bincount(voters.donors[carriers], minlength=1).max() <= _MAX_TESTED_SHARE * len(
+                carriers
+            )
     return is_tested
 
 
