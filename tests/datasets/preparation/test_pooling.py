@@ -2,8 +2,16 @@ import numpy as np
 import pytest
 
 from fedmatch.datasets.preparation.pooling import pool_features
+from fedmatch.datasets.sources.base import SourceOptions
 from fedmatch.datasets.sources.formats import open_source
-from tests.datasets.preparation.fixtures import cap_values, generate_counts, get_members, prepare_file, write_matrix
+from tests.datasets.preparation.fixtures import (
+    LINKABLE_GENES,
+    cap_values,
+    generate_counts,
+    get_members,
+    prepare_file,
+    write_matrix,
+)
 
 CELL_COUNT = 3000
 RARE, SINGLE, PRIVATE, OUTLIER = range(4)
@@ -67,7 +75,7 @@ def test_pools_do_not_show_where_their_contributors_are(tmp_path):
 
 def test_components_of_a_panel_hold_only_pooled_values(tmp_path):
     values = generate_values()
-    dataset = prepare_values(tmp_path, values)
+    dataset = prepare_values(tmp_path, values, source=SourceOptions(keep_features=(LINKABLE_GENES[PRIVATE],)))
     design = np.column_stack([dataset.metacell_components, np.ones(dataset.metacell_count)])
 
     def compute_residual_share(target):
