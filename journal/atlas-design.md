@@ -14,20 +14,19 @@ An atlas is named by its researcher and a name. Each **version** is one immutabl
 
 | Field | Content | Held by |
 |---|---|---|
-| Header | Name, version number, parameters, sites, label columns, dropped sites and pairs | Every part repeats it |
-| One **part** for each site | Signed: the header, the digests of the site's runs, its partners' rows of the label map | The servers, that site |
+| Header | Signed: the name, the version number, the options, the drops, and a digest of each site's runs | The servers, every site |
 | Runs | The signed request of an ordinary run, and its signed label transfers | The servers, the run's two sites |
 | Commands | The signed cancellation or removal of the version, and of each of its runs | The same |
 
-The merge is a union. A site stores its selection of the record in its mirrored store, so it learns nothing about the
-datasets of pairs that it is not in, and the sites together restore a record that every server has lost. All atlases of a
+The merge is a union. A site stores its **part** of the record in its mirrored store, so it gets no
+request of a pair that it is not in, and the sites together restore a record that every server has lost. All atlases of a
 researcher have the same three servers, so a list is one quorum read.
 
 | Option | Why not |
 |---|---|
 | The client submits the runs and then a list of their ids | A pair of two absent sites cannot be submitted, and with 100 sites there usually is one |
 | The servers derive and sign the runs | A server could then start runs in a researcher's name. Sites verify only the researcher's signature |
-| Every site holds the whole plan | It shows each site the dataset names and markers of sites that its policy does not list as partners |
+| Every site holds the whole plan | It shows each site the markers of sites that its policy does not list as partners |
 | The run's request lists its releases | Another label column would repeat every run |
 
 The price is size: about 3 KB for each run, or 8 MB for 2,500.
@@ -39,14 +38,19 @@ each site inserts that of its own record. The encryption covers the completed re
 
 Nobody is elected. Every step is idempotent, and its result depends only on the signed plan.
 
-1. Each of the three servers offers each site its part, and gets the progress of that site's runs in return.
-2. A site writes the requests of the newest version into its own ledger. From there they replicate, queue and run as any
-   run does; no code of a run knows of the atlas.
-3. When a run has succeeded, the server that both sites rank first relays its label transfers. A refusal pauses the
-   atlas, and is retried, so a steward can still edit the policy.
-4. Progress is the outcome, the deliveries and the notices of the run records. It only grows, so any reports merge.
+1. Each of the three servers keeps each site's part equal to its own. A digest in the site's status says when to compare.
+2. A site writes the requests of its part into its own ledger. From there they replicate, queue and run as any run does;
+   no code of a run knows of the atlas.
+3. When a run has succeeded, the receiver of its labels asks one of the run's servers to relay them, as a client would. A
+   refusal pauses the atlas, and is retried, so a steward can still edit the policy.
+4. For a status, a server asks the sites for the outcomes, deliveries and notices in their run records. Those only grow, so
+   any reports merge.
 
-**A site's part is complete** when each run that its signed part lists has a result and its labels. The site decides that
+The first draft had the atlas's servers poll the sites and relay the labels. But with more than three servers they do not
+hold the runs, so they lack the read quorum that a release needs, and all transfers would pass through them. The receiver
+also knows what it has lost, and requests it again without further code.
+
+**A site's part is complete** when each run that the header lists for it has a result and its labels. The site decides that
 alone, at the export, and computes the consensus then. A failed run leaves the part incomplete until the researcher signs a
 version that drops it, and the export records that.
 

@@ -15,7 +15,17 @@ import pandas as pd
 from benchmarks import DATA_DIRECTORY, REPOSITORY
 from benchmarks.accuracy.datasets import REAL_DATASETS
 from benchmarks.accuracy.inputs import Input, InputCache, Simulation
-from benchmarks.accuracy.parts import cohorts, contamination, floor, invariance, links, overlap, real, simulations
+from benchmarks.accuracy.parts import (
+    atlas,
+    cohorts,
+    contamination,
+    floor,
+    invariance,
+    links,
+    overlap,
+    real,
+    simulations,
+)
 from benchmarks.accuracy.parts.base import REFERENCE_PATH, SCORE_COLUMNS, Check, Part, Settings, Trial, average_seeds
 from fedmatch.cli.progress import show_progress
 from fedmatch.protocol.spec import SIDES
@@ -38,6 +48,7 @@ PARTS = {
     "tissue": cohorts.TISSUE,
     "donors": cohorts.DONORS,
     "floor": floor.FLOOR,
+    "atlas": atlas.ATLAS,
     "large-tumour": cohorts.LARGE_TUMOUR,
     "held-out": simulations.HELD_OUT,
     "independent": simulations.INDEPENDENT,
@@ -158,7 +169,7 @@ def main() -> None:
             summary[name] = {"checks": len(checks), "met": sum(check.is_met for check in checks)}
             output[name] = {
                 "checks": [check._asdict() for check in checks],
-                "runs": json.loads(results.to_json(orient="records")),
+                "runs": json.loads(results.filter(regex="^[^_]").to_json(orient="records")),
             }
     if arguments.output:
         arguments.output.write_text(json.dumps(output))

@@ -18,6 +18,7 @@ from benchmarks.accuracy.contamination import Dimming, LineageShare, dim_markers
 from benchmarks.accuracy.datasets import STATED_SCALES, get_lineages, list_declared_lineages
 from benchmarks.accuracy.independent_generator import simulate_independent_pair
 from benchmarks.accuracy.modifications import MODIFIED_SCALES, modify_table
+from benchmarks.accuracy.splits import Split, split_table
 from fedmatch.arrays import Array
 from fedmatch.datasets.options import PrepareOptions
 from fedmatch.datasets.preparation.prepare import prepare_dataset
@@ -32,7 +33,14 @@ from fedmatch.synthetic.truth import TYPE_NAMES, generate_labels, get_links, lis
 from fedmatch.synthetic.writer import write_site
 
 _PREPARATION_PACKAGES = ("datasets", "lineages", "links", "numerics", "synthetic")
-_INPUT_MODULES = ("contamination.py", "datasets.py", "independent_generator.py", "inputs.py", "modifications.py")
+_INPUT_MODULES = (
+    "contamination.py",
+    "datasets.py",
+    "independent_generator.py",
+    "inputs.py",
+    "modifications.py",
+    "splits.py",
+)
 _CACHED_VERSION_COUNT = 4
 _REFUSAL_NAME = "refusal.txt"
 _SHIFT_FACTOR = 20
@@ -85,6 +93,7 @@ class Input:
     """False keeps only the donor column of `has_donors`."""
     secret_seed: int | None = None
     """Selects the site's secret. With None, the cells key the noise."""
+    split: Split | None = None
 
 
 class PreparedInput(NamedTuple):
@@ -205,6 +214,8 @@ class InputCache:
         table.obs["label"] = read_labels(data_directory, name, side)
         if site_input.subset:
             table = table[site_input.subset.select_cells(name, side, table.obs["label"].to_numpy())].copy()
+        if site_input.split:
+            table = split_table(table, site_input.split)
         if site_input.modification:
             genes = [gene for _, gene in links]
             table = modify_table(table, site_input.modification, site_input.modification_seed, name, genes)
@@ -214,6 +225,12 @@ class InputCache:
         if site_input.dimming:
             table = dim_markers(table, site_input.dimming, site_input.modification_seed)
         labels = table.obs.pop("label").to_numpy(str)
-        if site_input.subset or site_input.modification or site_input.lineage_share or site_input.dimming:
+        if (
+            site_input.subset
+            or site_input.split
+            or site_input.modification
+            or site_input.lineage_share
+            or site_input.dimming
+        ):
             table.write_h5ad(path := output_path)
         return path, labels, links

@@ -20,7 +20,16 @@ from fedmatch.lineages.declarations import parse_lineages
 from fedmatch.links.resolve import read_links, split_genes
 from fedmatch.protocol.releases import MAX_GENE_COUNT
 from fedmatch.protocol.spec import DEFAULT_SAMPLE_SIZE, SIDES, CellFilter, Side
-from fedmatch.results.annotate import TableContainer, check_target, copy_fields, read_export, select_table
+from fedmatch.results.annotate import (
+    TableContainer,
+    check_target,
+    copy_atlas_fields,
+    copy_fields,
+    list_prefixes,
+    read_export,
+    select_table,
+)
+from fedmatch.site.atlas_export import load_atlas
 from fedmatch.site.export import WARNING_KEYS, load_result
 from fedmatch.storage.temporary import create_temporary_directory
 
@@ -235,9 +244,11 @@ def annotate(
     result_path: str | os.PathLike[str],
     run_id: str | None = None,
     *,
+    atlas: str | None = None,
+    dataset: str | None = None,
     missing_label: str | None = None,
 ) -> None:
-    """Add a stored result to `data` in place, by cell name.
+    """Add a stored result of a run or of an atlas to `data` in place, by cell name.
 
     The fields of an earlier result are replaced; an existing ``obsm["spatial"]`` is kept. A result whose quality check
     was inconclusive causes a warning.
@@ -247,9 +258,13 @@ def annotate(
     data : AnnData or SpatialData
         Any subset of the result's cells, in any order. A SpatialData object gets it in the table with those cells.
     result_path : path
-        An exported .h5ad file or, with `run_id`, a site's directory.
+        An exported .h5ad file or, with `run_id` or `atlas`, a site's directory.
     run_id : str, optional
         The run whose result to read from the site's directory.
+    atlas : str, optional
+        The atlas whose consensus to read from the site's directory instead.
+    dataset : str, optional
+        Needed only if the atlas has several datasets of the site.
     missing_label : str, optional
         The label of cells that received none. By default it is NaN, which squidpy's graph functions reject.
 
@@ -260,10 +275,19 @@ def annotate(
     UnavailableError
         If the site was restored or copied, and has not caught up with its servers.
     """
-    result = read_export(Path(result_path)) if run_id is None else load_result(Path(result_path), run_id)
-    for warning in filter(None, map(result.uns["match"].get, WARNING_KEYS)):
-        warnings.warn(warning, stacklevel=2)
-    copy_fields(result, select_table(data, result), missing_label)
+    if atlas is not None and run_id is None:
+        result = load_atlas(Path(result_path), atlas, dataset=dataset)
+    elif atlas is None and dataset is None:
+        result = read_export(Path(result_path)) if run_id is None else load_result(Path(result_path), run_id)
+    else:
+        raise InputError("pass either run_id, or atlas with an optional dataset")
+    table, prefixes = select_table(data, result), list_prefixes(result)
+    for prefix in prefixes:
+        check_target(table, prefix=prefix)
+    for prefix in prefixes:
+        for warning in filter(None, map(result.uns[prefix].get, WARNING_KEYS)):
+            warnings.warn(warning, stacklevel=2)
+        (copy_atlas_fields if prefix == "atlas" else copy_fields)(result, table, missing_label)
 
 
 def _check_objects(objects: dict[Side, anndata.AnnData]) -> None:

@@ -6,16 +6,20 @@ import re
 import secrets
 import time
 from collections import defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
+from functools import cached_property
 from numbers import Integral
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal
 
 import msgspec
 
+from fedmatch.atlas.label_map import LabelMap, LabelSenders, convert_label_options
 from fedmatch.errors import InputError, NotFoundError, PolicyError, UnavailableError
 from fedmatch.protocol import api
+from fedmatch.protocol.atlas import AtlasSettings
+from fedmatch.protocol.atlas_api import AtlasStatus
 from fedmatch.protocol.messages import DatasetInfo
 from fedmatch.protocol.prefixes import expand_run_id
 from fedmatch.protocol.records import RUN_ID_PATTERN, RunCommand, RunRecord, RunRequest, Signed, compute_run_id
@@ -34,6 +38,7 @@ from fedmatch.replication.replies import merge_statuses
 from fedmatch.transport.servers import encode_request
 
 if TYPE_CHECKING:
+    from fedmatch.atlas.client import AtlasClient
     from fedmatch.links.resolve import ResolvedLinks
 
 Where = str | tuple[str, Iterable[object]]
@@ -330,6 +335,94 @@ class Client:
                 return run_ids
             raise
 
+    @cached_property
+    def _atlases(self) -> "AtlasClient":
+        from fedmatch.atlas.client import AtlasClient
+
+        return AtlasClient(self._directory, self._servers, self.get_overviews)
+
+    def submit_atlas(
+        self,
+        name: str,
+        label_column: str,
+        *,
+        datasets: Iterable[str] = (),
+        site_label_columns: Mapping[str, str | None] | None = None,
+        labels_from: LabelSenders = "both",
+        label_map: LabelMap | None = None,
+        links: str | os.PathLike[str] | Iterable[tuple[str, str]] | None = None,
+        seed: int = 0,
+        sample_size: int | Literal["all"] = DEFAULT_SAMPLE_SIZE,
+        accept_inconclusive: bool = False,
+        accept_conflicting_links: bool = False,
+    ) -> AtlasStatus:
+        """Match every chosen protein dataset with every chosen RNA dataset, and transfer the labels of each pair.
+
+        Returns once the atlas is stored; it then proceeds without the client. A repetition is harmless.
+        Each of `datasets` is "SITE" or "SITE/DATASET"; the default is all that are visible. `site_label_columns`
+        replaces `label_column` for a site, with None if it sends no labels. `label_map` is a CSV file, or maps a label
+        or (site, label) to the atlas's label. The other options are those of `plan_run`.
+        """
+        from fedmatch.links.resolve import read_links
+
+        requested = read_links(Path(links)) if isinstance(links, str | os.PathLike) else links
+        settings = AtlasSettings(
+            **convert_label_options(label_column or "", site_label_columns, labels_from, label_map),
+            selection=tuple(sorted(_list_names(datasets))),
+            links=None if requested is None else tuple(requested),
+            accept_conflicting_links=bool(accept_conflicting_links),
+            parameters=create_parameters(seed, sample_size, accept_inconclusive),
+        )
+        return self._atlases.submit_atlas(name, settings)
+
+    def update_atlas(
+        self,
+        name: str,
+        *,
+        add: Iterable[str] = (),
+        drop: Iterable[str] = (),
+        drop_runs: Iterable[str] = (),
+        drop_failed_runs: bool = False,
+        label_column: str | None = None,
+        site_label_columns: Mapping[str, str | None] | None = None,
+        labels_from: LabelSenders | None = None,
+        label_map: LabelMap | None = None,
+    ) -> AtlasStatus:
+        """Start a new version with the sites' current datasets. Only new, changed and failed pairs run again.
+
+        `add` and `drop` take "SITE" or "SITE/DATASET", and `drop_runs` takes run ids. A drop lasts until that site or
+        dataset is added again. The label options are those of `submit_atlas`, and by default stay as they are.
+        """
+        changes = convert_label_options(label_column, site_label_columns, labels_from, label_map)
+        return self._atlases.update_atlas(
+            name, changes, *map(_list_names, (add, drop, drop_runs)), drop_failed_runs=drop_failed_runs
+        )
+
+    def get_atlas_status(self, name: str) -> AtlasStatus:
+        return self._atlases.get_status(name)
+
+    def wait_for_atlas(
+        self,
+        name: str,
+        *,
+        timeout_seconds: float | None = None,
+        on_progress: Callable[[AtlasStatus], None] | None = None,
+    ) -> AtlasStatus:
+        """Like `wait_for_run`, for the newest version of an atlas."""
+        return self._atlases.wait_for_atlas(name, timeout_seconds, on_progress)
+
+    def list_atlases(self) -> list[AtlasStatus]:
+        """Return the researcher's own atlases, newest first."""
+        return self._atlases.list_atlases()
+
+    def cancel_atlas(self, name: str) -> AtlasStatus:
+        """Stop an unfinished atlas and cancel its unfinished runs. `update_atlas` continues it."""
+        return self._atlases.cancel_atlas(name)
+
+    def remove_atlas(self, name: str) -> AtlasStatus:
+        """Remove an ended atlas, and the runs of all its versions. An absent site does so when it returns."""
+        return self._atlases.remove_atlas(name)
+
     def get_overviews(self) -> list[api.Overview]:
         """Return the sites and shards of each server that answers."""
         overviews = self._servers.read_overviews()
@@ -391,6 +484,10 @@ def create_filter(side: Side, types: Where | None, region: Where | None) -> Cell
             f"the {side} filter must have the form COLUMN=V1,V2, with 1 to {MAX_FILTER_VALUE_COUNT} non-empty values "
             f"of at most 256 characters, got {where!r}"
         ) from error
+
+
+def _list_names(names: Iterable[str]) -> list[str]:
+    return [names] if isinstance(names, str) else list(dict.fromkeys(map(str, names)))
 
 
 def _validate_fields(value: RunRequest) -> RunRequest:

@@ -35,7 +35,7 @@ def test_blocked_command_prints_a_warning(tmp_path, monkeypatch, command):
         if command == "backup":
             back_up_node(tmp_path, tmp_path / "backup.zip")
         else:
-            export_site_result("a" * 24, tmp_path, tmp_path / "export.csv")
+            export_site_result("a" * 24, directory=tmp_path, output_path=tmp_path / "export.csv")
     (warning,) = warnings
     assert f"a disk of {tmp_path}" in warning
 

@@ -32,6 +32,7 @@ def create_fields(cell_names, gene_count, tile_shape=(7, 100)):
 
     cell_count = len(cell_names)
     return SimpleNamespace(
+        prefix="match",
         cell_names=pa.array(cell_names),
         columns={"match_label_type": pd.Categorical.from_codes(np.arange(cell_count) % 3 - 1, ["=T", "B"])},
         coordinates=-np.ones((cell_count, 2), np.float32),

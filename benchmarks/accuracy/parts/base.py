@@ -52,7 +52,10 @@ class Part(NamedTuple):
     description: str
     list_trials: Callable[[Settings], Iterable[Trial]]
     summarize: Callable[[pd.DataFrame], Iterator[Table | Check]]
-    """Receives one row for each trial, with the fields of the trial and the record of `execute`."""
+    """Receives one row for each trial, with the fields of the trial and the record of `execute`.
+
+    `--output` omits the fields that start with an underscore.
+    """
     needs_real_data: bool = True
     has_reference: bool = False
     execute: Callable[[Run, InputCache], dict[str, object]] = execute_run

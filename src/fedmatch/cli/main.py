@@ -7,7 +7,7 @@ from typing import Annotated
 
 import typer
 
-from fedmatch.cli import backup, certs, cluster, dashboard, match, node, run, serve, simulate, site
+from fedmatch.cli import atlas, backup, certs, cluster, dashboard, match, node, run, serve, simulate, site
 from fedmatch.cli.exit_codes import ExitCode, get_exit_code
 from fedmatch.cli.run_options import SingleValueCommand
 from fedmatch.cli.signals import install_signal_handlers
@@ -32,6 +32,7 @@ app.command("server", epilog="Example: fedmatch server --directory server-1")(se
 app.command("shard", epilog="Example: fedmatch shard --directory shard-1")(serve.start_shard)
 app.command("dashboard", epilog=dashboard.EPILOG)(dashboard.start_dashboard)
 app.add_typer(run.app, name="run")
+app.add_typer(atlas.app, name="atlas")
 app.add_typer(site.app, name="site")
 app.add_typer(cluster.app, name="cluster")
 app.add_typer(certs.app, name="certs")

@@ -5,17 +5,16 @@ from typing import TYPE_CHECKING, Annotated, Literal
 
 import typer
 
-from fedmatch.cli import governance, inspect, serve, source_options
+from fedmatch.cli import atlas, governance, inspect, serve, source_options
 from fedmatch.cli.lineages import Lineages, parse_required_lineages, print_lineage_table
 from fedmatch.cli.options import (
     DEFAULT_METACELL_COUNT,
     MetacellCount,
     NodeDirectory,
-    RunIdArgument,
     print_warning,
 )
 from fedmatch.cli.progress import show_progress, warn_if_stalled
-from fedmatch.errors import PolicyError
+from fedmatch.errors import InputError, PolicyError
 from fedmatch.protocol.spec import Side
 from fedmatch.system import count_cores
 
@@ -27,6 +26,7 @@ app = typer.Typer(
 )
 app.command("inspect")(inspect.inspect_file)
 app.command("serve", epilog="Example: fedmatch site serve --directory site")(serve.start_site)
+app.command("atlases", epilog="Example: fedmatch site atlases --directory site")(atlas.list_site_atlases)
 app.add_typer(governance.app)
 
 ValueScaleOption = Annotated[
@@ -178,9 +178,17 @@ def _print_dataset(name: str, dataset: "PreparedDataset") -> None:
 
 @app.command("export", epilog="Example: fedmatch site export RUN_ID --directory site --output result.h5ad")
 def export_site_result(
-    run_id: RunIdArgument,
+    run_id: Annotated[
+        str | None, typer.Argument(metavar="[RUN_ID]", help="The run's id, or its first 8 or more characters.")
+    ] = None,
+    *,
     directory: NodeDirectory,
     output_path: Annotated[Path, typer.Option("--output", help="The file to write: .h5ad, .csv or .parquet.")],
+    atlas_name: Annotated[
+        str | None, typer.Option("--atlas", metavar="[RESEARCHER/]NAME", help="Export an atlas instead of a run.")
+    ] = None,
+    atlas_version: Annotated[int | None, typer.Option(min=1, help="Default: the newest.")] = None,
+    dataset: Annotated[str | None, typer.Option(help="Needed only if the atlas has several of this site.")] = None,
     label_column: Annotated[
         str | None, typer.Option(help="Which transferred column becomes match_label. Default: the last one received.")
     ] = None,
@@ -189,16 +197,28 @@ def export_site_result(
     ] = False,
     force: Annotated[bool, typer.Option("--force", help="Also replace an edited export, or another file.")] = False,
 ) -> None:
-    """Write this site's result of a succeeded run, one row for each cell, with the labels and genes received."""
+    """Write this site's result of a succeeded run, one row for each cell, with the labels and genes received.
+
+    With --atlas, write the consensus of the labels of all partners instead.
+    """
+    from fedmatch.site.atlas_export import export_atlas
     from fedmatch.site.export import export_result
     from fedmatch.site.storage.layout import load_readable_layout
     from fedmatch.site.storage.results import expand_site_run_id
 
     with warn_if_stalled(directory):
-        run_id = expand_site_run_id(load_readable_layout(directory), run_id)
-        warnings = export_result(
-            directory, run_id, output_path, label_column, accept_lost_releases=accept_lost_releases, force=force
-        )
+        if run_id is not None and (atlas_name, atlas_version, dataset) == (None, None, None):
+            run_id = expand_site_run_id(load_readable_layout(directory), run_id)
+            warnings = export_result(
+                directory, run_id, output_path, label_column, accept_lost_releases=accept_lost_releases, force=force
+            )
+        elif atlas_name is not None and (run_id, label_column, accept_lost_releases) == (None, None, False):
+            warnings = export_atlas(directory, atlas_name, output_path, atlas_version, dataset, force=force)
+        else:
+            raise InputError(
+                "give either RUN_ID, with --label-column and --accept-lost-releases if needed, or --atlas NAME, with "
+                "--atlas-version and --dataset if needed"
+            )
     for warning in warnings:
         print_warning(warning)
     print(f"Wrote {output_path}.")

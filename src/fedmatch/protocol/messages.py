@@ -13,6 +13,7 @@ from typing import Annotated, Literal
 
 import msgspec
 
+from fedmatch.protocol.atlas import AtlasKey, AtlasProgress, AtlasRecord
 from fedmatch.protocol.records import MAX_ROUND_COUNT, Digest, Name, Outcome, RunId, RunRecord, Signed
 from fedmatch.protocol.restrictions import (
     Restriction,
@@ -218,6 +219,50 @@ class ReleaseStored(Message, frozen=True):
     pass
 
 
+# Atlases: a server calls a site, except for `RelayRelease`. Only nodes of protocol version 5 know these.
+
+
+class ListAtlases(Message, frozen=True):
+    pass
+
+
+class AtlasDigests(Message, frozen=True):
+    digests: dict[AtlasKey, Digest]
+    """The `AtlasRecord.digest` of each version that the site holds."""
+
+
+class MergeAtlas(Message, frozen=True):
+    key: AtlasKey
+    record: AtlasRecord | None
+    """The site's part, if the server has it."""
+
+
+class AtlasMerged(Message, frozen=True):
+    record: AtlasRecord | None
+    """The site's part, if it differs from the one in the request."""
+
+
+class GetAtlasProgress(Message, frozen=True):
+    key: AtlasKey
+
+
+class AtlasReport(Message, frozen=True):
+    progress: AtlasProgress
+    delays: dict[RunId, str]
+    """Why the site's last attempt to start a run, or to receive its labels, has failed."""
+
+
+class RelayRelease(Message, frozen=True):
+    """From the receiver of a release to one of the run's servers. Repeated until the release is delivered."""
+
+    signed_release: Signed
+
+
+class ReleaseRelayed(Message, frozen=True):
+    state: Literal["pending", "delivered", "unavailable", "refused", "failed"]
+    reason: str | None = None
+
+
 # Catch-up and membership: sites and servers call each other.
 
 
@@ -364,6 +409,8 @@ class SiteStatus(Message, frozen=True):
     """Why the site would refuse the steps of some runs until it has caught up."""
     is_catalog_outdated: bool = False
     """Whether the site cannot send this server a change of its catalog, because its audit log is not writable."""
+    atlas_digest: str = ""
+    """Changes with the site's `AtlasDigests`. Empty if it holds no atlas."""
 
 
 class ServerStatus(Message, frozen=True):
@@ -453,10 +500,11 @@ RunMessage = Open | Step | Accept | Finish | Merge
 RunReply = Opened | StepOutput | Accepted | Finished | Merged | Rejected
 ReleaseMessage = GetReleaseKey | ComputeRelease | Release
 ReleaseReply = ReleaseKey | ReleasePending | Release | ReleaseStored
-ServerToSite = (
-    RunMessage | ReleaseMessage | Close | Pull | Page | RecordsChanged | Withdrawals | Membership | ServerStatus
-)
-SiteToServer = RunReply | ReleaseReply | Pull | Page | RecordsChanged | Withdrawals | Membership | Catalog | SiteStatus
+AtlasMessage = ListAtlases | MergeAtlas | GetAtlasProgress
+AtlasReply = AtlasDigests | AtlasMerged | AtlasReport
+_Replication = Pull | Page | RecordsChanged | Withdrawals | Membership
+ServerToSite = RunMessage | ReleaseMessage | AtlasMessage | ReleaseRelayed | Close | _Replication | ServerStatus
+SiteToServer = RunReply | ReleaseReply | AtlasReply | RelayRelease | _Replication | Catalog | SiteStatus
 ServerToShard = Solve | ServerStatus | Membership | AttachToServer
 ShardToServer = Solved | ShardStatus | Membership
 LeadToShard = LoadProblem | Scan

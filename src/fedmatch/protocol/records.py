@@ -153,7 +153,7 @@ class RunRecord(msgspec.Struct, frozen=True):
     """`submitted_at`, raised above the `sort_time` of each run that the server knew. Release 0.3.0 stored none."""
 
     def __post_init__(self) -> None:
-        _decode_request(self.signed_request.body)
+        decode_run_request(self.signed_request.body)
         if any(notice.run_id != self.run_id for notice in self.notices):
             raise ValueError(f"the record of run {self.run_id} has a notice of another run")
         if (self.outcome is None) != (self.outcome_stage == OutcomeStage.NONE):
@@ -161,11 +161,11 @@ class RunRecord(msgspec.Struct, frozen=True):
 
     @property
     def run_id(self) -> str:
-        return _decode_request(self.signed_request.body)[0]
+        return decode_run_request(self.signed_request.body)[0]
 
     @property
     def request(self) -> RunRequest:
-        return _decode_request(self.signed_request.body)[1]
+        return decode_run_request(self.signed_request.body)[1]
 
     @property
     def sort_time(self) -> float:
@@ -248,7 +248,8 @@ def compute_run_id(request_body: bytes) -> str:
 
 
 @lru_cache(maxsize=4096)
-def _decode_request(body: bytes) -> tuple[str, RunRequest]:
+def decode_run_request(body: bytes) -> tuple[str, RunRequest]:
+    """Return the run's id and its request."""
     return compute_run_id(body), msgspec.msgpack.decode(body, type=RunRequest)
 
 

@@ -5,7 +5,7 @@ from typing import Annotated, Literal
 import msgspec
 
 from fedmatch.errors import InputError
-from fedmatch.protocol.records import Digest, RunId, Signed
+from fedmatch.protocol.records import Digest, RunId, RunRecord, Signed
 from fedmatch.protocol.spec import Side
 from fedmatch.protocol.versions import compute_digest
 
@@ -20,8 +20,8 @@ class ReleaseRequest(msgspec.Struct, frozen=True, tag="release"):
     """The statement that the run's researcher signs."""
 
     run_id: RunId
-    version: Digest
-    """The run's final version, which fixes the pairs."""
+    version: Digest | None
+    """The run's final version, which fixes the pairs. None if it is signed before the run; see `bind_version`."""
     sender: Side
     kind: ReleaseKind
     names: tuple[_FeatureName, ...]
@@ -34,6 +34,10 @@ class ReleaseRequest(msgspec.Struct, frozen=True, tag="release"):
             raise ValueError("only the RNA site releases genes")
         if not 1 <= len(self.names) <= MAX_GENE_COUNT:
             raise ValueError(f"a release names 1 to {MAX_GENE_COUNT} genes, got {len(self.names)}")
+
+    def bind_version(self, record: RunRecord) -> "ReleaseRequest":
+        """Return the request with a version. Each site takes it from its own `record`, and the encryption covers it."""
+        return self if self.version else msgspec.structs.replace(self, version=record.commits[-1].version)
 
     @property
     def digest(self) -> str:

@@ -2,27 +2,11 @@
 
 from typing import Self
 
-import msgspec
-
+from fedmatch.protocol.atlas import AtlasProgress, AtlasRecord
 from fedmatch.protocol.placement import get_site_key
+from fedmatch.protocol.record_base import Record
 from fedmatch.protocol.records import Name
 from fedmatch.protocol.restrictions import Restriction, WithdrawalKey
-
-
-class Record(msgspec.Struct, frozen=True, tag=True, array_like=True):
-    @property
-    def key(self) -> str:
-        """Unique among the records of one type."""
-        raise NotImplementedError
-
-    @property
-    def placement_key(self) -> str:
-        """Selects the servers that hold the record."""
-        raise NotImplementedError
-
-    def merge(self, other: Self) -> Self:
-        """Return a record with everything that two copies of one key know."""
-        raise NotImplementedError
 
 
 class _SiteRecord(Record, frozen=True):
@@ -57,4 +41,4 @@ class SiteRestriction(_SiteRecord, frozen=True):
         return max(self, other, key=lambda record: record.restriction.number)
 
 
-TypedRecord = SiteWithdrawal | SiteRestriction
+TypedRecord = SiteWithdrawal | SiteRestriction | AtlasRecord | AtlasProgress

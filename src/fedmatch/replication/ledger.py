@@ -16,8 +16,9 @@ import msgspec
 
 from fedmatch.errors import InputError, UnavailableError
 from fedmatch.protocol.messages import PAGE_RECORD_COUNT, Catalog, Cursor, Page
+from fedmatch.protocol.record_base import Record
 from fedmatch.protocol.records import RunRecord, merge_records
-from fedmatch.protocol.typed_records import Record, TypedRecord
+from fedmatch.protocol.typed_records import TypedRecord
 from fedmatch.replication.ledger_format import (
     FORMAT_VERSION,
     LAST_SEQUENCE,

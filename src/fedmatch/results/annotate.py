@@ -23,16 +23,18 @@ def read_export(path: Path) -> anndata.AnnData:
         raise InputError(f"{path} is a directory: pass an exported .h5ad file, or a site's directory and run_id")
     try:
         with open_hdf5_file(path) as file:
-            result = read_elem(file) if "uns/match" in file else None
+            result = read_elem(file) if "uns/match" in file or "uns/atlas" in file else None
     except OSError as error:
         raise convert_read_error(error, f"cannot read {path} as an h5ad file: {error}") from error
-    if (
-        not isinstance(result, anndata.AnnData)
-        or not isinstance(result.uns.get("match"), Mapping)
-        or "X_match" not in result.obsm
-    ):
+    if not isinstance(result, anndata.AnnData) or not list_prefixes(result):
         raise InputError(f"{path} is not an output of `fedmatch match` or `fedmatch site export`")
     return result
+
+
+def list_prefixes(result: anndata.AnnData) -> list[str]:
+    """Return `match` if `result` has the fields of a run, and `atlas` if it has those of an atlas."""
+    has_fields = {"match": "X_match" in result.obsm, "atlas": "atlas_label" in result.obs}
+    return [prefix for prefix in has_fields if has_fields[prefix] and isinstance(result.uns.get(prefix), Mapping)]
 
 
 class TableContainer(Protocol):
@@ -57,15 +59,15 @@ def select_table(data: anndata.AnnData | TableContainer, result: anndata.AnnData
     return data.tables[matches[0]]
 
 
-def check_target(data: anndata.AnnData, name: str = "data") -> None:
+def check_target(data: anndata.AnnData, name: str = "data", prefix: str = "match") -> None:
     """Raise `InputError` if `copy_fields` cannot write any result to `data`."""
     if data.is_view and data.isbacked:
         raise InputError(f"{name} is a view of a backed AnnData, which cannot be annotated; pass {name}.to_memory()")
     if not data.obs_names.astype(str).is_unique:
         raise InputError(f"{name} has repeated cell names; call obs_names_make_unique() before taking a subset")
-    if not isinstance(entry := data.uns.get("match", {}), Mapping):
+    if not isinstance(entry := data.uns.get(prefix, {}), Mapping):
         raise InputError(
-            f"{name}.uns['match'] is of type {type(entry).__name__}, and the result would replace it; "
+            f"{name}.uns[{prefix!r}] is of type {type(entry).__name__}, and the result would replace it; "
             "rename or delete that entry"
         )
 
@@ -122,3 +124,17 @@ def copy_fields(result: anndata.AnnData, data: anndata.AnnData, missing_label: s
     if "spatial" in result.obsm and "spatial" not in data.obsm:
         data.obsm["spatial"] = result.obsm["spatial"][indices]
     data.uns["match"] = {**result.uns["match"], "columns": list(columns)}
+
+
+def copy_atlas_fields(result: anndata.AnnData, data: anndata.AnnData, missing_label: str | None = None) -> None:
+    """Like `copy_fields`, for the fields of an atlas. Those of a run stay."""
+    check_target(data, prefix="atlas")
+    indices = _find_rows(result.obs_names, data.obs_names.astype(str))
+    columns = {name: result.obs[name].array[indices] for name in ("atlas_label", "atlas_label_score")}
+    if missing_label is not None:
+        columns["atlas_label"] = _fill_labels(columns["atlas_label"], missing_label)
+    data.obs = data.obs.assign(**columns)
+    data.uns.pop("atlas_label_colors", None)
+    if "spatial" in result.obsm and "spatial" not in data.obsm:
+        data.obsm["spatial"] = result.obsm["spatial"][indices]
+    data.uns["atlas"] = dict(result.uns["atlas"])

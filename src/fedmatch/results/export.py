@@ -11,7 +11,7 @@ from contextlib import ExitStack
 from functools import partial
 from itertools import groupby
 from pathlib import Path
-from typing import Any
+from typing import Any, Protocol
 
 import anndata
 import h5py
@@ -22,9 +22,9 @@ import pyarrow.compute as pc
 import pyarrow.csv
 import pyarrow.parquet
 
-from fedmatch.arrays import Arrays
+from fedmatch.arrays import Array, Arrays
 from fedmatch.errors import InputError
-from fedmatch.results.fields import ResultFields
+from fedmatch.releases.interfaces import Tile
 from fedmatch.storage.hdf5 import write_hdf5_file
 
 _FORMULA_PATTERN = r"^(\s*[=+\-@]|[\t\r])"
@@ -37,12 +37,30 @@ _MAX_BATCH_BYTES = 2**26
 """Of the imputed values in the rows of a table that are written at once."""
 
 
-def _collect_matrices(result: ResultFields) -> Arrays:
+class ExportFields(Protocol):
+    """The fields of a run or of an atlas, in input order."""
+
+    prefix: str
+    """`match` or `atlas`. It is the key in `uns`, and starts the names of the columns."""
+    cell_names: pa.Array
+    columns: dict[str, Any]
+    coordinates: Array | None
+    description: dict[str, Any]
+    warning: str | None
+    imputed_names: list[str]
+
+    @property
+    def embedding(self) -> Array | None: ...
+
+    def generate_imputed_tiles(self) -> Iterator[Tile]: ...
+
+
+def _collect_matrices(result: ExportFields) -> Arrays:
     coordinates = {} if result.coordinates is None else {"spatial": np.array(result.coordinates)}
-    return {"X_match": result.embedding, **coordinates}
+    return coordinates if result.embedding is None else {f"X_{result.prefix}": result.embedding, **coordinates}
 
 
-def build_anndata(result: ResultFields, loaded_names: pd.Index | None = None) -> anndata.AnnData:
+def build_anndata(result: ExportFields, loaded_names: pd.Index | None = None) -> anndata.AnnData:
     """The object shares `loaded_names` if they equal its cell names, which take about 100 bytes each."""
     cell_names = pd.Index(result.cell_names.to_numpy(zero_copy_only=False), dtype=object)
     if loaded_names is not None and cell_names.equals(loaded_names):
@@ -54,7 +72,7 @@ def build_anndata(result: ResultFields, loaded_names: pd.Index | None = None) ->
             values[tile.rows, tile.columns] = tile.values
         matrices["match_imputed"] = pd.DataFrame(values, cell_names, result.imputed_names, copy=False)
     columns = pd.DataFrame(result.columns, cell_names, copy=False)
-    return anndata.AnnData(obs=columns, var=_NO_FEATURES.copy(), obsm=matrices, uns={"match": result.description})
+    return anndata.AnnData(obs=columns, var=_NO_FEATURES.copy(), obsm=matrices, uns={result.prefix: result.description})
 
 
 def _set_encoding(node: h5py.HLObject, encoding_type: str, version: str = "0.2.0") -> Any:
@@ -68,7 +86,7 @@ def _create_data_frame(parent: h5py.Group, name: str, column_names: Sequence[str
     return frame
 
 
-def _write_columns(result: ResultFields, file: h5py.File) -> None:
+def _write_columns(result: ExportFields, file: h5py.File) -> None:
     frame, cell_names = _create_data_frame(file, "obs", list(result.columns)), result.cell_names
     index = _set_encoding(frame.create_dataset("_index", (len(cell_names),), h5py.string_dtype()), "string-array")
     for start in range(0, len(cell_names), _NAMES_PER_WRITE):
@@ -78,7 +96,7 @@ def _write_columns(result: ResultFields, file: h5py.File) -> None:
         anndata.io.write_elem(frame, name, values)
 
 
-def _write_imputed_values(result: ResultFields, file: h5py.File) -> None:
+def _write_imputed_values(result: ExportFields, file: h5py.File) -> None:
     frame = _create_data_frame(file["obsm"], "match_imputed", result.imputed_names)
     frame["_index"] = file["obs/_index"]  # A hard link, so the names are stored once.
     for name in result.imputed_names:
@@ -90,28 +108,29 @@ def _write_imputed_values(result: ResultFields, file: h5py.File) -> None:
                 dataset[tile.rows] = values
 
 
-def _write_h5ad(result: ResultFields, path: Path) -> None:
+def _write_h5ad(result: ExportFields, path: Path) -> None:
     # Before HDF5 1.8, the attribute that lists a data frame's columns could hold only 4,000 names.
     write_hdf5_file(path, partial(_write_elements, result), libver=("v108", "v108"))
 
 
-def _write_elements(result: ResultFields, file: h5py.File) -> None:
+def _write_elements(result: ExportFields, file: h5py.File) -> None:
     """Write the elements directly: an AnnData would hold millions of names as Python strings, and hash them."""
     with ThreadPoolExecutor(1) as executor:
         matrices = executor.submit(_collect_matrices, result)
         _write_columns(result, _set_encoding(file, "anndata", "0.1.0"))
         anndata.io.write_elem(file, "var", _NO_FEATURES)
-        anndata.io.write_elem(file, "uns", {"match": result.description})
+        anndata.io.write_elem(file, "uns", {result.prefix: result.description})
         anndata.io.write_elem(file, "obsm", matrices.result())
         if result.imputed_names:
             _write_imputed_values(result, file)
 
 
-def _generate_tables(result: ResultFields, temporary_directory: Path) -> Iterator[pa.Table]:
+def _generate_tables(result: ExportFields, temporary_directory: Path) -> Iterator[pa.Table]:
     """Yield the table in batches of rows. The imputed values are computed by column, so they pass through a file."""
     columns = dict(result.columns)
     if result.warning:  # CSV has no metadata, and data frame libraries drop that of Parquet.
-        columns["match_warning"] = pd.Categorical.from_codes(np.zeros(len(result.cell_names), np.int8), [_WARNING])
+        codes = np.zeros(len(result.cell_names), np.int8)
+        columns[f"{result.prefix}_warning"] = pd.Categorical.from_codes(codes, [_WARNING])
     if result.coordinates is not None:
         columns["x"], columns["y"] = result.coordinates.T
     arrays = {name: pa.array(values, from_pandas=True) for name, values in columns.items()}
@@ -132,7 +151,7 @@ def _generate_tables(result: ResultFields, temporary_directory: Path) -> Iterato
             yield pa.table([*batch.columns, *imputed], names)
 
 
-def _write_csv(result: ResultFields, path: Path) -> None:
+def _write_csv(result: ExportFields, path: Path) -> None:
     """Text that a spreadsheet would evaluate as a formula gets a leading apostrophe."""
     with path.open("wb") as file:
         for table in _generate_tables(result, path.parent):
@@ -143,13 +162,16 @@ def _write_csv(result: ResultFields, path: Path) -> None:
             pyarrow.csv.write_csv(table, file, pyarrow.csv.WriteOptions(include_header=file.tell() == 0))
 
 
-def _write_parquet(result: ResultFields, path: Path) -> None:
-    vectors = pa.FixedSizeListArray.from_arrays(result.embedding.ravel(), result.embedding.shape[1])
-    metadata = {f"match_{name}": str(value) for name, value in result.description.items() if name != "pair_metacells"}
+def _write_parquet(result: ExportFields, path: Path) -> None:
+    prefix, embedding = result.prefix, result.embedding
+    vectors = None if embedding is None else pa.FixedSizeListArray.from_arrays(embedding.ravel(), embedding.shape[1])
+    metadata = {f"{prefix}_{key}": str(value) for key, value in result.description.items() if key != "pair_metacells"}
     writer, start = None, 0
     with ExitStack() as stack:
         for table in _generate_tables(result, path.parent):
-            table = table.append_column("X_match", vectors.slice(start, len(table))).replace_schema_metadata(metadata)
+            if vectors is not None:
+                table = table.append_column(f"X_{prefix}", vectors.slice(start, len(table)))
+            table = table.replace_schema_metadata(metadata)
             if writer is None:
                 categoricals = [field.name for field in table.schema if pa.types.is_dictionary(field.type)]
                 options = {"use_dictionary": categoricals, "write_statistics": False}
@@ -158,7 +180,7 @@ def _write_parquet(result: ResultFields, path: Path) -> None:
             start += len(table)
 
 
-_WRITERS: dict[str, Callable[[ResultFields, Path], None]] = {
+_WRITERS: dict[str, Callable[[ExportFields, Path], None]] = {
     ".h5ad": _write_h5ad,
     ".csv": _write_csv,
     ".parquet": _write_parquet,
@@ -172,6 +194,6 @@ def check_output_path(output_path: Path) -> None:
         raise InputError(f"the output {output_path} must be a file in an existing directory")
 
 
-def write_result(result: ResultFields, path: Path, suffix: str) -> None:
+def write_result(result: ExportFields, path: Path, suffix: str) -> None:
     """Write to `path` in the format of `suffix`."""
     _WRITERS[suffix.lower()](result, path)

@@ -16,7 +16,7 @@ from fedmatch.lineages.names import CALL_NAMES
 from fedmatch.lineages.overlap import read_overlap
 from fedmatch.lineages.reasons import FILTERED, MATCHED, REASON_NAMES
 from fedmatch.lineages.unmatched import describe_unmatched_populations
-from fedmatch.releases.interfaces import ReceivedRelease, ReceiverCells, Tile
+from fedmatch.releases.interfaces import LabelField, ReceivedRelease, ReceiverCells, Tile
 from fedmatch.releases.kinds import apply_releases
 from fedmatch.results.encoding import CELL_PREFIX, METACELL_PREFIX
 from fedmatch.results.stored import STATUS_NAMES, StoredResult
@@ -49,6 +49,8 @@ def _choose_field_name(column: str, taken_names: Container[str]) -> str:
 
 class ResultFields:
     """The fields of docs/results.md, in input order. The expensive ones are computed on first use."""
+
+    prefix = "match"
 
     def __init__(self, result: StoredResult, releases: Sequence[ReceivedRelease], label_column: str | None) -> None:
         """`releases` are ordered newest first."""
@@ -94,6 +96,9 @@ class ResultFields:
         self._released = apply_releases(releases, receiver)
         self.imputed_names = self._released.imputed_names
         self._add_labels(label_column)
+
+    def get_labels(self, column: str) -> LabelField | None:
+        return self._released.labels.get(column)
 
     def _add_lineages(self, indices: Array) -> None:
         """`indices` has the index in stored order of each exported cell."""

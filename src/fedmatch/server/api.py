@@ -29,7 +29,7 @@ class ResearcherApi:
         self._scheduler, self._members = scheduler, scheduler.members
         exchanger = RecordExchanger(scheduler, verifier)
         self.reader = RunReader(scheduler, exchanger)
-        self._writer = RunWriter(scheduler, verifier, exchanger, self.reader)
+        self.writer = RunWriter(scheduler, verifier, exchanger, self.reader)
         self._lists = ListReader(scheduler, self.reader)
         self._request_starts = asyncio.Semaphore(_REQUESTS_PER_ITERATION)
 
@@ -58,13 +58,13 @@ class ResearcherApi:
         deadline = time.monotonic() + SITE_REPLY_SECONDS
         match request:
             case api.SubmitRun():
-                return await self._writer.submit_run(researcher, request, deadline)
+                return await self.writer.submit_run(researcher, request, deadline)
             case api.CommandRun():
-                return await self._writer.command_run(researcher, request.signed_command, deadline)
+                return await self.writer.command_run(researcher, request.signed_command, deadline)
             case api.CancelWithoutSites():
-                return await self._writer.cancel_without_sites(researcher, request, deadline)
+                return await self.writer.cancel_without_sites(researcher, request, deadline)
             case api.RequestRelease():
-                return await self._writer.request_release(researcher, request.signed_release)
+                return await self.writer.request_release(researcher, request.signed_release)
             case api.ResumeRun():
                 return await self.reader.resume_run(researcher, request.run_id, deadline)
             case api.GetStatus():

@@ -1,7 +1,9 @@
 """The server process."""
 
+import asyncio
 import logging
 import re
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -11,9 +13,12 @@ from aiohttp.typedefs import Handler
 from fedmatch.pki.credentials import load_credentials
 from fedmatch.pki.signatures import read_identity
 from fedmatch.protocol import api, messages
+from fedmatch.protocol.atlas_api import ATLAS_PATH
 from fedmatch.replication.ledger import Ledger
 from fedmatch.replication.verifier import RecordVerifier
 from fedmatch.server.api import ResearcherApi
+from fedmatch.server.atlases.api import AtlasApi
+from fedmatch.server.atlases.relay import relay_for_site
 from fedmatch.server.members import Members
 from fedmatch.server.responses import create_response
 from fedmatch.server.scheduler import Scheduler
@@ -24,13 +29,14 @@ from fedmatch.transport.endpoints import accept, get_request_identity, read_body
 from fedmatch.transport.membership import MembershipStore
 
 _LOGGER = logging.getLogger(__name__)
+_PLACED_PATHS = api.API_PATH, messages.WITHDRAWALS_PATH, ATLAS_PATH
 _SITE_LINK = LinkOptions(messages.SiteToServer, messages.MAX_MESSAGE_BYTES, heartbeat_seconds=1.0)
 _SHARD_LINK = LinkOptions(messages.ShardToServer, messages.MAX_MESSAGE_BYTES, heartbeat_seconds=1.0)
 
 
 def _is_sender_outdated(request: web.Request, members: Members) -> bool:
     version = request.query.get(api.MEMBERSHIP_PARAMETER, "")
-    is_checked = request.path in (api.API_PATH, messages.WITHDRAWALS_PATH) and re.fullmatch("[0-9]{1,19}", version)
+    is_checked = request.path in _PLACED_PATHS and re.fullmatch("[0-9]{1,19}", version)
     return bool(is_checked) and int(version) < members.membership.version
 
 
@@ -83,12 +89,15 @@ async def serve_server(directory: Path) -> None:
         return await handler(request)
 
     researcher_api = ResearcherApi(scheduler, verifier)
+    atlas_api = AtlasApi(scheduler, verifier)
+    scheduler.sites.relay_release = partial(relay_for_site, scheduler.runs, researcher_api.writer)
     application = web.Application(
         client_max_size=api.MAX_REQUEST_BYTES, middlewares=[check_revocations, check_membership]
     )
     application.router.add_get(messages.SITE_PATH, accept_site)
     application.router.add_get(messages.SHARD_PATH, accept_shard)
     application.router.add_post(api.API_PATH, researcher_api.handle_request)
+    application.router.add_post(ATLAS_PATH, atlas_api.handle_request)
     application.router.add_post(messages.WITHDRAWALS_PATH, store_withdrawals)
     application.router.add_post(messages.RECORD_PATH, send_record)
     application.router.add_post(
@@ -97,6 +106,6 @@ async def serve_server(directory: Path) -> None:
     listener = await start_listener(directory, application, config.listen_host, config.listen_port)
     _LOGGER.info("listening", extra={"port": listener.port})
     try:
-        await scheduler.schedule_continuously()
+        await asyncio.gather(scheduler.schedule_continuously(), atlas_api.exchanger.exchange_continuously())
     finally:
         await listener.close()

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import time
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Awaitable, Callable, Collection, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
@@ -51,6 +51,9 @@ class SiteLink:
 
 
 class SiteRegistry:
+    relay_release: Callable[[str, messages.RelayRelease], Awaitable[messages.ReleaseRelayed]]
+    """Handles the request of a site. It is set before the server accepts connections."""
+
     def __init__(
         self,
         server: str,
@@ -304,6 +307,8 @@ class SiteRegistry:
             case messages.Pull():
                 with suppress(LedgerError):  # The site repeats a request that gets no result.
                     return await self._read_page(site, message.cursor)
+            case messages.RelayRelease():
+                return await self.relay_release(site, message)
             case messages.Membership():
                 return await self._members.adopt_membership(message)
             case messages.Withdrawals():

@@ -25,12 +25,14 @@ from fedmatch.transport.servers import ServerPool
 
 _DECODER = msgspec.msgpack.Decoder(api.MembershipRequest)
 _READ_SECONDS = 20.0
+_SITE_RECORD_TYPES = SiteWithdrawal, SiteRestriction
 
 
 def _group_site_records(moved: api.MovedRecords) -> dict[str, list[TypedRecord]]:
     groups = defaultdict[str, list[TypedRecord]](list)
     for record in moved.page.typed_records:
-        groups[record.site].append(record)
+        if isinstance(record, _SITE_RECORD_TYPES):
+            groups[record.site].append(record)
     for site, keys in moved.withdrawals.items():
         for key in keys:
             restriction = decode_restriction(key)
@@ -99,6 +101,8 @@ class MembershipApi:
         await self._runs.store_records(moved.page.records)
         for site, records in _group_site_records(moved).items():
             await self._sites.store_site_records(site, records)
+        if others := [record for record in moved.page.typed_records if not isinstance(record, _SITE_RECORD_TYPES)]:
+            await self._runs.worker.call(self._runs.ledger.merge_records, others)
         for site, catalog in moved.catalogs.items():
             if site not in self._sites.catalogs or catalog.version > self._sites.catalogs[site].version:
                 await self._sites.store_catalog(site, catalog)

@@ -1,14 +1,14 @@
 """Exports the result of a run from a site's directory."""
 
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import AbstractContextManager, contextmanager, suppress
 from pathlib import Path
 
 import anndata
 
 from fedmatch.errors import InputError
 from fedmatch.protocol.spec import PARTNER_SIDES
-from fedmatch.results.export import build_anndata, check_output_path, write_result
+from fedmatch.results.export import ExportFields, build_anndata, check_output_path, write_result
 from fedmatch.results.fields import ResultFields
 from fedmatch.site.governance.staleness import check_site_is_current
 from fedmatch.site.storage.catalog import list_all_registrations
@@ -21,8 +21,8 @@ from fedmatch.site.storage.scratch import replace_output_file
 from fedmatch.storage.files import create_directory, is_any_of, write_file
 from fedmatch.storage.outputs import check_replaceable, compute_output_digest
 
-WARNING_KEYS = "warning", "filter_warning", "notice"
-"""The entries of `uns["match"]` that a user is shown, because a CSV file has no such metadata."""
+WARNING_KEYS = "warning", "filter_warning", "label_warning", "notice"
+"""The entries of `uns["match"]` or `uns["atlas"]` that a user is shown, because a CSV file has no such metadata."""
 
 
 @contextmanager
@@ -90,7 +90,16 @@ def export_result(
     accept_lost_releases: bool = False,
     force: bool = False,
 ) -> list[str]:
-    """Write the result of `load_result` in the format of the suffix of `output_path`. Return its warnings.
+    """Write the result of `load_result` in the format of the suffix of `output_path`. Return its warnings."""
+    return export_fields(
+        directory, open_fields(directory, run_id, label_column, accept_lost_releases), output_path, force
+    )
+
+
+def export_fields(
+    directory: Path, opener: AbstractContextManager[ExportFields], output_path: Path, force: bool
+) -> list[str]:
+    """Write the fields that `opener` yields, and return their warnings.
 
     Without `force`, it replaces only an unchanged export of this site. It never replaces a dataset's source.
     """
@@ -100,7 +109,7 @@ def export_result(
     if not force:
         check_replaceable(output_path, lambda digest: _get_marker_path(layout, digest).exists())
     with (
-        open_fields(directory, run_id, label_column, accept_lost_releases) as fields,
+        opener as fields,
         replace_output_file(layout, output_path) as temporary_path,
     ):
         write_result(fields, temporary_path, output_path.suffix)

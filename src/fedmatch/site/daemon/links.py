@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from fedmatch.errors import FedmatchError, UnavailableError
 from fedmatch.protocol import messages
+from fedmatch.protocol.ownership import rank_servers
 from fedmatch.protocol.records import RunRecord
 from fedmatch.protocol.restrictions import Restriction, WithdrawalKey
 from fedmatch.replication.puller import RecordPuller
@@ -139,6 +140,11 @@ class ServerLinks:
 
     def _is_needed(self, server: str) -> bool:
         return server in self._needed_servers or not self._members.placement.is_partitioned
+
+    def list_holder_links(self, run_id: str) -> list[ServerLink]:
+        """Return the links to the run's servers, in the run's rendezvous order."""
+        holders = rank_servers(run_id, self._members.placement.get_holders(run_id))
+        return [self.links[name] for name in holders if name in self.links]
 
     def restart_catch_up(self) -> None:
         self.catch_up.reset_records()

@@ -82,7 +82,7 @@ class ReleaseHandler:
             raise RejectionError("failed", f"run {record.run_id} has been removed")
         if not record.has_result:
             raise UnavailableError(f"run {record.run_id} has not succeeded at this site")
-        if request.version != record.commits[-1].version:
+        if (request := request.bind_version(record)).version != record.commits[-1].version:
             raise RejectionError("failed", f"{request.version} is not the final version of run {record.run_id}")
         if is_sender != (record.request.get_site(request.sender) == self._host.site):
             raise RejectionError("failed", f"this site is not the release's {'sender' if is_sender else 'receiver'}")

@@ -16,6 +16,7 @@ from fedmatch.pki.signatures import read_identity
 from fedmatch.protocol import messages
 from fedmatch.protocol.records import RunRecord
 from fedmatch.replication.verifier import RecordVerifier
+from fedmatch.site.daemon.atlases import AtlasHandler
 from fedmatch.site.daemon.erasures import ErasureWorker
 from fedmatch.site.daemon.host import SiteHost
 from fedmatch.site.daemon.links import ServerLink, ServerLinks
@@ -88,6 +89,7 @@ class _Site:
             on_change=self._is_changed.set,
         )
         self._links, self._catch_up = self._servers.links, self._servers.catch_up
+        self._atlases = AtlasHandler(layout, self._host, self._servers.list_holder_links, self._is_changed.set)
         ledger.on_quarantine = lambda: self._call_on_loop(self._servers.restart_catch_up)
 
     def _call_on_loop(self, callback: Callable[[], None]) -> None:
@@ -107,6 +109,7 @@ class _Site:
         await asyncio.gather(
             self._report_continuously(),
             self._follow_files(),
+            self._atlases.complete_parts(),
             free_erased_datasets(self._host.registry, self._queue, self._jobs, self._workers),
             self._servers.dial_continuously(),
         )
@@ -130,6 +133,7 @@ class _Site:
             declined_runs={name: runs for name, link in links.items() if (runs := link.server_status.declined_runs)},
             configured_servers=tuple(server.name for server in config.servers),
             catch_up_reason=self._catch_up.describe_wait(),
+            atlas_digest=self._atlases.digest,
         )
 
     async def _report_continuously(self) -> None:
@@ -236,6 +240,8 @@ class _Site:
                 return self._host.egress.authorize_message(rejection, link.name)
             case messages.GetReleaseKey() | messages.ComputeRelease() | messages.Release():
                 return await self._releases.handle_message(message, link.name)
+            case messages.ListAtlases() | messages.MergeAtlas() | messages.GetAtlasProgress():
+                return self._host.egress.authorize_message(await self._atlases.handle_message(message), link.name)
             case _ if isinstance(message, messages.RunMessage):
                 return await self._queue.handle_message(link.connection, message)
             case _:

@@ -62,6 +62,15 @@ MESSAGE_RULES: dict[type, MessageRule] = {
     PlainRelease: MessageRule(True, "release", (*_PARTY_KEYS, *_FLOOR_KEYS, *_LABEL_KEYS, "released_genes")),
     messages.Release: _REQUEST,
     messages.ReleaseStored: _CONTROL,
+    # Atlases.
+    messages.ListAtlases: _REQUEST,
+    messages.AtlasDigests: _CONTROL,
+    messages.MergeAtlas: _REQUEST,
+    messages.AtlasMerged: _CONTROL,
+    messages.GetAtlasProgress: _REQUEST,
+    messages.AtlasReport: _CONTROL,
+    messages.RelayRelease: _CONTROL,
+    messages.ReleaseRelayed: _REQUEST,
     # Catalog, status, catch-up and membership.
     messages.Catalog: MessageRule(True, "catalog", ("datasets", "researchers", "linkable_features")),
     messages.SiteStatus: _CONTROL,

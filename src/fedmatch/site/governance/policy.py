@@ -91,6 +91,18 @@ class Rules(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
                 if not self._is_freely_linkable(side, feature):
                     self._check_built_in_link(side, request.spec.links, link, feature)
 
+    def list_forbidden_features(self, request: RunRequest, site: str) -> list[str]:
+        """Return the features of `site` that the run links and that `check_spec` refuses."""
+        side, features = request.get_side(site), []
+        for link in request.spec.links:
+            for feature in link.get_features(side):
+                try:
+                    if not self._is_freely_linkable(side, feature):
+                        self._check_built_in_link(side, request.spec.links, link, feature)
+                except PolicyError:
+                    features.append(feature)
+        return features
+
     def check_column(self, column: str) -> None:
         check_allowed(self.released_labels, column, "the release of column")
 

@@ -40,6 +40,7 @@ def write_release(
     layout: SiteLayout, request: ReleaseRequest, content: ReleaseContent, last_received_at: float = 0.0
 ) -> ReleaseHeader:
     """Store a release durably. `last_received_at` is that of the request's latest delivery in the run's record."""
+    assert request.version is not None
     store, name = create_release_store(layout), f"{request.run_id}/{request.digest}"
     status = store.verify_file(name)
     stored_at = status.content.received_at if status.content else 0.0

@@ -7,6 +7,7 @@ from typing import Any, NamedTuple
 
 from fedmatch.datasets.prepared import MANIFEST_NAME
 from fedmatch.datasets.verified import DamagedDatasetError
+from fedmatch.site.storage.atlases import create_atlas_store
 from fedmatch.site.storage.catalog import create_catalog_store, list_all_registrations
 from fedmatch.site.storage.columns import create_column_store
 from fedmatch.site.storage.dataset_loss import is_awaiting_redaction, was_erased
@@ -44,6 +45,7 @@ def list_stores(layout: SiteLayout, ledger: SiteLedger) -> list[MirroredStore[An
         create_column_store(layout),
         ledger.store,
         create_audit_store(layout),
+        create_atlas_store(layout),
         create_release_store(layout),
         RunStorage(layout).result_store,
         RunStorage(layout).selection_store,

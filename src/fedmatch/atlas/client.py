@@ -1,0 +1,237 @@
+"""The researcher's operations on atlases. `fedmatch.Client` documents them."""
+
+import logging
+import re
+import time
+from collections.abc import Callable, Collection, Iterable, Mapping
+from pathlib import Path
+from typing import Any
+
+import msgspec
+from msgspec.structs import replace
+
+from fedmatch.atlas import plan
+from fedmatch.atlas.servers import AtlasServers
+from fedmatch.errors import InputError, NotFoundError, UnavailableError
+from fedmatch.pki.identity import NAME_PATTERN
+from fedmatch.pki.signatures import read_identity, sign_message
+from fedmatch.protocol.api import Overview
+from fedmatch.protocol.atlas import AtlasHeader, AtlasRecord, AtlasSettings
+from fedmatch.protocol.atlas_api import AtlasStatus, AtlasView
+from fedmatch.protocol.prefixes import expand_run_id
+from fedmatch.protocol.records import RunCommand, Signed
+from fedmatch.replication.client import select_newest_site
+from fedmatch.transport.servers import ServerPool, encode_request
+
+_LOGGER = logging.getLogger(__name__)
+_MIN_POLL_SECONDS, _MAX_POLL_SECONDS = 0.2, 5.0
+_POLL_FRACTION = 0.03
+"""Of the time waited so far. Each request reaches every site of the atlas."""
+_WARNING_INTERVAL_SECONDS = 15.0
+_MAX_SETTINGS_BYTES = 100_000
+
+
+class AtlasClient:
+    def __init__(self, directory: Path, pool: ServerPool, get_overviews: Callable[[], list[Overview]]) -> None:
+        self._directory, self._get_overviews = directory, get_overviews
+        self._researcher = read_identity(directory).name
+        self._servers = AtlasServers(pool, self._researcher)
+
+    def _sign_statement(self, statement: msgspec.Struct) -> Signed:
+        body = encode_request(statement)
+        return Signed(body, *sign_message(self._directory, body))
+
+    def _find_view(self, name: str) -> AtlasView | None:
+        if not (isinstance(name, str) and re.fullmatch(NAME_PATTERN, name)):
+            raise InputError(f"an atlas's name has 1 to 63 lower-case letters, digits and hyphens, got {name!r}")
+        return next(iter(self._servers.read_views(name)), None)
+
+    def _read_view(self, name: str) -> AtlasView:
+        if (view := self._find_view(name)) is None or view.status.state == "removed":
+            raise NotFoundError(f"researcher {self._researcher} has no atlas {name}; `fedmatch atlas list` shows all")
+        return view
+
+    def _list_visible_datasets(self) -> plan.Datasets:
+        views = [site for overview in self._get_overviews() for site in overview.sites]
+        sites = (select_newest_site(v for v in views if v.name == name) for name in {view.name for view in views})
+        return {f"{site.name}/{dataset.name}": dataset for site in sites for dataset in site.datasets}
+
+    def _write_records(self, action: str, name: str, records: list[AtlasRecord]) -> AtlasStatus:
+        try:
+            self._servers.write_records(records)
+            if (view := self._find_view(name)) is None:
+                raise UnavailableError("the servers have lost it")
+        except UnavailableError as error:
+            raise UnavailableError(f"the {action} of atlas {name} is not confirmed; repeat it: {error}") from error
+        return view.status
+
+    def submit_atlas(self, name: str, settings: AtlasSettings) -> AtlasStatus:
+        settings, view = _validate_settings(settings), self._find_view(name)
+        if view is not None and view.status.state != "removed":
+            if (record := self._servers.read_record(view.keys[-1])).header.settings != settings or record.actions:
+                raise InputError(
+                    f"atlas {name} exists already; change it with `fedmatch atlas update`, remove it, or choose "
+                    "another name"
+                )
+            return self._write_records("submission", name, [record])
+        visible = self._list_visible_datasets()
+        plan.check_choices(settings.selection, visible, "the datasets that are visible to this researcher")
+        datasets = plan.select_datasets(settings, visible)
+        _check_named_sites(settings, None, datasets)
+        requests = plan.plan_requests(self._researcher, settings, datasets)
+        version = view.status.version + 1 if view else 1
+        record = plan.create_version(name, version, settings, requests, self._sign_statement)
+        return self._write_records("submission", name, [record])
+
+    def update_atlas(
+        self,
+        name: str,
+        changes: Mapping[str, Any],
+        added: Collection[str],
+        dropped: Collection[str],
+        dropped_run_ids: Iterable[str],
+        *,
+        drop_failed_runs: bool,
+    ) -> AtlasStatus:
+        """`changes` replaces fields of the settings, but adds to `site_label_columns`."""
+        view, visible = self._read_view(name), self._list_visible_datasets()
+        previous, status = self._servers.read_record(view.keys[-1]), view.status
+        header, pairs = previous.header, {run.run_id: run.pair for run in status.runs}
+        dropped_pairs = [pairs[_expand_run_id(name, prefix, pairs)] for prefix in dropped_run_ids]
+        dropped_pairs += [run.pair for run in status.runs if drop_failed_runs and run.state in ("failed", "refused")]
+        settings = _change_selection(header, visible, added, dropped, dropped_pairs)
+        site_columns = settings.site_label_columns | changes.get("site_label_columns", {})
+        settings = _validate_settings(replace(settings, **{**changes, "site_label_columns": site_columns}))
+        datasets = plan.select_datasets(settings, visible, header.datasets)
+        _check_named_sites(settings, header.settings, datasets)
+        requests = plan.plan_requests(self._researcher, settings, datasets)
+        kept_ids = _list_usable_run_ids(status)
+        kept_runs = [run for run in previous.runs if run.run_id in kept_ids]
+        record = plan.create_version(name, header.version + 1, settings, requests, self._sign_statement, kept_runs)
+        run_ids = {run.run_id for run in record.runs}
+        if status.state == "succeeded" and (settings, run_ids) == (header.settings, pairs.keys()):
+            return status
+        commands = [RunCommand("cancel", r.run_id) for r in status.runs if not (r.is_terminal or r.run_id in run_ids)]
+        supersession = plan.create_command(previous, "supersede", commands, self._sign_statement)
+        return self._write_records("update", name, [supersession, record])
+
+    def get_status(self, name: str) -> AtlasStatus:
+        return self._read_view(name).status
+
+    def list_atlases(self) -> list[AtlasStatus]:
+        statuses = (view.status for view in self._servers.read_views() if view.status.state != "removed")
+        return sorted(statuses, key=lambda status: -status.submitted_at)
+
+    def wait_for_atlas(
+        self, name: str, timeout_seconds: float | None, on_progress: Callable[[AtlasStatus], None] | None
+    ) -> AtlasStatus:
+        start_time = report_time = time.monotonic()
+        deadline, status = start_time + (float("inf") if timeout_seconds is None else timeout_seconds), None
+        while True:
+            try:
+                status, report_time = self.get_status(name), time.monotonic()
+            except (UnavailableError, NotFoundError) as error:
+                if status is None and (time.monotonic() >= deadline or isinstance(error, NotFoundError)):
+                    raise
+                if time.monotonic() - report_time > _WARNING_INTERVAL_SECONDS:
+                    _LOGGER.warning("still waiting: %s", error)
+                    report_time = time.monotonic()
+            if status is not None:
+                if on_progress is not None:
+                    on_progress(status)
+                if status.is_terminal or time.monotonic() >= deadline:
+                    return status
+            now = time.monotonic()
+            seconds = min(_MIN_POLL_SECONDS + _POLL_FRACTION * (now - start_time), _MAX_POLL_SECONDS, deadline - now)
+            time.sleep(max(seconds, 0.0))
+
+    def cancel_atlas(self, name: str) -> AtlasStatus:
+        status = (view := self._read_view(name)).status
+        if status.state in ("succeeded", "failed"):
+            return status
+        commands = [RunCommand("cancel", run.run_id) for run in status.runs if not run.is_terminal]
+        record = self._servers.read_record(view.keys[-1])
+        return self._write_records(
+            "cancellation", name, [plan.create_command(record, "cancel", commands, self._sign_statement)]
+        )
+
+    def remove_atlas(self, name: str) -> AtlasStatus:
+        """A repetition is allowed, because the first attempt may have reached too few nodes."""
+        view = self._find_view(name) or self._read_view(name)
+        if not view.status.is_terminal:
+            raise InputError(f"atlas {name} has not ended; cancel it before you remove it")
+        for key in view.keys:  # The newest version comes last, so the atlas stays listed until all are removed.
+            record = self._servers.read_record(key)
+            commands = [RunCommand(action, run.run_id) for run in record.runs for action in ("cancel", "remove")]
+            status = self._write_records(
+                "removal", name, [plan.create_command(record, "remove", commands, self._sign_statement)]
+            )
+        return status
+
+
+def _list_usable_run_ids(status: AtlasStatus) -> set[str]:
+    """The unfinished runs of a cancelled version are about to end as cancelled."""
+    return {
+        run.run_id
+        for run in status.runs
+        if not run.notice and (run.state == "succeeded" or not (run.is_terminal or status.state == "cancelled"))
+    }
+
+
+def _expand_run_id(name: str, prefix: str, run_ids: Collection[str]) -> str:
+    if (run_id := expand_run_id(prefix, lambda: list(run_ids))) not in run_ids:
+        raise InputError(f"run {prefix} is not in atlas {name}; `fedmatch atlas status {name} --runs` lists its runs")
+    return run_id
+
+
+def _change_selection(
+    header: AtlasHeader, visible: plan.Datasets, added: Collection[str], dropped: Collection[str], pairs: Iterable[str]
+) -> AtlasSettings:
+    """Adding a site or a dataset also undoes the earlier drops of it and of its pairs."""
+    settings = header.settings
+    plan.check_choices(added, visible, "the datasets that are visible to this researcher")
+    new_drops = [choice for choice in dropped if choice not in settings.dropped_datasets]
+    plan.check_choices(new_drops, {*header.datasets, *visible}, "the datasets of the atlas or the visible ones")
+    dropped_datasets = {choice for choice in settings.dropped_datasets if not plan.is_covered(choice, added)}
+    dropped_datasets.update(dropped)
+    if conflicts := [choice for choice in added if plan.is_covered(choice, dropped_datasets)]:
+        raise InputError(f"{conflicts[0]} cannot be added while it or its site is dropped; add the site instead")
+    kept_drops = (p for p in settings.dropped_pairs if not any(plan.is_covered(d, added) for d in p.split(" x ")))
+    return replace(
+        settings,
+        selection=tuple(sorted({*settings.selection, *added})) if settings.selection else (),
+        dropped_datasets=tuple(sorted(dropped_datasets)),
+        dropped_pairs=tuple(sorted({*kept_drops, *pairs})),
+    )
+
+
+def _check_named_sites(settings: AtlasSettings, earlier: AtlasSettings | None, datasets: plan.Datasets) -> None:
+    """A misspelt site would silently get the default column or rules. A site that was dropped may stay named."""
+
+    def list_sites(item: AtlasSettings | None) -> set[str]:
+        return {*item.site_label_columns, *(rule.site for rule in item.label_map if rule.site)} if item else set()
+
+    sites = set(map(plan.get_site, datasets))
+    if (
+        unknown := list_sites(settings)
+        - list_sites(earlier)
+        - sites
+        - set(map(plan.get_site, settings.dropped_datasets))
+    ):
+        raise InputError(
+            f"the label columns or the label map name the site {min(unknown)!r}, but the atlas has: "
+            + ", ".join(sorted(sites))
+        )
+
+
+def _validate_settings(settings: AtlasSettings) -> AtlasSettings:
+    """Check the constraints of the fields, which msgspec otherwise applies only when it decodes."""
+    if len(data := encode_request(settings)) > _MAX_SETTINGS_BYTES:
+        raise InputError(
+            f"the label map, the links and the dropped pairs take {len(data):,} bytes, but the limit is "
+            f"{_MAX_SETTINGS_BYTES:,}"
+        )
+    try:
+        return msgspec.msgpack.decode(data, type=AtlasSettings)
+    except msgspec.ValidationError as error:
+        raise InputError(f"invalid atlas settings: {str(error).replace('$.', '')}") from error

@@ -1,0 +1,81 @@
+"""Reads and writes a researcher's atlases at most of the three servers that hold them."""
+
+from collections.abc import Mapping, Sequence
+from functools import reduce
+from itertools import chain
+from typing import TypeVar
+
+from fedmatch.errors import FedmatchError, NotFoundError, UnavailableError
+from fedmatch.protocol import atlas_api
+from fedmatch.protocol.atlas import AtlasRecord, get_researcher_key
+from fedmatch.protocol.messages import Message
+from fedmatch.replication.quorum import has_majority
+from fedmatch.transport.servers import ServerPool, combine_errors
+
+_READ_SECONDS, _WRITE_SECONDS = 12.0, 60.0
+_Reply = TypeVar("_Reply")
+
+
+def _rank_view(view: atlas_api.AtlasView) -> tuple[object, ...]:
+    """The record only grows, and so does the progress of a version, so the highest rank is the most recent view."""
+    status = view.status
+    stops = status.state == "removed", status.state == "cancelled", status.is_terminal
+    progress = sum(run.is_terminal for run in status.runs), sum(bool(run.notice) for run in status.runs)
+    return view.keys[-1], *stops, *progress, -len(status.waiting_for), status.state == "paused"
+
+
+class AtlasServers:
+    def __init__(self, pool: ServerPool, researcher: str) -> None:
+        self._pool, self._key = pool, get_researcher_key(researcher)
+
+    def _has_quorum(self, replies: Mapping[str, object]) -> bool:
+        return all(has_majority(replies.keys(), g) for g in self._pool.members.placement.get_quorum_groups(self._key))
+
+    def _ask_quorum(self, request: Message, reply_type: type[_Reply], timeout_seconds: float) -> list[_Reply]:
+        """A server that has just failed to answer is asked only if the others do not suffice."""
+        pool = self._pool
+        while True:
+            placement, replies, errors = pool.members.placement, dict[str, _Reply](), list[FedmatchError]()
+            holders = placement.get_holders(self._key)
+            avoided = frozenset(filter(pool.is_avoided, holders))
+            for servers in (holders - avoided, avoided):
+                new_replies, new_errors = pool.broadcast_request(
+                    servers, request, reply_type, atlas_api.ATLAS_PATH, timeout_seconds
+                )
+                replies, errors = replies | new_replies, errors + new_errors
+                if pool.members.placement is placement and self._has_quorum(replies):
+                    return list(replies.values())
+            if pool.members.placement is placement:
+                names = ", ".join(sorted(holders - replies.keys()))
+                cause = UnavailableError(f"too many of the servers that hold your atlases have not answered: {names}")
+                raise combine_errors([cause, *map(_explain_missing_endpoint, errors)])
+
+    def read_views(self, name: str | None = None) -> list[atlas_api.AtlasView]:
+        """Return the atlas `name` if it exists, or all atlases, the removed ones included."""
+        views: dict[str, list[atlas_api.AtlasView]] = {}
+        for reply in self._ask_quorum(atlas_api.GetAtlases(name), list[atlas_api.AtlasView], _READ_SECONDS):
+            for view in reply:
+                views.setdefault(view.status.name, []).append(view)
+        return [
+            atlas_api.AtlasView(
+                tuple(sorted({key for view in copies for key in view.keys})), max(copies, key=_rank_view).status
+            )
+            for copies in views.values()
+        ]
+
+    def read_record(self, key: str) -> AtlasRecord:
+        replies = self._ask_quorum(atlas_api.GetAtlasRecord(key), list[AtlasRecord], _WRITE_SECONDS)
+        if not (copies := list(chain(*replies))):
+            raise UnavailableError(f"none of the servers that have answered holds atlas {key}; repeat the command")
+        return reduce(AtlasRecord.merge, copies)
+
+    def write_records(self, records: Sequence[AtlasRecord]) -> None:
+        """Return once most of the servers have stored `records`, and at least one site its part of the last."""
+        if not any(self._ask_quorum(atlas_api.StoreAtlas(tuple(records)), set[str], _WRITE_SECONDS)):
+            raise UnavailableError("no site of the atlas has stored it yet")
+
+
+def _explain_missing_endpoint(error: FedmatchError) -> FedmatchError:
+    """The endpoint itself never replies with 404."""
+    is_outdated = isinstance(error, NotFoundError)
+    return UnavailableError("a server has an older release of fedmatch and must be upgraded") if is_outdated else error

@@ -1,0 +1,268 @@
+"""The record of one version of an atlas, and the progress of its runs. Both only grow, so copies merge in any order.
+
+The researcher signs every run request and label transfer at the submit. The servers hold the whole record, and a site
+holds its part: the header and what concerns its own runs. See journal/atlas-design.md.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable
+from functools import lru_cache
+from typing import Annotated, Literal, Self
+
+import msgspec
+
+from fedmatch.protocol.record_base import Record
+from fedmatch.protocol.records import (
+    Digest,
+    Name,
+    OutcomeStage,
+    RunCommand,
+    RunId,
+    RunRecord,
+    RunRequest,
+    Signed,
+    TerminalState,
+    decode_run_request,
+)
+from fedmatch.protocol.releases import decode_release_request
+from fedmatch.protocol.spec import SIDES, Parameters, Side
+from fedmatch.protocol.versions import compute_digest
+
+MAX_RUN_COUNT = 4096
+AtlasKey = Annotated[str, msgspec.Meta(pattern=r"\A([a-z0-9][a-z0-9-]{0,62}\.){2}[0-9]{6}\.[0-9a-f]{16}\Z")]
+"""The researcher, the name, the version and the start of the header's digest. Later versions sort last."""
+AtlasAction = Literal["supersede", "cancel", "remove"]
+_Text = Annotated[str, msgspec.Meta(max_length=256)]
+
+
+class LabelRule(msgspec.Struct, frozen=True, array_like=True, order=True):
+    """A row of the label map."""
+
+    site: _Text
+    """The sender of the label; empty for every site without a rule of its own."""
+    label: _Text
+    atlas_label: _Text
+    """Empty if the label casts no vote."""
+
+
+class AtlasSettings(msgspec.Struct, frozen=True):
+    """What the researcher has chosen. An update plans the same settings with the current catalogs."""
+
+    label_column: _Text
+    site_label_columns: dict[Name, _Text] = {}
+    """Replaces `label_column` for a site. A site with an empty column sends no labels."""
+    label_senders: tuple[Side, ...] = SIDES
+    label_map: tuple[LabelRule, ...] = ()
+    selection: tuple[_Text, ...] = ()
+    """Each is SITE or SITE/DATASET. Without any, every visible dataset is selected."""
+    dropped_datasets: tuple[_Text, ...] = ()
+    """Each is SITE or SITE/DATASET."""
+    dropped_pairs: tuple[str, ...] = ()
+    """Each is a result of `describe_pair`."""
+    links: tuple[tuple[str, str], ...] | None = None
+    accept_conflicting_links: bool = False
+    parameters: Parameters = Parameters()
+
+    def get_label_column(self, site: str, side: Side) -> str:
+        """Return the column that `site` sends for its datasets of `side`, or an empty string."""
+        return self.site_label_columns.get(site, self.label_column) if side in self.label_senders else ""
+
+
+class AtlasHeader(msgspec.Struct, frozen=True, tag="atlas"):
+    """The statement that the researcher signs for each version."""
+
+    researcher: Name
+    name: Name
+    version: Annotated[int, msgspec.Meta(ge=1, le=999_999)]
+    submitted_at: float
+    settings: AtlasSettings
+    datasets: tuple[str, ...]
+    """SITE/DATASET of each dataset that has a run."""
+    run_digests: dict[Name, Digest]
+    """For each site, `compute_run_digest` of its runs."""
+
+
+class AtlasCommand(msgspec.Struct, frozen=True, tag="atlas-command"):
+    """After any command, no site starts a run or requests labels for the version."""
+
+    action: AtlasAction
+    key: AtlasKey
+
+
+class AtlasRun(msgspec.Struct, frozen=True):
+    signed_request: Signed
+    signed_releases: tuple[Signed, ...]
+    """The label transfers: at most one from each side, without a version."""
+
+    @property
+    def run_id(self) -> str:
+        return decode_run_request(self.signed_request.body)[0]
+
+    @property
+    def request(self) -> RunRequest:
+        return decode_run_request(self.signed_request.body)[1]
+
+    def find_incoming_release(self, site: str) -> Signed | None:
+        side = self.request.get_side(site)
+        return next((signed for signed in self.signed_releases if decode_release_request(signed).sender != side), None)
+
+
+class AtlasRecord(Record, frozen=True):
+    signed_header: Signed
+    runs: Annotated[tuple[AtlasRun, ...], msgspec.Meta(max_length=MAX_RUN_COUNT)] = ()
+    """Ordered by run id."""
+    signed_commands: tuple[Signed, ...] = ()
+    """Each body is an `AtlasCommand`."""
+    signed_run_commands: tuple[Signed, ...] = ()
+    """Each body is a `RunCommand`, which the run's sites add to its record."""
+
+    @property
+    def header(self) -> AtlasHeader:
+        return _decode_header(self.signed_header.body)[1]
+
+    @property
+    def key(self) -> str:
+        return _decode_header(self.signed_header.body)[0]
+
+    @property
+    def placement_key(self) -> str:
+        return get_researcher_key(self.header.researcher)
+
+    @property
+    def digest(self) -> str:
+        return compute_digest(msgspec.msgpack.encode(self))
+
+    @property
+    def commands(self) -> list[AtlasCommand]:
+        return [msgspec.msgpack.decode(signed.body, type=AtlasCommand) for signed in self.signed_commands]
+
+    @property
+    def actions(self) -> frozenset[AtlasAction]:
+        return frozenset(command.action for command in self.commands)
+
+    def merge(self, other: Self) -> Self:
+        runs = {run.run_id: run for run in (*other.runs, *self.runs)}
+        return type(self)(
+            self.signed_header,
+            tuple(runs[run_id] for run_id in sorted(runs)),
+            _unite_statements(self.signed_commands, other.signed_commands),
+            _unite_statements(self.signed_run_commands, other.signed_run_commands),
+        )
+
+    def group_run_commands(self) -> dict[str, list[Signed]]:
+        groups = defaultdict[str, list[Signed]](list)
+        for signed in self.signed_run_commands:
+            groups[msgspec.msgpack.decode(signed.body, type=RunCommand).run_id].append(signed)
+        return groups
+
+    def split_parts(self) -> dict[str, "AtlasRecord"]:
+        """Return the part of each site of which this record has all runs."""
+        commands, parts = self.group_run_commands(), {}
+        for site, runs in group_site_runs(self.runs).items():
+            if compute_run_digest(runs) == self.header.run_digests.get(site):
+                run_commands = _unite_statements(*(commands[run.run_id] for run in runs))
+                parts[site] = AtlasRecord(self.signed_header, tuple(runs), self.signed_commands, run_commands)
+        return parts
+
+
+class RunProgress(msgspec.Struct, frozen=True, omit_defaults=True):
+    """What the status of an atlas needs of a run's record."""
+
+    round_count: int = 0
+    state: TerminalState | None = None
+    reason: str | None = None
+    """For a success, its warning."""
+    notice: str | None = None
+    has_labels: bool = False
+    """Whether every label transfer of the atlas's run has been delivered."""
+
+    @property
+    def has_ended(self) -> bool:
+        """A run with a notice sends no further labels."""
+        return self.state is not None and (self.state != "succeeded" or self.has_labels or self.notice is not None)
+
+    def merge(self, other: "RunProgress") -> "RunProgress":
+        decided = self if self.state else other
+        return RunProgress(
+            max(self.round_count, other.round_count),
+            decided.state,
+            decided.reason,
+            max(self.notice or "", other.notice or "", key=len) or None,
+            self.has_labels or other.has_labels,
+        )
+
+
+class AtlasProgress(Record, frozen=True):
+    """A server stores it once the version has ended, so that the status no longer depends on the sites."""
+
+    atlas_key: AtlasKey
+    runs: dict[RunId, RunProgress] = msgspec.field(default_factory=dict)
+
+    @property
+    def key(self) -> str:
+        return self.atlas_key
+
+    @property
+    def placement_key(self) -> str:
+        return get_researcher_key(split_key(self.atlas_key)[0])
+
+    def merge(self, other: Self) -> Self:
+        merged = {run_id: run.merge(other.runs.get(run_id, run)) for run_id, run in self.runs.items()}
+        return type(self)(self.atlas_key, other.runs | merged)
+
+
+def get_run_progress(run: AtlasRun, record: RunRecord) -> RunProgress:
+    """An outcome is final once it is copied, and the RNA site does not learn of its last stage at once."""
+    if record.outcome is None or record.outcome_stage < OutcomeStage.COPIED:
+        return RunProgress(len(record.commits), notice=record.status_notice)
+    state, delivered = record.outcome.state, {delivery.digest for delivery in record.deliveries}
+    has_labels = state == "succeeded" and delivered.issuperset(
+        decode_release_request(signed).bind_version(record).digest for signed in run.signed_releases
+    )
+    return RunProgress(len(record.commits), state, record.outcome.reason, record.status_notice, has_labels)
+
+
+def get_researcher_key(researcher: str) -> str:
+    """Return the key under which all atlases of `researcher` are placed."""
+    return compute_digest(f"atlases/{researcher}".encode())
+
+
+def split_key(key: str) -> tuple[str, str, int]:
+    """Return the researcher, the name and the version of an `AtlasKey`."""
+    researcher, name, version, _ = key.split(".")
+    return researcher, name, int(version)
+
+
+def describe_dataset(request: RunRequest, side: Side) -> str:
+    return f"{request.get_site(side)}/{request.get_dataset_name(side)}"
+
+
+def describe_pair(request: RunRequest) -> str:
+    return " x ".join(describe_dataset(request, side) for side in SIDES)
+
+
+def group_site_runs(runs: Iterable[AtlasRun]) -> dict[str, list[AtlasRun]]:
+    groups = defaultdict[str, list[AtlasRun]](list)
+    for run in runs:
+        for site in run.request.sites:
+            groups[site].append(run)
+    return groups
+
+
+def compute_run_digest(runs: Iterable[AtlasRun]) -> str:
+    """It covers the signed bytes only, so that a further field of `AtlasRun` changes no stored header."""
+    statements = [
+        [(item.body, item.certificate, item.signature) for item in (run.signed_request, *run.signed_releases)]
+        for run in runs
+    ]
+    return compute_digest(msgspec.msgpack.encode(statements))
+
+
+def _unite_statements(*groups: Iterable[Signed]) -> tuple[Signed, ...]:
+    return tuple(sorted(set[Signed]().union(*groups), key=msgspec.structs.astuple))
+
+
+@lru_cache(maxsize=256)
+def _decode_header(body: bytes) -> tuple[str, AtlasHeader]:
+    header = msgspec.msgpack.decode(body, type=AtlasHeader)
+    return f"{header.researcher}.{header.name}.{header.version:06}.{compute_digest(body)[:16]}", header

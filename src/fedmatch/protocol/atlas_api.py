@@ -1,0 +1,84 @@
+"""The researcher's requests about atlases, and their replies. A researcher reaches only their own atlases."""
+
+from typing import Annotated, Literal
+
+import msgspec
+
+from fedmatch.protocol.atlas import AtlasKey, AtlasRecord
+from fedmatch.protocol.messages import Message
+from fedmatch.protocol.records import Name, TerminalState
+
+ATLAS_PATH = "/v1/atlas"
+MAX_ATLAS_REQUEST_BYTES = 64 << 20
+
+AtlasState = Literal["running", "paused", "succeeded", "failed", "cancelled", "removed"]
+
+
+class StoreAtlas(Message, frozen=True):
+    """The reply lists the sites that have stored their parts of the last of `records`."""
+
+    records: Annotated[tuple[AtlasRecord, ...], msgspec.Meta(min_length=1)]
+
+
+class GetAtlases(Message, frozen=True):
+    """The reply is a list of `AtlasView`."""
+
+    name: Name | None = None
+    """None for all atlases."""
+
+
+class GetAtlasRecord(Message, frozen=True):
+    """The reply is a list with the record, which is empty if the server lacks it."""
+
+    key: AtlasKey
+
+
+class AtlasRunStatus(msgspec.Struct, frozen=True):
+    run_id: str
+    pair: str
+    """PROTEIN_SITE/DATASET x RNA_SITE/DATASET."""
+    state: Literal["queued", "running", "transferring", "paused"] | TerminalState
+    """`succeeded` includes the label transfers."""
+    rounds: int
+    reason: str | None = None
+    warning: str | None = None
+    notice: str | None = None
+
+    @property
+    def is_terminal(self) -> bool:
+        return self.state in ("succeeded", "failed", "refused", "cancelled")
+
+
+class AtlasStatus(msgspec.Struct, frozen=True):
+    """The status of the newest version of an atlas."""
+
+    name: str
+    version: int
+    state: AtlasState
+    researcher: str
+    submitted_at: float
+    datasets: tuple[str, ...]
+    dropped: tuple[str, ...]
+    """The sites, datasets and pairs that the researcher has dropped."""
+    waiting_for: tuple[str, ...]
+    """The absent sites of the unfinished runs."""
+    runs: tuple[AtlasRunStatus, ...]
+
+    @property
+    def is_terminal(self) -> bool:
+        return self.state not in ("running", "paused")
+
+    @property
+    def succeeded_run_count(self) -> int:
+        return sum(run.state == "succeeded" for run in self.runs)
+
+
+class AtlasView(msgspec.Struct, frozen=True):
+    """What one server knows of an atlas."""
+
+    keys: tuple[AtlasKey, ...]
+    """The versions that have not been removed, and the newest one, in ascending order."""
+    status: AtlasStatus
+
+
+AtlasRequest = StoreAtlas | GetAtlases | GetAtlasRecord

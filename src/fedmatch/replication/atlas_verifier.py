@@ -1,0 +1,26 @@
+"""Verifies that everything in a received atlas record is its researcher's."""
+
+from fedmatch.pki.identity import Identity
+from fedmatch.pki.signatures import SignatureError
+from fedmatch.protocol.atlas import AtlasRecord
+from fedmatch.replication.verifier import RecordVerifier
+
+
+def verify_atlas(verifier: RecordVerifier, record: AtlasRecord, site: str | None = None) -> None:
+    """Raise `SignatureError` unless `record` is valid and, if `site` is given, exactly that site's part.
+
+    The header's digests cover the runs. A site verifies their own signatures when it starts them or sends labels.
+    """
+    header, parts = record.header, record.split_parts()
+    researcher = Identity(header.researcher, "researcher")
+    statements = (record.signed_header, *record.signed_commands, *record.signed_run_commands)
+    if any(verifier.verify_signed(signed) != researcher for signed in statements):
+        raise SignatureError(f"only {researcher} can submit or change atlas {header.name}")
+    if any(command.key != record.key for command in record.commands):
+        raise SignatureError(f"the record of atlas {header.name} has a command of another version")
+    if any(run.request.researcher != header.researcher for run in record.runs):
+        raise SignatureError(f"atlas {header.name} has a run of another researcher")
+    if any(parts.keys().isdisjoint(run.request.sites) for run in record.runs):
+        raise SignatureError(f"the runs of atlas {header.name} differ from those that its header lists")
+    if site is not None and parts.get(site) != record:
+        raise SignatureError(f"the record is not the part of site {site} in atlas {header.name}")

@@ -1,0 +1,86 @@
+"""The endpoint of the researcher's requests about atlases."""
+
+import asyncio
+from functools import reduce
+
+import msgspec
+from aiohttp import web
+
+from fedmatch.errors import InputError
+from fedmatch.protocol import atlas_api
+from fedmatch.protocol.atlas import AtlasProgress, AtlasRecord, split_key
+from fedmatch.replication.atlas_verifier import verify_atlas
+from fedmatch.replication.verifier import RecordVerifier
+from fedmatch.server.atlases.exchange import PartExchanger
+from fedmatch.server.atlases.status import get_atlas_status
+from fedmatch.server.atlases.table import AtlasTable
+from fedmatch.server.responses import create_response
+from fedmatch.server.scheduler import Scheduler
+from fedmatch.server.status import get_run_status
+from fedmatch.server.waits import SITE_REPLY_SECONDS, wait_until
+from fedmatch.transport.endpoints import get_request_identity, read_body
+
+_DECODER = msgspec.msgpack.Decoder(atlas_api.AtlasRequest)
+_WRITE_SECONDS = 10.0
+
+
+class AtlasApi:
+    def __init__(self, scheduler: Scheduler, verifier: RecordVerifier) -> None:
+        self._scheduler, self._verifier = scheduler, verifier
+        self._table = AtlasTable(scheduler)
+        self.exchanger = PartExchanger(scheduler, verifier, self._table)
+
+    async def handle_request(self, request: web.Request) -> web.Response:
+        researcher = get_request_identity(request, "researcher").name
+        body = await read_body(request.clone(client_max_size=atlas_api.MAX_ATLAS_REQUEST_BYTES))
+        response = await create_response(lambda: self._dispatch_request(researcher, _DECODER.decode(body)))
+        get_request_identity(request, "researcher")  # A site may have reported a revocation while the request waited.
+        return response
+
+    async def _dispatch_request(self, researcher: str, request: atlas_api.AtlasRequest) -> object:
+        await wait_until(self._scheduler.sites.is_wait_over)
+        await self.exchanger.exchange_parts(SITE_REPLY_SECONDS)
+        match request:
+            case atlas_api.StoreAtlas():
+                return await self._store_records(researcher, request.records)
+            case atlas_api.GetAtlasRecord():
+                is_known = split_key(request.key)[0] == researcher and request.key in self._table.entries
+                return [(await self._table.read_atlas(request.key)).record] if is_known else []
+            case atlas_api.GetAtlases():
+                groups = self._table.group_keys(researcher)
+                return await asyncio.gather(
+                    *(self._create_view(keys) for name, keys in groups.items() if request.name in (None, name))
+                )
+
+    async def _store_records(self, researcher: str, records: tuple[AtlasRecord, ...]) -> set[str]:
+        for record in records:
+            if record.header.researcher != researcher:
+                raise InputError(f"the atlas names researcher {record.header.researcher}, but {researcher} sent it")
+            await asyncio.to_thread(verify_atlas, self._verifier, record)
+        await self._table.store_records(records)
+        await self.exchanger.exchange_parts(_WRITE_SECONDS)
+        return self.exchanger.list_acknowledging_sites(records[-1].key)
+
+    def _list_run_delays(self, record: AtlasRecord) -> dict[str, str]:
+        """Return the cause of each paused run that this server holds."""
+        runs = filter(None, (self._scheduler.runs.active.get(run.run_id) for run in record.runs))
+        statuses = (get_run_status(run.record, self._scheduler) for run in runs)
+        return {status.run_id: status.reason for status in statuses if status.state == "paused" and status.reason}
+
+    async def _create_view(self, keys: list[str]) -> atlas_api.AtlasView:
+        *earlier_keys, key = keys
+        earlier_keys = [earlier for earlier in earlier_keys if not self._table.entries[earlier].is_removed]
+        record, parts = await self._table.read_atlas(key)
+        sites = () if "remove" in record.actions else parts.keys()
+        reports, absences = await self.exchanger.collect_reports(key, sites, SITE_REPLY_SECONDS)
+        site_progress, delays = [], self._list_run_delays(record)
+        for site, report in reports.items():
+            run_ids = {run.run_id for run in parts[site].runs}  # A site speaks only for its own runs.
+            site_progress.append(AtlasProgress(key, {k: v for k, v in report.progress.runs.items() if k in run_ids}))
+            delays |= {run_id: delay for run_id, delay in report.delays.items() if run_id in run_ids}
+        stored = await self._table.read_progress(key)
+        progress = await asyncio.to_thread(reduce, AtlasProgress.merge, site_progress, stored)
+        status = get_atlas_status(record, progress, absences, delays, record.header.run_digests.keys() - parts.keys())
+        if status.is_terminal and progress != stored:
+            await self._table.store_progress(progress)
+        return atlas_api.AtlasView((*earlier_keys, key), status)

@@ -1,0 +1,179 @@
+"""Computes a site's consensus of an atlas from its runs. The site's part is complete if each run has its labels."""
+
+import re
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+import anndata
+import msgspec
+import pandas as pd
+
+from fedmatch.atlas.agreement import PartnerLabels, compare_partners
+from fedmatch.atlas.consensus import VoteCounter
+from fedmatch.atlas.label_map import map_labels
+from fedmatch.errors import InputError, NotFoundError, UnavailableError
+from fedmatch.pki.identity import NAME_PATTERN
+from fedmatch.pki.signatures import read_identity
+from fedmatch.protocol.atlas import AtlasRecord, AtlasRun, describe_dataset, describe_pair
+from fedmatch.protocol.releases import decode_release_request
+from fedmatch.protocol.spec import PARTNER_SIDES
+from fedmatch.protocol.text import escape_text
+from fedmatch.releases.interfaces import Tile
+from fedmatch.results.export import build_anndata
+from fedmatch.site.export import export_fields, open_fields
+from fedmatch.site.storage.atlases import list_atlas_parts
+from fedmatch.site.storage.layout import SiteLayout, load_readable_layout
+from fedmatch.site.storage.records import read_site_record
+
+
+def _find_part(layout: SiteLayout, name: str, version: int | None) -> AtlasRecord:
+    if not (match := re.fullmatch(f"(?:({NAME_PATTERN})/)?({NAME_PATTERN})", name)):
+        raise InputError(f"an atlas is given as NAME or RESEARCHER/NAME, got {name!r}")
+    if not (parts := list_atlas_parts(layout, f"{match[1] or '*'}.{match[2]}.??????.{'?' * 16}")):
+        layout.check_disks_are_readable()
+        raise NotFoundError(f"atlas {name} is unknown at this site, or removed; `fedmatch site atlases` lists all")
+    if len(names := sorted({f"{part.header.researcher}/{part.header.name}" for part in parts})) > 1:
+        raise InputError(f"several researchers have an atlas {name}; choose one of: {', '.join(names)}")
+    if not (chosen := [part for part in parts if version in (None, part.header.version)]):
+        versions = ", ".join(str(part.header.version) for part in parts)
+        raise NotFoundError(f"this site has no version {version} of atlas {name}; it has: {versions}")
+    return chosen[-1]
+
+
+def _select_runs(atlas: AtlasRecord, site: str, dataset: str | None) -> list[AtlasRun]:
+    """Return the runs from which the site's `dataset` gets labels, in the order of their partners."""
+    groups: dict[str, list[AtlasRun]] = {}
+    for run in sorted(atlas.runs, key=lambda run: describe_pair(run.request)):
+        groups.setdefault(run.request.get_dataset_name(run.request.get_side(site)), []).append(run)
+    name = dataset or (next(iter(groups)) if len(groups) == 1 else "")
+    if name not in groups:
+        raise InputError(f"choose one of this site's datasets in the atlas with --dataset: {', '.join(sorted(groups))}")
+    if not (runs := [run for run in groups[name] if run.find_incoming_release(site)]):
+        raise InputError(f"in atlas {atlas.header.name}, no partner of dataset {name} sends labels")
+    return runs
+
+
+def _check_run_is_complete(layout: SiteLayout, atlas: AtlasRecord, site: str, run: AtlasRun) -> None:
+    header, record = atlas.header, read_site_record(layout, run.run_id)
+    signed_release = run.find_incoming_release(site)
+    subject = f"version {header.version} of atlas {header.name} is incomplete at this site: run {run.run_id}"
+    subject += f" ({describe_pair(run.request)})"
+    remedy = f"researcher {header.researcher} can repeat or drop it with `fedmatch atlas update`"
+    if record is not None and (record.tombstone or layout.is_run_removed(run.run_id)):
+        raise InputError(f"{subject} has been removed; {remedy}")
+    if record is not None and record.has_result and signed_release is not None:
+        digest = decode_release_request(signed_release).bind_version(record).digest
+        if any(delivery.digest == digest for delivery in record.deliveries):
+            return
+    if record is not None and record.outcome and record.outcome.state != "succeeded":
+        raise InputError(f"{subject} is {record.outcome.state} ({record.outcome.reason}); {remedy}")
+    if record is not None and record.notice_text:
+        raise InputError(f"{subject} has no labels, and {record.notice_text}; {remedy}")
+    if atlas.actions:
+        raise InputError(f"{subject} has no labels, and the version has been cancelled or superseded")
+    raise UnavailableError(
+        f"{subject} has not {'delivered its labels' if record and record.has_result else 'ended'} yet"
+    )
+
+
+class AtlasFields:
+    """The fields of docs/atlas.md, in input order. It opens one run at a time."""
+
+    prefix = "atlas"
+    embedding = None
+
+    def __init__(self, directory: Path, atlas: AtlasRecord, dataset: str | None) -> None:
+        layout, site, header = load_readable_layout(directory), read_identity(directory).name, atlas.header
+        runs = _select_runs(atlas, site, dataset)
+        for run in runs:
+            _check_run_is_complete(layout, atlas, site, run)
+        self.imputed_names: list[str] = []
+        self._votes: VoteCounter | None = None
+        self._versions: dict[str, str] = {}
+        self._samples: dict[str, PartnerLabels] = {}
+        self._omitted_labels: dict[str, list[str]] = {}
+        self._messages: dict[str, list[str]] = {"warning": [], "notice": []}
+        for run in runs:
+            self._add_run(directory, atlas, site, run)
+        assert self._votes is not None
+        consensus = self._votes.compute_consensus()
+        labels = pd.Categorical.from_codes(consensus.codes, consensus.names)
+        self.columns: dict[str, Any] = {"atlas_label": labels, "atlas_label_score": consensus.scores}
+        if "supersede" in atlas.actions:
+            self._messages["notice"].append(f"researcher {header.researcher} has replaced this version of the atlas")
+        self.description = self._describe_atlas(atlas)
+        self.warning: str | None = self.description.get("warning")
+
+    def _add_run(self, directory: Path, atlas: AtlasRecord, site: str, run: AtlasRun) -> None:
+        settings, request = atlas.header.settings, run.request
+        partner, partner_side = request.get_partner(site), PARTNER_SIDES[request.get_side(site)]
+        partner_dataset = describe_dataset(request, partner_side)
+        with open_fields(directory, run.run_id, accept_lost_releases=True) as fields:
+            if (labels := fields.get_labels(settings.get_label_column(partner, partner_side))) is None:
+                raise UnavailableError(
+                    f"both copies of the labels of run {run.run_id} are lost or outdated; `fedmatch site serve` "
+                    "requests those of an atlas's newest version again when it starts"
+                )
+            if self._votes is None:
+                self._votes = VoteCounter(len(fields.cell_names))
+                self.cell_names, self.coordinates = fields.cell_names, fields.coordinates
+            elif len(fields.cell_names) != len(self.cell_names):
+                raise UnavailableError("a donor was withdrawn during the export; repeat it")
+            names, self._omitted_labels[partner_dataset] = map_labels(settings.label_map, partner, labels.names)
+            self._votes.add_partner(*(votes := PartnerLabels(names, labels.codes, fields.columns["match_score"])))
+            self._samples[partner_dataset] = votes.sample_cells()
+            self._versions[partner_dataset] = fields.description["version"]
+            for key, messages in self._messages.items():
+                messages += [f"with {partner_dataset}: {text}" for text in [fields.description.get(key)] if text]
+
+    def _describe_atlas(self, atlas: AtlasRecord) -> dict[str, Any]:
+        """It has no run id and no time, so that equal inputs give equal files. Tables are JSON, as `spec` is."""
+        header, settings = atlas.header, atlas.header.settings
+        omitted = {partner: labels for partner, labels in self._omitted_labels.items() if labels}
+        agreements = dict(zip(self._samples, compare_partners(list(self._samples.values())), strict=True))
+        tables = {
+            "partners": self._versions,
+            "agreement": {partner: agreement.share for partner, agreement in agreements.items()},
+            "dropped": settings.dropped_datasets + settings.dropped_pairs,
+            "unmapped_labels": omitted,
+        }
+        description: dict[str, Any] = {"name": header.name, "researcher": header.researcher, "version": header.version}
+        description |= {key: msgspec.json.encode(table).decode() for key, table in tables.items()}
+        self._messages["label_warning"] = [
+            f"the label map omits these labels of {partner}, which keep their names: {', '.join(map(repr, labels))}"
+            for partner, labels in omitted.items()
+        ] + [
+            f"{partner} appears to swap the labels {first!r} and {second!r}, compared with the other partners"
+            for partner, agreement in agreements.items()
+            for first, second in agreement.swapped_labels
+        ]
+        return description | {key: escape_text("; ".join(texts)) for key, texts in self._messages.items() if texts}
+
+    def generate_imputed_tiles(self) -> Iterator[Tile]:
+        return iter(())
+
+
+@contextmanager
+def _open_atlas(directory: Path, name: str, version: int | None, dataset: str | None) -> Iterator[AtlasFields]:
+    yield AtlasFields(directory, _find_part(load_readable_layout(directory), name, version), dataset)
+
+
+def load_atlas(directory: Path, name: str, version: int | None = None, dataset: str | None = None) -> anndata.AnnData:
+    """Return the consensus of the site in `directory`. `name` may start with RESEARCHER/."""
+    with _open_atlas(directory, name, version, dataset) as fields:
+        return build_anndata(fields)
+
+
+def export_atlas(
+    directory: Path,
+    name: str,
+    output_path: Path,
+    version: int | None = None,
+    dataset: str | None = None,
+    *,
+    force: bool = False,
+) -> list[str]:
+    """Write the result of `load_atlas` as `export_result` does, and return its warnings."""
+    return export_fields(directory, _open_atlas(directory, name, version, dataset), output_path, force)

@@ -1,0 +1,76 @@
+"""What a site's steward sees of the atlases: each one's progress here, and what it needs of the policy."""
+
+from contextlib import closing
+
+import msgspec
+
+from fedmatch.errors import PolicyError
+from fedmatch.pki.signatures import read_identity
+from fedmatch.protocol.atlas import AtlasRecord, AtlasRun, RunProgress, get_run_progress
+from fedmatch.site.governance.policy import Policy, is_allowed, load_policy
+from fedmatch.site.storage.atlases import list_atlas_parts
+from fedmatch.site.storage.layout import SiteLayout
+from fedmatch.site.storage.records import SiteLedger
+
+
+class AtlasSummary(msgspec.Struct, frozen=True):
+    name: str
+    researcher: str
+    version: int
+    state: str
+    """Of this site's runs: complete, pending, failed or cancelled, or superseded by a version without this site."""
+    run_count: int
+    complete_run_count: int
+    missing_policy_entries: dict[str, dict[str, list[str]]]
+    """By dataset and key of policy.toml, the names that the incomplete runs need and the policy does not allow."""
+
+
+def _list_missing_entries(policy: Policy, site: str, atlas: AtlasRecord, run: AtlasRun) -> dict[str, list[str]]:
+    request = run.request
+    dataset = request.get_dataset_name(side := request.get_side(site))
+    rules, column = policy.get_rules(dataset), atlas.header.settings.get_label_column(site, side)
+    needs = {
+        "datasets": (policy.datasets, dataset),
+        "researchers": (rules.researchers, request.researcher),
+        "partners": (rules.partners, request.get_partner(site)),
+        "released_labels": (rules.released_labels, column),
+    }
+    missing = {key: [name] for key, (allowed, name) in needs.items() if name and not is_allowed(allowed, name)}
+    return missing | {"linkable_features": rules.list_forbidden_features(request, site)}
+
+
+def _get_state(atlas: AtlasRecord, progress: list[RunProgress]) -> str:
+    if "supersede" in atlas.actions:
+        return "superseded"
+    if all(run.has_labels for run in progress):
+        return "complete"
+    if "cancel" in atlas.actions:
+        return "cancelled"
+    return "failed" if all(run.has_ended for run in progress) else "pending"
+
+
+def _summarize_part(atlas: AtlasRecord, site: str, policy: Policy, ledger: SiteLedger) -> AtlasSummary:
+    progress, missing = list[RunProgress](), dict[str, dict[str, list[str]]]()
+    for run in atlas.runs:
+        record = ledger.read_merged_record(run.run_id)
+        progress.append(get_run_progress(run, record) if record else RunProgress())
+        if progress[-1].has_labels or atlas.actions:
+            continue
+        for key, names in _list_missing_entries(policy, site, atlas, run).items():
+            if names:
+                entries = missing.setdefault(run.request.get_dataset_name(run.request.get_side(site)), {})
+                entries[key] = sorted({*entries.get(key, ()), *names})
+    header, counts = atlas.header, (len(progress), sum(run.has_labels for run in progress))
+    return AtlasSummary(header.name, header.researcher, header.version, _get_state(atlas, progress), *counts, missing)
+
+
+def summarize_atlases(layout: SiteLayout) -> list[AtlasSummary]:
+    """Return the newest version of each atlas that this site holds."""
+    try:
+        policy = load_policy(layout.policy_path)
+    except PolicyError:  # It then allows nothing.
+        policy = Policy()
+    newest = {(part.header.researcher, part.header.name): part for part in list_atlas_parts(layout)}
+    site = read_identity(layout.directory).name
+    with closing(SiteLedger(layout, is_owner=False)) as ledger:
+        return [_summarize_part(part, site, policy, ledger) for part in newest.values()]
