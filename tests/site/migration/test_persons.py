@@ -114,7 +114,9 @@ def test_request_of_a_killed_withdrawal_blocks_the_site_until_the_migration_comp
 @pytest.mark.parametrize("name", ["cohort", "subset", "panel"])
 def test_repeated_import_omits_a_donor_of_an_old_withdrawal(tmp_path, name):
     expected = read_prepared_names(layout := extract_site(tmp_path, "withdrawn"))
-    assert set(read_stored_names(layout, prepare_again(layout, name))) == expected[name]
+    digest, registration = find_registration(layout, name).info.digest, prepare_again(layout, name)
+    assert set(read_stored_names(layout, registration)) == expected[name]
+    assert (registration.info.digest == digest) == (name != "panel")  # Its pseudonyms now have the keys of "cohort".
     assert read_prepared_names(layout) == expected
 
 

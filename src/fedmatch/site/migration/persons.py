@@ -133,7 +133,11 @@ def attribute_versions(
         (item.dataset_name, item.digest): item
         for item in _list_new_attributions(layout, stored, versions, named_values)
     }
-    ordered_keys = [key for key in map(_get_key, versions) if key in attributions]
+    # The first id of a person keys their noise, so it should be the one that has keyed it for longest.
+    times = {item.info.name: item.first_registered_at for item in reversed(versions)}
+    ordered_keys = sorted(
+        (key for key in map(_get_key, versions) if key in attributions), key=lambda key: times[key[0]]
+    )
 
     def create_entry() -> RegistryEntry:
         return RegistryEntry(stored.next_serial_number, attributions=tuple(map(attributions.__getitem__, ordered_keys)))
