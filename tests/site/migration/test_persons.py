@@ -2,12 +2,16 @@
 
 import json
 import shutil
+import zlib
 
 import anndata
+import msgspec
+import numpy as np
 import pandas as pd
 import pytest
 from msgspec.structs import replace
 
+from fedmatch.arrays import encode_arrays
 from fedmatch.cli.donors import clear_dataset
 from fedmatch.errors import InputError, UnavailableError
 from fedmatch.protocol.restrictions import WithdrawalKey
@@ -20,7 +24,9 @@ from fedmatch.site.governance.erasure import complete_erasures
 from fedmatch.site.governance.withdrawal import repeat_withdrawals
 from fedmatch.site.migration.blocks import describe_block
 from fedmatch.site.migration.steps import load_migrated_layout, migrate_site
+from fedmatch.site.migration.tokens import compute_old_token
 from fedmatch.site.storage.catalog import find_registration
+from fedmatch.site.storage.datasets import open_dataset
 from fedmatch.site.storage.layout import load_layout
 from tests.archives.archive import extract_archive, extract_site
 from tests.site.migration.old_sites import list_blocked_names, read_prepared_names, read_stored_names, withdraw_donor
@@ -181,3 +187,24 @@ def test_version_without_known_donors_is_blocked_by_a_withdrawal_until_its_sourc
     assert list(load_result(layout.directory, run_id).obs_names) == list(
         cells.obs_names[cells.obs["donor"] != "donor-2"]
     )
+
+
+def test_earlier_withdrawal_gives_a_dataset_of_version_1_its_donors_without_the_source(archive):
+    layout = remove_servers(load_layout(archive.get_node_directory("rna")))
+    dataset = open_dataset(layout, find_registration(layout, "cells").info.digest)
+    donors = anndata.read_h5ad(archive.directory / "sources" / "rna.h5ad").obs["donor"]
+    tokens = [compute_old_token(dataset.secret, value) for value in donors.cat.categories]
+    arrays = {
+        "rows": np.flatnonzero(donors == "donor-1").astype(np.int32),
+        "row_donors": donors.cat.codes.to_numpy(np.int32),
+        "cell_hashes": np.zeros(0, np.int64),
+    }
+    fields = {"donor": "donor-1", "aliases": [], "dataset_name": "cells", "digest": dataset.digest, "token": tokens[0]}
+    fields |= {"compressed_arrays": zlib.compress(encode_arrays(arrays)), "donor_tokens": tokens}
+    content = msgspec.json.encode(fields | {"time": "2027-01-01T00:00:00Z"})  # As release 0.3.0 wrote it.
+    (layout.directory / "withdrawals").mkdir()
+    (layout.directory / "withdrawals" / compute_digest(content)).write_bytes(content)
+    shutil.rmtree(archive.directory / "sources")
+    withdraw_donor(layout, "cells", "donor-2")
+    withdraw_donor(layout, "cells", "donor-3")
+    assert read_prepared_names(layout)["cells"] == set(donors.index[~donors.isin(["donor-1", "donor-2", "donor-3"])])

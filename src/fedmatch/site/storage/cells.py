@@ -73,8 +73,8 @@ def open_cells(layout: SiteLayout, name: str, manifest: Manifest) -> "StoredCell
 def get_manifest(version: Registration) -> Manifest:
     if version.manifest is None:
         raise InputError(
-            f"an earlier release prepared dataset {version.info.name}, and its source {version.source} could not be "
-            "imported since; repeat `fedmatch site prepare` with that source"
+            f"an earlier release prepared dataset {version.info.name}, and its source {version.source} has not been "
+            "imported since; start the site with that source in place, or repeat `fedmatch site prepare`"
         )
     return version.manifest
 
