@@ -67,7 +67,7 @@ With the first method, the best votes gained 0.01. The present one already choos
 15 nearest cells gain on both measures: 0.002 to 0.006 in accuracy over three seeds, and with seed 0 it loses on three datasets
 of nine. That does not pay for a neighbour search over millions of cells in every export, so a cell keeps its pair's
 label. The neighbourhood does tell which labels are wrong, so its share replaces the sender's in `match_label_score`. The
-variant chosen for that needs no embedding and only integer counts.
+variant chosen for that needs no embedding and only integer counts. Release 0.5.0 [replaces it](label-scores.md) for new releases.
 
 ## Filters
 

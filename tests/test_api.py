@@ -81,6 +81,18 @@ def test_every_field_equals_the_commands(directory, objects, tmp_path):
         assert protein.obs[name].value_counts().min() > 0
 
 
+def test_function_and_command_warn_of_a_withheld_gene(directory, objects, tmp_path):
+    protein, rna = objects
+    rna.X = rna.X.multiply(rna.var_names != (gene := rna.var_names[-1])).tocsr()
+    rna.write_h5ad(tmp_path / "input.h5ad")
+    with pytest.warns(UserWarning, match=f"These are NaN, because .*: {gene}") as caught:
+        fedmatch.match(protein, rna, impute_genes=gene)
+    assert protein.obsm["match_imputed"][gene].isna().all()
+    assert protein.uns["match"]["imputed_genes"]["status"].to_dict() == {gene: "withheld"}
+    paths = ("--protein", directory / "protein.h5ad", "--rna", tmp_path / "input.h5ad", "--output", tmp_path / "output")
+    assert str(caught[-1].message) in run_command("match", *paths, "--impute-genes", gene).stderr
+
+
 def test_cell_metadata_gives_donors_and_labels_to_the_command_and_the_function(directory, objects, tmp_path):
     protein, rna = objects
     table = rna.obs[["donor", "rna_type"]].set_axis(["person", "state"], axis=1)

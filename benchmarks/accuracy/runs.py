@@ -2,7 +2,7 @@
 
 import time
 import zlib
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import numpy as np
 import pandas as pd
@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from benchmarks.accuracy.datasets import REAL_DATASETS, get_lineages
 from benchmarks.accuracy.inputs import Input, InputCache, PreparedInput, Subset
+from benchmarks.accuracy.label_scores import rank_labels
 from benchmarks.accuracy.metrics import SiteOutcome, compute_foscttm, score_labels, score_lineages
 from fedmatch.arrays import Array, Arrays
 from fedmatch.datasets.prepared import PreparedDataset
@@ -40,6 +41,8 @@ class Run:
     has_shuffled_links: bool = False
     protein_filter: Subset | None = None
     rna_filter: Subset | None = None
+    ranks_labels: bool = field(default=False, repr=False)
+    """Whether to measure `match_label_score` too. The representation seeds the draw of the links."""
 
     def get_input(self, side: Side) -> Input:
         return self.protein if side == "protein" else self.rna
@@ -130,5 +133,7 @@ def execute_run(run: Run, cache: InputCache) -> dict[str, object]:
         metrics = score_lineages(own, partner) | {"local_cells": 1 - dataset.shared_cell_count / dataset.cell_count}
         if source not in REAL_DATASETS or side in REAL_DATASETS[source].scored_sides:
             metrics |= score_labels(own, partner, exempt_labels)
+            if run.ranks_labels:
+                metrics |= rank_labels(inputs[side], results[side], inputs[PARTNER_SIDES[side]], partner.pair_metacells)
         record |= {f"{side}_{name}": value for name, value in metrics.items()}
     return record | {"foscttm": compute_foscttm(*embeddings)}

@@ -56,7 +56,7 @@ def measure_designs(directory, donor_count, seed):
         metacells = np.full(len(cells), -1)
         metacells[is_included] = dataset.find_contributing_metacells()
         with open_source(path, "rna") as source:
-            return dataset, pool_features(dataset, source, genes), metacells
+            return dataset, pool_features(dataset, source, genes).values, metacells
 
     old, old_values, old_metacells = prepare_cells(donors >= 0)
     sizes = cells.X @ old.size_weights

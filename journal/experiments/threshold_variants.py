@@ -46,7 +46,7 @@ def print_component_regression(directory):
     dataset = prepare_cells(directory, create_rna_cells(53)[:, :138])
     indices = np.array([dataset.feature_names.index(gene) for gene in GENES])
     with open_source(dataset.source_path, "rna") as source:
-        plain = pool_features(replace(dataset, metacell_clusters=None), source, indices).T
+        plain = pool_features(replace(dataset, metacell_clusters=None), source, indices).values.T
     noisy = get_shared_means(dataset).T
     design = np.column_stack([dataset.metacell_components[: len(noisy)], np.ones(len(noisy))])
     residuals = noisy - design @ np.linalg.lstsq(design, noisy, rcond=None)[0]

@@ -29,6 +29,7 @@ from fedmatch.results.annotate import (
     read_export,
     select_table,
 )
+from fedmatch.results.fields import SITE_WARNING_KEYS
 from fedmatch.site.atlas_export import load_atlas
 from fedmatch.site.export import WARNING_KEYS, load_result
 from fedmatch.storage.temporary import create_temporary_directory
@@ -104,7 +105,8 @@ def match(
         Columns of ``obs``. Each is sent from every object that has it to the other one; the last one that an object
         receives becomes its ``obs["match_label"]``.
     impute_genes : str or iterable of str
-        Up to 100 genes, for ``protein.obsm["match_imputed"]``.
+        Up to 100 genes, for ``protein.obsm["match_imputed"]``. ``protein.uns["match"]["imputed_genes"]`` says which
+        of them are usable, and a warning names the others.
     missing_label : str, optional
         The label of cells that receive none. By default it is NaN, which squidpy's graph functions reject.
     protein_lineages, rna_lineages : str or iterable of str, optional
@@ -232,7 +234,7 @@ def match(
             raise (RunError if isinstance(error, RunError) else InputError)(message) from None
     if summary.warning:
         warnings.warn(summary.warning, stacklevel=2)
-    for warning in filter(None, (results[side].uns["match"].get("filter_warning") for side in SIDES)):
+    for warning in filter(None, (results[side].uns["match"].get(key) for side in SIDES for key in SITE_WARNING_KEYS)):
         warnings.warn(warning, stacklevel=2)
     for side in SIDES:
         copy_fields(results.pop(side), objects[side], missing_label)
@@ -251,7 +253,7 @@ def annotate(
     """Add a stored result of a run or of an atlas to `data` in place, by cell name.
 
     The fields of an earlier result are replaced; an existing ``obsm["spatial"]`` is kept. A result whose quality check
-    was inconclusive causes a warning.
+    was inconclusive causes a warning, and so do imputed genes that are not usable.
 
     Parameters
     ----------

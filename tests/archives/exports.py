@@ -14,4 +14,7 @@ def assert_same_export(actual, expected):
             assert actual.obsm[name].columns.tolist() == values.columns.tolist()
         np.testing.assert_array_equal(np.asarray(actual.obsm[name]), np.asarray(values), strict=True)
     for name, value in expected.uns["match"].items():
-        np.testing.assert_array_equal(actual.uns["match"][name], value)
+        if isinstance(value, pd.DataFrame):
+            assert actual.uns["match"][name].to_json() == value.to_json()
+        else:
+            np.testing.assert_array_equal(actual.uns["match"][name], value)

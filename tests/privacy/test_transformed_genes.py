@@ -6,10 +6,10 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
+from fedmatch.datasets.floors import MAX_SHIFTED_BACKGROUND
 from fedmatch.datasets.preparation.pooling import pool_features
 from fedmatch.datasets.sources.formats import open_source
 from fedmatch.errors import InputError
-from fedmatch.releases.genes import get_stored_means
 from tests.datasets.preparation.fixtures import generate_counts, get_members, prepare_file, write_matrix
 
 CELL_COUNT, GENE_COUNT, DONOR_COUNT = 3000, 300, 8
@@ -59,7 +59,7 @@ def prepare_case(tmp_path_factory):
         options = {"donor_column": "donor", "min_metacell_donors": 3, "is_uncorrected": True}
         dataset = prepare_file(path, "rna", value_scale=value_scale, **options)
         with open_source(path, "rna") as source:
-            means = pool_features(dataset, source, np.arange(GENE_COUNT)[::-1])[::-1]
+            means = pool_features(dataset, source, np.arange(GENE_COUNT)[::-1]).values[::-1]
         members = get_members(dataset)[: dataset.shared_metacell_count]
         types = np.array([np.bincount(TYPES[rows]).argmax() for rows in members])
         return SimpleNamespace(dataset=dataset, means=means, types=types, sizes=list(map(len, members)))
@@ -94,11 +94,13 @@ def test_shared_gene_is_released_without_the_type_in_which_one_donor_has_it(prep
 
 
 @pytest.mark.parametrize("name", TRANSFORMATIONS)
-def test_stored_means_give_no_second_value(prepare_case, name):
-    case = prepare_case(name)
-    for index, gene in enumerate(case.dataset.linkable_features):
-        stored = get_stored_means(case.dataset, [gene])
-        assert stored is None or np.array_equal(stored[0], case.means[index])
+def test_linked_means_give_no_second_value(prepare_case, name):
+    """A release differs from a link only in a gene whose background is not 0: by its deficits or its centre."""
+    dataset = (case := prepare_case(name)).dataset
+    for index, linked in enumerate(dataset.linkable_values[:, : dataset.shared_metacell_count]):
+        background = dataset.feature_backgrounds[index]
+        may_differ = background != 0 and (background < MAX_SHIFTED_BACKGROUND or background in linked)
+        assert may_differ or np.array_equal(linked, case.means[index])
 
 
 @pytest.mark.parametrize("name", [*SHIFTS, "corrected and clipped"])

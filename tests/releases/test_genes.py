@@ -1,15 +1,20 @@
 """Released genes of rare types and small datasets, and the names of their columns."""
 
+from types import SimpleNamespace
+
 import anndata
 import h5py
 import numpy as np
 import pytest
 
-from fedmatch.arrays import decode_arrays
+from fedmatch.arrays import decode_arrays, encode_arrays
+from fedmatch.datasets.floors import PooledFeatures
 from fedmatch.datasets.options import PrepareOptions
-from fedmatch.protocol.releases import ReleaseRequest
+from fedmatch.protocol.instructions import RejectionError
+from fedmatch.protocol.releases import ReleaseContent, ReleaseRequest
 from fedmatch.releases.genes import apply_releases, compute_release
 from fedmatch.releases.interfaces import ReceivedRelease, ReleasedFields, ReleaseError
+from fedmatch.releases.kinds import validate_content
 from fedmatch.site.commands.prepare import register_dataset
 from fedmatch.site.storage.datasets import open_dataset
 from fedmatch.site.storage.sender import DatasetSender
@@ -74,7 +79,9 @@ def test_a_ubiquitous_gene_is_absent_in_a_rare_type_that_lacks_it(site, absent_v
 
 
 def test_an_absence_below_the_floors_is_not_released(site):
-    np.testing.assert_array_equal(site.release_genes("absent_in_two_cells", "absent_in_donor"), EXPRESSED_VALUE)
+    genes = "absent_in_two_cells", "absent_in_donor"
+    np.testing.assert_array_equal(site.sender.pool_genes(genes).values, EXPRESSED_VALUE)
+    assert np.isnan(site.release_genes(*genes)).all()
 
 
 @pytest.mark.parametrize(("cell_count", "type_share"), [(300, 0.2), (6000, 0.01)])
@@ -87,7 +94,9 @@ def test_a_type_of_few_metacells_keeps_its_gene(tmp_path, cell_count, type_share
 
 def test_every_gene_gets_its_own_valid_column(tmp_path):
     requests, fields = [("A_B", ".", "_index"), ("A/B", "C/D", "/index")], ReleasedFields()
-    apply_releases([ReceivedRelease(create_request(*genes), None) for genes in requests], None, fields)
+    apply_releases(
+        [ReceivedRelease(create_request(*genes), lambda: ReleaseContent(b"")) for genes in requests], None, fields
+    )
     assert fields.imputed_names == ["A_B_", "C_D", "_index_", "A_B", "._", "_index__"]
     with h5py.File(tmp_path / "frame.h5", "w") as file:
         for name in ("_index", *fields.imputed_names):
@@ -97,6 +106,38 @@ def test_every_gene_gets_its_own_valid_column(tmp_path):
 
 def test_value_beyond_the_range_of_float16_is_refused(site, monkeypatch):
     means = np.full((1, site.dataset.shared_metacell_count), 70_000, np.float32)
-    monkeypatch.setattr(site.sender, "pool_genes", lambda genes: means)
+    monkeypatch.setattr(site.sender, "pool_genes", lambda genes: PooledFeatures(means, None, None))
     with pytest.raises(ReleaseError, match="exceed 65,504"):
         site.release_genes("gene0")
+
+
+def test_genes_of_an_earlier_version_keep_their_zeros_and_are_unassessed(site):
+    pairs, requests = np.arange(site.dataset.shared_metacell_count), [("absent_in_donor", "gene0"), ("gene0", "old")]
+    contents = [
+        compute_release(create_request(*requests[0]), site.sender, site.dataset, pairs),
+        ReleaseContent(encode_arrays({"values": np.zeros((len(pairs), 2), np.float16)})),
+    ]
+    releases = [
+        ReceivedRelease(create_request(*genes), lambda content=content: content)
+        for genes, content in zip(requests, contents, strict=True)
+    ]
+    cells = SimpleNamespace(pairs=pairs, metacells=pairs, get_embedding=lambda: np.ones((len(pairs), 2), np.float32))
+    apply_releases(releases, cells, fields := ReleasedFields())
+    assert fields.imputed_names == ["gene0", "old", "absent_in_donor"]
+    assert [quality.status for quality in fields.gene_qualities] == ["usable", "unassessed", "withheld"]
+    (tile,) = fields.generate_imputed_tiles()
+    assert (tile.values[:, 0] > 0).all()
+    np.testing.assert_array_equal(tile.values[:, 1:], np.tile([0, np.nan], (len(pairs), 1)))
+
+
+@pytest.mark.parametrize(
+    ("edits", "version"),
+    [({}, 3), ({"is_suppressed": [2]}, 4), ({"predictabilities": [11]}, 4), ({"predictabilities": [1, 1]}, 4)],
+)
+def test_content_with_another_version_or_finer_measures_is_rejected(site, edits, version):
+    request, report = create_request("gene0"), SimpleNamespace(pair_count=50)
+    record = SimpleNamespace(commits=[SimpleNamespace(report=report)])
+    validate_content(request, content := compute_release(request, site.sender, site.dataset, np.arange(50)), record)
+    arrays = decode_arrays(content.arrays) | {name: np.array(values, np.uint8) for name, values in edits.items()}
+    with pytest.raises(RejectionError, match="does not hold genes"):
+        validate_content(request, ReleaseContent(encode_arrays(arrays), version=version), record)

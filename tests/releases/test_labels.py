@@ -7,10 +7,11 @@ from fedmatch.releases.kinds import apply_releases
 
 
 def assign_labels(pairs):
+    """Apply a release as 0.4.0 stored it."""
     content = ReleaseContent(encode_arrays({"labels": np.array([0, 1, -1], np.int32)}), ("B", "T"))
     release = ReceivedRelease(ReleaseRequest("0" * 24, "0" * 64, "rna", "labels", ("type",)), lambda: content)
     scores, metacells = np.full(9, 0.5, np.float32), np.repeat(np.arange(3), 3)
-    cells = ReceiverCells(np.array(pairs), scores, metacells, np.array([[1], [0], [1]]), None)
+    cells = ReceiverCells(np.array(pairs), scores, metacells, np.array([[1], [0], [1]]), None, None, None)
     return apply_releases([release], cells).labels["type"]
 
 

@@ -38,7 +38,9 @@ def list_unmodified_trials(settings: Settings) -> Iterator[Trial]:
 def _list_trials(settings: Settings) -> Iterator[Trial]:
     for trial, declaration in product(list_unmodified_trials(settings), DECLARATIONS):
         protein, rna = (Input(trial.dataset, side, declaration=declaration) for side in SIDES)
-        yield trial._replace(run=Run(protein, rna, trial.run.seed), group=declaration)
+        yield trial._replace(
+            run=Run(protein, rna, trial.run.seed, ranks_labels=declaration == "declared"), group=declaration
+        )
 
 
 def _append_mean(table: pd.DataFrame) -> pd.DataFrame:
@@ -66,9 +68,15 @@ def _summarize(results: pd.DataFrame) -> Iterator[Table | Check]:
     details = select_columns(figures, ("auroc", "calibration_error"))
     details = details.join(select_columns(reference, ["auroc"]).add_suffix(", version 1"))
     yield Table("match_score", _append_mean(details.join(figures.reindex(columns=["foscttm", "cpu_seconds"]))))
+    details = select_columns(
+        figures, ("label_auroc", "agreement_auroc", "label_calibration_error", "agreement_calibration_error")
+    )
+    yield Table("match_label_score; agreement is that of a release that 0.4.0 stored", _append_mean(details))
 
     yield check_no_failure(results)
     if len(figures) == len(REAL_DATASETS):
+        gains = figures["protein_label_auroc"] - figures["protein_agreement_auroc"]
+        yield from check_minimum("mean gain of the P label AUROC over the agreement", gains.mean(), 0.02)
         for declaration, table in zip(DECLARATIONS, (figures.loc[compared], undeclared.loc[compared]), strict=True):
             scope = f"of the datasets with a peer, {declaration}"
             yield from check_minimum(f"mean P accuracy {scope}", table["protein_accuracy"].mean(), 0.77)

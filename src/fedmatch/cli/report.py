@@ -100,12 +100,13 @@ def _load_cells(directory: Path, run_id: str, label_column: str | None, field_co
     from fedmatch.pki.signatures import read_identity
     from fedmatch.report.cells import SiteCells
     from fedmatch.report.fields_of_view import arrange_fields, find_colliding_cells, separates_collisions
+    from fedmatch.results.fields import SITE_WARNING_KEYS
     from fedmatch.site.export import load_result
     from fedmatch.site.storage.annotations import read_annotations
     from fedmatch.site.storage.results import load_stored_result
 
     result = load_result(directory, run_id, accept_lost_releases=True)
-    warnings = tuple(filter(None, map(result.uns["match"].get, ("filter_warning", "lost_releases"))))
+    warnings = tuple(filter(None, map(result.uns["match"].get, (*SITE_WARNING_KEYS, "lost_releases"))))
     for warning in warnings:
         print_warning(warning)
     label_columns = [] if label_column is None else [label_column]
@@ -139,6 +140,7 @@ def _load_cells(directory: Path, run_id: str, label_column: str | None, field_co
     return SiteCells(
         site=read_identity(directory).name,
         annotations=result.obs,
+        imputed_genes=result.uns["match"].get("imputed_genes"),
         embedding=result.obsm["X_match"],
         coordinates=result.obsm.get("spatial"),
         source_labels=None if label_column is None else columns[label_column],

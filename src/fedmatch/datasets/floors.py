@@ -1,5 +1,7 @@
 """The privacy floors of a dataset. journal/prepare-floors.md has the reason for each value."""
 
+from typing import NamedTuple
+
 import msgspec
 import numpy as np
 
@@ -20,6 +22,17 @@ class Floors(msgspec.Struct, frozen=True):
     """Distinct non-empty cells in a meta-cell."""
     min_donor_count: int
     """Donors in a meta-cell, and among the contributors to a feature's mean. With 1, no rule on donors applies."""
+
+
+class PooledFeatures(NamedTuple):
+    """What the contributor floor leaves of some features. Each array has a row for each."""
+
+    values: Array
+    """float32[feature, shared meta-cell]: the pool means."""
+    deviations: Array
+    """float32: the standard deviation of the shared cells' capped values, with the background for suppressed ones."""
+    is_suppressed: Array
+    """bool: the feature has a valid pool, but the pool means keep little of its signal, or one donor dominates that."""
 
 
 class LineageFloor(msgspec.Struct, frozen=True):

@@ -175,6 +175,7 @@ def _export_results(
     cluster: LocalCluster, status: RunStatus, output_directory: Path, report_warning: Callable[[str], None]
 ) -> None:
     from fedmatch.results.export import write_result
+    from fedmatch.results.fields import SITE_WARNING_KEYS
     from fedmatch.site.export import open_fields
 
     create_directory(output_directory.absolute())
@@ -182,7 +183,7 @@ def _export_results(
         for side, path in zip(SIDES, result_paths, strict=True):
             with open_fields(get_node_directory(cluster.directory, side), status.run_id) as fields:
                 write_result(fields, path, path.suffix)
-                if warning := fields.description.get("filter_warning"):
+                for warning in filter(None, map(fields.description.get, SITE_WARNING_KEYS)):
                     report_warning(warning)
         content = msgspec.to_builtins(status) | {"output_digests": list(map(compute_output_digest, result_paths))}
         write_file(status_path, msgspec.json.format(msgspec.json.encode(content)), b"\n", mode=0o666)

@@ -12,6 +12,9 @@ from fedmatch.protocol.versions import compute_digest
 MAX_GENE_COUNT = 100
 """Keeps the release of 500,000 pairs within the message size limit."""
 
+CONTENT_VERSION = 4
+"""Fixes how a stored release is exported. Releases up to 0.4.0 stored no version."""
+
 ReleaseKind = Literal["labels", "genes"]
 _FeatureName = Annotated[str, msgspec.Meta(min_length=1, max_length=256)]
 
@@ -50,6 +53,7 @@ class ReleaseContent(msgspec.Struct, frozen=True, tag=True):
     arrays: bytes
     """The module of each kind in `fedmatch.releases` describes its arrays."""
     label_names: tuple[str, ...] = ()
+    version: int = 3
 
 
 def create_release_request(

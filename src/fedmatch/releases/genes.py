@@ -1,6 +1,8 @@
 """Gene imputation: the smoothed pool mean of each requested gene in each pair's meta-cell.
 
-The array `values` is float16[pair, gene]. In releases of version 1, NaN marks a suppressed value.
+The array `values` is float16[pair, gene]. A gene that would be constant is withheld: it is NaN, and 0 in the arrays
+`is_suppressed` and `predictabilities`, both uint8[gene]. Earlier versions have only `values`, in which version 1 marks
+each suppressed value with NaN.
 """
 
 from collections.abc import Iterator, Sequence
@@ -10,11 +12,17 @@ from itertools import groupby
 import numpy as np
 
 from fedmatch.arrays import Array, decode_arrays, describe_arrays, encode_arrays
-from fedmatch.datasets.floors import MAX_SHIFTED_BACKGROUND
 from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.errors import PolicyError
 from fedmatch.links.resolve import GeneIndex
-from fedmatch.protocol.releases import MAX_GENE_COUNT, ReleaseContent, ReleaseRequest
+from fedmatch.protocol.releases import CONTENT_VERSION, MAX_GENE_COUNT, ReleaseContent, ReleaseRequest
+from fedmatch.releases.gene_quality import (
+    PREDICTABILITY_STEP_COUNT,
+    UNASSESSED,
+    GeneQuality,
+    assess_gene,
+    compute_predictabilities,
+)
 from fedmatch.releases.imputation import impute_genes
 from fedmatch.releases.interfaces import (
     Permissions,
@@ -42,17 +50,6 @@ def find_gene_indices(feature_names: Sequence[str], genes: Sequence[str]) -> lis
     if unknown_genes := [gene for gene in genes if not features[gene]]:
         raise ReleaseError(f"the RNA source has no gene named {', '.join(map(repr, unknown_genes))}")
     return [indices[features[gene][0]] for gene in genes]
-
-
-def get_stored_means(dataset: PreparedDataset, genes: Sequence[str]) -> Array | None:
-    """Return what `pool_features` computes for `genes`, or None if that needs the source."""
-    if dataset.feature_backgrounds is None or not set(genes) <= set(dataset.linkable_features):
-        return None
-    rows = np.array([dataset.linkable_features.index(gene) for gene in genes])
-    means = dataset.linkable_values[rows][:, : dataset.shared_metacell_count]
-    backgrounds = dataset.feature_backgrounds[:][[dataset.feature_names.index(gene) for gene in genes], None]
-    may_be_shifted = (backgrounds < MAX_SHIFTED_BACKGROUND) & (dataset.value_scale in ("log", "scaled"))
-    return None if (((means == backgrounds) | may_be_shifted) & (backgrounds != 0)).any() else means
 
 
 def authorize_release(request: ReleaseRequest, permissions: Permissions, dataset: PreparedDataset) -> None:
@@ -84,16 +81,38 @@ def compute_release(
     request: ReleaseRequest, sender: Sender, dataset: PreparedDataset, pair_metacells: Array
 ) -> ReleaseContent:
     """Average each meta-cell with its neighbours. That reads only pool means, so it reveals nothing beyond them."""
-    means = np.ascontiguousarray(sender.pool_genes(request.names).T)
-    values = _average_mutual_neighbors(means, dataset.neighbors[:], pair_metacells)
+    genes = sender.pool_genes(request.names)
+    values = _average_mutual_neighbors(np.ascontiguousarray(genes.values.T), dataset.neighbors[:], pair_metacells)
     if (np.abs(values) > _MAX_VALUE).any():
         raise ReleaseError(f"a gene's values exceed {_MAX_VALUE:,.0f}; the RNA site has to rescale its source")
-    return ReleaseContent(encode_arrays({"values": values.astype(np.float16)}))
+    values = values.astype(np.float16)
+    is_released = (values != values[:1]).any(axis=0)
+    values[:, ~is_released] = np.nan
+    arrays = {
+        "values": values,
+        "is_suppressed": (genes.is_suppressed & is_released).astype(np.uint8),
+        "predictabilities": compute_predictabilities(genes, dataset) * is_released,
+    }
+    return ReleaseContent(encode_arrays(arrays), version=CONTENT_VERSION)
 
 
 def is_valid_content(request: ReleaseRequest, content: ReleaseContent, pair_count: int) -> bool:
-    expected = {"values": f"float16{[pair_count, len(request.names)]}"}
-    return describe_arrays(decode_arrays(content.arrays)) == expected and not content.label_names
+    arrays, gene_count = decode_arrays(content.arrays), len(request.names)
+    expected = dict.fromkeys(("is_suppressed", "predictabilities"), f"uint8[{gene_count}]")
+    return bool(
+        describe_arrays(arrays) == expected | {"values": f"float16{[pair_count, gene_count]}"}
+        and arrays["is_suppressed"].max() <= 1
+        and arrays["predictabilities"].max() <= PREDICTABILITY_STEP_COUNT
+        and not content.label_names
+    )
+
+
+def _read_qualities(release: ReceivedRelease) -> list[GeneQuality]:
+    if (content := release.read_content()).version < CONTENT_VERSION:
+        return [GeneQuality(UNASSESSED, np.nan)] * len(release.request.names)
+    arrays = decode_arrays(content.arrays)
+    is_withheld = np.isnan(arrays["values"][0])
+    return list(map(assess_gene, is_withheld, arrays["is_suppressed"], arrays["predictabilities"].tolist()))
 
 
 def _read_pair_values(origins: Sequence[tuple[ReceivedRelease, int]]) -> Array:
@@ -129,4 +148,6 @@ def apply_releases(releases: Sequence[ReceivedRelease], cells: ReceiverCells, fi
         name: (release, index) for release in reversed(releases) for index, name in enumerate(release.request.names)
     }
     fields.imputed_names = _choose_column_names(list(origins))
+    qualities = {release: _read_qualities(release) for release in releases}
+    fields.gene_qualities = [qualities[release][index] for release, index in origins.values()]
     fields.generate_imputed_tiles = partial(_generate_tiles, list(origins.values()), cells)

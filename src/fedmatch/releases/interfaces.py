@@ -2,12 +2,16 @@
 
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
-from typing import NamedTuple, Protocol
+from typing import NamedTuple, Protocol, TypeVar
 
 from fedmatch.arrays import Array
+from fedmatch.datasets.floors import PooledFeatures
 from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.errors import InputError
 from fedmatch.protocol.releases import ReleaseContent, ReleaseRequest
+from fedmatch.releases.gene_quality import GeneQuality
+
+_Result = TypeVar("_Result")
 
 REFUSAL_CAUSES = (
     "it is absent, it describes donors, too few neighbouring cells and donors share the values, "
@@ -48,13 +52,18 @@ class Sender(Protocol):
     """A dataset's source, which is read only if a call needs it."""
 
     def label_column(self, column: str) -> LabelledColumn: ...
-    def pool_genes(self, genes: Sequence[str]) -> Array:
-        """Return float32[gene, shared meta-cell]: the pooled means that a link to each gene would read."""
+    def pool_genes(self, genes: Sequence[str]) -> PooledFeatures:
+        """The values are the pooled means that a link to each gene would read."""
 
 
 class ReceivedRelease(NamedTuple):
     request: ReleaseRequest
     read_content: Callable[[], ReleaseContent]
+
+
+class EmbeddingMapper(Protocol):
+    def __call__(self, is_selected: Array, function: Callable[[Array, Array], _Result]) -> list[_Result]:
+        """Call `function` with the rows and the embedding of each chunk of the selected cells, on several threads."""
 
 
 class ReceiverCells(NamedTuple):
@@ -66,6 +75,9 @@ class ReceiverCells(NamedTuple):
     neighbors: Array
     """int32[meta-cell, rank]"""
     get_embedding: Callable[[], Array]
+    stored_order: Array
+    """The rows in the order of the dataset, which keeps similar cells together."""
+    map_embedding: EmbeddingMapper
 
 
 class LabelField(NamedTuple):
@@ -92,6 +104,8 @@ class ReleasedFields:
     labels: dict[str, LabelField] = field(default_factory=dict)
     """By the sender's column, newest first."""
     imputed_names: list[str] = field(default_factory=list)
+    gene_qualities: list[GeneQuality] = field(default_factory=list)
+    """For each of `imputed_names`."""
     generate_imputed_tiles: Callable[[], Iterator[Tile]] = lambda: iter(())
 
 

@@ -9,7 +9,7 @@ import numpy as np
 
 from fedmatch.arrays import Array, decode_arrays, describe_arrays, encode_arrays
 from fedmatch.datasets.prepared import PreparedDataset
-from fedmatch.protocol.releases import ReleaseContent, ReleaseRequest
+from fedmatch.protocol.releases import CONTENT_VERSION, ReleaseContent, ReleaseRequest
 from fedmatch.releases.interfaces import (
     LabelField,
     Permissions,
@@ -20,6 +20,7 @@ from fedmatch.releases.interfaces import (
     Sender,
     describe_refusal,
 )
+from fedmatch.releases.label_model import compute_label_probabilities
 
 
 def authorize_release(request: ReleaseRequest, permissions: Permissions, dataset: PreparedDataset) -> None:
@@ -40,7 +41,8 @@ def compute_release(
         raise ReleaseError(describe_refusal(request.names[0]))
     labels = np.full(len(codes), -1, np.int32)
     released_codes, labels[is_released] = np.unique(codes[is_released], return_inverse=True)
-    return ReleaseContent(encode_arrays({"labels": labels}), tuple(column.values[code] for code in released_codes))
+    names = tuple(column.values[code] for code in released_codes)
+    return ReleaseContent(encode_arrays({"labels": labels}), names, CONTENT_VERSION)
 
 
 def is_valid_content(request: ReleaseRequest, content: ReleaseContent, pair_count: int) -> bool:
@@ -67,16 +69,17 @@ def _compute_agreement(codes: Array, cells: ReceiverCells) -> Array:
 
 
 def _assign_labels(release: ReceivedRelease, cells: ReceiverCells) -> LabelField:
-    """A cell takes its pair's label; the neighbourhood sets only the score. See journal/release-labels.md."""
+    """A cell takes its pair's label; other cells set only the score, as the content's version defines it."""
     content = release.read_content()
     arrays = decode_arrays(content.arrays)
     codes = np.append(arrays["labels"], np.int32(-1))[cells.pairs]
     if is_version_1 := "shares" in arrays:  # It also sent the label's share of the sender's pool, in percent.
-        shares = np.append(arrays["shares"], np.uint8(0)).astype(np.float32)[cells.pairs] / 100
+        scores = np.append(arrays["shares"], np.uint8(0)).astype(np.float32)[cells.pairs] / 100 * cells.scores
+    elif content.version < CONTENT_VERSION:
+        scores = _compute_agreement(codes, cells) * cells.scores
     else:
-        shares = _compute_agreement(codes, cells)
-    scores = np.where(codes >= 0, shares * cells.scores, np.float32("nan"))
-    return LabelField(content.label_names, codes, scores, is_version_1)
+        scores = np.sqrt(compute_label_probabilities(codes, cells) * cells.scores)
+    return LabelField(content.label_names, codes, np.where(codes >= 0, scores, np.float32("nan")), is_version_1)
 
 
 def apply_releases(releases: Sequence[ReceivedRelease], cells: ReceiverCells, fields: ReleasedFields) -> None:

@@ -33,6 +33,8 @@ class SiteCells(NamedTuple):
     side: Side = "protein"
     warnings: tuple[str, ...] = ()
     """Those of the site's export that the run record does not hold."""
+    imputed_genes: pd.DataFrame | None = None
+    """As in the export."""
 
     @property
     def transferred_labels(self) -> pd.Series | None:
@@ -54,6 +56,12 @@ class Population(msgspec.Struct, frozen=True):
     local_count: int = 0
 
 
+class ImputedGene(msgspec.Struct, frozen=True):
+    name: str
+    status: str
+    predictability: float | None
+
+
 class CellSummary(msgspec.Struct, frozen=True):
     site: str
     total: Population
@@ -67,6 +75,7 @@ class CellSummary(msgspec.Struct, frozen=True):
     """The number of unmatched cells with each value of match_reason."""
     side: Side
     warnings: tuple[str, ...]
+    imputed_genes: list[ImputedGene]
 
 
 def update_populations(run: RunSummary, cells: SiteCells) -> RunSummary:
@@ -93,6 +102,7 @@ def summarize_cells(cells: SiteCells) -> CellSummary:
     source, transferred = cells.source_labels, cells.transferred_labels
     lineages, reasons = cells.annotations.get("match_lineage"), cells.annotations.get("match_reason")
     reason_counts = {} if reasons is None else reasons[reasons != "matched"].value_counts().to_dict()
+    genes = () if cells.imputed_genes is None else cells.imputed_genes.itertuples()
     return CellSummary(
         site=cells.site,
         total=_list_populations(cells.annotations, unlabelled)[0],
@@ -105,6 +115,7 @@ def summarize_cells(cells: SiteCells) -> CellSummary:
         unmatched_reasons={str(reason): count for reason, count in reason_counts.items() if count},
         side=cells.side,
         warnings=cells.warnings,
+        imputed_genes=[ImputedGene(name, status, None if np.isnan(value) else value) for name, status, value in genes],
     )
 
 

@@ -165,7 +165,11 @@ def _write_csv(result: ExportFields, path: Path) -> None:
 def _write_parquet(result: ExportFields, path: Path) -> None:
     prefix, embedding = result.prefix, result.embedding
     vectors = None if embedding is None else pa.FixedSizeListArray.from_arrays(embedding.ravel(), embedding.shape[1])
-    metadata = {f"{prefix}_{key}": str(value) for key, value in result.description.items() if key != "pair_metacells"}
+    metadata = {
+        f"{prefix}_{key}": value.to_json(orient="index") if isinstance(value, pd.DataFrame) else str(value)
+        for key, value in result.description.items()
+        if key != "pair_metacells"
+    }
     writer, start = None, 0
     with ExitStack() as stack:
         for table in _generate_tables(result, path.parent):

@@ -16,14 +16,16 @@ from fedmatch.lineages.names import CALL_NAMES
 from fedmatch.lineages.overlap import read_overlap
 from fedmatch.lineages.reasons import FILTERED, MATCHED, REASON_NAMES
 from fedmatch.lineages.unmatched import describe_unmatched_populations
-from fedmatch.releases.interfaces import LabelField, ReceivedRelease, ReceiverCells, Tile
+from fedmatch.releases.gene_quality import UNASSESSED, GeneQuality, describe_unusable_genes
+from fedmatch.releases.interfaces import LabelField, ReceivedRelease, Tile
 from fedmatch.releases.kinds import apply_releases
 from fedmatch.results.encoding import CELL_PREFIX, METACELL_PREFIX
+from fedmatch.results.receiver import MAX_THREAD_COUNT, create_receiver_cells
 from fedmatch.results.stored import STATUS_NAMES, StoredResult
 from fedmatch.system import count_cores
 
-_MAX_THREAD_COUNT = 4
-"""Each thread of the embedding takes 25 MB."""
+SITE_WARNING_KEYS = "filter_warning", "gene_warning"
+"""The warnings in `uns["match"]` that the run's record does not hold."""
 _MAX_UNMATCHED_SHARE = 0.25
 """Of the cells that a filter selects. A larger share causes a warning."""
 
@@ -59,18 +61,17 @@ class ResultFields:
         indices = np.empty(dataset.cell_count, np.intp)
         indices[dataset.cell_order] = np.arange(dataset.cell_count)
         indices = result.drop_withdrawn_rows(indices)
-        pairs = cells["pair"][indices]
-        scores = np.where(pairs < 0, np.float32("nan"), cells["score"][indices].astype(np.float32))
+        receiver = create_receiver_cells(result, indices, lambda: self.embedding)
         self.cell_names = dataset.read_cell_names()
         if len(result.withdrawn_rows):
             self.cell_names = self.cell_names.take(dataset.cell_order[indices])
         coordinates = dataset.read_coordinates()
         self.coordinates = None if coordinates is None else result.drop_withdrawn_rows(coordinates)
         self.columns: dict[str, Any] = {
-            "match_pair": pairs,
+            "match_pair": receiver.pairs,
             "match_status": pd.Categorical.from_codes(cells["status"][indices], STATUS_NAMES),
-            "match_score": scores,
-            "match_metacell": result.get_cell_metacells()[indices],
+            "match_score": receiver.scores,
+            "match_metacell": receiver.metacells,
         }
         for prefix, rows in ((CELL_PREFIX, indices), (METACELL_PREFIX, self.columns["match_metacell"])):
             names = sorted(name for name in cells if name.startswith(prefix))
@@ -90,12 +91,10 @@ class ResultFields:
             self.description["notice"] = record.notice_text
         if dataset.lineages is not None:
             self._add_lineages(indices)
-        receiver = ReceiverCells(
-            pairs, scores, self.columns["match_metacell"], dataset.neighbors, lambda: self.embedding
-        )
         self._released = apply_releases(releases, receiver)
         self.imputed_names = self._released.imputed_names
         self._add_labels(label_column)
+        self._add_gene_qualities()
 
     def get_labels(self, column: str) -> LabelField | None:
         return self._released.labels.get(column)
@@ -140,9 +139,19 @@ class ResultFields:
                 name = _choose_field_name(column, self.columns)
                 self.columns[name], self.columns[f"{name}_score"] = fields[column]
 
+    def _add_gene_qualities(self) -> None:
+        """An export with only the genes of earlier versions stays as it was."""
+        qualities = self._released.gene_qualities
+        if any(quality.status != UNASSESSED for quality in qualities):
+            self.description["imputed_genes"] = pd.DataFrame(
+                qualities, pd.Index(self.imputed_names, object), GeneQuality._fields
+            )
+            if warning := describe_unusable_genes(dict(zip(self.imputed_names, qualities, strict=True))):
+                self.description["gene_warning"] = warning
+
     @cached_property
     def embedding(self) -> Array:
-        with ThreadPoolExecutor(min(count_cores(), _MAX_THREAD_COUNT)) as executor:
+        with ThreadPoolExecutor(min(count_cores(), MAX_THREAD_COUNT)) as executor:
             return self._result.drop_withdrawn_rows(self._result.embed_cells(executor))
 
     def generate_imputed_tiles(self) -> Iterator[Tile]:

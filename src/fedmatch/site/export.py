@@ -9,7 +9,7 @@ import anndata
 from fedmatch.errors import InputError
 from fedmatch.protocol.spec import PARTNER_SIDES
 from fedmatch.results.export import ExportFields, build_anndata, check_output_path, write_result
-from fedmatch.results.fields import ResultFields
+from fedmatch.results.fields import SITE_WARNING_KEYS, ResultFields
 from fedmatch.site.governance.staleness import check_site_is_current
 from fedmatch.site.storage.catalog import list_all_registrations
 from fedmatch.site.storage.dataset_loss import explain_dataset_loss
@@ -21,7 +21,7 @@ from fedmatch.site.storage.scratch import replace_output_file
 from fedmatch.storage.files import create_directory, is_any_of, write_file
 from fedmatch.storage.outputs import check_replaceable, compute_output_digest
 
-WARNING_KEYS = "warning", "filter_warning", "label_warning", "notice"
+WARNING_KEYS = "warning", *SITE_WARNING_KEYS, "label_warning", "notice"
 """The entries of `uns["match"]` or `uns["atlas"]` that a user is shown, because a CSV file has no such metadata."""
 
 

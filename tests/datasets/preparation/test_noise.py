@@ -65,7 +65,7 @@ def test_the_noise_keeps_the_scale_of_a_marker_gene_in_300_cells(tmp_path):
     datasets += [replace(dataset, noise_secret=bytes([index])) for index in range(100)]
     with open_source(path, "rna") as source:
         genes = np.array([source.feature_names.index("CD14")])
-        means = np.vstack([pool_features(variant, source, genes) for variant in datasets])
+        means = np.vstack([pool_features(variant, source, genes).values for variant in datasets])
     is_monocyte = means[0] > means[0].max() / 2
     contrasts = means[:, is_monocyte].mean(axis=1) - means[:, ~is_monocyte].mean(axis=1)
     ratios = contrasts[1:] / contrasts[0]
@@ -89,7 +89,7 @@ def test_the_noise_of_four_unequal_donors_erases_no_marker_gene(tmp_path, cell_c
     datasets = [replace(dataset, metacell_clusters=None)]
     datasets += [replace(dataset, noise_secret=bytes([index])) for index in range(40)]
     with open_source(path, "rna") as source:
-        means = np.vstack([pool_features(variant, source, np.array([0])) for variant in datasets])
+        means = np.vstack([pool_features(variant, source, np.array([0])).values for variant in datasets])
     levels = means[:, means[0] > means[0].max() / 2].mean(axis=1)
     ratios = levels[1:] / levels[0]
     assert 0.5 < ratios.min() < 0.9

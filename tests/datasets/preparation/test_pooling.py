@@ -91,7 +91,7 @@ def test_any_selection_of_features_gets_the_linkable_values(tmp_path, monkeypatc
     dataset = prepare_values(tmp_path, values, "rna", min_metacell_donors=min_donor_count)
     monkeypatch.setattr("fedmatch.datasets.preparation.pooling._MAX_TOTALS_BYTES", 30_000)
     with open_source(dataset.source_path, "rna") as source:
-        actual = pool_features(dataset, source, np.array([3, 77, 0]), thread_count=2)
+        actual = pool_features(dataset, source, np.array([3, 77, 0]), thread_count=2).values
     actual, expected = actual[[0, 2]], dataset.linkable_values[[3, 0], : dataset.shared_metacell_count]
     is_pooled = expected != dataset.feature_backgrounds[[3, 0], None]
     np.testing.assert_array_equal(actual[is_pooled], expected[is_pooled])

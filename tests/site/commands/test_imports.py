@@ -37,9 +37,9 @@ def test_dataset_from_the_store_equals_the_one_from_the_file(steward, tmp_path):
 def test_releases_need_no_source(steward):
     version = steward.prepare_files(path := steward.write_source(create_cells()), side="rna")
     sender = DatasetSender(steward.layout, version, steward.open_dataset(), is_dry_run=True)
-    expected = sender.pool_genes(["FEATURE3"]), sender.label_column("type").values
+    expected = sender.pool_genes(["FEATURE3"]).values, sender.label_column("type").values
     path.unlink()
-    np.testing.assert_array_equal(sender.pool_genes(["FEATURE3"]), expected[0])
+    np.testing.assert_array_equal(sender.pool_genes(["FEATURE3"]).values, expected[0])
     assert expected[0].any() and sender.label_column("type").values == expected[1] != ()
 
 

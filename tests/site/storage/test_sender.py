@@ -73,8 +73,8 @@ def site(tmp_path):
 
 
 def test_released_gene_is_a_function_of_the_linked_one(site):
-    from_cells = site.sender.pool_genes([*GENES, "background0"])[:-1]
-    np.testing.assert_array_equal(site.sender.pool_genes(GENES), from_cells)
+    from_cells = site.sender.pool_genes([*GENES, "background0"]).values[:-1]
+    np.testing.assert_array_equal(site.sender.pool_genes(GENES).values, from_cells)
     dataset = site.dataset
     linked = dataset.linkable_values[dataset.linkable_features.index("dense")][: dataset.shared_metacell_count]
     is_pooled = linked != dataset.feature_backgrounds[dataset.feature_names.index("dense")]
@@ -82,15 +82,13 @@ def test_released_gene_is_a_function_of_the_linked_one(site):
     np.testing.assert_array_equal(from_cells[0, is_pooled], linked[is_pooled])
     assert (from_cells[0] <= linked).all()
     assert from_cells[0].min() >= site.cells[:, "dense"].X.min()
-    for root in site.layout.cell_roots:
-        shutil.rmtree(root)
-    # Only the first gene has a nonzero background, whose deficits are not stored.
-    np.testing.assert_array_equal(site.sender.pool_genes(GENES[1:]), from_cells[1:])
+    rows = [dataset.linkable_features.index(gene) for gene in GENES[1:]]  # Their background is 0.
+    np.testing.assert_array_equal(dataset.linkable_values[rows][:, : dataset.shared_metacell_count], from_cells[1:])
 
 
 def test_genes_below_the_floors_release_nothing_and_the_others_do_not_depend_on_the_request(site):
     whole = decode_arrays(site.compute_release("genes", *GENES).arrays)["values"]
-    assert whole.any(axis=0).tolist() == [True, True, False, False]
+    assert np.isnan(whole).mean(axis=0).tolist() == [0, 0, 1, 1]
     part = site.compute_release("genes", "SPARSE", pair_metacells=slice(None, None, -2))
     np.testing.assert_array_equal(decode_arrays(part.arrays)["values"][:, 0], whole[::-2, 1])
 

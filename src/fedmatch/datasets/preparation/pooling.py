@@ -13,7 +13,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fedmatch.arrays import Array
-from fedmatch.datasets.floors import MAX_SHIFTED_BACKGROUND, MIN_CONTRIBUTOR_COUNT
+from fedmatch.datasets.floors import MAX_SHIFTED_BACKGROUND, MIN_CONTRIBUTOR_COUNT, PooledFeatures
 from fedmatch.datasets.preparation.blocks import (
     Block,
     compress_matrix,
@@ -50,6 +50,8 @@ _AVERAGED_RANK_OFFSETS = np.arange(-5, 6)
 _MIN_GROUP_COUNT = 8
 _MAX_SIGNAL_RATIO = 2
 """One donor's signal is at most this multiple of the other contributors' together."""
+_MIN_RETAINED_SHARE = 1 / 3
+"""Of a feature's signal. See journal/gene-quality.md."""
 _MAX_TOTALS_BYTES = 2**30
 _GROUP_MASK = 2**24 - 1
 _SIGNAL_MASK = 0x7FFF0000
@@ -67,8 +69,6 @@ class Membership(NamedTuple):
     neighbors: Array
     """int64[shared meta-cell, rank]. Later meta-cells are local and are not pooled."""
     noise: DonorNoise | None
-    is_capped: bool = True
-    """False before format version 3: subtracting a capped mean from an earlier release would isolate two cells."""
     has_strict_floors: bool = False
     """As in `PreparedDataset`. Pools are then also validated after their cap."""
 
@@ -80,6 +80,8 @@ class FeatureMeans(NamedTuple):
     """float32[feature, meta-cell]: what pooling adds to the mean of the clipped values. Empty without limits."""
     deviations: Array
     """float32[feature]: the standard deviation over the shared cells, with the background for suppressed ones."""
+    is_suppressed: Array
+    """bool[feature], as in `PooledFeatures`."""
 
 
 class _Totals(NamedTuple):
@@ -169,6 +171,11 @@ def _merge_largest(largest: Array, source: int, target: int) -> None:
 
 
 @compile_kernel
+def _get_max_signal_ratio(min_group_count: int) -> int:
+    return _MAX_SIGNAL_RATIO * (2 if min_group_count == 2 else 1)
+
+
+@compile_kernel
 def _is_valid_union(contributors: _Contributors, first: int, second: int) -> bool:
     """Return whether the pools `first` and `second`, which may be the same, together meet the contributor floor."""
     largest, counts, signals, background, min_group_count, validates_caps = contributors
@@ -178,7 +185,7 @@ def _is_valid_union(contributors: _Contributors, first: int, second: int) -> boo
     for group in range(signals.shape[1]):
         signal = signals[first, group] + signals[second, group]
         group_count, total, maximum = group_count + (signal > 0), total + signal, max(maximum, signal)
-    ratio = _MAX_SIGNAL_RATIO * (2 if min_group_count == 2 else 1)
+    ratio = _get_max_signal_ratio(min_group_count)
     is_valid = group_count >= min_group_count and maximum <= ratio * (total - maximum)
     if not (is_valid and validates_caps):
         return is_valid
@@ -279,6 +286,16 @@ def _cap_pools(pools: Array, largest: Array, limits: Array, sums: Array) -> Arra
     return caps
 
 
+def _misses_signal(retained: Array, group_signals: Array, min_group_count: int) -> Array:
+    """Return for each feature whether `retained` is too little of its signal in all shared cells.
+
+    A total that one donor dominates misses the floor itself, so it counts as too large without being compared.
+    """
+    totals, maxima = sum_rows(group_signals), group_signals.max(axis=1)
+    is_dominated = maxima > _get_max_signal_ratio(min_group_count) * (totals - maxima)
+    return is_dominated | (retained < _MIN_RETAINED_SHARE * totals)
+
+
 def average_features(
     read_blocks: Callable[..., Iterator[tuple[slice, Block]]],
     feature_indices: Array,
@@ -291,12 +308,13 @@ def average_features(
 
     `backgrounds` and `limits`, which holds the lower and upper bound of clipping, have a row for each source feature.
     """
-    metacells, groups, min_group_count, neighbors, noise, is_capped, has_strict_floors = membership
+    metacells, groups, min_group_count, neighbors, noise, has_strict_floors = membership
     sizes, group_count = np.bincount(metacells[metacells >= 0]), int(groups.max()) + 1
     feature_count, shared_count, sum_count = len(feature_indices), len(neighbors), 2 if limits is None else 3
     backgrounds, bounds = backgrounds[feature_indices], np.zeros((0, 2)) if limits is None else limits[feature_indices]
     values, shifts = (np.empty((count, len(sizes)), np.float32) for count in (feature_count, len(bounds)))
     deviations = np.empty(feature_count, np.float32)
+    group_signals = np.empty((feature_count, group_count))
     pools, caps = np.empty((feature_count, shared_count), np.int32), np.empty((shared_count, feature_count), np.float32)
 
     def sum_batch(batch: slice) -> _Totals:
@@ -316,11 +334,11 @@ def average_features(
         sums = totals.sums[:, column].T.copy()
         keys, counts, signals = (array[:shared_count, column].copy() for array in totals[1:])
         largest, keys = keys.astype(np.float32), np.vstack([keys, keys[:1]]).reshape(shared_count + 1, 1, -1)
+        group_signals[index] = sum_rows(np.ascontiguousarray(signals.T))
         contributors = _Contributors(keys, counts, signals, background, min_group_count, has_strict_floors)
         pools[index] = _build_pools(neighbors, contributors)
         clipped_means = sums[-1] / sizes
-        if is_capped:
-            caps[:, index] = _cap_pools(pools[index], largest, bounds[index : index + 1].ravel(), sums)
+        caps[:, index] = _cap_pools(pools[index], largest, bounds[index : index + 1].ravel(), sums)
         values[index] = means = _average_pools(pools[index], sums[0], sizes, background)
         squares = _average_pools(pools[index], sums[1], sizes, background * background)
         moments = sum_rows((np.stack([means, squares]) * sizes)[:, :shared_count]) / sizes[:shared_count].sum()
@@ -350,7 +368,14 @@ def average_features(
             values[index, :shared_count] = select_draw(draws, values[index, :shared_count], float(backgrounds[index]))
 
         workers.run_items(add_noise, range(feature_count))
-    return FeatureMeans(values, shifts, deviations)
+    retained = np.array(
+        [
+            sum_rows(np.maximum(means - background, 0)[None] * sizes[:shared_count])[0]
+            for means, background in zip(values[:, :shared_count], backgrounds, strict=True)
+        ]
+    )
+    is_suppressed = (pools.max(axis=1, initial=-1) >= 0) & _misses_signal(retained, group_signals, min_group_count)
+    return FeatureMeans(values, shifts, deviations, is_suppressed)
 
 
 def _average_deficits(
@@ -366,7 +391,6 @@ def _average_deficits(
         for rows, block in read_blocks(indices, **options):
             yield rows, compress_matrix(np.maximum(backgrounds[indices] - expand_block(block, len(indices)), 0))
 
-    membership = membership._replace(is_capped=True)
     return average_features(read_deficits, feature_indices, np.zeros_like(backgrounds), membership, workers).values
 
 
@@ -381,19 +405,16 @@ def pool_features(
     source: CellSource,
     feature_indices: Array,
     *,
-    donors: Array | None = None,
     thread_count: int = 1,
     report_progress: Callable[[str, float], None] | None = None,
-) -> Array:
-    """Return float32[feature, shared meta-cell]: for any distinct features, what `linkable_values` would hold.
+) -> PooledFeatures:
+    """Pool any distinct features. The values are what `linkable_values` would hold.
 
     Where that is a nonzero background, the pooled deficit is subtracted: a rare lineage can lack a ubiquitous gene.
     The offsets of a batch correction are removed first, and z-scores are centred again on the pooled means.
-    `donors` has the donor of each input row, for a dataset of format version 1, which does not store them.
     """
     workers = Workers(thread_count, report_progress)
-    if dataset.cell_donors is not None:
-        donors = dataset.restore_input_order(dataset.cell_donors[:])
+    donors = None if dataset.cell_donors is None else dataset.restore_input_order(dataset.cell_donors[:])
     noise = None
     if dataset.metacell_clusters is not None and donors is not None:
         clusters = dataset.metacell_clusters[:]
@@ -405,7 +426,7 @@ def pool_features(
         dataset.floors.min_donor_count,
         dataset.neighbors[: dataset.shared_metacell_count],
         noise,
-    )._replace(is_capped=dataset.format_version >= 3, has_strict_floors=dataset.has_strict_floors)
+    )._replace(has_strict_floors=dataset.has_strict_floors)
     normalization = get_normalization(dataset)
     backgrounds = np.zeros(len(dataset.feature_factors), np.float32)
     if dataset.feature_backgrounds is not None:
@@ -413,7 +434,7 @@ def pool_features(
     read_blocks: BlockReader = partial(read_normalized_blocks, source, normalization, workers=workers)
     is_centered = (backgrounds[feature_indices] < 0) & normalization.is_identity
     if normalization.is_identity and donors is not None and dataset.floors.min_donor_count > 1:
-        # `get_stored_means` can answer for the other features, and a feature must have only one set of means.
+        # The links have the means of the other features, and a feature must have only one set of means.
         is_candidate = (backgrounds != 0) & (backgrounds < MAX_SHIFTED_BACKGROUND)
         is_candidate |= ~np.isin(source.feature_names, dataset.linkable_features)
         is_candidate |= dataset.has_strict_floors and dataset.side == "rna"  # Its links lack the offsets too.
@@ -421,7 +442,8 @@ def pool_features(
         read_blocks, shifted_indices = remove_zero_levels(read_blocks, candidates, donors, membership.metacells >= 0)
         backgrounds[shifted_indices] = 0
         is_centered |= np.isin(feature_indices, shifted_indices)
-    values = average_features(read_blocks, feature_indices, backgrounds, membership, workers).values
+    means = average_features(read_blocks, feature_indices, backgrounds, membership, workers)
+    values = means.values
     is_suppressed = values == backgrounds[feature_indices, None]
     if len(rows := np.flatnonzero(is_suppressed.any(axis=1) & (backgrounds[feature_indices] != 0))):
         deficits = _average_deficits(read_blocks, feature_indices[rows], backgrounds, membership, workers)
@@ -429,7 +451,7 @@ def pool_features(
         values[rows] = np.maximum(values[rows] - deficits * is_suppressed[rows], minima)
     is_centered &= (dataset.value_scale == "scaled") | is_suppressed.all(axis=1)
     values[is_centered] = _center_means(values[is_centered], np.bincount(membership.metacells + 1)[1:])
-    return values
+    return PooledFeatures(values, means.deviations, means.is_suppressed)
 
 
 def fit_backgrounds(sample: list[Block], normalization: Normalization, *, is_averaged: bool = False) -> Array:

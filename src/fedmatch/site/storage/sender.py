@@ -10,14 +10,14 @@ from typing import Any
 import numpy as np
 
 from fedmatch.arrays import Array
-from fedmatch.datasets.floors import Floors
+from fedmatch.datasets.floors import Floors, PooledFeatures
 from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.datasets.sources.base import CellSource
 from fedmatch.errors import PolicyError, UnavailableError
 from fedmatch.protocol.spec import CellFilter
 from fedmatch.releases.columns import label_metacells
 from fedmatch.releases.filters import select_cells
-from fedmatch.releases.genes import find_gene_indices, get_stored_means
+from fedmatch.releases.genes import find_gene_indices
 from fedmatch.releases.interfaces import LabelledColumn, ReleaseError, describe_refusal
 from fedmatch.site.donors.registry import list_withdrawals
 from fedmatch.site.storage.catalog import Registration, list_all_registrations
@@ -97,24 +97,19 @@ class DatasetSender:
                 self._store.write_donors(donors, floor)
         return donors
 
-    def pool_genes(self, genes: Sequence[str]) -> Array:
-        means = get_stored_means(self._dataset, genes)
-        return self._pool_stored_genes(genes) if means is None else means
-
-    def _pool_stored_genes(self, genes: Sequence[str]) -> Array:
+    def pool_genes(self, genes: Sequence[str]) -> PooledFeatures:
         from fedmatch.datasets.preparation.pooling import pool_features
 
         with open_version_cells(self._layout, self._registration) as source:
             features, rows = np.unique(find_gene_indices(source.feature_names, genes), return_inverse=True)
-            donors = self._read_donors(source)
-            return pool_features(
+            pooled = pool_features(
                 self._dataset,
                 source,
                 features,
-                donors=None if donors is None else self._dataset.restore_input_order(donors),
                 thread_count=min(count_cores(), _MAX_THREAD_COUNT),
                 report_progress=self._report_progress,
-            )[rows]
+            )
+        return PooledFeatures(*(array[rows] for array in pooled))
 
     def label_column(self, column: str) -> LabelledColumn:
         """Return the labels of the imported `column`. Every refusal has the reason of `describe_refusal`."""
