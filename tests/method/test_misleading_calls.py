@@ -72,6 +72,23 @@ def test_metacells_that_hold_cells_of_a_large_missing_lineage_are_left_out(tissu
     assert compute_partner_shares(run, "rna", protein, protein.labels == "Myeloid").mean() < 0.13
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the markers of many T cells show their neighbours'")
+def test_an_image_that_is_half_t_cells_gives_rna_without_them_few_wrong_partners(tissues):
+    protein = tissues.prepare_tissue("mibi_breast", "protein", TUMOUR, enrich_cells("T/NK"))
+    rna = tissues.prepare_tissue("mibi_breast", "rna", TUMOUR[2:], leave_doublets("T/NK", 0.01))
+    run = match_tissues(protein, rna, tissues.read_links("mibi_breast"))
+    if not run.reports[-1].failure:
+        assert compute_partner_shares(run, "rna", protein, protein.labels == "T/NK").mean() < 0.1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the doublets pass for a declared, rare lineage")
+def test_doublets_that_are_declared_as_a_tumour_are_no_counterpart_for_the_partners(tissues):
+    protein = tissues.prepare_tissue("mibi_dcis", "protein", TUMOUR, leave_doublets(("Epi", "Myoepi"), 0.03))
+    rna = tissues.prepare_tissue("mibi_dcis", "rna", TUMOUR, lambda cells: cells[::3])
+    run = match_tissues(protein, rna)
+    assert run.reports[-1].failure or (compute_result(run, "rna")["pair"][rna.labels == "Epithelial"] >= 0).mean() < 0.5
+
+
 def dim_panel(cells):
     """Return `cells` with 3% of the signal of the lineages' markers, over the background of other cells."""
     generator, values = np.random.default_rng(0), cells.to_df().to_numpy(copy=True)
