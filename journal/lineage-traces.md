@@ -28,7 +28,7 @@ was changed because of them. Unmodified, the ten pairs and those seven succeed a
 |---|---|
 | One limit on the ratio of the shares | I expected that to suffice. But `mibi_dcis` has 27% T cells in RNA and 3.6% in protein, and matches them correctly, while wrong runs begin at a ratio of 7 |
 | A grid of limits on the ratio and the similarity together | Without failing a real pair, at least 6 of 26 undeclared and 16 of 28 declared wrong runs remain |
-| Rule 2 for every declared lineage | It stops one more wrong run, but also refuses sorted B or NK cells against whole blood: 8 of 77 correct runs of `overlap` fail, instead of 2 |
+| Rule 2 for every declared lineage | It stops one more wrong run, but also refuses sorted B or NK cells against whole blood: 8 of 77 correct runs of `overlap` fail, instead of 1 |
 | Rule 3 with the population's mean | No wrong run fewer |
 | Rule 3 from a quarter of the best ratio on, instead of half | 2 wrong runs remain, but a simulated suspension keeps 75% of the cells of its common lineages, instead of over 85% |
 | Rule 3 from the calls of the meta-cell's single cells | It would find a third to 0.6 of the wrong partners, but what leaves a site must depend only on means that meet the floors |
@@ -37,7 +37,7 @@ was changed because of them. Unmodified, the ten pairs and those seven succeed a
 
 - The three undeclared runs are of `mimitou` without its T clusters. A fifth of the remaining protein meta-cells have CD3 and CD2, and neither CD56 nor
   CD16, so they are T cells with a wrong label, and the matching is probably right. They stay in the benchmark.
-- The three declared runs are of `mibi_breast` with its T cells enriched to half. A third of those are in other lineages' populations, and mostly
+- The three declared runs are of `mibi_breast` with its T cells enriched to half. A third of those are in populations with another call, and mostly
   their own markers agree with that call. The traces play no part.
 - The held-out run has stroma seven times rarer at the protein site, with a quarter of the RNA cells: the proportions of the T cells of `mibi_dcis`.
 - Doublets that a steward declares as a lineage mostly pass. Their support reaches 0.87, and true rare lineages begin at 0.5. `site prepare` now says not to declare traces.
@@ -49,7 +49,7 @@ was changed because of them. Unmodified, the ten pairs and those seven succeed a
 **Problem.** An undeclared run with over 35% unknown meta-cells succeeded with a warning, and could be mostly wrong.
 
 **Choice.** It is inconclusive, since a declaration is the remedy. With dim markers, wrong undeclared runs fall from 4 of 108 to 2, and the worst from 84% to
-34%; the rule on traces stops those two, and this one stops runs that nothing had checked. The two that remain have 22% unknown meta-cells, and the
+34%, although it is the rule on traces that stops those two. The two that remain have 22% unknown meta-cells, and the
 unmodified spleen 24% with the same similarity, so no lower limit separates them.
 
 A dataset that declares `none`, or has no feature of any lineage, is exempt: no declaration could make the check run, and `codex_pancreas` with its 15

@@ -125,9 +125,8 @@ def describe_unknown_names(kind: str, names: Iterable[str], features: Sequence[s
 
 
 def _link_requested(
-    markers: Sequence[str], genes: Sequence[str], requested: list[tuple[str, str]]
+    markers: Sequence[str], genes: Sequence[str], gene_index: GeneIndex, requested: list[tuple[str, str]]
 ) -> dict[str, set[str]]:
-    gene_index = GeneIndex(genes)
     found_markers = {name: _find_markers(markers, name) for name in dict(requested)}
     causes = [
         describe_unknown_names("markers", (name for name, found in found_markers.items() if not found), markers),
@@ -143,13 +142,13 @@ def _link_requested(
 
 
 def _check_no_conflicts(
-    linked_genes: Mapping[str, set[str]], genes: Sequence[str], marker_genes: Mapping[str, Sequence[str]]
+    linked_genes: Mapping[str, set[str]], gene_index: GeneIndex, marker_genes: Mapping[str, Sequence[str]]
 ) -> None:
     """Raise InputError if a marker of the table has none of its own genes, but a gene of another marker.
 
     Such links can exchange two lineages and still agree with each other, so that no test of the data detects them.
     """
-    gene_index, names, conflicts = GeneIndex(genes), sorted(linked_genes), []
+    names, conflicts = sorted(linked_genes), []
     table_genes = {gene for symbol in get_linkable_genes(gene_index.species) for gene in gene_index.find_genes(symbol)}
     for name, (marker, _, _) in zip(names, identify_channels(names), strict=True):
         symbols = (*marker_genes.get(name, ()), *(marker.get_genes(gene_index.species) if marker else ()))
@@ -195,9 +194,10 @@ def resolve_links(
     if requested is None:
         linked_genes = _link_built_in(markers, genes, marker_genes or {})
     else:
-        linked_genes = _link_requested(markers, genes, requested)
+        gene_index = GeneIndex(genes)
+        linked_genes = _link_requested(markers, genes, gene_index, requested)
         if not accept_conflicts:
-            _check_no_conflicts(linked_genes, genes, marker_genes or {})
+            _check_no_conflicts(linked_genes, gene_index, marker_genes or {})
     if len(linked_genes) > MAX_LINK_COUNT:
         raise InputError(
             f"too many links: {len(linked_genes)} markers are linked, but a run takes at most {MAX_LINK_COUNT}; "
