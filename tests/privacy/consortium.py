@@ -19,6 +19,8 @@ from fedmatch.cli.main import app
 from fedmatch.client import Client
 from fedmatch.deploy.ports import PortReservations
 from fedmatch.errors import UnavailableError
+from fedmatch.site.commands.prepare import register_dataset
+from fedmatch.site.storage.catalog import find_registration
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.secret import load_site_secret
 from tests.system.commands import wait_until
@@ -67,6 +69,7 @@ class Consortium:
     def __init__(self, directory, links):
         self.directory, self.links = directory, links
         self._calls, self._recorded_size = [], 0
+        self._dataset_sites = {}
         self._reservations = PortReservations()
         port = self._reservations.reserve_port()
         run_command("certs", "init", "--authority", directory / "ca")
@@ -121,10 +124,14 @@ class Consortium:
             cells.obs[column] = np.asarray(values, object)
             cells.obs[column] = cells.obs[column].astype("category")
         self.write_source(name, cells)
+        current = find_registration(layout := load_layout(self.directory / self._dataset_sites[name]), name)
+        imported = register_dataset(layout, name, current.source, current.options, thread_count=1)
+        assert imported.info == current.info
 
     def prepare_dataset(self, name, cells, site=SENDER, links=None):
         """Prepare `cells` and wait until the site publishes them. Their genes of `links` become linkable."""
         self.write_source(name, cells)
+        self._dataset_sites[name] = site
         arguments = ["--directory", self.directory / site, "--name", name, "--donor-column", "donor", "--threads", 1]
         if site == SENDER:
             rows = [("protein", "gene"), *(links or self.links)]
