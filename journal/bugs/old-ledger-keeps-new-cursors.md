@@ -22,3 +22,4 @@
 - **Open: a rebuilt ledger,** found by the same test. It restarts its sequence numbers, so its `last_sequence` need not exceed the
   old copy's, and the check passes. A fix needs an id of the ledger in two pages, which changes what is stored, and was not attempted.
   `test_old_database_under_the_wal_file_of_a_rebuilt_ledger_skips_no_record` is the expected failure.
+- **Closed in 0.5.0** by [a total of all checksums](../ledger-total.md), which replaces `last_sequence`.

@@ -20,3 +20,4 @@
 - **Also open.** A steward's removal or withdrawal gets its notice only from the serving site, so a stopped site delays it
   (`test_status_shows_the_confirmed_removal_of_a_stopped_site`). Deriving it from the servers' keys has not been tried; with
   more than three servers, those are not on the run's servers.
+- **Both closed in 0.5.0,** by [the rule for statuses](../status-quorum.md) and [publication by the serving site](../publication.md).

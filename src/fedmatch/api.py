@@ -249,6 +249,7 @@ def annotate(
     atlas: str | None = None,
     dataset: str | None = None,
     missing_label: str | None = None,
+    offline: bool = False,
 ) -> None:
     """Add a stored result of a run or of an atlas to `data` in place, by cell name.
 
@@ -269,18 +270,24 @@ def annotate(
         Needed only if the atlas has several datasets of the site.
     missing_label : str, optional
         The label of cells that received none. By default it is NaN, which squidpy's graph functions reject.
+    offline : bool, optional
+        Read the site's directory although too few of its servers confirm that it is current.
 
     Raises
     ------
     InputError
         If a cell name is repeated or unknown. `data` is then unchanged.
     UnavailableError
-        If the site was restored or copied, and has not caught up with its servers.
+        If the site was restored or copied and has not caught up, or if too few of its servers answer.
     """
     if atlas is not None and run_id is None:
-        result = load_atlas(Path(result_path), atlas, dataset=dataset)
+        result = load_atlas(Path(result_path), atlas, dataset=dataset, offline=offline)
     elif atlas is None and dataset is None:
-        result = read_export(Path(result_path)) if run_id is None else load_result(Path(result_path), run_id)
+        result = (
+            read_export(Path(result_path))
+            if run_id is None
+            else load_result(Path(result_path), run_id, offline=offline)
+        )
     else:
         raise InputError("pass either run_id, or atlas with an optional dataset")
     table, prefixes = select_table(data, result), list_prefixes(result)

@@ -17,7 +17,7 @@ from fedmatch.deploy.ports import PortReservations
 from fedmatch.pki.authority import create_authority, issue_node
 from fedmatch.pki.identity import CA_FILE
 from fedmatch.site.storage.layout import load_layout
-from fedmatch.storage.continuity import write_stamp
+from fedmatch.storage.continuity import write_ctime_marker
 
 RELEASES = ("0.1.0", "0.2.0", "0.3.0", "0.4.0")
 
@@ -80,7 +80,7 @@ def _extract_files(directory, name):
     for path in directory.rglob("*.json"):
         _replace_text(path, description["directory"], json.dumps(str(directory))[1:-1])
     for path in directory.rglob(".caught-up"):  # An upgrade keeps the disks, so no node is a copy.
-        write_stamp(path.parent)
+        write_ctime_marker(path.parent)
     return description
 
 

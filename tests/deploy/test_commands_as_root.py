@@ -13,7 +13,7 @@ from fedmatch.site.storage.catalog import find_registration
 from fedmatch.site.storage.datasets import open_dataset
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.storage import files
-from fedmatch.storage.continuity import _compute_stamp
+from fedmatch.storage.continuity import _read_ctime
 from tests.archives.archive import extract_archive
 from tests.site.sites import remove_servers
 
@@ -28,8 +28,8 @@ class Site:
         self.donor = open_dataset(layout, self.registration.info.digest).donor_names[0]
         for path in (self.directory, *self.directory.rglob("*")):
             os.chown(path, *SERVICE_OWNER)
-        for path in self.directory.rglob(".caught-up"):  # A change of the owner invalidates the stamps.
-            path.write_bytes(_compute_stamp(path.parent))
+        for path in self.directory.rglob(".caught-up"):  # A change of the owner invalidates the ctime markers.
+            path.write_bytes(_read_ctime(path.parent))
         for path in self.directory.glob("*.lock"):
             path.unlink()
 

@@ -11,7 +11,7 @@ from fedmatch.site.export import load_result
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.secret import load_site_secret
 from fedmatch.site.storage.stores import repair_site_files
-from fedmatch.storage.continuity import write_stamp
+from fedmatch.storage.continuity import write_ctime_marker
 from tests.archives.archive import extract_archive
 from tests.archives.exports import assert_same_export
 
@@ -23,7 +23,7 @@ def archive(tmp_path):
 
 def test_copy_without_its_data_directory_exports_only_after_a_confirmation(archive, tmp_path):
     directory, run_id = archive.get_node_directory("rna"), archive.run_ids["released"]
-    write_stamp(directory / "mirror")  # As a serving site does.
+    write_ctime_marker(directory / "mirror")  # As a serving site does.
     site = shutil.copytree(directory, tmp_path / "site", ignore=shutil.ignore_patterns("data"))
     with pytest.raises(UnavailableError, match="has not caught up"):
         load_result(site, run_id)

@@ -37,7 +37,7 @@ _CELL_FIELDS = ("names", "match_pair", "match_status", "match_score")
 _RUN_ID = re.compile(r"(?<![0-9a-f])[0-9a-f]{24}(?![0-9a-f])")
 _DATASET_DIGEST = re.compile(r"(?:datasets|columns)/[^/]*?([0-9a-f]{64})")
 _KEPT_DIRECTORY = re.compile(r"/(removed-[a-z]+|audit|records)$")
-_STAMP_NAMES = (".anchor", ".caught-up")
+_CTIME_MARKER_NAMES = (".anchor", ".caught-up")
 _LOST_RELEASE = re.compile(r"release\(s\) of (labels|genes)")
 
 
@@ -99,7 +99,7 @@ def collect_inventory(directory, writer):
         listed=[record.run_id for record in list_runs(layout)]
         + [r.info.digest for r in list_all_registrations(layout)],
         stored={name: path for path in paths for name in _RUN_ID.findall(path) + _DATASET_DIGEST.findall(path)},
-        temporary_files=[path for path in paths if "/." in f"/{path}" and Path(path).name not in _STAMP_NAMES],
+        temporary_files=[path for path in paths if "/." in f"/{path}" and Path(path).name not in _CTIME_MARKER_NAMES],
     )
 
 

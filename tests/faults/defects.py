@@ -57,7 +57,7 @@ def skip_record_copies():
 
 
 def trust_disks():
-    """Count a node as caught up from its start, as release 0.3.0 did with a valid stamp."""
+    """Count a node as caught up from its start, as release 0.3.0 did with a valid ctime marker."""
     from fedmatch.replication.quorum import PullHistory
 
     PullHistory.get_link_level = lambda *_: 2

@@ -8,7 +8,7 @@ from contextlib import suppress
 
 from fedmatch.deploy.local import LOG_NAME
 from fedmatch.replication.ledger import LEDGER_FILE_NAME
-from fedmatch.storage.continuity import write_stamp
+from fedmatch.storage.continuity import write_ctime_marker
 from fedmatch.transport.membership import MEMBERSHIP_FILE
 from tests.faults.recorder import MARKER_FILE_NAME
 
@@ -52,7 +52,7 @@ def revert_to_snapshot(node):
     subprocess.run(["rm", "--recursive", "--force", node.directory], check=True)
     _get_snapshot_directory(node).rename(node.directory)
     (node.data_directory / MARKER_FILE_NAME).unlink(missing_ok=True)
-    renew_stamps(node)
+    renew_ctime_markers(node)
 
 
 def replace_disks(node, *, includes_mirror, from_backup):
@@ -63,10 +63,10 @@ def replace_disks(node, *, includes_mirror, from_backup):
     (node.data_directory / MARKER_FILE_NAME).unlink(missing_ok=True)
 
 
-def renew_stamps(node):
+def renew_ctime_markers(node):
     """Make the copied disks look like a reverted volume snapshot, which the node cannot notice."""
     for path in node.directory.glob("*/.caught-up"):
-        write_stamp(path.parent)
+        write_ctime_marker(path.parent)
 
 
 def delete_server_state(node):

@@ -151,7 +151,7 @@ def replace_disks(fault):
             collect_audit_log(fault.node.directory, fault.writer)
         disks.replace_disks(fault.node, includes_mirror=includes_mirror, from_backup=from_backup)
         if fault.kind.endswith("snapshot"):
-            disks.renew_stamps(fault.node)
+            disks.renew_ctime_markers(fault.node)
         elif fault.kind.endswith("rebuilt"):
             disks.delete_server_state(fault.node)
 

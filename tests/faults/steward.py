@@ -63,7 +63,7 @@ class Steward:
 
     def _run_removal(self, site, *arguments, kill_operation):
         """Like `_run_command`, but repeat the command, as its error advises, while too few servers answer."""
-        deadline = time.monotonic() + _CONFIRMATION_SECONDS
+        deadline, arguments = time.monotonic() + _CONFIRMATION_SECONDS, (*arguments, "--publish")
         code, output = self._run_fedmatch(site, "site", *arguments, kill_operation=kill_operation)
         while "too few servers" in output and time.monotonic() < deadline:
             code, output = self._run_fedmatch(site, "site", *arguments)
@@ -149,7 +149,7 @@ class Steward:
 
         Return whether the servers have confirmed it.
         """
-        arguments = "site", "withdraw", "--dataset", dataset.name, "--donor", dataset.donor
+        arguments = "site", "withdraw", "--dataset", dataset.name, "--donor", dataset.donor, "--publish"
         fields = {"site": site.name, "dataset": dataset.name, "start_time": time.time()}
         self._withdrawn_datasets[dataset.name] = dataset
         if kill_operation:

@@ -4,7 +4,7 @@ import copy
 
 import pytest
 
-from fedmatch.cli.withdraw import _UNCONFIRMED_MESSAGE
+from fedmatch.site.governance.confirmation import describe_unconfirmed_erasure
 from tests.faults.checker import find_violations
 from tests.faults.checks import (
     CHECKS,
@@ -498,7 +498,8 @@ def test_only_earlier_losses_of_servers_justify_a_confirmation(record, delay_sec
 )
 def test_only_an_unconfirmed_withdrawal_exits_with_3(record, code, error, violation_count):
     editor = RecordEditor(record)
-    fields = {"code": code, "text": f"error: {error.format(_UNCONFIRMED_MESSAGE)}\n", "is_complete": True}
+    message = describe_unconfirmed_erasure("withdrawal", is_sent=True)
+    fields = {"code": code, "text": f"error: {error.format(message)}\n", "is_complete": True}
     editor.append_event(editor.history.faults[0], event="withdrawal", site=editor.site, **fields)
     assert len(list(withdrawals.check_withdrawals_succeed(History(editor.processes)))) == violation_count
 

@@ -21,7 +21,7 @@ from fedmatch.site.governance.staleness import check_site_is_current
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.records import read_site_record
 from fedmatch.site.storage.restores import is_restored
-from fedmatch.storage.continuity import write_stamp
+from fedmatch.storage.continuity import write_ctime_marker
 from fedmatch.synthetic.writer import simulate_pair
 from fedmatch.transport.servers import ServerPool
 from tests.faults.cluster import RecordedCluster
@@ -329,7 +329,7 @@ def test_restored_site_needs_no_steward_if_two_servers_only_restarted(cluster, t
         pytest.fail(status.reason)
 
 
-def test_restored_servers_that_have_caught_up_vouch_for_withdrawals(cluster, tmp_path):
+def test_restored_servers_that_have_caught_up_are_complete_for_withdrawals(cluster, tmp_path):
     complete_run(cluster)
     for name in ("protein", *SERVERS):
         write_backup(cluster.nodes[name].directory, tmp_path / name)
@@ -351,10 +351,12 @@ def test_restored_site_sends_nothing_of_a_donor_whose_withdrawal_its_only_server
     plan = cluster.client.plan_run(*SIDES)
     kill_nodes(cluster, "protein")
     with cluster.network.block_directions([("protein", "server-3")]):
-        output = run_command("site", "withdraw", "--directory", directory, "--dataset", "cells", "--donor", donor)
+        output = run_command(
+            "site", "withdraw", "--directory", directory, "--dataset", "cells", "--donor", donor, "--publish"
+        )
     assert "too few servers" not in output.stderr
     restore_node(cluster, "protein", tmp_path / "site.zip")
-    write_stamp(cluster.nodes["protein"].data_directory)  # As after the rollback of a snapshot.
+    write_ctime_marker(cluster.nodes["protein"].data_directory)  # As after the rollback of a snapshot.
     kill_nodes(cluster, "server-1", "server-2")  # The shard moves to server-3.
     start_nodes(cluster, "protein")
     wait_for_sites(cluster, ["server-3"], SIDES, blocked_site="protein")

@@ -1,4 +1,4 @@
-"""Whether the servers can vouch for a restored site's withdrawals after changes of servers that it missed."""
+"""Whether the servers are complete for a restored site's withdrawals after changes of servers that it missed."""
 
 from functools import partial
 

@@ -8,14 +8,14 @@ from msgspec.structs import replace
 from fedmatch.deploy.backup import restore_backup, write_backup
 from fedmatch.errors import InputError, PolicyError, UnavailableError
 from fedmatch.protocol.restrictions import (
-    RegistrationSupersession,
+    Generation,
     encode_restriction,
 )
 from fedmatch.protocol.spec import SIDES
 from fedmatch.site.export import load_result
 from fedmatch.site.governance.policy import load_policy, write_policy
-from fedmatch.site.governance.restriction_keys import create_dataset_restriction
 from fedmatch.site.storage.catalog import list_registrations
+from fedmatch.site.storage.generations import compute_subject
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.restores import is_restored
 from fedmatch.synthetic.writer import simulate_pair
@@ -117,10 +117,10 @@ def test_restored_site_with_its_own_mirror_needs_no_steward_after_a_restart_of_i
 
 def test_restored_site_releases_nothing_from_a_replaced_source(cluster, layout, tmp_path):
     run_id = complete_run(cluster).run_id
-    key = encode_restriction(create_dataset_restriction(RegistrationSupersession, list_registrations(layout)[0].key))
     write_backup(layout.directory, tmp_path / "site.zip")
     source = shutil.copy(list_registrations(layout)[0].source, tmp_path / "corrected.h5ad")
     prepare_dataset(cluster, "rna", "T,NK,B,myeloid", source)
+    key = encode_restriction(Generation(compute_subject("cells"), list_registrations(layout)[0].generation))
     wait_until(lambda: any(cluster.nodes["server-1"].directory.glob(f"restrictions/rna/0*{key.token}")))
     restore_site(cluster, tmp_path / "site.zip")
     wait_until(lambda: (site := get_site(cluster)).is_connected and not (site.datasets or site.catch_up_reason))
@@ -159,6 +159,6 @@ def test_superseded_dataset_starts_no_run_and_removed_one_is_deleted_again(clust
     run_ids = [status.run_id for status in cluster.client.list_runs()]
     run_command("site", "remove-run", *run_ids, "--directory", layout.directory)
     kill_nodes(cluster, "rna")
-    run_command("site", "remove-dataset", "cells", "--directory", layout.directory)
+    run_command("site", "remove-dataset", "cells", "--directory", layout.directory, "--publish")
     restore_site(cluster, tmp_path / "site.zip")
     wait_until(lambda: not list_registrations(layout) and not list(layout.directory.glob("*/datasets/[0-9a-f]*")))

@@ -15,6 +15,7 @@ from fedmatch.cli.options import (
     JsonFlag,
     LabelColumn,
     NodeDirectory,
+    PublishFlag,
     parse_genes,
     print_json,
 )
@@ -203,14 +204,15 @@ def list_site_runs(directory: NodeDirectory, as_json: JsonFlag = False) -> None:
 def execute_run_removal(
     run_ids: Annotated[list[str], typer.Argument(metavar="RUN_ID...", help="Ids from `site runs`.")],
     directory: NodeDirectory,
+    may_publish: PublishFlag = False,
 ) -> None:
     """Delete this site's results of runs and the releases it received, for good. The audit log stays."""
-    from fedmatch.site.governance.confirmation import check_disks_allow_removals, publish_removals
+    from fedmatch.site.governance.confirmation import check_disks_allow_removals, confirm_removals
     from fedmatch.site.storage.layout import load_layout
 
     check_disks_allow_removals(layout := load_layout(directory))
     remove_site_runs(run_ids, directory)
-    publish_removals(layout, run_ids)
+    confirm_removals(layout, run_ids, may_publish=may_publish)
 
 
 def remove_site_runs(run_ids: list[str], directory: Path) -> None:
@@ -228,14 +230,17 @@ def remove_site_runs(run_ids: list[str], directory: Path) -> None:
 def execute_dataset_removal(
     name: Annotated[str, typer.Argument(metavar="DATASET", help="A name or digest from `site datasets`.")],
     directory: NodeDirectory,
+    may_publish: PublishFlag = False,
 ) -> None:
     """Delete a prepared dataset that no run refers to. Its source file stays."""
-    from fedmatch.site.governance.confirmation import check_disks_allow_removals, publish_removals
+    from fedmatch.site.governance.confirmation import check_disks_allow_removals, confirm_removals
+    from fedmatch.site.governance.staleness import fetch_generations
     from fedmatch.site.storage.layout import load_layout
 
     check_disks_allow_removals(layout := load_layout(directory))
+    fetch_generations(layout)
     remove_site_dataset(name, directory)
-    publish_removals(layout)
+    confirm_removals(layout, may_publish=may_publish)
 
 
 def remove_site_dataset(name: str, directory: Path) -> None:

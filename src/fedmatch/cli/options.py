@@ -25,6 +25,12 @@ ClusterDirectory = Annotated[
 RunIdArgument = Annotated[
     str, typer.Argument(metavar="RUN_ID", help="The id that `run submit` printed, or its first 8 or more characters.")
 ]
+PublishFlag = Annotated[
+    bool, typer.Option("--publish", help="In a stopped site that is not a copy: store the erasure at the servers.")
+]
+OfflineFlag = Annotated[
+    bool, typer.Option("--offline", help="Read the result although too few servers confirm that this site is current.")
+]
 JsonFlag = Annotated[bool, typer.Option("--json", help="Print JSON.")]
 Seed = Annotated[int, typer.Option(min=0, max=2**63 - 1, help="Equal inputs and seeds give an identical result.")]
 SampleSize = Annotated[str, typer.Option(metavar="N|all", help="The most meta-cells per site in an early round.")]

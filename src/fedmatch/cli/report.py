@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Annotated
 import msgspec
 import typer
 
-from fedmatch.cli.options import JsonFlag, RunIdArgument, print_json, print_warning
+from fedmatch.cli.options import JsonFlag, OfflineFlag, RunIdArgument, print_json, print_warning
 from fedmatch.client import Client
 from fedmatch.errors import FedmatchError, InputError
 from fedmatch.report.summary import RunSummary, fetch_summary, summarize_run
@@ -31,7 +31,7 @@ def write_report(
         typer.Option(envvar="FEDMATCH_CLUSTER", help="Directory with the server addresses and your certificate."),
     ] = None,
     site_directory: Annotated[
-        Path | None, typer.Option(help="Directory of one of the run's sites. Adds its cells; needs no server.")
+        Path | None, typer.Option(help="Directory of one of the run's sites. Adds its cells.")
     ] = None,
     label_column: Annotated[
         str | None, typer.Option(help="A column of the site's source file that names each cell's population.")
@@ -41,6 +41,7 @@ def write_report(
         typer.Option("--field-column", help="A column that identifies a field of view; repeatable. Default: detected."),
     ] = None,
     output_path: Annotated[Path | None, typer.Option("--output", help="Default: report-RUN_ID.html.")] = None,
+    offline: OfflineFlag = False,
     as_json: JsonFlag = False,
 ) -> None:
     """Write a run's verdict and plots as one self-contained HTML page. --json also prints the page's numbers."""
@@ -58,7 +59,7 @@ def write_report(
         from fedmatch.report.cells import summarize_cells, update_populations
         from fedmatch.report.maps import draw_maps
 
-        cells = _load_cells(site_directory, run.run_id, label_column, field_columns or [])
+        cells = _load_cells(site_directory, run.run_id, label_column, field_columns or [], offline)
         run, cell_summary, maps = update_populations(run, cells), summarize_cells(cells), draw_maps(cells)
     output_path = output_path or Path(f"report-{run.run_id}.html")
     mode = 0o666 if site_directory is None else 0o600
@@ -95,7 +96,9 @@ def _load_summary(run_id: str, cluster: Path | None, site_directory: Path | None
     return fetch_summary(client, client.expand_run_id(run_id)), False
 
 
-def _load_cells(directory: Path, run_id: str, label_column: str | None, field_columns: list[str]) -> "SiteCells":
+def _load_cells(
+    directory: Path, run_id: str, label_column: str | None, field_columns: list[str], offline: bool = False
+) -> "SiteCells":
     from fedmatch.datasets.sources.vocabulary import is_acquisition_name
     from fedmatch.pki.signatures import read_identity
     from fedmatch.report.cells import SiteCells
@@ -105,7 +108,7 @@ def _load_cells(directory: Path, run_id: str, label_column: str | None, field_co
     from fedmatch.site.storage.annotations import read_annotations
     from fedmatch.site.storage.results import load_stored_result
 
-    result = load_result(directory, run_id, accept_lost_releases=True)
+    result = load_result(directory, run_id, accept_lost_releases=True, offline=offline)
     warnings = tuple(filter(None, map(result.uns["match"].get, (*SITE_WARNING_KEYS, "lost_releases"))))
     for warning in warnings:
         print_warning(warning)

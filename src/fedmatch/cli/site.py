@@ -11,6 +11,7 @@ from fedmatch.cli.options import (
     DEFAULT_METACELL_COUNT,
     MetacellCount,
     NodeDirectory,
+    OfflineFlag,
     print_warning,
 )
 from fedmatch.cli.progress import show_progress, warn_if_stalled
@@ -250,6 +251,7 @@ def export_site_result(
     accept_lost_releases: Annotated[
         bool, typer.Option("--accept-lost-releases", help="Export even if delivered labels or genes have been lost.")
     ] = False,
+    offline: OfflineFlag = False,
     force: Annotated[bool, typer.Option("--force", help="Also replace an edited export, or another file.")] = False,
 ) -> None:
     """Write this site's result of a succeeded run, one row for each cell, with the labels and genes received.
@@ -265,10 +267,18 @@ def export_site_result(
         if run_id is not None and (atlas_name, atlas_version, dataset) == (None, None, None):
             run_id = expand_site_run_id(load_readable_layout(directory), run_id)
             warnings = export_result(
-                directory, run_id, output_path, label_column, accept_lost_releases=accept_lost_releases, force=force
+                directory,
+                run_id,
+                output_path,
+                label_column,
+                accept_lost_releases=accept_lost_releases,
+                offline=offline,
+                force=force,
             )
         elif atlas_name is not None and (run_id, label_column, accept_lost_releases) == (None, None, False):
-            warnings = export_atlas(directory, atlas_name, output_path, atlas_version, dataset, force=force)
+            warnings = export_atlas(
+                directory, atlas_name, output_path, atlas_version, dataset, offline=offline, force=force
+            )
         else:
             raise InputError(
                 "give either RUN_ID, with --label-column and --accept-lost-releases if needed, or --atlas NAME, with "

@@ -1,6 +1,5 @@
 """`fedmatch site withdraw` and `fedmatch site confirm-withdrawals`."""
 
-import sys
 from contextlib import suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -8,7 +7,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from fedmatch.cli.donors import assign_column
-from fedmatch.cli.options import NodeDirectory
+from fedmatch.cli.options import NodeDirectory, PublishFlag
 from fedmatch.cli.successors import prepare_successors, print_successor_preview
 from fedmatch.errors import FedmatchError, InputError, UnavailableError
 from fedmatch.system import count_cores
@@ -20,10 +19,6 @@ if TYPE_CHECKING:
 
 EPILOG = "Example: fedmatch site withdraw --directory site --dataset blood --donor P017"
 CONFIRM_EPILOG = "Example: fedmatch site confirm-withdrawals --directory site"
-_UNCONFIRMED_MESSAGE = (
-    "the withdrawal is in effect at this site, but too few servers answered to confirm it, so restoring an older "
-    "backup without the mirror would undo it; take a new backup, and repeat this command when the servers answer"
-)
 
 
 def withdraw_site_donor(
@@ -35,14 +30,18 @@ def withdraw_site_donor(
     ] = None,
     cohort: Annotated[str | None, typer.Option(help="A cohort from `site donors`, instead of --dataset.")] = None,
     is_dry_run: Annotated[bool, typer.Option("--dry-run", help="Show what would happen, and change nothing.")] = False,
+    may_publish: PublishFlag = False,
 ) -> None:
     """Stop all use of a person's cells, delete them for good, and prepare their datasets again without them."""
-    from fedmatch.site.governance.confirmation import publish_withdrawals
+    from fedmatch.site.governance.confirmation import check_disks_are_not_in_use, confirm_withdrawals
     from fedmatch.site.governance.erasure import complete_erasures
     from fedmatch.site.governance.withdrawal import withdraw_person
     from fedmatch.site.governance.withdrawal_scope import find_scope
     from fedmatch.site.migration.steps import load_migrated_layout
+    from fedmatch.site.storage.layout import load_layout
 
+    if not is_dry_run:
+        check_disks_are_not_in_use(load_layout(directory))
     layout = load_migrated_layout(directory, [donor] if donor else [])
     if donor and dataset_name and donor_column:
         _assign_missing_donors(layout, dataset_name, donor_column, is_dry_run)
@@ -55,18 +54,19 @@ def withdraw_site_donor(
         print("Nothing was changed.")
         return
     withdraw_person(layout, person)
-    try:
-        is_confirmed = not layout.config.servers or publish_withdrawals(layout)
-    except (FedmatchError, OSError) as error:  # A missing key or certificate must not prevent the deletion.
-        print(f"warning: {error}", file=sys.stderr)
-        is_confirmed = False
-    problems = [] if is_confirmed else [_UNCONFIRMED_MESSAGE]
+    problems = []
     verb = "Deleted"
     try:
         complete_erasures(layout)
     except UnavailableError as error:
         problems.append(str(error))
         verb = "Stopped the use of"
+    try:
+        confirm_withdrawals(layout, may_publish=may_publish)
+    except UnavailableError as error:
+        problems.append(str(error))
+    except (FedmatchError, OSError) as error:  # A missing key or certificate must not prevent the successors.
+        problems.append(f"the withdrawal is in effect at this site, but too few servers hold it: {error}")
     _print_scope(layout, scope := find_scope(layout, person), verb)
     prepare_successors(layout, scope.registrations)
     print("Source files, earlier exports and backups still hold the donor; this command does not change them.")
@@ -166,7 +166,7 @@ def confirm_site_withdrawals(
     from fedmatch.site.donors.registry import read_registry
     from fedmatch.site.governance.withdrawal import accept_registry
     from fedmatch.site.migration.steps import load_migrated_layout
-    from fedmatch.storage.continuity import write_stamp
+    from fedmatch.storage.continuity import write_ctime_marker
 
     registry = read_registry(layout := load_migrated_layout(directory))
     times = {person: item.time for item in reversed(registry.withdrawals) for person in registry.find_persons(item.ids)}
@@ -181,5 +181,5 @@ def confirm_site_withdrawals(
         return
     accept_registry(layout)
     for path in filter(Path.exists, (layout.directory, layout.data_directory)):
-        write_stamp(path)
+        write_ctime_marker(path)
     print("The list is confirmed, and the site may send data until its process ends.")

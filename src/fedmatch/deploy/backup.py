@@ -49,7 +49,7 @@ from fedmatch.site.storage.scratch import SCRATCH_PREFIX, replace_output_file
 from fedmatch.site.storage.secret import create_secret_store
 from fedmatch.site.storage.stores import repair_site_files
 from fedmatch.site.storage.tombstones import DIRECTORY_NAMES
-from fedmatch.storage.continuity import invalidate_stamp
+from fedmatch.storage.continuity import invalidate_ctime_marker
 from fedmatch.storage.files import LOCK_FILE_NAME, create_directory, replace_file, sync_path, write_file
 from fedmatch.storage.temporary import create_temporary_directory, replace_private_file
 from fedmatch.transport.config import CONFIG_FILE, load_node_config, write_node_config
@@ -294,7 +294,7 @@ def restore_backup(
             layout.record_mount_points()
         for member, path in targets:
             _extract_member(archive, member, path)
-    invalidate_stamp(directory)
+    invalidate_ctime_marker(directory)
     try:
         if manifest.role == "site":
             complete_erasures(layout)

@@ -181,7 +181,7 @@ def _export_results(
     create_directory(output_directory.absolute())
     with replace_private_files(_list_output_paths(output_directory)) as (*result_paths, status_path):
         for side, path in zip(SIDES, result_paths, strict=True):
-            with open_fields(get_node_directory(cluster.directory, side), status.run_id) as fields:
+            with open_fields(get_node_directory(cluster.directory, side), status.run_id, offline=True) as fields:
                 write_result(fields, path, path.suffix)
                 for warning in filter(None, map(fields.description.get, SITE_WARNING_KEYS)):
                     report_warning(warning)

@@ -38,7 +38,7 @@ from fedmatch.replication.ledger_format import (
     verify_write_version,
 )
 from fedmatch.replication.listings import Datasets, select_newest_run_ids, update_listing
-from fedmatch.storage.continuity import invalidate_stamp
+from fedmatch.storage.continuity import invalidate_ctime_marker
 from fedmatch.storage.files import create_directory, inherit_owner, sync_path
 from fedmatch.storage.mounts import check_local_directory
 
@@ -131,7 +131,7 @@ class Ledger:
         database.executescript("PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;")
         if version < FORMAT_VERSION:
             if version == 0:
-                invalidate_stamp(self._path.parent)
+                invalidate_ctime_marker(self._path.parent)
             migrate_database(database, version)
             sync_path(self._path.parent)
         self._epoch = uuid.uuid4().hex

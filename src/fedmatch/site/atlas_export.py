@@ -84,12 +84,13 @@ class AtlasFields:
     prefix = "atlas"
     embedding = None
 
-    def __init__(self, directory: Path, atlas: AtlasRecord, dataset: str | None) -> None:
+    def __init__(self, directory: Path, atlas: AtlasRecord, dataset: str | None, offline: bool = False) -> None:
         layout, site, header = load_readable_layout(directory), read_identity(directory).name, atlas.header
         runs = _select_runs(atlas, site, dataset)
         for run in runs:
             _check_run_is_complete(layout, atlas, site, run)
         self.imputed_names: list[str] = []
+        self._offline = offline
         self._votes: VoteCounter | None = None
         self._versions: dict[str, str] = {}
         self._samples: dict[str, PartnerLabels] = {}
@@ -110,7 +111,7 @@ class AtlasFields:
         settings, request = atlas.header.settings, run.request
         partner, partner_side = request.get_partner(site), PARTNER_SIDES[request.get_side(site)]
         partner_dataset = describe_dataset(request, partner_side)
-        with open_fields(directory, run.run_id, accept_lost_releases=True) as fields:
+        with open_fields(directory, run.run_id, accept_lost_releases=True, offline=self._offline) as fields:
             if (labels := fields.get_labels(settings.get_label_column(partner, partner_side))) is None:
                 raise UnavailableError(
                     f"both copies of the labels of run {run.run_id} are lost or outdated; `fedmatch site serve` "
@@ -156,13 +157,17 @@ class AtlasFields:
 
 
 @contextmanager
-def _open_atlas(directory: Path, name: str, version: int | None, dataset: str | None) -> Iterator[AtlasFields]:
-    yield AtlasFields(directory, _find_part(load_readable_layout(directory), name, version), dataset)
+def _open_atlas(
+    directory: Path, name: str, version: int | None, dataset: str | None, offline: bool
+) -> Iterator[AtlasFields]:
+    yield AtlasFields(directory, _find_part(load_readable_layout(directory), name, version), dataset, offline)
 
 
-def load_atlas(directory: Path, name: str, version: int | None = None, dataset: str | None = None) -> anndata.AnnData:
+def load_atlas(
+    directory: Path, name: str, version: int | None = None, dataset: str | None = None, *, offline: bool = False
+) -> anndata.AnnData:
     """Return the consensus of the site in `directory`. `name` may start with RESEARCHER/."""
-    with _open_atlas(directory, name, version, dataset) as fields:
+    with _open_atlas(directory, name, version, dataset, offline) as fields:
         return build_anndata(fields)
 
 
@@ -173,7 +178,8 @@ def export_atlas(
     version: int | None = None,
     dataset: str | None = None,
     *,
+    offline: bool = False,
     force: bool = False,
 ) -> list[str]:
     """Write the result of `load_atlas` as `export_result` does, and return its warnings."""
-    return export_fields(directory, _open_atlas(directory, name, version, dataset), output_path, force)
+    return export_fields(directory, _open_atlas(directory, name, version, dataset, offline), output_path, force)

@@ -10,7 +10,7 @@ from fedmatch.errors import InputError
 from fedmatch.protocol.spec import PARTNER_SIDES
 from fedmatch.results.export import ExportFields, build_anndata, check_output_path, write_result
 from fedmatch.results.fields import SITE_WARNING_KEYS, ResultFields
-from fedmatch.site.governance.staleness import check_site_is_current
+from fedmatch.site.governance.staleness import check_result_is_current
 from fedmatch.site.storage.catalog import list_all_registrations
 from fedmatch.site.storage.dataset_loss import explain_dataset_loss
 from fedmatch.site.storage.deliveries import describe_lost_releases, is_superseded
@@ -27,10 +27,14 @@ WARNING_KEYS = "warning", *SITE_WARNING_KEYS, "label_warning", "notice"
 
 @contextmanager
 def open_fields(
-    directory: Path, run_id: str, label_column: str | None = None, accept_lost_releases: bool = False
+    directory: Path,
+    run_id: str,
+    label_column: str | None = None,
+    accept_lost_releases: bool = False,
+    offline: bool = False,
 ) -> Iterator[ResultFields]:
     layout = load_readable_layout(directory)
-    check_site_is_current(layout, run_id)
+    check_result_is_current(layout, run_id, is_offline=offline)
     result = load_stored_result(directory, run_id)
     record, side = result.record, result.dataset.side
     stored_releases = find_releases(layout, run_id, record.commits[-1].version)
@@ -51,10 +55,15 @@ def open_fields(
 
 
 def load_result(
-    directory: Path, run_id: str, label_column: str | None = None, *, accept_lost_releases: bool = False
+    directory: Path,
+    run_id: str,
+    label_column: str | None = None,
+    *,
+    accept_lost_releases: bool = False,
+    offline: bool = False,
 ) -> anndata.AnnData:
     """Return the result of the site in `directory`, in input order and with the input's cell names."""
-    with open_fields(directory, run_id, label_column, accept_lost_releases) as fields:
+    with open_fields(directory, run_id, label_column, accept_lost_releases, offline) as fields:
         return build_anndata(fields)
 
 
@@ -88,11 +97,12 @@ def export_result(
     label_column: str | None = None,
     *,
     accept_lost_releases: bool = False,
+    offline: bool = False,
     force: bool = False,
 ) -> list[str]:
     """Write the result of `load_result` in the format of the suffix of `output_path`. Return its warnings."""
     return export_fields(
-        directory, open_fields(directory, run_id, label_column, accept_lost_releases), output_path, force
+        directory, open_fields(directory, run_id, label_column, accept_lost_releases, offline), output_path, force
     )
 
 

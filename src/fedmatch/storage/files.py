@@ -176,6 +176,20 @@ def lock_directory(directory: Path) -> None:
         os.fsync(descriptor)
 
 
+def is_locked(path: Path) -> bool:
+    """Return whether a process holds the file or directory `path`. A starting node waits out this test."""
+    try:
+        with open_descriptor(path, os.O_RDONLY) as descriptor:
+            fcntl.flock(descriptor, fcntl.LOCK_SH | fcntl.LOCK_NB)
+    except OSError as error:  # A missing path, or one that its file system cannot lock, has no holder.
+        return isinstance(error, BlockingIOError)
+    return False
+
+
+def is_serving(directory: Path) -> bool:
+    return is_locked(directory / LOCK_FILE_NAME)
+
+
 def lock_storage_directory(directory: Path) -> None:
     """Lock a data or mirror directory itself until this process exits, which also keeps its volume mounted."""
     with suppress(OSError):  # The disk is full or failing, or its file system cannot lock a directory.

@@ -20,7 +20,7 @@ from fedmatch.shard.service import serve_shard
 from fedmatch.site.daemon.service import serve_site
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.tombstones import write_run_tombstone
-from fedmatch.storage.continuity import invalidate_stamp, write_stamp
+from fedmatch.storage.continuity import invalidate_ctime_marker, write_ctime_marker
 from fedmatch.transport.config import NodeConfig, ServerAddress, write_node_config
 from tests.simulator.cluster.environment import patch_environment
 from tests.simulator.cluster.loop import Process, VirtualLoop
@@ -40,7 +40,7 @@ class Consortium:
         create_nodes(directory, nodes, NodeConfig(thread_count=1))
         self._nodes = nodes
         self.identities = {node.name: Identity(node.name, node.role) for node in nodes}
-        self.network = Network(seed, self.identities, directory)
+        self.network = Network(seed, self.identities, directory, self.processes)
 
     def log_event(self, text):
         self._trace.append(f"{asyncio.get_running_loop().time():8.3f} {text}")
@@ -74,7 +74,9 @@ class Consortium:
             shutil.rmtree(directory, ignore_errors=True)
         if backup_directory is not None:
             shutil.copytree(backup_directory, data_directory)
-            invalidate_stamp(data_directory)  # A simulated minute can be shorter than the resolution of file times.
+            invalidate_ctime_marker(
+                data_directory
+            )  # A simulated minute can be shorter than the resolution of file times.
 
     def take_snapshot(self, name):
         """Return a copy of the killed node's directory."""
@@ -83,10 +85,10 @@ class Consortium:
         )
 
     def revert_to_snapshot(self, name, snapshot_directory):
-        """Like a volume snapshot, this keeps the stamps valid, so that the node cannot tell."""
+        """Like a volume snapshot, this keeps the ctime markers valid, so that the node cannot tell."""
         shutil.rmtree(directory := get_node_directory(self.directory, name))
         for path in list(shutil.copytree(snapshot_directory, directory).rglob(".caught-up")):
-            write_stamp(path.parent)
+            write_ctime_marker(path.parent)
 
     def rebuild_server(self, name):
         """Leave the killed server only its credentials and node.toml."""

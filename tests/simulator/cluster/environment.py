@@ -21,7 +21,7 @@ from fedmatch.shard import service as shard
 from fedmatch.site.daemon import computation, runs
 from fedmatch.site.daemon import service as site
 from fedmatch.site.daemon.erasures import ErasureWorker
-from fedmatch.site.governance import egress
+from fedmatch.site.governance import confirmation, egress
 from fedmatch.transport import endpoints, servers
 from tests.simulator.cluster.loop import wait_for_result
 from tests.simulator.method import Dataset, HashModel, solve_round
@@ -126,6 +126,7 @@ def _list_replacements(loop, network, databases):
         },
         runs: {"RunExecutor": _InlineExecutor},
         ErasureWorker: {"start_thread": _start_erasure_thread, "_sweep_files": lambda worker: None},
+        confirmation: {"is_serving": network.is_serving},
         computation: {"create_model": HashModel},
         egress: {"check_message": lambda *_, **__: None},
     }

@@ -137,7 +137,12 @@ class MemoryConnection:
 class Network:
     """Its methods replace those of `fedmatch.transport` with the same names."""
 
-    def __init__(self, seed, identities, directory):
+    def __init__(self, seed, identities, directory, processes):
+        self.is_serving = lambda path: (
+            path == get_node_directory(directory, path.name)
+            and path.name in processes
+            and processes[path.name].is_running
+        )
         self.load_credentials = lambda name: load_credentials(get_node_directory(directory, name))
         self.blocked_routes, self.message_counts = Counter(), Counter()
         self.on_message = lambda sender, message: None

@@ -11,21 +11,22 @@ import pytest
 
 from fedmatch.cli.governance import execute_dataset_removal, execute_run_removal
 from fedmatch.errors import UnavailableError
-from fedmatch.protocol.messages import Withdrawals
+from fedmatch.protocol.messages import WITHDRAWALS_PATH, Withdrawals
+from fedmatch.protocol.placement import get_site_key
 from fedmatch.protocol.restrictions import (
     SUBJECT_LENGTH,
     DirectoryStart,
     WithdrawalKey,
 )
 from fedmatch.site.governance import confirmation
-from fedmatch.site.governance.confirmation import _publish_keys, publish_removals
 from fedmatch.site.governance.staleness import check_site_is_current
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.tombstones import read_removed_runs
-from fedmatch.storage.continuity import write_stamp
+from fedmatch.storage.continuity import write_ctime_marker
+from fedmatch.transport.servers import ServerPool
 from tests.simulator.cluster.scenario import STEP_SECONDS, simulate_scenario
 from tests.simulator.cluster.test_catch_up import SERVERS, edit_config
-from tests.simulator.cluster.test_restrictions import SITE, get_layout, mark_as_restored
+from tests.simulator.cluster.test_restrictions import SITE, get_layout, mark_as_restored, publish_removals
 
 
 async def assert_only_the_serving_directory_removes(scenario, run_id, other_layout):
@@ -41,7 +42,7 @@ def test_confirmed_copy_removes_nothing_from_the_site():
         run_id = await scenario.submit_runs()
         copy = load_layout((await scenario.take_snapshots(SITE))[SITE])
         for directory in (copy.directory, copy.data_directory):  # As `site confirm-withdrawals --yes` does.
-            write_stamp(directory)
+            write_ctime_marker(directory)
         await assert_only_the_serving_directory_removes(scenario, run_id, copy)
 
     simulate_scenario(execute_schedule)
@@ -91,26 +92,28 @@ def test_original_directory_removes_again_once_it_has_served_after_its_copy():
     simulate_scenario(execute_schedule)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the copy looks like a backup from before the removal")
 def test_original_directory_removes_nothing_from_a_copy_that_has_not_served_yet():
     async def execute_schedule(scenario):
         run_id = await scenario.submit_runs()
         scenario.kill_nodes(SITE)
         snapshots = {SITE: scenario.consortium.take_snapshot(SITE)}
-        await scenario.consortium.start_steward(SITE, publish_removals, get_layout(scenario), [run_id])
+        with pytest.raises(UnavailableError, match="--publish"):
+            await scenario.consortium.start_steward(SITE, execute_run_removal, [run_id], get_layout(scenario).directory)
         await scenario.restart_nodes(SITE, snapshots=snapshots)
         assert run_id not in read_removed_runs(get_layout(scenario))
 
     simulate_scenario(execute_schedule)
 
 
-@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="a withdrawal applies to the site wherever it runs")
 def test_withdrawal_in_a_copy_leaves_the_site_unchanged():
     async def execute_schedule(scenario):
         copy = load_layout((await scenario.take_snapshots(SITE))[SITE])
         keys = frozenset({WithdrawalKey("a" * 64, "b" * 64)})
-        with patch.object(confirmation, "read_withdrawal_keys", return_value=keys):
-            await scenario.consortium.start_steward(SITE, confirmation.publish_withdrawals, copy)
+        with (
+            patch.object(confirmation, "read_withdrawal_keys", return_value=keys),
+            pytest.raises(UnavailableError, match="--publish"),
+        ):
+            await scenario.consortium.start_steward(SITE, confirmation.confirm_withdrawals, copy)
         await scenario.consortium.start_steward(SITE, check_site_is_current, get_layout(scenario))
 
     simulate_scenario(execute_schedule)
@@ -119,7 +122,10 @@ def test_withdrawal_in_a_copy_leaves_the_site_unchanged():
 async def register_other_directory(scenario):
     key = DirectoryStart("a" * SUBJECT_LENGTH, int(1e6 * time.time()))
     message = Withdrawals(restrictions=frozenset([key]))
-    assert await scenario.consortium.start_steward(SITE, _publish_keys, get_layout(scenario), message)
+    broadcast = ServerPool(get_layout(scenario).directory).broadcast_to_holders
+    assert await scenario.consortium.start_steward(
+        SITE, broadcast, get_site_key(SITE), message, Withdrawals, WITHDRAWALS_PATH
+    )
     for connection in list(scenario.consortium.processes[SITE].connections):
         connection.close("replaced by a new connection")
 
@@ -130,7 +136,8 @@ def test_serving_directory_removes_again_after_another_has_served_briefly():
         for _ in range(8):  # The backoff grows beyond the duration of an iteration.
             await register_other_directory(scenario)
             await asyncio.sleep(STEP_SECONDS)
-            await scenario.consortium.start_steward(SITE, publish_removals, layout, [run_id])
+            with patch.object(confirmation, "is_serving", return_value=False):  # As if it had stopped now.
+                await scenario.consortium.start_steward(SITE, publish_removals, layout, [run_id])
 
     simulate_scenario(execute_schedule)
 
@@ -146,13 +153,12 @@ def test_directory_adds_few_keys_while_another_keeps_replacing_it():
     simulate_scenario(execute_schedule, 1)
 
 
-@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="the other process might still be serving")
-def test_serving_directory_is_the_newest_as_soon_as_it_has_reconnected():
+def test_serving_directory_removes_as_soon_as_it_has_reconnected():
     async def execute_schedule(scenario):
-        for _ in range(8):
+        for run_id in [await scenario.submit_runs() for _ in range(8)]:
             await register_other_directory(scenario)
             await asyncio.sleep(3)
-            await scenario.consortium.start_steward(SITE, publish_removals, get_layout(scenario))
+            await scenario.consortium.start_steward(SITE, execute_run_removal, [run_id], get_layout(scenario).directory)
 
     simulate_scenario(execute_schedule)
 
@@ -194,7 +200,7 @@ def test_stopped_site_with_external_mirror_removes_after_a_change_of_owner():
     async def execute_schedule(scenario):
         run_id, layout = await submit_run_with_external_mirror(scenario), get_layout(scenario)
         scenario.kill_nodes(SITE)
-        for path in layout.directory.rglob(".caught-up"):  # As after `chown -R`, no stamp matches its anchor.
+        for path in layout.directory.rglob(".caught-up"):  # As after `chown -R`, no ctime marker is valid.
             path.write_bytes(b"1 0\n")
         with pytest.raises(UnavailableError, match="the removal is in effect"):
             await scenario.consortium.start_steward(SITE, execute_run_removal, [run_id], layout.directory)
@@ -241,7 +247,7 @@ def test_refusal_without_servers_names_the_confirmation_that_ends_it():
         await scenario.restart_nodes(SITE)
         with pytest.raises(UnavailableError, match=r"nothing was removed.*confirm-withdrawals` while it serves"):
             await scenario.consortium.start_steward(SITE, execute_run_removal, [run_id], layout.directory)
-        write_stamp(layout.directory)  # As `site confirm-withdrawals --yes` does.
+        write_ctime_marker(layout.directory)  # As `site confirm-withdrawals --yes` does.
         await asyncio.sleep(STEP_SECONDS)
         with pytest.raises(UnavailableError, match="the removal is in effect"):
             await scenario.consortium.start_steward(SITE, execute_run_removal, [run_id], layout.directory)
@@ -317,7 +323,7 @@ def test_only_the_site_removes_from_its_data_directory_if_no_server_has_a_direct
             with pytest.raises(UnavailableError, match="nothing was removed"):
                 await consortium.start_steward(SITE, execute_run_removal, [run_id], directory)
             assert run_id not in read_removed_runs(layout)
-            await consortium.start_steward(SITE, execute_run_removal, [run_id], layout.directory)
+            await consortium.start_steward(SITE, execute_run_removal, [run_id], layout.directory, True)
         assert run_id in read_removed_runs(layout)
 
     simulate_scenario(execute_schedule, 1)
@@ -328,7 +334,7 @@ def test_directory_key_at_the_servers_overrides_an_outdated_id_in_the_data_direc
         run_id, layout = await submit_run_with_external_data_directory(scenario), get_layout(scenario)
         scenario.kill_nodes(SITE)
         (layout.data_directory / ".directory-id").write_bytes(b"other 1")
-        await scenario.consortium.start_steward(SITE, execute_run_removal, [run_id], layout.directory)
+        await scenario.consortium.start_steward(SITE, execute_run_removal, [run_id], layout.directory, True)
         assert run_id in read_removed_runs(layout)
 
     simulate_scenario(execute_schedule, 1)

@@ -3,10 +3,12 @@
 import asyncio
 import errno
 from contextlib import nullcontext
+from functools import partial
 from unittest.mock import patch
 
 import pytest
 
+from fedmatch.cli.governance import execute_run_removal
 from fedmatch.deploy import diagnosis
 from fedmatch.deploy.nodes import get_node_directory
 from fedmatch.errors import UnavailableError
@@ -17,16 +19,25 @@ from fedmatch.site.daemon import restrictions
 from fedmatch.site.daemon.host import SiteHost
 from fedmatch.site.governance import confirmation
 from fedmatch.site.governance.policy import Policy, write_policy
-from fedmatch.site.governance.staleness import check_site_is_current
+from fedmatch.site.governance.staleness import check_result_is_current, check_site_is_current
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.restores import is_restored
-from fedmatch.storage.continuity import invalidate_stamp
+from fedmatch.site.storage.tombstones import write_run_tombstone
+from fedmatch.storage.continuity import invalidate_ctime_marker
 from tests.simulator.cluster.scenario import STEP_SECONDS, simulate_scenario
 from tests.simulator.cluster.test_catch_up import SERVERS, assert_runs_succeed
 from tests.simulator.method import ViolationError, require
 
 SITE = "rna-1"
 NO_COPY = pytest.mark.xfail(strict=True, raises=ViolationError, reason="no disk and no process has a trace of it")
+publish_withdrawals = partial(confirmation.confirm_withdrawals, may_publish=True)
+
+
+def publish_removals(layout, run_ids=()):
+    """The steps of `site remove-run --publish` that concern the servers."""
+    for run_id in run_ids:
+        write_run_tombstone(layout, run_id)
+    confirmation.confirm_removals(layout, run_ids, may_publish=True)
 
 
 def get_layout(scenario):
@@ -35,8 +46,8 @@ def get_layout(scenario):
 
 def mark_as_restored(scenario):
     directory = get_layout(scenario).directory
-    for path in (directory, *(stamp.parent for stamp in directory.rglob(".caught-up"))):
-        invalidate_stamp(path)  # As `fedmatch restore` leaves it.
+    for path in (directory, *(path.parent for path in directory.rglob(".caught-up"))):
+        invalidate_ctime_marker(path)  # As `fedmatch restore` leaves it.
 
 
 async def edit_policy(scenario, *researchers):
@@ -45,8 +56,10 @@ async def edit_policy(scenario, *researchers):
 
 
 async def confirm_withdrawal(scenario):
-    with patch.object(confirmation, "read_withdrawal_keys", lambda _: frozenset({WithdrawalKey("a" * 64, "b" * 64)})):
-        assert await scenario.consortium.start_steward(SITE, confirmation.publish_withdrawals, get_layout(scenario))
+    """The serving site has no tombstone to publish, so the command does that."""
+    keys = frozenset({WithdrawalKey("a" * 64, "b" * 64)})
+    with patch.multiple(confirmation, read_withdrawal_keys=lambda _: keys, is_serving=lambda _: False):
+        await scenario.consortium.start_steward(SITE, publish_withdrawals, get_layout(scenario))
 
 
 async def check_policy_edit(scenario):
@@ -166,7 +179,7 @@ def test_failed_write_of_the_policy_key_does_not_block_a_later_edit():
 
 @pytest.mark.parametrize("is_server_lost", [False, True])
 @pytest.mark.parametrize("server_count", [2, 3])
-def test_remaining_servers_vouch_for_a_site_that_was_absent_during_a_removal(server_count, is_server_lost):
+def test_remaining_servers_are_complete_for_a_site_that_was_absent_during_a_removal(server_count, is_server_lost):
     async def execute_schedule(scenario):
         scenario.kill_nodes(SITE, *["server-1"] * is_server_lost)
         mark_as_restored(scenario)
@@ -191,19 +204,79 @@ def test_restored_site_exports_with_a_server_down_only_if_quorums_confirm_the_ru
             scenario.kill_nodes(SITE)
         assert is_restored(layout)
         with pytest.raises(UnavailableError, match="was restored") if obstacle else nullcontext():
-            await scenario.consortium.start_steward(SITE, check_site_is_current, layout, run_id)
+            await scenario.consortium.start_steward(SITE, check_result_is_current, layout, run_id)
 
     simulate_scenario(execute_schedule)
 
 
-@pytest.mark.xfail(strict=True, raises=ViolationError, reason="only the serving site signs a notice")
-def test_status_shows_the_confirmed_removal_of_a_stopped_site():
+def test_removal_is_confirmed_only_once_the_site_serves_and_the_status_shows_it():
     async def execute_schedule(scenario):
         consortium, run_id = scenario.consortium, await scenario.submit_runs()
+        arguments = execute_run_removal, [run_id], get_layout(scenario).directory
         scenario.kill_nodes(SITE)
-        consortium.remove_run_at_site(SITE, run_id)
-        await consortium.start_steward(SITE, confirmation.publish_removals, get_layout(scenario), [run_id])
-        require((await scenario.call_client("get_status", run_id)).notice, "the status lacks the removal")
+        with pytest.raises(
+            UnavailableError, match="start `fedmatch site serve`, or repeat this command with --publish"
+        ):
+            await consortium.start_steward(SITE, *arguments)
+        consortium.start_node(SITE)
+        await consortium.start_steward(SITE, *arguments)
+        assert (
+            await scenario.call_client("get_status", run_id)
+        ).notice == "the steward of site rna-1 has removed the run"
+
+    simulate_scenario(execute_schedule)
+
+
+@pytest.mark.parametrize("is_published_by_command", [False, True])
+def test_confirmed_removal_is_repeated_after_a_snapshot_of_all_the_runs_holders_but_two_servers(
+    is_published_by_command,
+):
+    async def execute_schedule(scenario):
+        run_id, layout = await scenario.submit_runs(), get_layout(scenario)
+        snapshots = await scenario.take_snapshots(SITE, "protein-1", *SERVERS)
+        scenario.kill_nodes(*[SITE] * is_published_by_command)
+        await scenario.consortium.start_steward(SITE, execute_run_removal, [run_id], layout.directory, True)
+        await scenario.keep_running()
+        for server in SERVERS[1:]:  # Their node directories keep the restriction, and no record keeps a notice.
+            scenario.consortium.replace_disk(server)
+            scenario.consortium.start_node(server)
+        await scenario.restart_nodes(SITE, "protein-1", "server-1", snapshots=snapshots)
+        assert layout.is_run_removed(run_id)
+
+    simulate_scenario(execute_schedule)
+
+
+def test_removal_is_not_confirmed_while_the_serving_site_does_not_reach_its_servers():
+    async def execute_schedule(scenario):
+        run_id, layout = await scenario.submit_runs(), get_layout(scenario)
+        with (
+            scenario.separate_nodes([SITE], SERVERS[1:]),
+            pytest.raises(UnavailableError, match="when the servers answer"),
+        ):
+            await scenario.consortium.start_steward(SITE, execute_run_removal, [run_id], layout.directory, True)
+
+    simulate_scenario(execute_schedule)
+
+
+def test_run_that_its_researcher_has_removed_needs_no_restriction():
+    async def execute_schedule(scenario):
+        consortium, run_id = scenario.consortium, await scenario.submit_runs()
+        await scenario.send_request(scenario.checker.remove_run, run_id)
+        await asyncio.sleep(STEP_SECONDS)
+        await consortium.start_steward(SITE, execute_run_removal, [run_id], get_layout(scenario).directory)
+        assert not list(consortium.directory.glob(f"nodes/server-1/restrictions/{SITE}/*{run_id}*"))
+
+    simulate_scenario(execute_schedule)
+
+
+@pytest.mark.parametrize("absent_count", [0, 1, 2, 3])
+def test_result_is_read_without_most_servers_only_offline(absent_count):
+    async def execute_schedule(scenario):
+        arguments = get_layout(scenario), await scenario.submit_runs()
+        scenario.kill_nodes(*SERVERS[:absent_count])
+        with pytest.raises(UnavailableError, match="pass --offline") if absent_count > 1 else nullcontext():
+            await scenario.consortium.start_steward(SITE, check_result_is_current, *arguments)
+        await scenario.consortium.start_steward(SITE, partial(check_result_is_current, is_offline=True), *arguments)
 
     simulate_scenario(execute_schedule)
 
@@ -216,14 +289,14 @@ def test_restored_site_but_not_its_copy_accepts_commands_with_a_server_down():
         copy = load_layout(consortium.take_snapshot(SITE))
         await scenario.restart_nodes(SITE)
         calls = (
-            (check_site_is_current, run_id),
-            (check_site_is_current, None),
-            (confirmation.publish_removals, [run_id]),
+            (check_result_is_current, run_id),
+            (check_site_is_current,),
+            (publish_removals, [run_id]),
         )
-        for function, argument in calls:
+        for function, *arguments in calls:
             with pytest.raises(UnavailableError):
-                await consortium.start_steward(SITE, function, copy, argument)
-            await consortium.start_steward(SITE, function, layout, argument)
+                await consortium.start_steward(SITE, function, copy, *arguments)
+            await consortium.start_steward(SITE, function, layout, *arguments)
 
     simulate_scenario(execute_schedule)
 

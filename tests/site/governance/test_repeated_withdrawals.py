@@ -22,7 +22,7 @@ from fedmatch.site.governance.withdrawal import repeat_withdrawals
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.restores import end_restored_state
 from fedmatch.site.storage.secret import load_site_secret
-from fedmatch.storage.continuity import invalidate_stamp
+from fedmatch.storage.continuity import invalidate_ctime_marker
 from fedmatch.transport.config import ServerAddress
 from fedmatch.transport.membership import MembershipStore
 from tests.site.governance.cohorts import (
@@ -62,7 +62,7 @@ def test_restored_site_repeats_several_withdrawals_without_its_steward(site, coh
     for donor in ("P0", "P1"):
         site.withdraw_donor("blood", donor)
     keys = restore_site(site, backup)
-    monkeypatch.setattr(staleness, "_ask_holders", lambda *_: [Withdrawals(frozenset(keys))])
+    monkeypatch.setattr(staleness, "_ask_holders", lambda *_: {"hub": Withdrawals(frozenset(keys))})
     with pytest.raises(UnavailableError, match="it lacks"):
         staleness.check_site_is_current(site.layout)
     apply_keys(site, keys[::order])
@@ -140,7 +140,7 @@ def test_site_that_has_lost_a_reassignment_sends_and_erases_nothing_until_it_is_
     with pytest.raises(InputError, match="--reassign-donors"):
         site.withdraw_donor("blood", "P1")
     assert site.count_cells("blood") == ALL_COUNTS and not list_withdrawals(layout)
-    monkeypatch.setattr(staleness, "_ask_holders", lambda *_: [Withdrawals(frozenset(keys))])
+    monkeypatch.setattr(staleness, "_ask_holders", lambda *_: {"hub": Withdrawals(frozenset(keys))})
     layout.policy_path.write_text("format_version = 2\nmin_metacell_donors = 1\n")
     options = "--name", "blood", "--side", "protein", "--donor-column", "donor", "--lineages", "none"
     site.run_command("prepare", path, *options, "--reassign-donors")
@@ -165,8 +165,8 @@ def test_confirmation_lists_the_persons_and_accepts_a_lost_reassignment(outdated
 
 def test_restored_site_asks_for_lost_reassignments_before_it_has_served(outdated_site, monkeypatch):
     site = outdated_site
-    invalidate_stamp(site.layout.directory)
-    monkeypatch.setattr(staleness, "_ask_holders", lambda *_: [Withdrawals(frozenset(site.server_keys))])
+    invalidate_ctime_marker(site.layout.directory)
+    monkeypatch.setattr(staleness, "_ask_holders", lambda *_: {"hub": Withdrawals(frozenset(site.server_keys))})
     (site.directory / "blood.h5ad").unlink()
     with pytest.raises(InputError, match="restored from before a correction"):
         site.withdraw_donor("blood", "P0")

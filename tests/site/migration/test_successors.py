@@ -8,7 +8,7 @@ from fedmatch.site.commands.prepare import register_dataset
 from fedmatch.site.migration.successors import replace_weak_floors
 from fedmatch.site.storage.catalog import find_registration
 from fedmatch.site.storage.datasets import open_dataset
-from fedmatch.storage.continuity import invalidate_stamp
+from fedmatch.storage.continuity import invalidate_ctime_marker
 from tests.archives.archive import extract_archive
 from tests.site.daemon.serving_site import SitePair
 from tests.site.sites import remove_servers
@@ -37,7 +37,7 @@ def test_dataset_starts_no_run_until_it_has_a_successor(sites, is_repeated_by_st
 
 def test_restored_site_prepares_no_successor_before_it_has_caught_up(sites, caplog):
     layout = sites.rna.layout
-    invalidate_stamp(layout.directory)
+    invalidate_ctime_marker(layout.directory)
     replace_weak_floors(layout, 1)
     assert not find_registration(layout, "cells").predecessors
     assert "has not caught up" in caplog.text

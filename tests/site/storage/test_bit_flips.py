@@ -32,7 +32,7 @@ from fedmatch.site.storage.tombstones import (
     RegistrationKey,
     write_tombstone,
 )
-from fedmatch.storage.continuity import has_valid_stamp
+from fedmatch.storage.continuity import has_valid_ctime_marker
 from tests.archives.archive import extract_archive
 from tests.archives.exports import assert_same_export
 from tests.simulator.simulation import create_record
@@ -165,11 +165,11 @@ def test_damaged_request_of_a_withdrawal_is_reported_and_blocks_exports(tmp_path
 
 @pytest.mark.parametrize("directory", ["data", "mirror", ".continuity"])
 @pytest.mark.parametrize("name", [".anchor", ".caught-up"])
-def test_damaged_stamp_is_written_again_after_the_catch_up(site, directory, name):
+def test_damaged_ctime_marker_is_written_again_after_the_catch_up(site, directory, name):
     end_restored_state(site.layout)
     flip_bit(site.layout.directory / directory / name, 5)
     end_restored_state(site.layout)
-    assert has_valid_stamp(site.layout.directory / directory)
+    assert has_valid_ctime_marker(site.layout.directory / directory)
     assert site.read_outputs() == site.expected
 
 

@@ -33,7 +33,8 @@ def storage(directory):
 
 def assert_exports_are_unchanged(archive, directory):
     for name in RUN_NAMES:
-        assert_same_export(load_result(directory, archive.run_ids[name]), archive.read_export(name, "protein"))
+        result = load_result(directory, archive.run_ids[name], offline=True)
+        assert_same_export(result, archive.read_export(name, "protein"))
 
 
 def read_result_files(directory):

@@ -50,9 +50,9 @@ from fedmatch.site.storage.catalog import (
 )
 from fedmatch.site.storage.cells import delete_unreferenced_cells, get_manifest
 from fedmatch.site.storage.datasets import lock_datasets, lock_withdrawals, open_dataset, stage_dataset
+from fedmatch.site.storage.generations import create_generation, is_superseded
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.secret import load_site_secret
-from fedmatch.site.storage.supersessions import is_marked_superseded
 from fedmatch.system import release_free_memory
 
 
@@ -80,6 +80,7 @@ class Plan(msgspec.Struct, frozen=True):
     imported_batch: Batch | None = None
     may_replace: bool = True
     """Whether it may take the name from a dataset with another digest."""
+    is_successor: bool = False
     keeps_dataset: bool = False
     """Whether the name's prepared dataset already has these cells, so that only the manifest is replaced."""
 
@@ -180,8 +181,9 @@ def register_version(
             ):
                 if not is_current():
                     continue
-                new = replace(new, registered_at=time.time())
-                new = link_versions(layout, versions, current, new) if current else new
+                new = replace(new, registered_at=time.time(), generation=create_generation(layout, name))
+                if current:
+                    new = link_versions(layout, versions, current, new, is_successor=plan.is_successor)
                 if list_withdrawals(layout, info.digest):
                     raise InputError(f"dataset {name} would be the same as one from which a donor has been withdrawn")
                 admission.commit(dataset, plan.manifest, partial(_get_partition_indices, staging, name, plan.manifest))
@@ -305,12 +307,12 @@ def register_dataset(
 def plan_successor(
     layout: SiteLayout, staging: Staging, current: Registration, options: PrepareOptions, admission: DonorAdmission
 ) -> Plan:
-    if is_marked_superseded(layout, current.key):
+    if is_superseded(layout, current):
         raise InputError(f"the source or the options of dataset {current.info.name} changed after the site's backup")
     if not (manifest := admission.label_partitions(get_manifest(current))).batches:
         raise InputError(f"dataset {current.info.name} has no cells left")
     restore_cells(layout, replace(current, manifest=manifest), thread_count=staging.workers.thread_count)
-    return Plan(current.source, options, manifest)
+    return Plan(current.source, options, manifest, is_successor=True)
 
 
 def prepare_successor(

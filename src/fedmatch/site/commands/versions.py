@@ -18,9 +18,9 @@ from fedmatch.site.commands.imports import Staging
 from fedmatch.site.donors.registry import list_withdrawals
 from fedmatch.site.storage.catalog import Registration, attach_manifest, omit_samples
 from fedmatch.site.storage.datasets import open_dataset, read_withdrawn_rows
+from fedmatch.site.storage.generations import is_superseded
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.source_check import detach_batch
-from fedmatch.site.storage.supersessions import is_marked_superseded
 
 
 def list_values_digests(batches: Sequence[Batch]) -> set[str]:
@@ -238,16 +238,25 @@ def update_version(
 
 
 def link_versions(
-    layout: SiteLayout, versions: Sequence[Registration], current: Registration, new: Registration
+    layout: SiteLayout,
+    versions: Sequence[Registration],
+    current: Registration,
+    new: Registration,
+    *,
+    is_successor: bool,
 ) -> Registration:
-    """Return `new` as it replaces `current`, whose `list_versions` have become `versions`."""
-    keys = [key for item in versions if item.info.digest == new.info.digest for key in item.list_keys()]
-    new = replace(new, earlier_times=tuple(key.registered_at for key in keys))
-    # A backup of `current` must be recognizable by its key if it has other annotations.
+    """Return `new` as it replaces `current`, whose `list_versions` have become `versions`.
+
+    It keeps the generation if a backup of `current` is as good: it is equal, or lacks only withdrawals, which have
+    their own keys at the servers. `is_successor` says that `new` was prepared from the stored cells of `current`.
+    """
     is_equal = (current.info.digest, current.source) == (new.info.digest, new.source) and (
         current.manifest is None
         or (new.manifest and current.manifest.list_file_names() == new.manifest.list_file_names())
     )
-    if is_equal and not is_marked_superseded(layout, current.key):
-        new = replace(new, registered_at=current.registered_at, earlier_times=current.earlier_times)
-    return replace(new, predecessors=tuple(item for item in versions if item.info.digest != new.info.digest))
+    follows_withdrawal = is_successor and list_withdrawals(layout, current.info.digest)
+    if (is_equal or follows_withdrawal) and not is_superseded(layout, current):
+        new = replace(new, generation=current.generation)
+    registered_at = next((item for item in versions if item.info.digest == new.info.digest), new).registered_at
+    predecessors = tuple(item for item in versions if item.info.digest != new.info.digest)
+    return replace(new, registered_at=registered_at, predecessors=predecessors)

@@ -16,7 +16,7 @@ from fedmatch.site.storage.restores import (
     mark_tombstones_regained,
     may_lack_tombstones,
 )
-from fedmatch.storage.continuity import delete_anchor, has_valid_stamp, is_copy, read_anchor_inode
+from fedmatch.storage.continuity import delete_ctime_marker, has_valid_ctime_marker, is_copy, read_ctime_marker_inode
 from fedmatch.transport.membership import MembershipStore
 
 _STABLE_CONNECTION_SECONDS = 4.0
@@ -36,20 +36,20 @@ class CatchUp:
         self._layout, self._ledger, self._members = layout, ledger, members
         offered_servers = ledger.read_setting("servers", frozenset[str]) or frozenset()
         self._connect_time = time.monotonic()
-        self.has_withdrawals = self._is_confirmed_by_steward = self._is_stamped = False
+        self.has_withdrawals = self._is_confirmed_by_steward = self._has_ctime_markers = False
         """A restored snapshot looks like an intact disk, so every process asks the servers for the withdrawals."""
         self._accepted_withdrawals = (
             ledger.read_setting("accepted_withdrawals", frozenset[WithdrawalKey]) or frozenset()
         )
         """Those that the site could not repeat when its steward confirmed the list."""
         self._first_withdrawals: frozenset[WithdrawalKey] | None = None
-        if has_valid_stamp(layout.directory):  # A confirmation before this start only ends the restored state.
-            delete_anchor(layout.directory)
+        if has_valid_ctime_marker(layout.directory):  # A confirmation before this start only ends the restored state.
+            delete_ctime_marker(layout.directory)
             with suppress(OSError):
                 end_restored_state(layout)
-        self._was_intact = has_valid_stamp(layout.data_directory)
-        self._anchor_inode = read_anchor_inode(layout.data_directory) if self._was_intact else None
-        """Tells a `chmod -R` of the serving site, which also invalidates its stamps, from a replaced directory."""
+        self._was_intact = has_valid_ctime_marker(layout.data_directory)
+        self._marker_inode = read_ctime_marker_inode(layout.data_directory) if self._was_intact else None
+        """Tells a `chmod -R` of the serving site, which also invalidates its markers, from a replaced directory."""
         self.state = SiteCatchUp(site, members, offered_servers, may_lack_tombstones=may_lack_tombstones(layout))
         self._was_restored = is_restored(layout)
         self._had_pulled_all_servers = False
@@ -92,7 +92,7 @@ class CatchUp:
     def reset_records(self) -> None:
         """Start again after the ledger has been replaced."""
         self.state.reset_records()
-        self._is_stamped = self._had_pulled_all_servers = False
+        self._has_ctime_markers = self._had_pulled_all_servers = False
 
     def may_publish_catalog(self) -> bool:
         return not self._was_restored or self.has_withdrawals or self.state.has_pulled_policy_holder()
@@ -124,8 +124,8 @@ class CatchUp:
         """Return why the site sends no data yet, or why it is about to end its restored state; otherwise None."""
         if rejection := self.find_rejection():
             return rejection.reason
-        is_stamp_due = self.state.has_pulled_all_servers and not (self._was_intact or self._is_stamped)
-        return "it is applying the records of its servers" if is_stamp_due else None
+        is_marker_due = self.state.has_pulled_all_servers and not (self._was_intact or self._has_ctime_markers)
+        return "it is applying the records of its servers" if is_marker_due else None
 
     def set_local_withdrawals(self, keys: frozenset[WithdrawalKey]) -> None:
         self.local_withdrawals = keys
@@ -134,9 +134,9 @@ class CatchUp:
             self._accept_unchanged_withdrawals()
 
     def _adopt_confirmation(self) -> bool:
-        """`site confirm-withdrawals` stamps the node directory. That counts for the process that is running."""
-        if is_confirmed := has_valid_stamp(self._layout.directory):
-            delete_anchor(self._layout.directory)
+        """`site confirm-withdrawals` marks the node directory. That counts for the process that is running."""
+        if is_confirmed := has_valid_ctime_marker(self._layout.directory):
+            delete_ctime_marker(self._layout.directory)
             self.has_withdrawals = self._is_confirmed_by_steward = True
         if self._is_confirmed_by_steward and (missing := self._list_missing_withdrawals()):
             self._ledger.store_setting("accepted_withdrawals", self._accepted_withdrawals | missing)
@@ -152,7 +152,7 @@ class CatchUp:
         previous = (
             self.restrictions.local_restrictions,
             self.has_withdrawals,
-            self._is_stamped,
+            self._has_ctime_markers,
             self.state.offered_servers,
         )
         has_applied_records = self._had_pulled_all_servers
@@ -167,13 +167,13 @@ class CatchUp:
             if (
                 (has_applied_withdrawals or self._is_confirmed_by_steward)
                 and has_applied_records
-                and not self._is_stamped
+                and not self._has_ctime_markers
             ):
-                self._write_stamps()
-                self._is_stamped = True
+                self._write_ctime_markers()
+                self._has_ctime_markers = True
         data_directory = self._layout.data_directory
-        if is_copy(data_directory) and read_anchor_inode(data_directory) == self._anchor_inode:
-            self._write_stamps()
+        if is_copy(data_directory) and read_ctime_marker_inode(data_directory) == self._marker_inode:
+            self._write_ctime_markers()
         is_decided = self.has_withdrawals or self._members.membership.version
         if is_decided and self.state.offered_servers != self._members.placement.servers:
             self._offer_moved_records(Placement(self._members.placement.servers, self.state.offered_servers))
@@ -183,13 +183,13 @@ class CatchUp:
         return previous != (
             self.restrictions.local_restrictions,
             self.has_withdrawals,
-            self._is_stamped,
+            self._has_ctime_markers,
             self.state.offered_servers,
         )
 
-    def _write_stamps(self) -> None:
+    def _write_ctime_markers(self) -> None:
         end_restored_state(self._layout)
-        self._anchor_inode = read_anchor_inode(self._layout.data_directory)
+        self._marker_inode = read_ctime_marker_inode(self._layout.data_directory)
 
     def _offer_moved_records(self, change: Placement) -> None:
         """The cursor of a server that gains records has already passed them, if it has ever been a member."""

@@ -57,6 +57,8 @@ class ErasureWorker:
         self._cursor = Cursor()
         self._next_cleanup_time = self._next_sweep_time = 0.0
         self._removed_run_ids: set[str] = set()
+        self._unpublished_run_ids: set[str] = set()
+        """Those that the steward has removed. A researcher's removal reaches the servers in the run's record."""
         self._tokens: dict[str, set[str]] = {}
         """The withdrawals from each dataset digest."""
         self._pending_run_ids: set[str] = set()
@@ -82,9 +84,8 @@ class ErasureWorker:
             time.sleep(POLL_SECONDS)
 
     def _run_pass(self) -> None:
-        has_quorum = (
-            self._catch_up.state.has_withdrawal_quorum()
-        )  # First, so that the pass covers what the quorum sent.
+        # First, so that the pass covers what the quorum has sent.
+        has_quorum = self._catch_up.state.has_withdrawal_quorum()
         is_changed, now = self._changes.poll_paths(), time.monotonic()
         if is_changed:
             self._next_sweep_time = 0.0
@@ -111,6 +112,10 @@ class ErasureWorker:
             if is_sweep:
                 self._sweep_files()
             self._update_pending_runs()
+        if self._unpublished_run_ids:
+            self._catch_up.restrictions.add_run_removals(self._unpublished_run_ids)
+            self._unpublished_run_ids.clear()
+            self._on_change()
 
     def _read_result_times(self, run_id: str) -> list[int]:
         return [(root / run_id).stat().st_ctime_ns for root in self._result_roots if (root / run_id).exists()]
@@ -125,6 +130,7 @@ class ErasureWorker:
             if stored := self._host.ledger.read_record(run_id):
                 self._update_run(stored)
             else:
+                self._unpublished_run_ids |= self._removed_run_ids & {run_id}
                 self._pending_run_ids.discard(run_id)
 
     def _sweep_files(self) -> None:
@@ -173,6 +179,7 @@ class ErasureWorker:
                 updated = updated.add_notice(Signed(body, *sign_message(self._layout.directory, body)))
         if updated != record:
             self._host.store_records([updated])
+        self._unpublished_run_ids |= self._removed_run_ids & {run_id}
 
     def _restore_tombstones(self, record: RunRecord, digest: str) -> None:
         """Write the run's tombstone if `record` implies one, and report the withdrawals that it names."""

@@ -1,4 +1,4 @@
-"""Compares a serving site's removals, supersessions and policy with those that its servers have reported."""
+"""Compares a serving site's removals, generations and policy with those that its servers have reported."""
 
 import logging
 import threading
@@ -15,8 +15,6 @@ from fedmatch.protocol.restrictions import (
     SUBJECT_LENGTH,
     DirectoryStart,
     PolicyEdit,
-    RegistrationRemoval,
-    RegistrationSupersession,
     Restriction,
     RunRemoval,
     WithdrawalKey,
@@ -28,16 +26,18 @@ from fedmatch.protocol.versions import compute_digest
 from fedmatch.site.daemon.changes import ChangeDetector
 from fedmatch.site.governance.policy import Policy, load_policy
 from fedmatch.site.governance.restriction_keys import (
-    create_dataset_restriction,
+    find_lost_generation,
+    read_dataset_removals,
     read_dataset_restrictions,
     read_directory_subject,
+    select_removed_versions,
     sort_directories,
 )
 from fedmatch.site.storage.catalog import list_all_registrations, list_registrations
+from fedmatch.site.storage.generations import store_reported_generations
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.restores import ensure_directory_id, record_directory_user
-from fedmatch.site.storage.supersessions import mark_superseded
-from fedmatch.site.storage.tombstones import DatasetRemoval, RegistrationKey, write_run_tombstone, write_tombstone
+from fedmatch.site.storage.tombstones import DatasetRemoval, write_run_tombstone, write_tombstone
 from fedmatch.storage.files import write_file
 
 _LOGGER = logging.getLogger(__name__)
@@ -99,6 +99,7 @@ class RestrictionTracker:
         self._changes = ChangeDetector([layout.catalog_directory, layout.directory / "removed-datasets"])
         self._reported: set[Restriction] = set()
         self._dataset_restrictions: set[Restriction] = set()
+        self._run_removals: set[RunRemoval] = set()
         self._policy = read_policy_restriction(layout)
         """The last one that this node directory has numbered or adopted."""
         self._stored_policy = self._policy
@@ -106,7 +107,6 @@ class RestrictionTracker:
         """The key with which this process has replaced another node directory."""
         self._next_registration_time, self._backoff_seconds = 0.0, 1.0
         self.local_restrictions: frozenset[Restriction] = frozenset()
-        """Without the removals of runs: a serving site replicates those as notices."""
         self.superseded_datasets: frozenset[tuple[str, str]] = frozenset()
         """The name and the digest of each current dataset whose successor the site has lost."""
         self.is_policy_outdated = False
@@ -129,6 +129,12 @@ class RestrictionTracker:
             with suppress(FedmatchError, OSError):  # The next pass tries again.
                 record_directory_user(self._layout)
 
+    def add_run_removals(self, run_ids: Iterable[str]) -> None:
+        """Publish that the steward has removed these runs."""
+        with self._lock:
+            self._run_removals.update(map(RunRemoval, run_ids))
+            self._collect_restrictions()
+
     def skip_backoff(self) -> None:
         """Let the next pass replace the key of another directory, whose process no longer serves."""
         self._next_registration_time = 0.0
@@ -140,18 +146,26 @@ class RestrictionTracker:
             self._register_directory()
         if self._changes.poll_paths() or self.has_unapplied_keys:
             is_complete = self._repeat_removals()
-            current = (item.key for item in list_registrations(self._layout))
-            superseded = self._select_datasets(RegistrationSupersession, current)
-            for key in superseded:
-                mark_superseded(self._layout, key)
-            self.superseded_datasets = frozenset((key.name, key.digest) for key in superseded)
+            self._follow_generations()
             self._dataset_restrictions = read_dataset_restrictions(self._layout)
             self.has_unapplied_keys = not is_complete
-        restrictions = self._dataset_restrictions.union([self._policy] if self._policy.number else [])
-        restrictions.update([self._directory] if self._directory else [])
-        # A rebuilt server counts as complete with what it gets from this site, which includes what the site had lost.
-        restrictions.update(item for item in self._reported if not isinstance(item, RunRemoval))
-        self.local_restrictions = merge_restrictions(restrictions)
+        self._collect_restrictions()
+
+    def _follow_generations(self) -> None:
+        lost_generations = {
+            (item.info.name, item.info.digest): generation
+            for item in list_registrations(self._layout)
+            if (generation := find_lost_generation(item, self._reported))
+        }
+        store_reported_generations(self._layout, (*self._reported, *lost_generations.values()))
+        self.superseded_datasets = frozenset(lost_generations)
+
+    def _collect_restrictions(self) -> None:
+        """A rebuilt server counts as complete with these, so they include what the site had lost."""
+        own: list[Restriction | None] = [self._policy if self._policy.number else None, self._directory]
+        self.local_restrictions = merge_restrictions(
+            (*filter(None, own), *self._dataset_restrictions, *self._run_removals, *self._reported)
+        )
 
     def _register_directory(self) -> None:
         """The backoff limits the keys of two processes that keep replacing each other."""
@@ -165,18 +179,14 @@ class RestrictionTracker:
             self._next_registration_time = now + self._backoff_seconds
             self._backoff_seconds = min(2 * self._backoff_seconds, _MAX_BACKOFF_SECONDS)
 
-    def _select_datasets(
-        self, kind: type[RegistrationRemoval | RegistrationSupersession], datasets: Iterable[RegistrationKey]
-    ) -> tuple[RegistrationKey, ...]:
-        return tuple(dataset for dataset in datasets if create_dataset_restriction(kind, dataset) in self._reported)
-
     def _repeat_removals(self) -> bool:
         """Return False if a removal has to wait."""
         for removal in self._reported:
             if isinstance(removal, RunRemoval):
                 write_run_tombstone(self._layout, removal.subject)
-        datasets = (item.key for item in list_all_registrations(self._layout))
-        reported, needed_digests = self._select_datasets(RegistrationRemoval, datasets), self.list_needed_digests()
+        restrictions = self._reported.union(read_dataset_removals(self._layout))  # The catalog may be from a backup.
+        reported = [item.key for item in select_removed_versions(list_all_registrations(self._layout), restrictions)]
+        needed_digests = self.list_needed_digests()
         needed_names = {key.name for key in reported if key.digest in needed_digests}
         if removed := tuple(key for key in reported if key.name not in needed_names):
             write_tombstone(self._layout, DatasetRemoval(removed))

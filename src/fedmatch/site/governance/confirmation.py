@@ -1,16 +1,20 @@
-"""Stores a site's withdrawals and removals at its servers, so that they survive the loss of all its directories."""
+"""Confirms that a site's servers hold its erasures, so that they survive the loss of all its directories.
 
-from collections.abc import Iterable
+The serving process publishes them. A stopped directory may be a copy, so its commands do so only on request.
+"""
+
+import time
+from collections.abc import Callable, Sequence, Set
 from contextlib import suppress
+from typing import cast
 
 from fedmatch.errors import InputError, UnavailableError
 from fedmatch.pki.signatures import read_identity
 from fedmatch.protocol import messages
 from fedmatch.protocol.placement import get_site_key
 from fedmatch.protocol.restrictions import (
-    RegistrationRemoval,
-    Restriction,
     RunRemoval,
+    merge_restrictions,
 )
 from fedmatch.replication.quorum import has_majority
 from fedmatch.site.daemon.registry import DatasetRegistry
@@ -19,11 +23,11 @@ from fedmatch.site.governance.audit import AuditLog
 from fedmatch.site.governance.egress import Egress
 from fedmatch.site.governance.restriction_keys import (
     compute_directory_subject,
-    create_dataset_restriction,
+    read_dataset_removals,
     sort_directories,
 )
-from fedmatch.site.storage.catalog import list_removed_keys
 from fedmatch.site.storage.layout import SiteLayout
+from fedmatch.site.storage.records import read_site_record
 from fedmatch.site.storage.restores import (
     has_regained_tombstones,
     is_restored,
@@ -32,9 +36,13 @@ from fedmatch.site.storage.restores import (
     read_user_id,
     recover_directory_id,
 )
-from fedmatch.storage.continuity import has_valid_stamp
+from fedmatch.storage.continuity import has_valid_ctime_marker
+from fedmatch.storage.files import is_locked, is_serving
 from fedmatch.transport.servers import ServerPool
 
+_SERVING_SECONDS = 15.0
+"""How long a command waits for the serving process, which reads the tombstones every second."""
+_POLL_SECONDS = 0.2
 _LOCAL_REMOVAL = "the removal is in effect in this directory, but is not stored at the servers"
 _OTHER_DIRECTORY = (
     "because another directory has served as this site last; "
@@ -42,32 +50,84 @@ _OTHER_DIRECTORY = (
 )
 
 
-def publish_withdrawals(layout: SiteLayout) -> bool:
-    """Return whether a write quorum has stored the site's withdrawals. The site need not be serving."""
-    return bool(layout.config.servers) and _publish_keys(layout, messages.Withdrawals(read_withdrawal_keys(layout)))
+def confirm_withdrawals(layout: SiteLayout, *, may_publish: bool = False) -> None:
+    """Return once a write quorum holds the site's withdrawals, or raise `UnavailableError`."""
+    if layout.config.servers:
+        _confirm_erasures(layout, "withdrawal", lambda: messages.Withdrawals(read_withdrawal_keys(layout)), may_publish)
 
 
-def publish_removals(layout: SiteLayout, run_ids: Iterable[str] = ()) -> None:
-    """Store the removals of `run_ids` and of all datasets at a write quorum, or raise `UnavailableError`."""
+def confirm_removals(layout: SiteLayout, run_ids: Sequence[str] = (), *, may_publish: bool = False) -> None:
+    """Return once a write quorum holds the removals of `run_ids` and of all datasets, or raise `UnavailableError`."""
+
+    def create_message() -> messages.Withdrawals:
+        records = {run_id: read_site_record(layout, run_id) for run_id in run_ids}
+        runs = [RunRemoval(run_id) for run_id, record in records.items() if not (record and record.tombstone)]
+        return messages.Withdrawals(restrictions=merge_restrictions((*runs, *read_dataset_removals(layout))))
+
+    if layout.config.servers:
+        if may_publish and not is_serving(layout.directory):
+            _check_directory_is_the_site(layout)
+        _confirm_erasures(layout, "removal", create_message, may_publish)
+
+
+def _confirm_erasures(
+    layout: SiteLayout, erasure: str, create_message: Callable[[], messages.Withdrawals], may_publish: bool
+) -> None:
+    site, servers = read_identity(layout.directory).name, ServerPool(layout.directory)
+    key, deadline = get_site_key(site), time.monotonic() + _SERVING_SECONDS
+    while True:
+        expected, request, has_process = create_message(), messages.Withdrawals(), is_serving(layout.directory)
+        if may_publish and not has_process:
+            egress = Egress(layout.directory, site, DatasetRegistry(layout, site, 1), AuditLog(layout))
+            request = cast(messages.Withdrawals, egress.authorize_message(expected, "servers"))
+        replies = servers.broadcast_to_holders(key, request, messages.Withdrawals, messages.WITHDRAWALS_PATH)
+        if _is_quorum(servers, key, {name for name, reply in replies.items() if _includes(reply, expected)}):
+            return
+        if not (has_process and _is_quorum(servers, key, replies.keys())) or time.monotonic() > deadline:
+            break
+        time.sleep(_POLL_SECONDS)
+    raise UnavailableError(describe_unconfirmed_erasure(erasure, is_sent=has_process or may_publish))
+
+
+def describe_unconfirmed_erasure(erasure: str, *, is_sent: bool) -> str:
+    remedies = {
+        True: "take a new backup, and repeat this command when the servers answer",
+        False: "start `fedmatch site serve`, or repeat this command with --publish if this directory is not a copy",
+    }
+    return (
+        f"the {erasure} is in effect at this site, but too few servers hold it, so restoring an older backup without "
+        f"the mirror would undo it; {remedies[is_sent]}"
+    )
+
+
+def _includes(reply: messages.Withdrawals, expected: messages.Withdrawals) -> bool:
+    merged = merge_restrictions((*expected.restrictions, *reply.restrictions))
+    return reply.keys >= expected.keys and merged == reply.restrictions
+
+
+def _is_quorum(servers: ServerPool, key: str, names: Set[str]) -> bool:
+    return all(has_majority(names, group) for group in servers.members.placement.get_groups(key))
+
+
+def _check_directory_is_the_site(layout: SiteLayout) -> None:
+    """Raise `UnavailableError` if this directory is known to be a copy, or to have been replaced."""
     directory_id = read_directory_id(layout)
-    # A copy of a serving site must not remove that site's data.
-    is_confirmed_copy = has_valid_stamp(layout.directory) and directory_id is None
-    if layout.config.servers and (is_confirmed_copy or (is_restored(layout) and not has_regained_tombstones(layout))):
+    is_confirmed_copy = has_valid_ctime_marker(layout.directory) and directory_id is None
+    if is_confirmed_copy or (is_restored(layout) and not has_regained_tombstones(layout)):
         raise UnavailableError(
             f"{_LOCAL_REMOVAL}, because the directory was restored or copied and has not caught up; "
             "if it is to be the site, run `fedmatch site serve`, then repeat"
         )
-    removals: list[Restriction] = [
-        create_dataset_restriction(RegistrationRemoval, key) for key in list_removed_keys(layout)
-    ]
-    removals += [RunRemoval(run_id) for run_id in run_ids]
-    message = messages.Withdrawals(restrictions=frozenset(removals))
-    if layout.config.servers and not (
-        _confirm_directory(layout, directory_id, _LOCAL_REMOVAL, requires_key=False) and _publish_keys(layout, message)
-    ):
+    _confirm_directory(layout, directory_id, _LOCAL_REMOVAL)
+
+
+def check_disks_are_not_in_use(layout: SiteLayout) -> None:
+    """Raise `UnavailableError` if the process of another node directory would apply this one's tombstones."""
+    used_directories = [path for path in list_shared_directories(layout) if is_locked(path)]
+    if used_directories and not is_serving(layout.directory):
         raise UnavailableError(
-            "the removal is in effect at this site, but too few servers answered to confirm it, so restoring an older "
-            "backup without the mirror would undo it; repeat this command when the servers answer"
+            f"nothing was erased, because a site that serves from another directory uses {used_directories[0]}; "
+            "run this command in that directory"
         )
 
 
@@ -78,7 +138,7 @@ def check_disks_allow_removals(layout: SiteLayout) -> None:
     directory_id = read_directory_id(layout) or recover_directory_id(layout)
     consequence = f"nothing was removed; {' and '.join(map(str, shared_directories))} may be in use"
     with suppress(InputError, OSError):  # A missing key or certificate must not prevent the deletion.
-        if _confirm_directory(layout, directory_id, consequence, requires_key=True):
+        if _confirm_directory(layout, directory_id, consequence):
             return  # The id on a full disk may be outdated.
     if set(map(read_user_id, shared_directories)) - {None, directory_id}:
         raise UnavailableError(
@@ -87,26 +147,14 @@ def check_disks_allow_removals(layout: SiteLayout) -> None:
         )
 
 
-def _confirm_directory(layout: SiteLayout, directory_id: bytes | None, consequence: str, *, requires_key: bool) -> bool:
-    """Return whether a quorum has answered and, if `requires_key`, a reply has the key of `directory_id`.
+def _confirm_directory(layout: SiteLayout, directory_id: bytes | None, consequence: str) -> bool:
+    """Return whether a quorum has answered, and names `directory_id` as the one that has served last.
 
-    Raise `UnavailableError` if another directory has served last. A rebuilt server has no key.
+    Raise `UnavailableError` if it names another directory. A rebuilt server names none.
     """
     servers, key = ServerPool(layout.directory), get_site_key(read_identity(layout.directory).name)
-    request = messages.Withdrawals()
-    replies = servers.broadcast_to_holders(key, request, messages.Withdrawals, messages.WITHDRAWALS_PATH)
+    replies = servers.broadcast_to_holders(key, messages.Withdrawals(), messages.Withdrawals, messages.WITHDRAWALS_PATH)
     directories = sort_directories(item for reply in replies.values() for item in reply.restrictions)
     if directories and directories[-1].subject != compute_directory_subject(directory_id):
         raise UnavailableError(f"{consequence}, {_OTHER_DIRECTORY}")
-    if requires_key and not directories:
-        return False
-    return all(has_majority(replies.keys(), group) for group in servers.members.placement.get_groups(key))
-
-
-def _publish_keys(layout: SiteLayout, keys: messages.Withdrawals) -> bool:
-    site, servers = read_identity(layout.directory).name, ServerPool(layout.directory)
-    egress = Egress(layout.directory, site, DatasetRegistry(layout, site, 1), AuditLog(layout))
-    message = egress.authorize_message(keys, "servers")
-    replies = servers.broadcast_to_holders(get_site_key(site), message, messages.Withdrawals, messages.WITHDRAWALS_PATH)
-    holders = {name for name, reply in replies.items() if reply.restrictions >= keys.restrictions}
-    return all(has_majority(holders, group) for group in servers.members.placement.get_groups(get_site_key(site)))
+    return bool(directories) and _is_quorum(servers, key, replies.keys())

@@ -30,8 +30,8 @@ from fedmatch.site.storage.datasets import (
     open_copies,
     open_dataset,
 )
+from fedmatch.site.storage.generations import is_superseded
 from fedmatch.site.storage.layout import SiteLayout
-from fedmatch.site.storage.supersessions import is_marked_superseded
 
 _State = Literal["published", "private", "withdrawn", "superseded", "unregistered"]
 
@@ -63,7 +63,7 @@ def _find_obstacle(layout: SiteLayout, registration: Registration, policy: Polic
     info, command = registration.info, format_prepare_command(layout, registration, policy)
     if reason := describe_block(layout, info.digest):
         return reason
-    if is_marked_superseded(layout, registration.key):
+    if is_superseded(layout, registration):
         return (
             "it was superseded after the site's backup, so its source or options are outdated; repeat the last "
             f"`fedmatch site prepare`. To keep the outdated ones, {command}"

@@ -9,8 +9,10 @@ from fedmatch.site.storage.catalog import (
     find_registration,
     list_all_registrations,
     list_registrations,
+    list_removed_keys,
 )
 from fedmatch.site.storage.datasets import list_stored_directories, lock_datasets
+from fedmatch.site.storage.generations import create_generation
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.records import list_site_records, list_site_run_ids
 from fedmatch.site.storage.runs import RunStorage
@@ -18,7 +20,6 @@ from fedmatch.site.storage.tombstones import (
     DatasetRemoval,
     RegistrationKey,
     read_removed_runs,
-    read_tombstones,
     write_run_tombstone,
     write_tombstone,
 )
@@ -46,26 +47,28 @@ def remove_runs(layout: SiteLayout, run_ids: Sequence[str]) -> None:
         write_run_tombstone(layout, run_id)
 
 
-def _select_keys(layout: SiteLayout, name: str) -> list[RegistrationKey]:
-    """Return the registrations that `name` stands for: a dataset with its predecessors, or one digest."""
+def _create_removal(layout: SiteLayout, name: str) -> DatasetRemoval:
+    """`name` stands for a dataset with its predecessors, or for one digest."""
     registrations = list_registrations(layout)
     if any(registration.info.name == name for registration in registrations):
-        return [key for version in find_registration(layout, name).list_versions() for key in version.list_keys()]
+        keys = tuple(version.key for version in find_registration(layout, name).list_versions())
+        return DatasetRemoval(keys, create_generation(layout, name), is_whole_name=True)
     if names := [registration.info.name for registration in registrations if registration.info.digest == name]:
         raise InputError(f"{name} is the digest of the current dataset {names[0]}; remove it by its name")
-    if keys := [key for version in list_all_registrations(layout) for key in version.list_keys() if key.digest == name]:
-        return keys
+    if versions := [version for version in list_all_registrations(layout) if version.info.digest == name]:
+        # Not a new generation: a withdrawal's successor keeps the current one, and may have this digest again.
+        return DatasetRemoval(tuple(item.key for item in versions), max(item.generation for item in versions) + 1)
     if name in list_stored_directories(layout):
-        return [RegistrationKey(name, name, 0.0)]
-    if any(key.name == name for item in read_tombstones(layout, DatasetRemoval).values() for key in item.registrations):
-        return []  # A repetition, which completes an interrupted removal.
-    return [find_registration(layout, name).key]
+        return DatasetRemoval((RegistrationKey(name, name, 0.0),))
+    if any(key.name == name for key in list_removed_keys(layout)):
+        return DatasetRemoval(())  # A repetition, which completes an interrupted removal.
+    return DatasetRemoval((find_registration(layout, name).key,))
 
 
 def remove_dataset(layout: SiteLayout, name: str) -> None:
     """Write the tombstone of the dataset with the name or digest `name`."""
     with lock_datasets(layout):
-        keys = _select_keys(layout, name)
+        keys = (removal := _create_removal(layout, name)).registrations
         kept_digests = {item.info.digest for item in list_all_registrations(layout) if item.key not in keys}
         removed_digests = {key.digest for key in keys} - kept_digests
         if records := select_dataset_runs(list_runs(layout), removed_digests):
@@ -74,4 +77,4 @@ def remove_dataset(layout: SiteLayout, name: str) -> None:
                 + " ".join(record.run_id for record in records[:_MAX_REPORTED_RUNS])
             )
         if keys:
-            write_tombstone(layout, DatasetRemoval(tuple(keys)))
+            write_tombstone(layout, removal)

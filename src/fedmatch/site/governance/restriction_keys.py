@@ -1,28 +1,22 @@
-"""The keys under which the servers hold a site's removals, supersessions and policy edits. None reveals a name."""
+"""The restrictions that stand for a site's datasets, removals and node directory at its servers."""
 
-from collections.abc import Iterable
-from itertools import pairwise
+from collections.abc import Collection, Iterable, Iterator
 
 from fedmatch.protocol.restrictions import (
     SUBJECT_LENGTH,
     DirectoryStart,
+    Generation,
+    GenerationRemoval,
     RegistrationRemoval,
     RegistrationSupersession,
     Restriction,
 )
 from fedmatch.protocol.versions import compute_digest
-from fedmatch.site.donors.registry import list_withdrawals
-from fedmatch.site.storage.catalog import Registration, list_registrations, list_removed_keys
+from fedmatch.site.storage.catalog import Registration, convert_to_generation, list_registrations
+from fedmatch.site.storage.generations import compute_subject
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.restores import read_directory_id
-from fedmatch.site.storage.tombstones import RegistrationKey
-
-_DatasetRestriction = RegistrationRemoval | RegistrationSupersession
-
-
-def create_dataset_restriction(kind: type[_DatasetRestriction], dataset: RegistrationKey) -> _DatasetRestriction:
-    subject = compute_digest(f"{dataset.name}/{dataset.digest}".encode())[:SUBJECT_LENGTH]
-    return kind(subject, int(1e6 * dataset.registered_at))
+from fedmatch.site.storage.tombstones import DatasetRemoval, read_tombstones
 
 
 def read_directory_subject(layout: SiteLayout) -> str | None:
@@ -39,24 +33,41 @@ def sort_directories(restrictions: Iterable[Restriction | None]) -> list[Directo
     return sorted(starts, key=lambda item: (item.number, item.subject))
 
 
-def _is_rebuilt_by_withdrawals(versions: list[Registration], withdrawn_digests: set[str]) -> bool:
-    """Return whether a site restored to the first of `versions` reaches the last by repeating its withdrawals."""
-    return all(
-        earlier.info.digest in withdrawn_digests and later.source == earlier.source and not later.earlier_times
-        for earlier, later in pairwise(versions)
-    )
+def read_dataset_removals(layout: SiteLayout) -> Iterator[Restriction]:
+    for removal in read_tombstones(layout, DatasetRemoval).values():
+        for key in removal.registrations:
+            subject = compute_subject(key.name, None if removal.is_whole_name else key.digest)
+            if removal.generation:
+                yield GenerationRemoval(subject, removal.generation)
+            else:
+                yield RegistrationRemoval(subject, convert_to_generation(key.registered_at))
 
 
 def read_dataset_restrictions(layout: SiteLayout) -> set[Restriction]:
-    withdrawn_digests = {withdrawal.digest for withdrawal in list_withdrawals(layout)}  # They have their own keys.
-    superseded: list[RegistrationKey] = []
-    for registration in list_registrations(layout):
-        versions = registration.list_versions()
-        for index, item in enumerate(registration.predecessors):
-            if not _is_rebuilt_by_withdrawals(versions[index:], withdrawn_digests):
-                superseded.append(item.key)
-        superseded += (key for item in versions for key in item.list_keys() if key != item.key)
-    return {
-        *(create_dataset_restriction(RegistrationSupersession, key) for key in superseded),
-        *(create_dataset_restriction(RegistrationRemoval, key) for key in list_removed_keys(layout)),
-    }
+    generations = (Generation(compute_subject(item.info.name), item.generation) for item in list_registrations(layout))
+    return {*generations, *read_dataset_removals(layout)}
+
+
+def select_removed_versions(
+    versions: Iterable[Registration], restrictions: Collection[Restriction]
+) -> list[Registration]:
+    removals = sorted((item.subject, item.number) for item in restrictions if isinstance(item, GenerationRemoval))
+    min_generations = dict(removals)
+
+    def is_removed(version: Registration) -> bool:
+        subjects = [compute_subject(version.info.name, digest) for digest in (None, version.info.digest)]
+        is_below = any(version.generation < min_generations.get(subject, 0) for subject in subjects)
+        return is_below or RegistrationRemoval(subjects[1], version.generation) in restrictions
+
+    return list(filter(is_removed, versions))
+
+
+def find_lost_generation(registration: Registration, restrictions: Collection[Restriction]) -> Generation | None:
+    """Return the generation among `restrictions` that supersedes `registration`, the current one of its name."""
+    name, generation = registration.info.name, registration.generation
+    subject = compute_subject(name)
+    numbers = [item.number for item in restrictions if isinstance(item, Generation) and item.subject == subject]
+    for version in registration.list_versions():  # Release 0.4.0 has named each superseded registration instead.
+        if RegistrationSupersession(compute_subject(name, version.info.digest), generation) in restrictions:
+            numbers.append(generation + 1)
+    return Generation(subject, max(numbers)) if max(numbers, default=0) > generation else None

@@ -134,7 +134,7 @@ def attribute_versions(
         for item in _list_new_attributions(layout, stored, versions, named_values)
     }
     # The first id of a person keys their noise, so it should be the one that has keyed it for longest.
-    times = {item.info.name: item.first_registered_at for item in reversed(versions)}
+    times = {item.info.name: item.registered_at for item in reversed(versions)}
     ordered_keys = sorted(
         (key for key in map(_get_key, versions) if key in attributions), key=lambda key: times[key[0]]
     )

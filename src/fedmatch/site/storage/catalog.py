@@ -42,6 +42,7 @@ class Registration(msgspec.Struct, frozen=True):
     options: PrepareOptions
     value_scale: ValueScale
     registered_at: float
+    """When the name first got this digest."""
     dataset_format_version: int = FORMAT_VERSION
     """That of the prepared dataset."""
     manifest: Manifest | None = None
@@ -50,25 +51,18 @@ class Registration(msgspec.Struct, frozen=True):
     """The earlier versions of the name, which stay for their runs, oldest first."""
     interpretation: Interpretation | None = None
     """Only without a `manifest`, like `sheet_path` and the samples in `options`: how `source` was read."""
-    earlier_times: tuple[float, ...] = ()
-    """The `registered_at` of the earlier registrations of this name and digest, which a backup may hold."""
     sheet_path: str | None = None
+    generation: int = 0
+    """Rises with each preparation that a restored site could not repeat by itself; see `generations.py`."""
 
     @property
     def key(self) -> RegistrationKey:
         return RegistrationKey(self.info.name, self.info.digest, self.registered_at)
 
     @property
-    def first_registered_at(self) -> float:
-        return (*self.earlier_times, self.registered_at)[0]
-
-    @property
     def is_reproducible(self) -> bool:
         """Whether this release can prepare the same dataset from its cells."""
         return self.dataset_format_version == FORMAT_VERSION
-
-    def list_keys(self) -> list[RegistrationKey]:
-        return [replace(self.key, registered_at=time) for time in (*self.earlier_times, self.registered_at)]
 
     def list_origins(self) -> list[Origin]:
         if self.manifest and self.manifest.batches:
@@ -106,10 +100,17 @@ class _Header(msgspec.Struct, frozen=True):
     shared_values: list[Any] = []
 
 
+def convert_to_generation(registered_at: float) -> int:
+    """Return the generation of a registration of a release up to 0.4.0."""
+    return int(1e6 * registered_at)
+
+
 def _upgrade_object(fields: dict[str, Any]) -> dict[str, Any]:
     """Complete a `SyntheticSite` of a release up to 0.2.0, or a `Registration` of one up to 0.4.0."""
-    if isinstance(fields.get("registered_at"), float):
-        return {"dataset_format_version": fields.get("format_version", 3)} | fields
+    if isinstance(registered_at := fields.get("registered_at"), float):
+        defaults = {"dataset_format_version": fields.get("format_version", 3)}
+        defaults["generation"] = convert_to_generation(registered_at)
+        return defaults | fields | {"registered_at": (*fields.get("earlier_times", ()), registered_at)[0]}
     return {"generator_version": 1} | fields if isinstance(fields.get("biology_seed"), int) else fields
 
 
@@ -202,7 +203,7 @@ def list_registrations(layout: SiteLayout) -> list[Registration]:
         if (registration := _read_registration(store, file_name)) and registration.key not in removed_keys:
             predecessors = tuple(item for item in registration.predecessors if item.key not in removed_keys)
             registrations.append(replace(registration, predecessors=predecessors))
-    return sorted(registrations, key=lambda registration: registration.first_registered_at)
+    return sorted(registrations, key=lambda registration: registration.registered_at)
 
 
 def list_all_registrations(layout: SiteLayout) -> list[Registration]:
@@ -238,4 +239,4 @@ def find_run_registration(
         raise NotFoundError(f"no {side} dataset has digest {digest}")
     if not (versions := [item for item in versions if not request.dataset_names or item.info.name == name]):
         raise NotFoundError(f"no {side} dataset has the name {name} and digest {digest}")
-    return min(versions, key=lambda item: (not is_published(item.info.name), item.first_registered_at))
+    return min(versions, key=lambda item: (not is_published(item.info.name), item.registered_at))

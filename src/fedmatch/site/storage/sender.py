@@ -71,7 +71,7 @@ class DatasetSender:
     def _lock_store(self) -> Iterator[None]:
         layout, digest = self._layout, self._dataset.digest
         with lock_datasets(layout):
-            is_registered = any(self._registration.key in item.list_keys() for item in list_all_registrations(layout))
+            is_registered = any(self._registration.key == item.key for item in list_all_registrations(layout))
             if not is_registered or list_withdrawals(layout, digest):
                 raise ReleaseError("the dataset has been removed, or a donor has been withdrawn from it")
             yield

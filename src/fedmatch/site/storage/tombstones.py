@@ -38,6 +38,10 @@ class RegistrationKey(msgspec.Struct, frozen=True):
 class DatasetRemoval(Tombstone, frozen=True):
     directory_name = "removed-datasets"
     registrations: tuple[RegistrationKey, ...]
+    generation: int = 0
+    """If not 0, the removal also covers the lower generations of the same digests, which a backup may hold."""
+    is_whole_name: bool = False
+    """Whether it covers those of every digest of the name."""
 
 
 _Tombstone = TypeVar("_Tombstone", bound=Tombstone)
