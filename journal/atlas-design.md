@@ -6,7 +6,7 @@ With three protein and three RNA sites, nine runs give each cell three labels, w
 Each run has its own axes, and a researcher without data sees no result. An atlas has to proceed without its client, give
 the same bytes after any crash, and leave the cost of a run unchanged. The servers have no consensus protocol.
 
-[The manual](../docs/atlas.md) says what exists. The last three sections here are plans.
+[The manual](../docs/atlas.md) says what exists. The last section here is a plan.
 
 ## The record
 
@@ -61,47 +61,20 @@ atlas's status and exports show it, and the update replaces those runs.
 **Release 0.4.0.** A server sends atlas messages only to sites of protocol 5, and names an older site as the cause of a
 pause. An older server does not know the endpoint and counts as absent.
 
-## Plan: one embedding
+## The embedding and the map
 
-Alignment is a fixed sequence of stages. In each, every site sends one message that depends only on its results and the
-previous reply, and a shard computes the reply from all of them. A site stores the last reply, with the digest of all
-inputs, beside its part. After a crash the stages are repeated and give the same bytes. Unlike the consensus, it needs
-every site of the version.
+[The alignment](atlas-embedding.md) takes one exchange. A site whose runs have succeeded asks one of the atlas's servers for
+it. That server collects every dataset's summary and calls a shard, and keeps both only in memory. Each site stores its
+result with the digest of all summaries. A repetition with another digest is refused, and a status with two digests is a failure,
+so two sites never silently have different axes.
 
-| Stage | A site sends | The shard returns |
+The map is pulled: the client signs a fresh X25519 key, a server relays the request, and each site encrypts to that key.
+Servers store nothing. Its groups belong to the dataset and not to the version, so two versions cannot be subtracted.
+
+## Plan: what remains
+
+| Part | Files | Release and policy key |
 |---|---|---|
-| Moments | Means and cross-products of its shared meta-cells' scores between its runs | A rotation, scale and offset for each run (generalised Procrustes) |
-| Centroids | At most 32 centroids of its aligned meta-cells, with rounded sizes | 32 common centroids |
-| Shifts, three times | For each run and cluster, the sum and the count of its pivot meta-cells | Half the mean difference of the pairs, for each site and cluster |
-
-The prototype clustered the pooled scores. In the federated form, the two sites of a run must sum over the same pairs.
-Either the protein site releases each pair's cluster to its partner, as labels with 32 names, or each site assigns its own
-end of a pair, which needs no release but shrinks the differences. Both have to be measured. Clusters below the floors are
-left out. **An update** adds one rotation that maps the kept runs' transforms onto those of the previous version.
-
-## Plan: releases
-
-Each is denied by default, passes the egress function with an audit entry of its own kind, and appears in the dry run.
-
-| Release | Recipient | Policy key | Floors |
-|---|---|---|---|
-| Labels for the consensus (exists) | Partner | `released_labels` | As for a run |
-| Moments, centroids, sums | Shards | `atlas_alignment` | Shared meta-cells only; each cluster meets both floors |
-| Gene or marker profiles of populations | Partner | `released_gene_profiles`, `released_marker_profiles` | Pool means with their caps and noise |
-| Populations: position, label, rounded size, requested means | Researcher | `atlas_populations` | The dataset's fixed populations, each above both floors |
-| Meta-cell positions | Researcher | `atlas_metacells` | Shared meta-cells only |
-| Label tables and agreement | Researcher | `atlas_tables` | Counts of shared meta-cells by fixed groups, small ones suppressed |
-
-A release to the researcher is pulled: the client signs a fresh X25519 key, a server relays the request, and each site
-encrypts to that key. Servers store nothing. Groups belong to the dataset and not to the version, so that two versions
-cannot be subtracted.
-
-## Plan: independent parts
-
-| Part | Files | Interface |
-|---|---|---|
-| Record, driver, consensus | `protocol/atlas.py`, `server/atlases/`, `site/*/atlases.py`, `atlas/`, `cli/atlas.py` | |
-| Embedding arithmetic and its benchmark | `atlas/alignment/`, `benchmarks/accuracy/atlas_map.py` | Arrays in, arrays out: a site function and a shard function for each stage, and one that embeds cells |
-| Embedding transport | `server/atlases/alignment.py`, `site/daemon/alignment.py`, `shard/` | The stages above; `X_atlas` in the export |
-| One module for a kind of release; profiles | `releases/`, `protocol/releases.py`, `cli/run.py` | A kind owns its request, policy key and fields. It needs no atlas code |
-| Releases to the researcher; `atlas export`, `atlas report` | `atlas/releases/`, `report/atlas*` | Needs the embedding for the map, but not for the tables |
+| One module for a kind of release; gene and marker profiles | `releases/`, `protocol/releases.py`, `cli/run.py`. It needs no atlas code | To the partner: `released_gene_profiles`, `released_marker_profiles` |
+| Tables of one site's labels against another's, and the pairs' agreement | A further request beside `PopulationRequest`, in `site/daemon/atlas_releases.py` | To the researcher: `atlas_tables`. They show a partner's labels, so the partner's policy has to consent too, in its label transfer |
+| Meta-cells instead of populations | `atlas/populations.py` | To the researcher: `atlas_metacells` |

@@ -89,7 +89,10 @@ def match_datasets(
     """Return each site's cell-level result, or the reason of the failure."""
     models = {side: SiteModel(datasets[side], side, spec, selection=(selections or {}).get(side)) for side in SIDES}
     states, reports = run_rounds(models, spec.parameters)
-    return reports[-1].failure or {side: expand_cells(models[side].compute_result(states[side])) for side in SIDES}
+    pivot_count = {"pivot_count": np.array([reports[-1].pivot_count])}
+    return reports[-1].failure or {
+        side: expand_cells(models[side].compute_result(states[side])) | pivot_count for side in SIDES
+    }
 
 
 def execute_run(run: Run, cache: InputCache) -> dict[str, object]:

@@ -5,6 +5,7 @@ import os
 import re
 import secrets
 import time
+import warnings
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
@@ -38,6 +39,8 @@ from fedmatch.replication.replies import merge_statuses
 from fedmatch.transport.servers import encode_request
 
 if TYPE_CHECKING:
+    import anndata
+
     from fedmatch.atlas.client import AtlasClient
     from fedmatch.links.resolve import ResolvedLinks
 
@@ -350,6 +353,7 @@ class Client:
         site_label_columns: Mapping[str, str | None] | None = None,
         labels_from: LabelSenders = "both",
         label_map: LabelMap | None = None,
+        embedding: bool = True,
         links: str | os.PathLike[str] | Iterable[tuple[str, str]] | None = None,
         seed: int = 0,
         sample_size: int | Literal["all"] = DEFAULT_SAMPLE_SIZE,
@@ -361,7 +365,8 @@ class Client:
         Returns once the atlas is stored; it then proceeds without the client. A repetition is harmless.
         Each of `datasets` is "SITE" or "SITE/DATASET"; the default is all that are visible. `site_label_columns`
         replaces `label_column` for a site, with None if it sends no labels. `label_map` is a CSV file, or maps a label
-        or (site, label) to the atlas's label. The other options are those of `plan_run`.
+        or (site, label) to the atlas's label. `embedding` also gives all sites common axes. The other
+        options are those of `plan_run`.
         """
         from fedmatch.links.resolve import read_links
 
@@ -372,6 +377,7 @@ class Client:
             links=None if requested is None else tuple(requested),
             accept_conflicting_links=bool(accept_conflicting_links),
             parameters=create_parameters(seed, sample_size, accept_inconclusive),
+            has_embedding=bool(embedding),
         )
         return self._atlases.submit_atlas(name, settings)
 
@@ -387,13 +393,15 @@ class Client:
         site_label_columns: Mapping[str, str | None] | None = None,
         labels_from: LabelSenders | None = None,
         label_map: LabelMap | None = None,
+        embedding: bool | None = None,
     ) -> AtlasStatus:
         """Start a new version with the sites' current datasets. Only new, changed and failed pairs run again.
 
         `add` and `drop` take "SITE" or "SITE/DATASET", and `drop_runs` takes run ids. A drop lasts until that site or
-        dataset is added again. The label options are those of `submit_atlas`, and by default stay as they are.
+        dataset is added again. The other options are those of `submit_atlas`, and by default stay as they are.
         """
         changes = convert_label_options(label_column, site_label_columns, labels_from, label_map)
+        changes |= {} if embedding is None else {"has_embedding": bool(embedding)}
         return self._atlases.update_atlas(
             name, changes, *map(_list_names, (add, drop, drop_runs)), drop_failed_runs=drop_failed_runs
         )
@@ -410,6 +418,21 @@ class Client:
     ) -> AtlasStatus:
         """Like `wait_for_run`, for the newest version of an atlas."""
         return self._atlases.wait_for_atlas(name, timeout_seconds, on_progress)
+
+    def load_atlas_map(
+        self, name: str, *, genes: Iterable[str] = (), markers: Iterable[str] = (), skip: Iterable[str] = ()
+    ) -> "anndata.AnnData":
+        """Return every site's populations in the axes of a succeeded atlas, with their labels and mean features.
+
+        Raises `PolicyError` if a site refuses. `skip` leaves out each "SITE" or "SITE/DATASET". Features that a dataset
+        lacks are NaN, and cause a warning.
+        """
+        data = self._atlases.load_map(
+            name, {"protein": _list_names(markers), "rna": _list_names(genes)}, _list_names(skip)
+        )
+        if warning := data.uns["atlas_map"].get("warning"):
+            warnings.warn(warning, stacklevel=2)
+        return data
 
     def list_atlases(self) -> list[AtlasStatus]:
         """Return the researcher's own atlases, newest first."""

@@ -9,7 +9,7 @@ import msgspec
 from fedmatch.deploy.consortium import describe_sites, prepare_sites, start_cluster
 from fedmatch.deploy.local import LocalCluster
 from fedmatch.deploy.nodes import get_node_directory
-from fedmatch.site.atlas_export import export_atlas
+from fedmatch.site.atlas_export import export_atlas, load_atlas
 from fedmatch.site.governance.policy import load_policy, write_policy
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.transport.config import NodeConfig
@@ -75,9 +75,9 @@ def complete_atlas(client, name):
 
 
 def read_exports(cluster, name, output_directory):
-    """Return the bytes of each site's CSV export."""
+    """Return the bytes of each site's CSV export, and those of its embedding."""
     exports = {}
     for site in cluster.list_names("site"):
-        export_atlas(get_directory(cluster, site), name, path := output_directory / f"{site}.csv")
-        exports[site] = path.read_bytes()
+        export_atlas(directory := get_directory(cluster, site), name, path := output_directory / f"{site}.csv")
+        exports[site] = path.read_bytes(), load_atlas(directory, name).obsm["X_atlas"].tobytes()
     return exports

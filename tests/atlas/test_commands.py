@@ -78,7 +78,7 @@ def test_every_format_has_the_consensus_and_annotate_reads_it(cluster, status, t
         pd.testing.assert_frame_equal(
             data.obs[expected.columns], expected[::-2], check_index_type=False, check_categorical=False
         )
-        assert "match_label" in data.obs
+        assert "match_label" in data.obs and not np.array_equal(data.obsm["X_match"], data.obsm["X_atlas"])
         assert json.loads(data.uns["atlas"]["partners"]).keys() == {"rna-1/synthetic", "rna-2/synthetic"}
         data.write_h5ad(tmp_path / "annotated.h5ad")
 
@@ -108,11 +108,11 @@ def test_another_researcher_has_their_own_names(cluster, status, tmp_path):
         other.submit_atlas("immune", "label")
     with change_policy(cluster, PAIR[0], researchers=("*",)), change_policy(cluster, PAIR[1], researchers=("*",)):
         wait_until(lambda: sum(bool(site.datasets) for site in other.get_overviews()[0].sites) == len(PAIR))
-        other.submit_atlas("immune", "label", labels_from="rna")
+        other.submit_atlas("immune", "label", labels_from="rna", embedding=False)
         assert complete_atlas(other, "immune").datasets == ("protein-1/synthetic", "rna-1/synthetic")
     with pytest.raises(InputError, match="several researchers have an atlas immune; choose one of: ada/immune"):
         load_atlas(get_directory(cluster, "protein-1"), "immune")
-    with pytest.raises(InputError, match="no partner of dataset synthetic sends labels"):
+    with pytest.raises(InputError, match="has no embedding, and no partner of dataset synthetic sends labels"):
         load_atlas(get_directory(cluster, "rna-1"), "ada/immune")
     other.remove_atlas("immune")
     assert load_atlas(get_directory(cluster, "protein-1"), "immune").uns["atlas"]["researcher"] == status.researcher
@@ -126,7 +126,11 @@ def test_another_researcher_has_their_own_names(cluster, status, tmp_path):
         ("other", {"datasets": ["rna-1", "rna-2"]}, "needs a run between a protein dataset and an RNA dataset"),
         ("other", {"site_label_columns": {"rna1": "type"}}, "name the site 'rna1'"),
         ("other", {"label_map": {("rna1", "B"): "B cell"}}, "name the site 'rna1'"),
-        ("other", {"datasets": PAIR, "site_label_columns": dict.fromkeys(PAIR)}, "no site of the atlas would send"),
+        (
+            "other",
+            {"datasets": PAIR, "site_label_columns": dict.fromkeys(PAIR), "embedding": False},
+            "no site of the atlas would send",
+        ),
         ("other", {"labels_from": "all"}, "labels_from must be"),
     ],
 )
@@ -137,7 +141,7 @@ def test_invalid_submit_names_the_cause(client, name, options, message):
 
 
 def test_update_with_a_label_map_repeats_no_run_and_reports_omitted_labels(cluster, client, tmp_path):
-    client.submit_atlas("mapped", "label", datasets=PAIR)
+    client.submit_atlas("mapped", "label", datasets=PAIR, embedding=False)
     first, directory = complete_atlas(client, "mapped"), get_directory(cluster, "protein-1")
     labels = load_atlas(directory, "mapped").obs["atlas_label"]
     joined, other_joined, ignored, *omitted = labels.value_counts().index
@@ -161,7 +165,9 @@ def test_export_warns_of_a_partner_whose_labels_are_swapped(cluster, client, sta
     assert "label_warning" not in expected.uns["atlas"]
     first, second = sorted(expected.obs["atlas_label"].value_counts().index[:2])
     label_map = {("rna-2", first): second, ("rna-2", second): first}
-    client.submit_atlas("swapped", "label", datasets=[*PAIR, "rna-2"], labels_from="rna", label_map=label_map)
+    client.submit_atlas(
+        "swapped", "label", datasets=[*PAIR, "rna-2"], labels_from="rna", label_map=label_map, embedding=False
+    )
     complete_atlas(client, "swapped")
     description = load_atlas(directory, "swapped").uns["atlas"]
     assert f"rna-2/synthetic appears to swap the labels {first!r} and {second!r}" in description["label_warning"]
@@ -172,7 +178,7 @@ def test_export_warns_of_a_partner_whose_labels_are_swapped(cluster, client, sta
 def test_refused_labels_pause_the_atlas_until_the_steward_allows_them(cluster, client):
     directory = get_directory(cluster, "rna-1")
     with change_policy(cluster, "rna-1", released_labels=()):
-        client.submit_atlas("paused", "label", datasets=PAIR, labels_from="rna")
+        client.submit_atlas("paused", "label", datasets=PAIR, labels_from="rna", embedding=False)
         (run,) = wait_for_status(client, "paused", lambda status: status.state == "paused").runs
         assert run.reason == "site rna-1: the policy does not allow the release of column label"
         with pytest.raises(UnavailableError, match="has not delivered its labels yet"):
@@ -188,7 +194,7 @@ def test_refused_labels_pause_the_atlas_until_the_steward_allows_them(cluster, c
 def test_failed_run_prevents_a_consensus_until_it_is_dropped_or_repeated(cluster, client):
     directory = get_directory(cluster, "protein-1")
     with change_policy(cluster, "rna-2", partners=("protein-2",)):
-        client.submit_atlas("partial", "label", datasets=[*PAIR, "rna-2/synthetic"], labels_from="rna")
+        client.submit_atlas("partial", "label", datasets=[*PAIR, "rna-2/synthetic"], labels_from="rna", embedding=False)
         output = run_command("atlas", "wait", "partial", "--cluster", cluster.directory, expected_code=4).stdout
         assert "1 of 2 succeeded, 1 refused" in output and "does not allow partner protein-1" in output
         with pytest.raises(InputError, match=r"incomplete at this site: .* is refused"):
@@ -215,7 +221,7 @@ def test_unpublished_dataset_has_to_be_dropped_explicitly(cluster, client, statu
 
 
 def test_removal_deletes_the_runs_of_all_versions_and_frees_the_name(cluster, client):
-    client.submit_atlas("removed", "label", datasets=PAIR, labels_from="rna")
+    client.submit_atlas("removed", "label", datasets=PAIR, labels_from="rna", embedding=False)
     run_ids = list_run_ids(complete_atlas(client, "removed"))
     client.update_atlas("removed", add=["rna-2"], drop=["rna-1"])
     run_ids |= list_run_ids(complete_atlas(client, "removed"))
@@ -227,6 +233,6 @@ def test_removal_deletes_the_runs_of_all_versions_and_frees_the_name(cluster, cl
     assert "removed" not in run_command("atlas", "list", "--cluster", cluster.directory).stdout
     with pytest.raises(NotFoundError, match="unknown at this site, or removed"):
         load_atlas(layout.directory, "removed")
-    assert client.submit_atlas("removed", "label", datasets=PAIR, labels_from="rna").version == 3
+    assert client.submit_atlas("removed", "label", datasets=PAIR, labels_from="rna", embedding=False).version == 3
     complete_atlas(client, "removed")
     assert load_atlas(layout.directory, "removed").uns["atlas"]["version"] == 3

@@ -18,7 +18,7 @@ PARTNERS = [
 ]
 
 
-@pytest.mark.parametrize("partners", permutations(PARTNERS))
+@pytest.mark.parametrize("partners", list(permutations(PARTNERS)))
 def test_heaviest_label_wins_in_any_order_of_partners(partners):
     counter = VoteCounter(6)
     for names, codes, weights in partners:

@@ -9,6 +9,7 @@ import pytest
 import fedmatch
 from fedmatch.errors import InputError, UnavailableError
 from fedmatch.site.atlas_export import load_atlas
+from fedmatch.site.governance.audit import read_audit_entries
 from fedmatch.site.storage.layout import load_layout
 from tests.atlas.consortium import (
     TIMEOUT_SECONDS,
@@ -82,6 +83,26 @@ def test_kill_of_the_receiver_and_all_servers_during_the_transfers(cluster, clie
     assert read_exports(cluster, "transfers", tmp_path) == expected_exports
 
 
+def test_kill_of_the_shard_and_all_servers_during_the_alignment(cluster, client, expected_exports, tmp_path):
+    directory = restart_with_gate(cluster, "shard-1")
+    with hold_messages(directory, "reply", "Align"):
+        client.submit_atlas("aligning", "label")
+        layouts = [load_layout(get_directory(cluster, site)) for site in cluster.list_names("site")]
+        wait_until(
+            lambda: all(
+                any(e.content.get("atlas") == "aligning" for e in read_audit_entries(layout)) for layout in layouts
+            )
+        )
+        status = wait_for_status(client, "aligning", lambda status: status.succeeded_run_count == 4)
+        assert (status.state, status.embedding) == ("running", "pending")
+        with pytest.raises(UnavailableError, match="has no embedding at this site yet"):
+            load_atlas(layouts[0].directory, "aligning")
+        kill_nodes(cluster, "shard-1", *SERVERS)
+    restart_nodes(cluster)
+    complete_atlas(client, "aligning")
+    assert read_exports(cluster, "aligning", tmp_path) == expected_exports
+
+
 def test_absent_sites_pause_only_their_runs_and_restore_what_all_servers_lost(
     cluster, client, expected_exports, tmp_path
 ):
@@ -101,11 +122,12 @@ def test_absent_sites_pause_only_their_runs_and_restore_what_all_servers_lost(
     assert read_exports(cluster, "absent", tmp_path) == expected_exports
 
 
-def test_site_regains_its_part_and_its_labels(cluster, client, expected_exports, tmp_path):
+def test_site_regains_its_part_its_labels_and_its_alignment(cluster, client, expected_exports, tmp_path):
     kill_nodes(cluster, "protein-1")
     layout = load_layout(get_directory(cluster, "protein-1"))
     for root in (layout.data_directory, layout.mirror_directory):
         shutil.rmtree(root / "atlases")
+        shutil.rmtree(root / "alignments")
         for run in client.get_atlas_status("undisturbed").runs:
             shutil.rmtree(root / "releases" / run.run_id, ignore_errors=True)
     restart_nodes(cluster)
@@ -125,7 +147,9 @@ def test_ended_atlas_needs_no_site_but_most_servers(cluster, client, expected_ex
 
 def test_cancellation_reaches_an_absent_site_and_an_update_continues(cluster, client):
     kill_nodes(cluster, "rna-1")
-    (run,) = client.submit_atlas("cancelled", "label", datasets=["protein-1", "rna-1"], labels_from="rna").runs
+    (run,) = client.submit_atlas(
+        "cancelled", "label", datasets=["protein-1", "rna-1"], labels_from="rna", embedding=False
+    ).runs
     wait_until(lambda: run.run_id in [item.run_id for item in client.list_runs()])
     assert client.cancel_atlas("cancelled").state == "cancelled"
     wait_until(lambda: client.get_status(run.run_id).is_cancel_requested)
@@ -139,7 +163,9 @@ def test_cancellation_reaches_an_absent_site_and_an_update_continues(cluster, cl
 
 def test_dropping_an_absent_site_completes_the_atlas(cluster, client):
     kill_nodes(cluster, "rna-2")
-    first = client.submit_atlas("dropped", "label", datasets=["protein-1", "rna-1", "rna-2"], labels_from="rna")
+    first = client.submit_atlas(
+        "dropped", "label", datasets=["protein-1", "rna-1", "rna-2"], labels_from="rna", embedding=False
+    )
     client.update_atlas("dropped", drop="rna-2")
     status = complete_atlas(client, "dropped")
     assert (status.dropped, status.runs[0].run_id) == (("rna-2",), first.runs[0].run_id)

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from fedmatch.atlas import plan
 from fedmatch.deploy.nodes import Node, create_nodes, get_node_directory
+from fedmatch.errors import InputError
 from fedmatch.pki.authority import issue_node
 from fedmatch.pki.signatures import SignatureError, sign_message
 from fedmatch.protocol.atlas import AtlasProgress, AtlasRecord, AtlasSettings, RunProgress
@@ -99,3 +100,18 @@ def test_record_that_lacks_runs_never_counts_as_succeeded(create_version):
     progress = AtlasProgress(part.key, {run.run_id: RunProgress(9, "succeeded", has_labels=True) for run in part.runs})
     status = get_atlas_status(part, progress, {}, {}, {"b", "c"})
     assert (status.state, status.waiting_for) == ("paused", ("b", "c"))
+
+
+def test_sites_with_different_alignments_fail_the_atlas(create_version):
+    record = create_version()
+    runs = {run.run_id: RunProgress(9, "succeeded", has_labels=True) for run in record.runs}
+    states = [
+        get_atlas_status(record, AtlasProgress(record.key, runs, digests), {}, {}, set()).state
+        for digests in ({"a": "1", "b": "1"}, {"a": "1", "b": "1", "c": "1"}, {"a": "1", "b": "1", "c": "2"})
+    ]
+    assert states == ["running", "succeeded", "failed"]
+
+
+def test_datasets_that_no_runs_connect_cannot_share_axes(create_version):
+    with pytest.raises(InputError, match="no chain of runs connects a/x with a/y"):
+        create_version({"a/y": DATASETS["b/y"]} | {name: DATASETS[name] for name in ("a/x", "b/x", "b/y")})

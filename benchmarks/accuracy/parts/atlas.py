@@ -1,4 +1,4 @@
-"""The consensus of an atlas on real datasets that are divided among sites, beside each single partner."""
+"""The consensus and the embedding of an atlas, on real datasets that are divided among sites."""
 
 from collections.abc import Iterator
 from itertools import combinations, product
@@ -7,6 +7,7 @@ from typing import NamedTuple
 import numpy as np
 import pandas as pd
 
+from benchmarks.accuracy.atlas_embedding import Site, score_embedding
 from benchmarks.accuracy.inputs import Input, InputCache
 from benchmarks.accuracy.metrics import UNLABELLED, compute_auroc
 from benchmarks.accuracy.parts.base import Check, Part, Settings, Table, Trial, check_maximum, check_minimum
@@ -15,6 +16,7 @@ from benchmarks.accuracy.runs import Run, match_datasets
 from benchmarks.accuracy.splits import Split
 from fedmatch.arrays import Array
 from fedmatch.atlas.agreement import PartnerLabels, compare_partners
+from fedmatch.atlas.alignment.site import RunAxes, extract_axes
 from fedmatch.atlas.consensus import VoteCounter
 from fedmatch.errors import InputError
 from fedmatch.links.resolve import resolve_links
@@ -24,6 +26,7 @@ from fedmatch.releases.interfaces import ReleaseError
 _DEPTHS = {"protein": (0.9, 0.6, 0.4), "rna": (0.9, 0.7, 0.5, 0.3)}
 _SPLIT_SEEDS = 0, 1
 _NO_FLOOR, _DEFAULT = "no floor", "default policy"
+_TWO_STUDIES = "two breast studies"
 _MIN_PARTNER_COUNT = 3
 _MIN_SWAPPED_SHARE = 0.05
 """Two labels are swapped if the partner gives each to this share of the site's cells."""
@@ -40,6 +43,8 @@ class Transfer(NamedTuple):
     partner_labels: frozenset[str]
     labels: Array
     scores: Array
+    axes: RunAxes
+    cache: InputCache
 
 
 def _split_input(name: str, side: Side, count: int, column: str | None = None, **options: object) -> list[Input]:
@@ -60,7 +65,7 @@ def list_consortia(settings: Settings) -> Iterator[tuple[str, str, list[Input], 
     consortia = [
         ("mibi_dcis", _NO_FLOOR, *dcis),
         ("mibi_dcis", _DEFAULT, protein_floor, _split_input("mibi_dcis", "rna", 3, has_donors=True)),
-        ("two breast studies", _NO_FLOOR, breast[0] + dcis[0][:2], breast[1] + dcis[1]),
+        (_TWO_STUDIES, _NO_FLOOR, breast[0] + dcis[0][:2], breast[1] + dcis[1]),
         ("cytof_blood", _NO_FLOOR, _split_input("cytof_blood", "protein", 1), _thin_input("cytof_blood", "rna", 0)),
     ]
     for name, seed in product(("teaseq", "mimitou"), _SPLIT_SEEDS):
@@ -85,6 +90,7 @@ def _execute_transfers(run: Run, cache: InputCache) -> dict[str, object]:
         if isinstance(results, str):
             return {"failed": True, "failure": results}
         record: dict[str, object] = {"failed": False}
+        pivot_count = int(results["protein"]["pivot_count"][0])
         for side, result in results.items():
             sender, pair_metacells = inputs[PARTNER_SIDES[side]], results[PARTNER_SIDES[side]]["pair_metacells"]
             labels = release_labels(sender.dataset, pd.Series(sender.labels, name="label"), pair_metacells)
@@ -94,6 +100,8 @@ def _execute_transfers(run: Run, cache: InputCache) -> dict[str, object]:
                 frozenset(sender.labels),
                 labels[result["pair"]],
                 result["score"],
+                extract_axes(result, pivot_count),
+                cache,
             )
     except (InputError, ReleaseError) as error:
         return {"failed": True, "failure": f"refused: {error}"}
@@ -141,10 +149,37 @@ def _score_site(transfers: list[Transfer], label_map: dict[str, str]) -> dict[st
 
 
 def _summarize(results: pd.DataFrame) -> Iterator[Table | Check]:
-    yield Table("Runs that failed, and are dropped", results[results["failed"]].filter(["dataset", "case", "failure"]))
+    failures = results[results["failed"]].reindex(columns=["dataset", "case", "failure"])
+    yield Table(
+        "Runs that failed, and are dropped", failures.assign(failure=[text[:80] for text in failures["failure"]])
+    )
+    yield from _summarize_consensus(results[~results["failed"]])
+    yield from _summarize_embedding(results[~results["failed"]])
+
+
+def _summarize_embedding(results: pd.DataFrame) -> Iterator[Table | Check]:
+    rows = {}
+    for (name, case), runs in results.groupby(["dataset", "case"], sort=False):
+        names, sites, axes = dict[Input, str](), {}, {}
+        for transfers in zip(runs["_protein"], runs["_rna"], strict=True):
+            for item in transfers:
+                labels = pd.Series(item.true_labels).replace(_BREAST_LABELS if name == _TWO_STUDIES else {})
+                site = Site(item.cache.load_input(item.site).dataset, labels.to_numpy(str))
+                sites[names.setdefault(item.site, f"{len(names):02}")] = site
+            axes[tuple(names[item.site] for item in transfers)] = {names[item.site]: item.axes for item in transfers}
+        rows[name, case] = score_embedding(sites, axes)
+    yield Table("The embedding of the shared meta-cells", figures := pd.DataFrame(rows).T)
+    if (key := ("mibi_dcis", _NO_FLOOR)) in rows:
+        row = figures.loc[key]
+        yield from check_maximum("loss of purity in mibi_dcis", row["pairwise purity"] - row["purity"], 0.02)
+        yield from check_minimum("modality mixing in mibi_dcis", row["modality mixing"], 0.55)
+        yield from check_minimum("label transfer within a modality in mibi_dcis", row["transfer"], 0.9)
+
+
+def _summarize_consensus(results: pd.DataFrame) -> Iterator[Table | Check]:
     rows = []
-    for (name, case), runs in results[~results["failed"]].groupby(["dataset", "case"], sort=False):
-        label_map = _BREAST_LABELS if name == "two breast studies" else {}
+    for (name, case), runs in results.groupby(["dataset", "case"], sort=False):
+        label_map = _BREAST_LABELS if name == _TWO_STUDIES else {}
         for side in SIDES:
             for site in dict.fromkeys(transfer.site for transfer in runs[f"_{side}"]):
                 transfers = [transfer for transfer in runs[f"_{side}"] if transfer.site == site]
@@ -171,5 +206,8 @@ def _summarize(results: pd.DataFrame) -> Iterator[Table | Check]:
 
 
 ATLAS = Part(
-    "the consensus of real datasets that are divided among sites", _list_trials, _summarize, execute=_execute_transfers
+    "the consensus and the embedding of real datasets that are divided among sites",
+    _list_trials,
+    _summarize,
+    execute=_execute_transfers,
 )

@@ -3,26 +3,39 @@
 import logging
 import re
 import time
-from collections.abc import Callable, Collection, Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import msgspec
 from msgspec.structs import replace
 
 from fedmatch.atlas import plan
 from fedmatch.atlas.servers import AtlasServers
-from fedmatch.errors import InputError, NotFoundError, UnavailableError
+from fedmatch.errors import FedmatchError, InputError, NotFoundError, UnavailableError
 from fedmatch.pki.identity import NAME_PATTERN
 from fedmatch.pki.signatures import read_identity, sign_message
 from fedmatch.protocol.api import Overview
-from fedmatch.protocol.atlas import AtlasHeader, AtlasRecord, AtlasSettings
+from fedmatch.protocol.atlas import (
+    MAX_FEATURE_COUNT,
+    AtlasHeader,
+    AtlasRecord,
+    AtlasSettings,
+    PopulationRequest,
+    describe_dataset,
+)
 from fedmatch.protocol.atlas_api import AtlasStatus, AtlasView
 from fedmatch.protocol.prefixes import expand_run_id
 from fedmatch.protocol.records import RunCommand, Signed
+from fedmatch.protocol.spec import SIDES, Side
 from fedmatch.replication.client import select_newest_site
 from fedmatch.transport.servers import ServerPool, encode_request
 
+if TYPE_CHECKING:
+    import anndata
+
+_MAX_REQUEST_COUNT = 16
 _LOGGER = logging.getLogger(__name__)
 _MIN_POLL_SECONDS, _MAX_POLL_SECONDS = 0.2, 5.0
 _POLL_FRACTION = 0.03
@@ -107,9 +120,13 @@ class AtlasClient:
         requests = plan.plan_requests(self._researcher, settings, datasets)
         kept_ids = _list_usable_run_ids(status)
         kept_runs = [run for run in previous.runs if run.run_id in kept_ids]
-        record = plan.create_version(name, header.version + 1, settings, requests, self._sign_statement, kept_runs)
+        is_complete = status.state == "succeeded" and not status.reason
+        reference_key = previous.key if is_complete and status.embedding == "complete" else header.reference_key
+        record = plan.create_version(
+            name, header.version + 1, settings, requests, self._sign_statement, kept_runs, reference_key
+        )
         run_ids = {run.run_id for run in record.runs}
-        if status.state == "succeeded" and (settings, run_ids) == (header.settings, pairs.keys()):
+        if is_complete and (settings, run_ids) == (header.settings, pairs.keys()):
             return status
         commands = [RunCommand("cancel", r.run_id) for r in status.runs if not (r.is_terminal or r.run_id in run_ids)]
         supersession = plan.create_command(previous, "supersede", commands, self._sign_statement)
@@ -144,6 +161,44 @@ class AtlasClient:
             now = time.monotonic()
             seconds = min(_MIN_POLL_SECONDS + _POLL_FRACTION * (now - start_time), _MAX_POLL_SECONDS, deadline - now)
             time.sleep(max(seconds, 0.0))
+
+    def load_map(self, name: str, features: Mapping[Side, Sequence[str]], skipped: Sequence[str]) -> "anndata.AnnData":
+        from fedmatch.atlas.map import DatasetPopulations, build_map
+        from fedmatch.atlas.population_client import request_populations
+
+        status = (view := self._read_view(name)).status
+        if status.state != "succeeded":
+            raise (InputError if status.is_terminal else UnavailableError)(
+                f"atlas {name} is {status.state}, not succeeded"
+            )
+        if status.embedding == "none":
+            raise InputError(f"atlas {name} has no embedding; add it with `fedmatch atlas update {name} --embedding`")
+        if (
+            any(not 0 < len(item) <= 256 for names in features.values() for item in names)
+            or max(map(len, features.values())) > MAX_FEATURE_COUNT
+        ):
+            raise InputError(
+                f"a map has at most {MAX_FEATURE_COUNT} genes and as many markers, each of 1 to 256 characters"
+            )
+        plan.check_choices(skipped, status.datasets, "the datasets of the atlas")
+        record = self._servers.read_record(view.keys[-1])
+        sides = {describe_dataset(run.request, side): side for run in record.runs for side in SIDES}
+        if not (datasets := [dataset for dataset in status.datasets if not plan.is_covered(dataset, skipped)]):
+            raise InputError(f"every dataset of atlas {name} is skipped")
+
+        def request_dataset(dataset: str) -> DatasetPopulations:
+            site, _, dataset_name = dataset.partition("/")
+            request = self._sign_statement(PopulationRequest(record.key, dataset_name, tuple(features[sides[dataset]])))
+            try:
+                return DatasetPopulations(
+                    sides[dataset], request_populations(self._directory, self._servers, site, request)
+                )
+            except FedmatchError as error:
+                raise type(error)(f"{error}; --skip {dataset} exports the map without that dataset") from error
+
+        with ThreadPoolExecutor(_MAX_REQUEST_COUNT) as executor:
+            populations = dict(zip(datasets, executor.map(request_dataset, datasets), strict=True))
+        return build_map(record.header, status, populations, features, skipped)
 
     def cancel_atlas(self, name: str) -> AtlasStatus:
         status = (view := self._read_view(name)).status

@@ -114,6 +114,18 @@ def _create_run(
     return AtlasRun(signed_request, tuple(map(sign, releases)))
 
 
+def _check_connected(requests: Sequence[RunRequest]) -> None:
+    pairs = [{describe_dataset(request, side) for side in SIDES} for request in requests]
+    reached = set(pairs[0])
+    while added := set[str]().union(*(pair for pair in pairs if pair & reached)) - reached:
+        reached |= added
+    if others := set[str]().union(*pairs) - reached:
+        raise InputError(
+            f"no chain of runs connects {min(reached)} with {min(others)}, so they can have no common axes; drop one "
+            "of the two groups, or pass --no-embedding"
+        )
+
+
 def create_version(
     name: str,
     version: int,
@@ -121,15 +133,18 @@ def create_version(
     requests: Sequence[RunRequest],
     sign: Sign,
     kept_runs: Iterable[AtlasRun] = (),
+    reference_key: str | None = None,
 ) -> AtlasRecord:
     """Return the record of a version. Each of `kept_runs` replaces a request with the same datasets and spec."""
     kept = {describe_pair(run.request): run for run in kept_runs}
     runs = sorted((_create_run(request, settings, kept, sign) for request in requests), key=lambda run: run.run_id)
-    if not any(run.signed_releases for run in runs):
+    if settings.has_embedding:
+        _check_connected(requests)
+    elif not any(run.signed_releases for run in runs):
         raise InputError("no site of the atlas would send labels; name a label column for at least one sender")
     datasets = tuple(sorted({describe_dataset(request, side) for request in requests for side in SIDES}))
     digests = {site: compute_run_digest(site_runs) for site, site_runs in sorted(group_site_runs(runs).items())}
-    header = AtlasHeader(requests[0].researcher, name, version, time.time(), settings, datasets, digests)
+    header = AtlasHeader(requests[0].researcher, name, version, time.time(), settings, datasets, digests, reference_key)
     return AtlasRecord(sign(header), tuple(runs))
 
 

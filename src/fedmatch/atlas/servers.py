@@ -3,12 +3,12 @@
 from collections.abc import Mapping, Sequence
 from functools import reduce
 from itertools import chain
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from fedmatch.errors import FedmatchError, NotFoundError, UnavailableError
 from fedmatch.protocol import atlas_api
 from fedmatch.protocol.atlas import AtlasRecord, get_researcher_key
-from fedmatch.protocol.messages import Message
+from fedmatch.protocol.messages import ComputePopulations, Message
 from fedmatch.replication.quorum import has_majority
 from fedmatch.transport.servers import ServerPool, combine_errors
 
@@ -21,7 +21,7 @@ def _rank_view(view: atlas_api.AtlasView) -> tuple[object, ...]:
     status = view.status
     stops = status.state == "removed", status.state == "cancelled", status.is_terminal
     progress = sum(run.is_terminal for run in status.runs), sum(bool(run.notice) for run in status.runs)
-    return view.keys[-1], *stops, *progress, -len(status.waiting_for), status.state == "paused"
+    return view.keys[-1], *stops, *progress, -len(status.waiting_for), status.state == "paused", bool(status.reason)
 
 
 class AtlasServers:
@@ -68,6 +68,21 @@ class AtlasServers:
         if not (copies := list(chain(*replies))):
             raise UnavailableError(f"none of the servers that have answered holds atlas {key}; repeat the command")
         return reduce(AtlasRecord.merge, copies)
+
+    def relay_request(self, site: str, request: ComputePopulations) -> atlas_api.SiteReply:
+        """Return the reply of `site`, through the first server that reaches it."""
+        pool, errors = self._pool, list[FedmatchError]()
+        reply_type: Any = atlas_api.SiteReply
+        for server in sorted(pool.members.placement.get_holders(self._key), key=pool.is_avoided):
+            try:
+                reply: atlas_api.SiteReply = pool.post_request(
+                    server, atlas_api.RelayToSite(site, request), reply_type, _READ_SECONDS, atlas_api.ATLAS_PATH
+                )
+            except (UnavailableError, NotFoundError) as error:
+                errors.append(_explain_missing_endpoint(error))
+            else:
+                return reply
+        raise combine_errors(errors)
 
     def write_records(self, records: Sequence[AtlasRecord]) -> None:
         """Return once most of the servers have stored `records`, and at least one site its part of the last."""

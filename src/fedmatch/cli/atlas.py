@@ -2,6 +2,7 @@
 
 import json
 import sys
+import warnings
 from collections import Counter
 from datetime import datetime
 from pathlib import Path
@@ -20,6 +21,7 @@ from fedmatch.cli.options import (
     Seed,
     parse_sample_size,
     print_json,
+    print_warning,
 )
 from fedmatch.cli.run_options import AcceptConflictingLinks, AcceptInconclusive
 from fedmatch.client import Client
@@ -33,6 +35,7 @@ _MAX_LISTED_RUN_COUNT = 20
 _CHOICE = "SITE[/DATASET]"
 _COLUMN_HELP = "The annotation column that each site sends to its partners."
 _SENDERS_HELP = "Which sites send labels. The others only receive them."
+_EMBEDDING_HELP = "Also give all sites common axes. Their policies need atlas_embedding = true."
 _Name = Annotated[str, typer.Argument(metavar="NAME", help="The atlas's name: lower-case letters, digits and hyphens.")]
 _SiteColumns = Annotated[
     list[str] | None,
@@ -77,6 +80,8 @@ def _print_status(status: AtlasStatus, as_json: bool, has_all_runs: bool = False
         "datasets": ", ".join(status.datasets),
         "dropped": ", ".join(status.dropped),
         "waiting_for": ", ".join(status.waiting_for),
+        "embedding": status.embedding,
+        "reason": status.reason,
         "runs": _describe_progress(status),
     }
     print(*(f"{name}: {value}" for name, value in fields.items() if value), sep="\n")
@@ -102,6 +107,7 @@ def submit_atlas(
     site_columns: _SiteColumns = None,
     labels_from: Annotated[LabelSenders, typer.Option(help=_SENDERS_HELP)] = "both",
     label_map_path: _LabelMapPath = None,
+    embedding: Annotated[bool, typer.Option(help=_EMBEDDING_HELP)] = True,
     links_path: LinksPath = None,
     seed: Seed = 0,
     sample_size: SampleSize = str(DEFAULT_SAMPLE_SIZE),
@@ -117,6 +123,7 @@ def submit_atlas(
         site_label_columns=_parse_site_columns(site_columns),
         labels_from=labels_from,
         label_map=label_map_path,
+        embedding=embedding,
         links=links_path,
         seed=seed,
         sample_size=parse_sample_size(sample_size),
@@ -144,6 +151,7 @@ def update_atlas(
     site_columns: _SiteColumns = None,
     labels_from: Annotated[LabelSenders | None, typer.Option(help=_SENDERS_HELP)] = None,
     label_map_path: _LabelMapPath = None,
+    embedding: Annotated[bool | None, typer.Option(help=_EMBEDDING_HELP)] = None,
     as_json: JsonFlag = False,
 ) -> None:
     """Start a new version with the sites' current datasets. Only new, changed and failed pairs run again."""
@@ -157,6 +165,7 @@ def update_atlas(
         site_label_columns=_parse_site_columns(site_columns),
         labels_from=labels_from,
         label_map=label_map_path,
+        embedding=embedding,
     )
     _print_status(status, as_json)
 
@@ -181,7 +190,7 @@ class _ProgressPrinter:
         self._last_key: object = None
 
     def __call__(self, status: AtlasStatus) -> None:
-        reason = next((run.reason for run in status.runs if run.state == "paused"), None)
+        reason = next((run.reason for run in status.runs if run.state == "paused"), status.reason)
         if (key := (status.state, sum(run.is_terminal for run in status.runs), reason)) != self._last_key:
             self._last_key = key
             print(f"{status.state}: {_describe_progress(status)}{f' ({reason})' if reason else ''}", file=sys.stderr)
@@ -200,6 +209,38 @@ def wait_for_atlas(
     _print_status(status, as_json)
     if status.state != "succeeded":
         raise typer.Exit(ExitCode.RUN_NOT_SUCCEEDED if status.is_terminal else ExitCode.TIMEOUT)
+
+
+@app.command(
+    "export", epilog="Example: fedmatch atlas export immune --cluster DIR --genes GZMB,FOXP3 --output map.h5ad"
+)
+def export_map(
+    name: _Name,
+    cluster: ClusterDirectory,
+    output_path: Annotated[Path, typer.Option("--output", help="The .h5ad file to write.")],
+    genes: Annotated[list[str] | None, typer.Option(metavar="A,B", help="Genes to average. Repeatable.")] = None,
+    markers: Annotated[list[str] | None, typer.Option(metavar="A,B", help="Markers to average. Repeatable.")] = None,
+    skip: Annotated[
+        list[str] | None, typer.Option(metavar=_CHOICE, help="Leave it out of the map. Repeatable.")
+    ] = None,
+    force: Annotated[bool, typer.Option("--force", help="Replace an existing file.")] = False,
+) -> None:
+    """Write every site's populations in the atlas's axes, with their labels. Exits with 6 if a policy forbids it."""
+    from fedmatch.storage.files import replace_file
+
+    if output_path.suffix.lower() != ".h5ad" or output_path.is_dir() or not output_path.parent.is_dir():
+        raise InputError(f"the output {output_path} must be an .h5ad file in an existing directory")
+    if output_path.exists() and not force:
+        raise InputError(f"{output_path} exists; choose another output, or pass --force")
+    gene_names, marker_names = (
+        list(filter(None, map(str.strip, ",".join(item or ()).split(",")))) for item in (genes, markers)
+    )
+    with warnings.catch_warnings(action="ignore"):  # It is printed below, without a source line.
+        data = Client(cluster).load_atlas_map(name, genes=gene_names, markers=marker_names, skip=skip or ())
+    with replace_file(output_path) as temporary_path:
+        data.write_h5ad(temporary_path)
+    print_warning(data.uns["atlas_map"].get("warning"))
+    print(f"Wrote {data.n_obs} populations of {data.obs['dataset'].nunique()} datasets to {output_path}.")
 
 
 @app.command("cancel", epilog="Example: fedmatch atlas cancel immune --cluster DIR")
@@ -248,4 +289,5 @@ def list_site_atlases(directory: NodeDirectory, as_json: JsonFlag = False) -> No
         )
         for dataset, entries in summary.missing_policy_entries.items():
             for key, names in entries.items():
-                print(f"  for dataset {dataset}, {key} lacks {json.dumps(names)}")
+                need = "is not true" if key.startswith("atlas_") else f"lacks {json.dumps(names)}"
+                print(f"  for dataset {dataset}, {key} {need}")

@@ -113,6 +113,7 @@ def show_dry_run(
     partner: Annotated[str, typer.Option(help="The other site.")],
     label_column: LabelColumn = None,
     genes: GeneList = None,
+    has_atlas: Annotated[bool, typer.Option("--atlas", help="Add an atlas's alignment and populations.")] = False,
     as_json: JsonFlag = False,
 ) -> None:
     """Show every message that a run would send, without sending any. Exits with 6 if the site would refuse."""
@@ -129,7 +130,9 @@ def show_dry_run(
         releases.append(("genes", parse_genes(genes)))
     layout = load_migrated_layout(directory)
     with show_progress() as report_progress:
-        entries = simulate_run(layout, dataset_name, researcher, partner, releases, report_progress)
+        entries = simulate_run(
+            layout, dataset_name, researcher, partner, releases, report_progress, has_atlas=has_atlas
+        )
     if as_json:
         print_json(entries)
         return

@@ -29,6 +29,7 @@ from fedmatch.protocol.spec import SIDES, Parameters, Side
 from fedmatch.protocol.versions import compute_digest
 
 MAX_RUN_COUNT = 4096
+MAX_FEATURE_COUNT = 100
 AtlasKey = Annotated[str, msgspec.Meta(pattern=r"\A([a-z0-9][a-z0-9-]{0,62}\.){2}[0-9]{6}\.[0-9a-f]{16}\Z")]
 """The researcher, the name, the version and the start of the header's digest. Later versions sort last."""
 AtlasAction = Literal["supersede", "cancel", "remove"]
@@ -62,6 +63,7 @@ class AtlasSettings(msgspec.Struct, frozen=True):
     links: tuple[tuple[str, str], ...] | None = None
     accept_conflicting_links: bool = False
     parameters: Parameters = Parameters()
+    has_embedding: bool = True
 
     def get_label_column(self, site: str, side: Side) -> str:
         """Return the column that `site` sends for its datasets of `side`, or an empty string."""
@@ -80,6 +82,28 @@ class AtlasHeader(msgspec.Struct, frozen=True, tag="atlas"):
     """SITE/DATASET of each dataset that has a run."""
     run_digests: dict[Name, Digest]
     """For each site, `compute_run_digest` of its runs."""
+    reference_key: AtlasKey | None = None
+    """The last version that succeeded with an embedding. The axes of this one are rotated onto its axes."""
+
+
+class AtlasAlignment(msgspec.Struct, frozen=True):
+    digest: Digest
+    """That of all datasets' summaries. Sites with the same one have the same axes."""
+    datasets: dict[str, bytes]
+    """By dataset name, the arrays of `atlas.alignment.schema`."""
+
+
+class PopulationRequest(msgspec.Struct, frozen=True, tag="populations"):
+    """The statement that the researcher signs for each dataset."""
+
+    key: AtlasKey
+    dataset: Name
+    features: Annotated[tuple[_Text, ...], msgspec.Meta(max_length=MAX_FEATURE_COUNT)]
+    """Markers or genes, by the dataset's side."""
+
+    @property
+    def digest(self) -> str:
+        return compute_digest(msgspec.msgpack.encode(self))
 
 
 class AtlasCommand(msgspec.Struct, frozen=True, tag="atlas-command"):
@@ -155,6 +179,13 @@ class AtlasRecord(Record, frozen=True):
             groups[msgspec.msgpack.decode(signed.body, type=RunCommand).run_id].append(signed)
         return groups
 
+    def group_dataset_runs(self, site: str) -> dict[str, list[AtlasRun]]:
+        """Return the runs of each dataset in the part of `site`, in the order of their partners' names."""
+        groups: dict[str, list[AtlasRun]] = {}
+        for run in sorted(self.runs, key=lambda run: [describe_dataset(run.request, side) for side in SIDES]):
+            groups.setdefault(run.request.get_dataset_name(run.request.get_side(site)), []).append(run)
+        return groups
+
     def split_parts(self) -> dict[str, "AtlasRecord"]:
         """Return the part of each site of which this record has all runs."""
         commands, parts = self.group_run_commands(), {}
@@ -197,6 +228,8 @@ class AtlasProgress(Record, frozen=True):
 
     atlas_key: AtlasKey
     runs: dict[RunId, RunProgress] = msgspec.field(default_factory=dict)
+    alignment_digests: dict[Name, Digest] = msgspec.field(default_factory=dict)
+    """For each site that has stored its alignment."""
 
     @property
     def key(self) -> str:
@@ -208,7 +241,7 @@ class AtlasProgress(Record, frozen=True):
 
     def merge(self, other: Self) -> Self:
         merged = {run_id: run.merge(other.runs.get(run_id, run)) for run_id, run in self.runs.items()}
-        return type(self)(self.atlas_key, other.runs | merged)
+        return type(self)(self.atlas_key, other.runs | merged, other.alignment_digests | self.alignment_digests)
 
 
 def get_run_progress(run: AtlasRun, record: RunRecord) -> RunProgress:

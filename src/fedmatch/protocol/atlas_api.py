@@ -5,7 +5,7 @@ from typing import Annotated, Literal
 import msgspec
 
 from fedmatch.protocol.atlas import AtlasKey, AtlasRecord
-from fedmatch.protocol.messages import Message
+from fedmatch.protocol.messages import ComputePopulations, Message, Populations, Rejected, ReleasePending
 from fedmatch.protocol.records import Name, TerminalState
 
 ATLAS_PATH = "/v1/atlas"
@@ -31,6 +31,13 @@ class GetAtlasRecord(Message, frozen=True):
     """The reply is a list with the record, which is empty if the server lacks it."""
 
     key: AtlasKey
+
+
+class RelayToSite(Message, frozen=True):
+    """The reply is the site's `SiteReply`."""
+
+    site: Name
+    request: ComputePopulations
 
 
 class AtlasRunStatus(msgspec.Struct, frozen=True):
@@ -63,6 +70,9 @@ class AtlasStatus(msgspec.Struct, frozen=True):
     waiting_for: tuple[str, ...]
     """The absent sites of the unfinished runs."""
     runs: tuple[AtlasRunStatus, ...]
+    embedding: Literal["none", "pending", "complete"] = "none"
+    reason: str | None = None
+    """Why the embedding is delayed or has failed."""
 
     @property
     def is_terminal(self) -> bool:
@@ -81,4 +91,5 @@ class AtlasView(msgspec.Struct, frozen=True):
     status: AtlasStatus
 
 
-AtlasRequest = StoreAtlas | GetAtlases | GetAtlasRecord
+AtlasRequest = StoreAtlas | GetAtlases | GetAtlasRecord | RelayToSite
+SiteReply = Populations | ReleasePending | Rejected

@@ -13,7 +13,7 @@ from typing import Annotated, Literal
 
 import msgspec
 
-from fedmatch.protocol.atlas import AtlasKey, AtlasProgress, AtlasRecord
+from fedmatch.protocol.atlas import AtlasAlignment, AtlasKey, AtlasProgress, AtlasRecord
 from fedmatch.protocol.records import MAX_ROUND_COUNT, Digest, Name, Outcome, RunId, RunRecord, Signed
 from fedmatch.protocol.restrictions import (
     Restriction,
@@ -219,7 +219,7 @@ class ReleaseStored(Message, frozen=True):
     pass
 
 
-# Atlases: a server calls a site, except for `RelayRelease`. Only nodes of protocol version 5 know these.
+# Atlases: a server calls a site, except for `RelayRelease` and `RequestAlignment`. Protocol version 5 adds these.
 
 
 class ListAtlases(Message, frozen=True):
@@ -250,6 +250,44 @@ class AtlasReport(Message, frozen=True):
     progress: AtlasProgress
     delays: dict[RunId, str]
     """Why the site's last attempt to start a run, or to receive its labels, has failed."""
+    alignment_delay: str | None = None
+
+
+class RequestAlignment(Message, frozen=True):
+    """From a site whose runs have succeeded to one of the atlas's servers. Repeated until it has its alignment."""
+
+    key: AtlasKey
+
+
+class AlignmentReply(Message, frozen=True):
+    alignment: AtlasAlignment | None = None
+    reason: str | None = None
+    """None while the alignment merely waits for runs."""
+    is_server_unsuitable: bool = False
+    """Whether another server might succeed."""
+
+
+class ComputeAtlasSummary(Message, frozen=True):
+    key: AtlasKey
+    dataset: Name
+
+
+class AtlasSummary(Message, frozen=True):
+    arrays: bytes
+    alignment_digest: Digest | None
+    """That of the alignment which the site holds already."""
+
+
+class ComputePopulations(Message, frozen=True):
+    signed_request: Signed
+    """A `PopulationRequest`."""
+    signed_key: Signed
+
+
+class Populations(Message, frozen=True):
+    ciphertext: bytes
+    """A `ReleaseContent` for the researcher."""
+    signature: Signed
 
 
 class RelayRelease(Message, frozen=True):
@@ -479,6 +517,17 @@ def create_solved(request: Solve, assignments: dict[Side, bytes], report: RoundR
     return Solved(request.position, summary_digests, assignments, assignment_digests, report)
 
 
+class Align(Message, frozen=True):
+    summaries: dict[str, bytes]
+    """By SITE/DATASET."""
+    pairs: tuple[tuple[str, str], ...]
+    timeout_seconds: float
+
+
+class Aligned(Message, frozen=True):
+    alignments: dict[str, bytes]
+
+
 class LoadProblem(Message, frozen=True):
     problem: bytes
     timeout_seconds: float = math.inf
@@ -503,9 +552,11 @@ ReleaseReply = ReleaseKey | ReleasePending | Release | ReleaseStored
 AtlasMessage = ListAtlases | MergeAtlas | GetAtlasProgress
 AtlasReply = AtlasDigests | AtlasMerged | AtlasReport
 _Replication = Pull | Page | RecordsChanged | Withdrawals | Membership
-ServerToSite = RunMessage | ReleaseMessage | AtlasMessage | ReleaseRelayed | Close | _Replication | ServerStatus
-SiteToServer = RunReply | ReleaseReply | AtlasReply | RelayRelease | _Replication | Catalog | SiteStatus
-ServerToShard = Solve | ServerStatus | Membership | AttachToServer
-ShardToServer = Solved | ShardStatus | Membership
+_AtlasToSite = AtlasMessage | ComputeAtlasSummary | ComputePopulations | ReleaseRelayed | AlignmentReply
+_AtlasToServer = AtlasReply | AtlasSummary | Populations | RelayRelease | RequestAlignment
+ServerToSite = RunMessage | ReleaseMessage | _AtlasToSite | Close | _Replication | ServerStatus
+SiteToServer = RunReply | ReleaseReply | _AtlasToServer | _Replication | Catalog | SiteStatus
+ServerToShard = Solve | Align | ServerStatus | Membership | AttachToServer
+ShardToServer = Solved | Aligned | ShardStatus | Membership
 LeadToShard = LoadProblem | Scan
 ShardToLead = Scanned | Rejected

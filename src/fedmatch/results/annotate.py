@@ -135,6 +135,9 @@ def copy_atlas_fields(result: anndata.AnnData, data: anndata.AnnData, missing_la
         columns["atlas_label"] = _fill_labels(columns["atlas_label"], missing_label)
     data.obs = data.obs.assign(**columns)
     data.uns.pop("atlas_label_colors", None)
+    data.obsm.pop("X_atlas", None)
+    if "X_atlas" in result.obsm:
+        data.obsm["X_atlas"] = result.obsm["X_atlas"][indices]
     if "spatial" in result.obsm and "spatial" not in data.obsm:
         data.obsm["spatial"] = result.obsm["spatial"][indices]
     data.uns["atlas"] = dict(result.uns["atlas"])

@@ -91,6 +91,7 @@ async def serve_server(directory: Path) -> None:
     researcher_api = ResearcherApi(scheduler, verifier)
     atlas_api = AtlasApi(scheduler, verifier)
     scheduler.sites.relay_release = partial(relay_for_site, scheduler.runs, researcher_api.writer)
+    scheduler.sites.request_alignment = atlas_api.coordinator.handle_request
     application = web.Application(
         client_max_size=api.MAX_REQUEST_BYTES, middlewares=[check_revocations, check_membership]
     )

@@ -52,7 +52,8 @@ class SiteLink:
 
 class SiteRegistry:
     relay_release: Callable[[str, messages.RelayRelease], Awaitable[messages.ReleaseRelayed]]
-    """Handles the request of a site. It is set before the server accepts connections."""
+    request_alignment: Callable[[str, messages.RequestAlignment], Awaitable[messages.AlignmentReply]]
+    """These two handle the requests of a site. They are set before the server accepts connections."""
 
     def __init__(
         self,
@@ -309,6 +310,8 @@ class SiteRegistry:
                     return await self._read_page(site, message.cursor)
             case messages.RelayRelease():
                 return await self.relay_release(site, message)
+            case messages.RequestAlignment():
+                return await self.request_alignment(site, message)
             case messages.Membership():
                 return await self._members.adopt_membership(message)
             case messages.Withdrawals():

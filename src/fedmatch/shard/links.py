@@ -48,7 +48,9 @@ class ServerLinks:
         config: NodeConfig,
         url: str,
         solve_round: Callable[[messages.Solve], Awaitable[messages.Solved]],
+        align_atlas: Callable[[messages.Align], Awaitable[messages.Aligned]],
     ) -> None:
+        self._align_atlas = align_atlas
         self._directory, self._config, self._solve_round = directory, config, solve_round
         self._status = messages.ShardStatus(url, messages.NODE_VERSION.algorithm, messages.NODE_VERSION.protocol)
         self._members = MembershipStore(directory, config)
@@ -138,8 +140,10 @@ class ServerLinks:
                     connection.notify(status)
 
     async def _serve_server(self, readiness: _Readiness, connection: Connection) -> None:
-        async def handle_message(_: Connection, message: messages.ServerToShard) -> messages.Solved | None:
+        async def handle_message(_: Connection, message: messages.ServerToShard) -> messages.ShardToServer | None:
             match message:
+                case messages.Align():
+                    return await self._align_atlas(message)
                 case messages.Solve():
                     return await self._count_solve(connection.peer.name, message)
                 case messages.ServerStatus(has_other_shard=True) if address := self._find_loan(connection.peer.name):

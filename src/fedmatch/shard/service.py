@@ -8,6 +8,7 @@ from prometheus_client import Summary
 
 from fedmatch.arrays import decode_arrays, encode_arrays
 from fedmatch.assignment.threads import SCAN_THREADS
+from fedmatch.atlas.alignment.shard import align_datasets
 from fedmatch.errors import InputError
 from fedmatch.method.self_test import check_kernels
 from fedmatch.method.shard.lead import solve_round
@@ -28,7 +29,7 @@ _SOLVE_SECONDS = Summary("fedmatch_solve_seconds", "Duration of the solves that 
 class _Shard:
     def __init__(self, directory: Path, config: NodeConfig) -> None:
         self._directory, self._config = directory, config
-        self._solve_worker, self._scan_worker = Worker(), Worker()
+        self._solve_worker, self._scan_worker, self._alignment_worker = Worker(), Worker(), Worker()
 
     async def serve(self) -> None:
         application = web.Application()
@@ -37,7 +38,7 @@ class _Shard:
         listener = await start_listener(self._directory, application, config.listen_host, config.listen_port)
         url = f"https://{config.advertise_host or config.listen_host}:{listener.port}"
         try:
-            await ServerLinks(self._directory, config, url, self._solve_round).serve_continuously()
+            await ServerLinks(self._directory, config, url, self._solve_round, self._align_atlas).serve_continuously()
         finally:
             await listener.close()
 
@@ -52,6 +53,14 @@ class _Shard:
             return await self._solve_worker.execute_call(partial(_solve, message, pool), message.timeout_seconds)
         finally:
             pool.close()
+
+    async def _align_atlas(self, message: messages.Align) -> messages.Aligned:
+        return await self._alignment_worker.execute_call(partial(_align, message), message.timeout_seconds)
+
+
+def _align(message: messages.Align) -> messages.Aligned:
+    alignments = align_datasets({name: decode_arrays(data) for name, data in message.summaries.items()}, message.pairs)
+    return messages.Aligned({name: encode_arrays(arrays) for name, arrays in alignments.items()})
 
 
 def _solve(message: messages.Solve, pool: RemoteScanPool) -> messages.Solved:

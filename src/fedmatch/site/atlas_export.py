@@ -1,4 +1,4 @@
-"""Computes a site's consensus of an atlas from its runs. The site's part is complete if each run has its labels."""
+"""Computes a site's consensus and embedding of an atlas. That needs all its labels and its alignment."""
 
 import re
 from collections.abc import Iterator
@@ -10,6 +10,7 @@ import anndata
 import msgspec
 import pandas as pd
 
+from fedmatch.arrays import Array
 from fedmatch.atlas.agreement import PartnerLabels, compare_partners
 from fedmatch.atlas.consensus import VoteCounter
 from fedmatch.atlas.label_map import map_labels
@@ -22,10 +23,13 @@ from fedmatch.protocol.spec import PARTNER_SIDES
 from fedmatch.protocol.text import escape_text
 from fedmatch.releases.interfaces import Tile
 from fedmatch.results.export import build_anndata
+from fedmatch.site.atlas_embedding import read_alignment, read_embedding
 from fedmatch.site.export import export_fields, open_fields
 from fedmatch.site.storage.atlases import list_atlas_parts
+from fedmatch.site.storage.dataset_loss import explain_dataset_loss
 from fedmatch.site.storage.layout import SiteLayout, load_readable_layout
 from fedmatch.site.storage.records import read_site_record
+from fedmatch.site.storage.results import load_stored_result
 
 
 def _find_part(layout: SiteLayout, name: str, version: int | None) -> AtlasRecord:
@@ -42,17 +46,11 @@ def _find_part(layout: SiteLayout, name: str, version: int | None) -> AtlasRecor
     return chosen[-1]
 
 
-def _select_runs(atlas: AtlasRecord, site: str, dataset: str | None) -> list[AtlasRun]:
-    """Return the runs from which the site's `dataset` gets labels, in the order of their partners."""
-    groups: dict[str, list[AtlasRun]] = {}
-    for run in sorted(atlas.runs, key=lambda run: describe_pair(run.request)):
-        groups.setdefault(run.request.get_dataset_name(run.request.get_side(site)), []).append(run)
-    name = dataset or (next(iter(groups)) if len(groups) == 1 else "")
-    if name not in groups:
-        raise InputError(f"choose one of this site's datasets in the atlas with --dataset: {', '.join(sorted(groups))}")
-    if not (runs := [run for run in groups[name] if run.find_incoming_release(site)]):
-        raise InputError(f"in atlas {atlas.header.name}, no partner of dataset {name} sends labels")
-    return runs
+def _select_dataset(atlas: AtlasRecord, site: str, dataset: str | None) -> str:
+    names = sorted(atlas.group_dataset_runs(site))
+    if (name := dataset or (names[0] if len(names) == 1 else "")) not in names:
+        raise InputError(f"choose one of this site's datasets in the atlas with --dataset: {', '.join(names)}")
+    return name
 
 
 def _check_run_is_complete(layout: SiteLayout, atlas: AtlasRecord, site: str, run: AtlasRun) -> None:
@@ -63,7 +61,9 @@ def _check_run_is_complete(layout: SiteLayout, atlas: AtlasRecord, site: str, ru
     remedy = f"researcher {header.researcher} can repeat or drop it with `fedmatch atlas update`"
     if record is not None and (record.tombstone or layout.is_run_removed(run.run_id)):
         raise InputError(f"{subject} has been removed; {remedy}")
-    if record is not None and record.has_result and signed_release is not None:
+    if record is not None and record.has_result:
+        if signed_release is None:
+            return
         digest = decode_release_request(signed_release).bind_version(record).digest
         if any(delivery.digest == digest for delivery in record.deliveries):
             return
@@ -82,13 +82,15 @@ class AtlasFields:
     """The fields of docs/atlas.md, in input order. It opens one run at a time."""
 
     prefix = "atlas"
-    embedding = None
 
     def __init__(self, directory: Path, atlas: AtlasRecord, dataset: str | None, offline: bool = False) -> None:
         layout, site, header = load_readable_layout(directory), read_identity(directory).name, atlas.header
-        runs = _select_runs(atlas, site, dataset)
+        runs = atlas.group_dataset_runs(site)[dataset := _select_dataset(atlas, site, dataset)]
+        if not (header.settings.has_embedding or any(run.find_incoming_release(site) for run in runs)):
+            raise InputError(f"atlas {header.name} has no embedding, and no partner of dataset {dataset} sends labels")
         for run in runs:
             _check_run_is_complete(layout, atlas, site, run)
+        alignment = read_alignment(layout, atlas, dataset) if header.settings.has_embedding else None
         self.imputed_names: list[str] = []
         self._offline = offline
         self._votes: VoteCounter | None = None
@@ -100,34 +102,50 @@ class AtlasFields:
             self._add_run(directory, atlas, site, run)
         assert self._votes is not None
         consensus = self._votes.compute_consensus()
-        labels = pd.Categorical.from_codes(consensus.codes, consensus.names)
+        labels = pd.Categorical.from_codes(consensus.codes, pd.Index(consensus.names, object))
         self.columns: dict[str, Any] = {"atlas_label": labels, "atlas_label_score": consensus.scores}
         if "supersede" in atlas.actions:
             self._messages["notice"].append(f"researcher {header.researcher} has replaced this version of the atlas")
         self.description = self._describe_atlas(atlas)
+        self.embedding: Array | None = None
+        if alignment is not None:
+            self._add_embedding(layout, atlas, dataset, runs[0])
+            self.description["axis_shift"] = float(alignment["axis_shift"][0])
         self.warning: str | None = self.description.get("warning")
+
+    def _check_cell_count(self, count: int) -> None:
+        if count != len(self.cell_names):
+            raise UnavailableError("a donor was withdrawn during the export; repeat it")
+
+    def _add_embedding(self, layout: SiteLayout, atlas: AtlasRecord, dataset: str, run: AtlasRun) -> None:
+        result = load_stored_result(layout.directory, run.run_id)
+        with explain_dataset_loss(layout, result.dataset.digest):
+            positions = read_embedding(layout, atlas, dataset).embed_cells(result.dataset.cell_order)
+        self.embedding = result.drop_withdrawn_rows(positions)
+        self._check_cell_count(len(self.embedding))
 
     def _add_run(self, directory: Path, atlas: AtlasRecord, site: str, run: AtlasRun) -> None:
         settings, request = atlas.header.settings, run.request
         partner, partner_side = request.get_partner(site), PARTNER_SIDES[request.get_side(site)]
         partner_dataset = describe_dataset(request, partner_side)
         with open_fields(directory, run.run_id, accept_lost_releases=True, offline=self._offline) as fields:
-            if (labels := fields.get_labels(settings.get_label_column(partner, partner_side))) is None:
+            if self._votes is None:
+                self._votes = VoteCounter(len(fields.cell_names))
+                self.cell_names, self.coordinates = fields.cell_names, fields.coordinates
+            self._check_cell_count(len(fields.cell_names))
+            self._versions[partner_dataset] = fields.description["version"]
+            for key, messages in self._messages.items():
+                messages += [f"with {partner_dataset}: {text}" for text in [fields.description.get(key)] if text]
+            if not (column := settings.get_label_column(partner, partner_side)):
+                return
+            if (labels := fields.get_labels(column)) is None:
                 raise UnavailableError(
                     f"both copies of the labels of run {run.run_id} are lost or outdated; `fedmatch site serve` "
                     "requests those of an atlas's newest version again when it starts"
                 )
-            if self._votes is None:
-                self._votes = VoteCounter(len(fields.cell_names))
-                self.cell_names, self.coordinates = fields.cell_names, fields.coordinates
-            elif len(fields.cell_names) != len(self.cell_names):
-                raise UnavailableError("a donor was withdrawn during the export; repeat it")
             names, self._omitted_labels[partner_dataset] = map_labels(settings.label_map, partner, labels.names)
             self._votes.add_partner(*(votes := PartnerLabels(names, labels.codes, fields.columns["match_score"])))
             self._samples[partner_dataset] = votes.sample_cells()
-            self._versions[partner_dataset] = fields.description["version"]
-            for key, messages in self._messages.items():
-                messages += [f"with {partner_dataset}: {text}" for text in [fields.description.get(key)] if text]
 
     def _describe_atlas(self, atlas: AtlasRecord) -> dict[str, Any]:
         """It has no run id and no time, so that equal inputs give equal files. Tables are JSON, as `spec` is."""

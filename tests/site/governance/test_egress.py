@@ -9,6 +9,7 @@ from fedmatch.protocol import messages
 from fedmatch.protocol.instructions import RejectionError
 from fedmatch.protocol.releases import create_release_request
 from fedmatch.protocol.versions import compute_digest
+from fedmatch.site.governance.atlas_releases import PlainPopulations, PlainSummary
 from fedmatch.site.governance.egress import Egress
 from fedmatch.site.governance.message_rules import MESSAGE_RULES, PlainRelease, get_message_rule
 from tests.archives.archive import extract_archive
@@ -37,9 +38,10 @@ def forbid_key(site, key):
 
 def test_table_has_exactly_the_types_of_a_link_to_a_server():
     outgoing, incoming = set(get_args(messages.SiteToServer)), set(get_args(messages.ServerToSite))
-    assert set(MESSAGE_RULES) == outgoing | incoming | {PlainRelease}
+    assert set(MESSAGE_RULES) == outgoing | incoming | {PlainRelease, PlainSummary, PlainPopulations}
     accepted = {message_type for message_type, rule in MESSAGE_RULES.items() if rule.may_leave}
-    assert accepted == outgoing - {messages.Release} | {PlainRelease}
+    wrapped = {messages.Release, messages.AtlasSummary, messages.Populations}
+    assert accepted == outgoing - wrapped | {PlainRelease, PlainSummary, PlainPopulations}
 
 
 def test_new_message_type_is_neither_sent_nor_answered(monkeypatch):

@@ -11,6 +11,7 @@ from fedmatch.protocol import atlas_api
 from fedmatch.protocol.atlas import AtlasProgress, AtlasRecord, split_key
 from fedmatch.replication.atlas_verifier import verify_atlas
 from fedmatch.replication.verifier import RecordVerifier
+from fedmatch.server.atlases.alignment import AlignmentCoordinator
 from fedmatch.server.atlases.exchange import PartExchanger
 from fedmatch.server.atlases.status import get_atlas_status
 from fedmatch.server.atlases.table import AtlasTable
@@ -29,6 +30,7 @@ class AtlasApi:
         self._scheduler, self._verifier = scheduler, verifier
         self._table = AtlasTable(scheduler)
         self.exchanger = PartExchanger(scheduler, verifier, self._table)
+        self.coordinator = AlignmentCoordinator(scheduler, self._table, self.exchanger)
 
     async def handle_request(self, request: web.Request) -> web.Response:
         researcher = get_request_identity(request, "researcher").name
@@ -43,6 +45,8 @@ class AtlasApi:
         match request:
             case atlas_api.StoreAtlas():
                 return await self._store_records(researcher, request.records)
+            case atlas_api.RelayToSite():  # The site verifies the researcher's signature.
+                return await self.exchanger.call_site(request.site, request.request, _WRITE_SECONDS)
             case atlas_api.GetAtlasRecord():
                 is_known = split_key(request.key)[0] == researcher and request.key in self._table.entries
                 return [(await self._table.read_atlas(request.key)).record] if is_known else []
@@ -76,11 +80,15 @@ class AtlasApi:
         site_progress, delays = [], self._list_run_delays(record)
         for site, report in reports.items():
             run_ids = {run.run_id for run in parts[site].runs}  # A site speaks only for its own runs.
-            site_progress.append(AtlasProgress(key, {k: v for k, v in report.progress.runs.items() if k in run_ids}))
+            runs = {run_id: run for run_id, run in report.progress.runs.items() if run_id in run_ids}
+            digests = {name: digest for name, digest in report.progress.alignment_digests.items() if name == site}
+            site_progress.append(AtlasProgress(key, runs, digests))
             delays |= {run_id: delay for run_id, delay in report.delays.items() if run_id in run_ids}
         stored = await self._table.read_progress(key)
         progress = await asyncio.to_thread(reduce, AtlasProgress.merge, site_progress, stored)
-        status = get_atlas_status(record, progress, absences, delays, record.header.run_digests.keys() - parts.keys())
+        lost_parts = record.header.run_digests.keys() - parts.keys()
+        alignment_delay = min(filter(None, (report.alignment_delay for report in reports.values())), default=None)
+        status = get_atlas_status(record, progress, absences, delays, lost_parts, alignment_delay)
         if status.is_terminal and progress != stored:
             await self._table.store_progress(progress)
         return atlas_api.AtlasView((*earlier_keys, key), status)

@@ -23,10 +23,13 @@ _FIRST_PROTOCOL_VERSION = 5
 _Reply = TypeVar("_Reply")
 
 
-async def _call_site(link: SiteLink, request: messages.AtlasMessage, reply_type: type[_Reply]) -> _Reply:
+def _describe_rejection(reply: object) -> str:
+    return reply.reason if isinstance(reply, messages.Rejected) else f"unexpected reply {type(reply).__name__}"
+
+
+async def _call_link(link: SiteLink, request: messages.AtlasMessage, reply_type: type[_Reply]) -> _Reply:
     if not isinstance(reply := await link.connection.call(request), reply_type):
-        cause = reply.reason if isinstance(reply, messages.Rejected) else f"unexpected reply {type(reply).__name__}"
-        raise UnavailableError(cause)
+        raise UnavailableError(_describe_rejection(reply))
     return reply
 
 
@@ -47,6 +50,18 @@ class PartExchanger:
         if status.version.protocol < _FIRST_PROTOCOL_VERSION:
             return messages.describe_upgrade(f"site {site}")
         return f"a disk of site {site} does not respond" if status.is_disk_blocked else None
+
+    async def call_site(
+        self, site: str, request: messages.ServerToSite, timeout_seconds: float
+    ) -> messages.SiteToServer:
+        if cause := self.describe_absence(site):
+            raise UnavailableError(cause)
+        try:
+            async with asyncio.timeout(timeout_seconds):
+                reply: messages.SiteToServer = await self._sites.links[site].connection.call(request)
+        except TimeoutError:
+            raise UnavailableError(f"site {site} has not replied") from None
+        return reply
 
     def _get_state(self, site: str) -> object:
         """Return what decides whether an exchange is due, or None if none is possible or neither node has a part."""
@@ -97,14 +112,14 @@ class PartExchanger:
             self._errors.pop(site, None)
 
     async def _exchange_parts(self, site: str, link: SiteLink) -> dict[str, str]:
-        digests = (await _call_site(link, messages.ListAtlases(), messages.AtlasDigests)).digests
+        digests = (await _call_link(link, messages.ListAtlases(), messages.AtlasDigests)).digests
         own_digests = {key: entry.part_digests.get(site) for key, entry in self._table.entries.items()}
         for key in sorted(digests.keys() | own_digests.keys(), reverse=True):
             is_held = self._members.is_holder(get_researcher_key(split_key(key)[0]))
             if not is_held or digests.get(key) == own_digests.get(key):
                 continue
             part = (await self._table.read_atlas(key)).parts.get(site) if own_digests.get(key) else None
-            reply = await _call_site(link, messages.MergeAtlas(key, part), messages.AtlasMerged)
+            reply = await _call_link(link, messages.MergeAtlas(key, part), messages.AtlasMerged)
             if reply.record is not None:
                 await asyncio.to_thread(verify_atlas, self._verifier, reply.record, site)
                 await self._table.store_records([reply.record])
@@ -116,18 +131,18 @@ class PartExchanger:
         self, key: str, sites: Collection[str], timeout_seconds: float
     ) -> tuple[dict[str, messages.AtlasReport], dict[str, str]]:
         """Return the reports of `sites` on a version, and for each other one why it has sent none."""
-        causes = {site: cause for site in sites if (cause := self.describe_absence(site))}
-        links = {site: self._sites.links[site] for site in sites if site not in causes}
-        reports: dict[str, messages.AtlasReport] = {}
+        reports, causes = dict[str, messages.AtlasReport](), dict[str, str]()
 
         async def collect_report(site: str) -> None:
             try:
-                async with asyncio.timeout(timeout_seconds):
-                    reports[site] = await _call_site(links[site], messages.GetAtlasProgress(key), messages.AtlasReport)
-            except TimeoutError:
-                causes[site] = f"site {site} has not replied"
+                reply = await self.call_site(site, messages.GetAtlasProgress(key), timeout_seconds)
             except FedmatchError as error:
-                causes[site] = f"site {site}: {self._errors.get(site, error)}"
+                causes[site] = str(error)
+                return
+            if isinstance(reply, messages.AtlasReport):
+                reports[site] = reply
+            else:
+                causes[site] = f"site {site}: {self._errors.get(site) or _describe_rejection(reply)}"
 
-        await asyncio.gather(*map(collect_report, links))
+        await asyncio.gather(*map(collect_report, sites))
         return reports, causes

@@ -42,6 +42,7 @@ def get_atlas_status(
     absences: Mapping[str, str],
     delays: Mapping[str, str],
     lost_parts: set[str],
+    alignment_delay: str | None = None,
 ) -> AtlasStatus:
     """`absences` are by site and `delays` by run id. `lost_parts` are the sites of which `record` lacks runs."""
     header, runs, waiting_for = record.header, [], set(lost_parts)
@@ -50,14 +51,24 @@ def get_atlas_status(
         delay = "; ".join(absences[site] for site in absent_sites) or delays.get(run.run_id)
         runs.append(_get_run_status(run, progress.runs.get(run.run_id, RunProgress()), delay))
         waiting_for.update(() if runs[-1].is_terminal else absent_sites)
+    state, digests = _get_state(record, runs, not lost_parts), progress.alignment_digests
+    unaligned_sites = header.run_digests.keys() - digests.keys() if header.settings.has_embedding else set()
+    if len(set(digests.values())) > 1 and state == "succeeded":
+        state, alignment_delay = "failed", "the sites have different axes"
+    elif unaligned_sites and state == "succeeded":
+        waiting_for.update(absences)
+        alignment_delay = min(absences.values(), default=alignment_delay)
+        state = "paused" if alignment_delay else "running"
     return AtlasStatus(
         name=header.name,
         version=header.version,
-        state=_get_state(record, runs, not lost_parts),
+        state=state,
         researcher=header.researcher,
         submitted_at=header.submitted_at,
         datasets=header.datasets,
         dropped=header.settings.dropped_datasets + header.settings.dropped_pairs,
         waiting_for=tuple(sorted(waiting_for)),
         runs=tuple(sorted(runs, key=lambda run: run.pair)),
+        embedding=("pending" if unaligned_sites else "complete") if header.settings.has_embedding else "none",
+        reason=alignment_delay and escape_text(alignment_delay),
     )

@@ -1,4 +1,4 @@
-"""Drives a site's part of an atlas: starts its runs, applies the researcher's commands and requests the labels.
+"""Drives a site's part of an atlas: starts its runs, applies the researcher's commands, and requests labels and axes.
 
 Every step follows from the stored part and the run records, so nothing else has to survive a restart.
 """
@@ -6,20 +6,24 @@ Every step follows from the stored part and the run records, so nothing else has
 import asyncio
 import logging
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import suppress
+from typing import TypeVar
 
 import msgspec
 from msgspec.structs import replace
 
-from fedmatch.errors import FedmatchError, UnavailableError
+from fedmatch.arrays import decode_arrays
+from fedmatch.atlas.alignment.schema import is_valid_alignment
+from fedmatch.errors import FedmatchError
 from fedmatch.pki.signatures import SignatureError
 from fedmatch.protocol import messages
-from fedmatch.protocol.atlas import AtlasRecord, AtlasRun
+from fedmatch.protocol.atlas import AtlasAlignment, AtlasRecord, AtlasRun
 from fedmatch.protocol.records import RunCommand, RunRecord, Signed
 from fedmatch.protocol.releases import decode_release_request
 from fedmatch.site.daemon.host import SiteHost
 from fedmatch.site.daemon.links import ServerLink
+from fedmatch.site.storage.atlases import create_alignment_store
 from fedmatch.site.storage.deliveries import get_last_received_at, is_superseded
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.releases import create_release_store
@@ -30,8 +34,11 @@ _POLL_FRACTION = 0.03
 """Of the time for which a run has been waited for."""
 _MAX_FAILURE_SECONDS = 600
 """Each attempt at a transfer that fails starts a process at the sender, and can add an entry to its audit log."""
+ALIGNMENT = "alignment"
+"""Its key among the delays of the runs."""
 _MAX_TRANSFER_COUNT = 4
 _RELAY_SECONDS = 120.0
+_Reply = TypeVar("_Reply")
 
 
 class AtlasRunner:
@@ -39,7 +46,7 @@ class AtlasRunner:
         self, layout: SiteLayout, host: SiteHost, list_holder_links: Callable[[str], list[ServerLink]]
     ) -> None:
         self._host, self._list_holder_links = host, list_holder_links
-        self._releases = create_release_store(layout)
+        self._releases, self._alignments = create_release_store(layout), create_alignment_store(layout)
         self._delays: dict[str, dict[str, str]] = {}
         """By the key of an unfinished part and by run id."""
         self._disk_lock = asyncio.Lock()
@@ -53,6 +60,8 @@ class AtlasRunner:
         commands, delays = atlas.group_run_commands(), dict[str, str]()
         self._delays[atlas.key] = delays
         async with asyncio.TaskGroup() as tasks:
+            if "remove" in atlas.actions or (atlas.header.settings.has_embedding and not atlas.actions):
+                tasks.create_task(self._follow_alignment(atlas, delays))
             for run in atlas.runs:
                 if not atlas.actions:
                     tasks.create_task(self._complete_run(run, delays))
@@ -60,13 +69,72 @@ class AtlasRunner:
                     tasks.create_task(self._apply_commands(run.run_id, commands[run.run_id]))
         self._delays.pop(atlas.key, None)
 
+    async def _follow_alignment(self, atlas: AtlasRecord, delays: dict[str, str]) -> None:
+        """Request the alignment once all runs have succeeded, or delete it with a removed version."""
+        start_time = time.monotonic()
+        while True:
+            try:
+                async with self._disk_lock:
+                    is_due = await asyncio.to_thread(self._is_alignment_due, atlas)
+                if is_due is None:
+                    delays.pop(ALIGNMENT, None)
+                    return
+                reply = await self._request_alignment(atlas) if is_due else messages.AlignmentReply()
+                if reply.alignment is not None:
+                    async with self._disk_lock:
+                        await asyncio.to_thread(self._store_alignment, atlas, reply.alignment)
+                    continue
+                reason = reply.reason
+            except (FedmatchError, OSError, ValueError) as error:
+                _LOGGER.error("cannot store or delete the alignment of atlas %s: %s", atlas.key, error)
+                reason = f"site {self._host.site} cannot store its alignment"
+            _note_delay(delays, ALIGNMENT, reason)
+            await _wait_for_next_poll(start_time)
+
+    def _is_alignment_due(self, atlas: AtlasRecord) -> bool | None:
+        """Return None if it never will be."""
+        if atlas.actions:
+            self._alignments.delete_file(atlas.key)
+            return None
+        if self._alignments.read_file(atlas.key) is not None:
+            return None
+        for run in atlas.runs:
+            if (record := self._host.ledger.read_record(run.run_id)) is None or not record.has_result:
+                return None if record and record.is_settled else False
+        return True
+
+    async def _request_alignment(self, atlas: AtlasRecord) -> messages.AlignmentReply:
+        reply = messages.AlignmentReply(reason=f"site {self._host.site} reaches no server of the atlas")
+        request = messages.RequestAlignment(atlas.key)
+        async for reply in self._call_holders(atlas.placement_key, request, messages.AlignmentReply):
+            if not reply.is_server_unsuitable:
+                break
+        return reply
+
+    def _store_alignment(self, atlas: AtlasRecord, alignment: AtlasAlignment) -> None:
+        for name, runs in atlas.group_dataset_runs(self._host.site).items():
+            if not is_valid_alignment(decode_arrays(alignment.datasets.get(name, b"")), len(runs)):
+                raise ValueError(f"the alignment of dataset {name} does not fit its schema")
+        self._alignments.write_file(atlas.key, alignment)
+
+    async def _call_holders(
+        self, key: str, request: messages.SiteToServer, reply_type: type[_Reply]
+    ) -> AsyncIterator[_Reply]:
+        """Yield the reply of each server of `key` that gives one."""
+        for link in self._list_holder_links(key):
+            reply = None
+            with suppress(FedmatchError, TimeoutError):
+                if link.server_status.version == messages.NODE_VERSION:
+                    async with asyncio.timeout(_RELAY_SECONDS):
+                        reply = await link.connection.call(request)
+            if isinstance(reply, reply_type):
+                yield reply
+
     async def _complete_run(self, run: AtlasRun, delays: dict[str, str]) -> None:
         start_time, failure_count = time.monotonic(), 0
         while (reply := await self._take_step(run)) is not None:
-            if reply.reason:
-                delays[run.run_id] = reply.reason
-            elif not failure_count:
-                delays.pop(run.run_id, None)
+            if reply.reason or not failure_count:
+                _note_delay(delays, run.run_id, reply.reason)
             if reply.state == "failed":
                 await asyncio.sleep(min(2**failure_count, _MAX_FAILURE_SECONDS))
                 failure_count += 1
@@ -110,16 +178,11 @@ class AtlasRunner:
     async def _request_labels(self, run_id: str, signed_release: Signed) -> messages.ReleaseRelayed:
         reply = messages.ReleaseRelayed("unavailable", f"site {self._host.site} reaches no server of the run")
         async with self._transfers:
-            for link in self._list_holder_links(run_id):
-                if link.server_status.version != messages.NODE_VERSION:
-                    continue
-                with suppress(FedmatchError, TimeoutError):
-                    async with asyncio.timeout(_RELAY_SECONDS):
-                        result = await link.connection.call(messages.RelayRelease(signed_release))
-                    if not isinstance(result, messages.ReleaseRelayed):
-                        raise UnavailableError(f"expected ReleaseRelayed, got {type(result).__name__}")
-                    if (reply := result).state != "unavailable":
-                        break
+            async for reply in self._call_holders(
+                run_id, messages.RelayRelease(signed_release), messages.ReleaseRelayed
+            ):
+                if reply.state != "unavailable":
+                    break
         return reply
 
     async def _apply_commands(self, run_id: str, commands: Sequence[Signed]) -> None:
@@ -151,6 +214,13 @@ class AtlasRunner:
             host.verifier.verify_record(record, host.site)
             host.store_records([record], is_pushed=True)
         return record.is_settled or "remove" not in signed_actions
+
+
+def _note_delay(delays: dict[str, str], key: str, reason: str | None) -> None:
+    if reason:
+        delays[key] = reason
+    else:
+        delays.pop(key, None)
 
 
 async def _wait_for_next_poll(start_time: float) -> None:

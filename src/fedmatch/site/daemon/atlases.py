@@ -13,10 +13,10 @@ from fedmatch.protocol import messages
 from fedmatch.protocol.atlas import AtlasProgress, AtlasRecord, get_run_progress
 from fedmatch.protocol.versions import compute_digest
 from fedmatch.replication.atlas_verifier import verify_atlas
-from fedmatch.site.daemon.atlas_runs import AtlasRunner
+from fedmatch.site.daemon.atlas_runs import ALIGNMENT, AtlasRunner
 from fedmatch.site.daemon.host import SiteHost
 from fedmatch.site.daemon.links import ServerLink
-from fedmatch.site.storage.atlases import create_atlas_store
+from fedmatch.site.storage.atlases import create_alignment_store, create_atlas_store
 from fedmatch.site.storage.layout import SiteLayout
 
 _LOGGER = logging.getLogger(__name__)
@@ -31,7 +31,7 @@ class AtlasHandler:
         on_change: Callable[[], None],
     ) -> None:
         self._host, self._on_change = host, on_change
-        self._store = create_atlas_store(layout)
+        self._store, self._alignments = create_atlas_store(layout), create_alignment_store(layout)
         self._runner = AtlasRunner(layout, host, list_holder_links)
         self._digests: dict[str, str] = {}
         self._tasks: dict[str, asyncio.Task[None]] = {}
@@ -78,7 +78,9 @@ class AtlasHandler:
                     if (record := await self._merge_part(message.key, None)) is None:
                         raise NotFoundError("it has not stored its part of the atlas yet")
                     progress = await asyncio.to_thread(self._read_progress, record)
-                    return messages.AtlasReport(progress, self._runner.list_delays(message.key))
+                    delays = self._runner.list_delays(message.key)
+                    alignment_delay = delays.pop(ALIGNMENT, None)
+                    return messages.AtlasReport(progress, delays, alignment_delay)
         except (SignatureError, NotFoundError) as error:
             return messages.Rejected("unavailable", str(error))
         except (FedmatchError, OSError) as error:
@@ -110,4 +112,6 @@ class AtlasHandler:
     def _read_progress(self, record: AtlasRecord) -> AtlasProgress:
         runs = {run.run_id: run for run in record.runs}
         run_records = self._host.ledger.read_records(list(runs))
-        return AtlasProgress(record.key, {r.run_id: get_run_progress(runs[r.run_id], r) for r in run_records})
+        progress = {item.run_id: get_run_progress(runs[item.run_id], item) for item in run_records}
+        alignment = self._alignments.read_file(record.key)
+        return AtlasProgress(record.key, progress, {self._host.site: alignment.digest} if alignment else {})

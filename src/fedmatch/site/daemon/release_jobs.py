@@ -12,6 +12,7 @@ import msgspec
 import psutil
 
 from fedmatch.errors import FedmatchError
+from fedmatch.protocol.atlas import PopulationRequest
 from fedmatch.protocol.instructions import RejectionError
 from fedmatch.protocol.messages import Rejected, ReleasePending
 from fedmatch.protocol.releases import ReleaseContent, ReleaseRequest
@@ -47,7 +48,23 @@ class FilterJob(msgspec.Struct, frozen=True, tag=True):
     is_cell_column: bool = False
 
 
-Job = ReleaseJob | FilterJob
+class SummaryJob(msgspec.Struct, frozen=True, tag=True):
+    dataset_name: str
+    dataset_digest: str
+    atlas_key: str
+
+
+class PopulationJob(msgspec.Struct, frozen=True, tag=True):
+    dataset_name: str
+    dataset_digest: str
+    request: PopulationRequest
+    run_id: str
+    """Any run of the dataset in the atlas."""
+    label_column: str
+    is_cell_column: bool
+
+
+Job = ReleaseJob | FilterJob | SummaryJob | PopulationJob
 JobResult = ReleaseContent | Rejected | None
 
 

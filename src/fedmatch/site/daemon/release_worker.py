@@ -10,11 +10,14 @@ from pathlib import Path
 
 import msgspec
 
+from fedmatch.arrays import encode_arrays
 from fedmatch.errors import FedmatchError, InputError, PolicyError, UnavailableError
 from fedmatch.protocol.messages import Rejected
+from fedmatch.protocol.releases import ReleaseContent
 from fedmatch.releases.interfaces import ReleaseError
 from fedmatch.releases.kinds import KINDS
-from fedmatch.site.daemon.release_jobs import FilterJob, Job, JobOutput, JobResult
+from fedmatch.site.daemon.release_jobs import FilterJob, Job, JobOutput, JobResult, PopulationJob, SummaryJob
+from fedmatch.site.storage.atlases import create_atlas_store
 from fedmatch.site.storage.catalog import Registration, find_version
 from fedmatch.site.storage.datasets import open_dataset
 from fedmatch.site.storage.layout import SiteLayout, load_layout
@@ -22,7 +25,27 @@ from fedmatch.site.storage.results import read_record, read_stored_result
 from fedmatch.site.storage.sender import DatasetSender, apply_donor_floor
 
 
+def _run_atlas_job(layout: SiteLayout, registration: Registration, job: SummaryJob | PopulationJob) -> ReleaseContent:
+    from fedmatch.atlas.populations import compute_populations
+    from fedmatch.site.atlas_embedding import compute_summary, read_embedding
+
+    key = job.atlas_key if isinstance(job, SummaryJob) else job.request.key
+    if (atlas := create_atlas_store(layout).read_file(key)) is None:
+        raise UnavailableError(f"atlas {key} is lost")
+    try:
+        if isinstance(job, SummaryJob):
+            return ReleaseContent(encode_arrays(compute_summary(layout, atlas, job.dataset_name)))
+        positions = read_embedding(layout, atlas, job.dataset_name).embed_populations()
+    except InputError as error:
+        raise ReleaseError("a run of the atlas has been removed or is lost; run `fedmatch atlas update`") from error
+    dataset = open_dataset(layout, job.dataset_digest)
+    sender = DatasetSender(layout, registration, dataset, is_cell_column=job.is_cell_column)
+    return compute_populations(dataset, sender, positions, job.label_column, job.request.features)
+
+
 def _run_job(layout: SiteLayout, registration: Registration, job: Job) -> JobResult:
+    if isinstance(job, SummaryJob | PopulationJob):
+        return _run_atlas_job(layout, registration, job)
     dataset = open_dataset(layout, job.dataset_digest)
     if isinstance(job, FilterJob):
         DatasetSender(layout, registration, dataset, is_cell_column=job.is_cell_column).freeze_filter(job.cell_filter)

@@ -16,6 +16,7 @@ from fedmatch.pki.signatures import read_identity
 from fedmatch.protocol import messages
 from fedmatch.protocol.records import RunRecord
 from fedmatch.replication.verifier import RecordVerifier
+from fedmatch.site.daemon.atlas_releases import AtlasSender
 from fedmatch.site.daemon.atlases import AtlasHandler
 from fedmatch.site.daemon.erasures import ErasureWorker
 from fedmatch.site.daemon.host import SiteHost
@@ -79,6 +80,9 @@ class _Site:
         self._scrubber = Scrubber(list_stores(layout, ledger), self._host.handle_lost_file)
         self._scrubber.restore_missing_copies()
         self._releases = ReleaseHandler(
+            layout, self._host, jobs, lambda: self._catch_up.restrictions.superseded_datasets
+        )
+        self._atlas_sender = AtlasSender(
             layout, self._host, jobs, lambda: self._catch_up.restrictions.superseded_datasets
         )
         self._queue = RunQueue(self._host, thread_count)
@@ -242,6 +246,8 @@ class _Site:
                 return self._host.egress.authorize_message(rejection, link.name)
             case messages.GetReleaseKey() | messages.ComputeRelease() | messages.Release():
                 return await self._releases.handle_message(message, link.name)
+            case messages.ComputeAtlasSummary() | messages.ComputePopulations():
+                return await self._atlas_sender.handle_message(message, link.name)
             case messages.ListAtlases() | messages.MergeAtlas() | messages.GetAtlasProgress():
                 return self._host.egress.authorize_message(await self._atlases.handle_message(message), link.name)
             case _ if isinstance(message, messages.RunMessage):

@@ -8,7 +8,7 @@ from fedmatch.errors import PolicyError
 from fedmatch.pki.signatures import read_identity
 from fedmatch.protocol.atlas import AtlasRecord, AtlasRun, RunProgress, get_run_progress
 from fedmatch.site.governance.policy import Policy, is_allowed, load_policy
-from fedmatch.site.storage.atlases import list_atlas_parts
+from fedmatch.site.storage.atlases import create_alignment_store, list_atlas_parts
 from fedmatch.site.storage.layout import SiteLayout
 from fedmatch.site.storage.records import SiteLedger
 
@@ -22,7 +22,7 @@ class AtlasSummary(msgspec.Struct, frozen=True):
     run_count: int
     complete_run_count: int
     missing_policy_entries: dict[str, dict[str, list[str]]]
-    """By dataset and key of policy.toml, the names that the incomplete runs need and the policy does not allow."""
+    """By dataset and key of policy.toml, what the atlas needs and the policy does not allow: names, or `true`."""
 
 
 def _list_missing_entries(policy: Policy, site: str, atlas: AtlasRecord, run: AtlasRun) -> dict[str, list[str]]:
@@ -36,32 +36,38 @@ def _list_missing_entries(policy: Policy, site: str, atlas: AtlasRecord, run: At
         "released_labels": (rules.released_labels, column),
     }
     missing = {key: [name] for key, (allowed, name) in needs.items() if name and not is_allowed(allowed, name)}
+    if atlas.header.settings.has_embedding:
+        missing |= {key: ["true"] for key in ("atlas_embedding", "atlas_populations") if not getattr(rules, key)}
     return missing | {"linkable_features": rules.list_forbidden_features(request, site)}
 
 
-def _get_state(atlas: AtlasRecord, progress: list[RunProgress]) -> str:
+def _get_state(atlas: AtlasRecord, progress: list[RunProgress], is_aligned: bool) -> str:
     if "supersede" in atlas.actions:
         return "superseded"
-    if all(run.has_labels for run in progress):
+    if all(run.has_labels for run in progress) and is_aligned:
         return "complete"
     if "cancel" in atlas.actions:
         return "cancelled"
-    return "failed" if all(run.has_ended for run in progress) else "pending"
+    return "failed" if any(run.has_ended and not run.has_labels for run in progress) else "pending"
 
 
-def _summarize_part(atlas: AtlasRecord, site: str, policy: Policy, ledger: SiteLedger) -> AtlasSummary:
+def _summarize_part(
+    atlas: AtlasRecord, site: str, policy: Policy, ledger: SiteLedger, is_aligned: bool
+) -> AtlasSummary:
     progress, missing = list[RunProgress](), dict[str, dict[str, list[str]]]()
     for run in atlas.runs:
         record = ledger.read_merged_record(run.run_id)
         progress.append(get_run_progress(run, record) if record else RunProgress())
-        if progress[-1].has_labels or atlas.actions:
+        if atlas.actions:
             continue
         for key, names in _list_missing_entries(policy, site, atlas, run).items():
             if names:
                 entries = missing.setdefault(run.request.get_dataset_name(run.request.get_side(site)), {})
                 entries[key] = sorted({*entries.get(key, ()), *names})
     header, counts = atlas.header, (len(progress), sum(run.has_labels for run in progress))
-    return AtlasSummary(header.name, header.researcher, header.version, _get_state(atlas, progress), *counts, missing)
+    return AtlasSummary(
+        header.name, header.researcher, header.version, _get_state(atlas, progress, is_aligned), *counts, missing
+    )
 
 
 def summarize_atlases(layout: SiteLayout) -> list[AtlasSummary]:
@@ -71,6 +77,11 @@ def summarize_atlases(layout: SiteLayout) -> list[AtlasSummary]:
     except PolicyError:  # It then allows nothing.
         policy = Policy()
     newest = {(part.header.researcher, part.header.name): part for part in list_atlas_parts(layout)}
-    site = read_identity(layout.directory).name
+    site, alignments = read_identity(layout.directory).name, create_alignment_store(layout)
     with closing(SiteLedger(layout, is_owner=False)) as ledger:
-        return [_summarize_part(part, site, policy, ledger) for part in newest.values()]
+        return [
+            _summarize_part(
+                part, site, policy, ledger, not part.header.settings.has_embedding or alignments.has_file(part.key)
+            )
+            for part in newest.values()
+        ]

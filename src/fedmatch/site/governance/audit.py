@@ -31,11 +31,11 @@ _ERASURE_KINDS = ("run-removal", "dataset-removal", "withdrawal")
 class AuditEntry(msgspec.Struct, frozen=True, kw_only=True):
     time: datetime = msgspec.field(default_factory=lambda: datetime.now(UTC))
     kind: str
-    """What left: `catalog`, `scores`, `summary`, `labels` or `genes`; or one of `_ERASURE_KINDS`."""
+    """What left: `catalog`, `scores`, `summary`, `labels`, `genes`, `alignment` or `populations`; or an erasure."""
     server: str
     """The server that received it. Like `recipient`, it is empty for an erasure."""
     recipient: str
-    """Where it is bound for: a partner site, `shards` or `researchers`."""
+    """Where it is bound for: a partner site, `shards`, `researchers`, or the researcher of `populations`."""
     run_id: str | None = None
     researcher: str | None = None
     """For the removal of a run, None means that the steward removed it."""

@@ -7,21 +7,26 @@ import numpy as np
 from msgspec.structs import replace
 
 from fedmatch.arrays import Array, encode_arrays
+from fedmatch.atlas.alignment.site import RunAxes, summarize_dataset
+from fedmatch.atlas.populations import compute_populations
 from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.errors import PolicyError
 from fedmatch.links.table import index_genes, infer_species, normalize_gene_name
 from fedmatch.method.in_process import run_rounds
 from fedmatch.method.site.model import SiteModel
 from fedmatch.method.site.rounds import Message
+from fedmatch.numerics.embedding import DIMENSION_COUNT
 from fedmatch.pki.signatures import read_identity
 from fedmatch.protocol import messages
+from fedmatch.protocol.atlas import MAX_FEATURE_COUNT, PopulationRequest
 from fedmatch.protocol.instructions import RejectionError
 from fedmatch.protocol.records import Commit, RunRecord, RunRequest, Signed
-from fedmatch.protocol.releases import ReleaseKind, create_release_request
+from fedmatch.protocol.releases import ReleaseContent, ReleaseKind, create_release_request
 from fedmatch.protocol.spec import MAX_LINK_COUNT, SIDES, Link, Parameters, RoundReport, Side, Spec
 from fedmatch.protocol.versions import compute_digest
 from fedmatch.releases.kinds import KINDS
 from fedmatch.site.daemon.registry import DatasetRegistry
+from fedmatch.site.governance.atlas_releases import AtlasDataset, PlainPopulations, PlainSummary
 from fedmatch.site.governance.audit import AuditEntry
 from fedmatch.site.governance.egress import Egress
 from fedmatch.site.storage.catalog import ReportProgress, find_registration
@@ -72,6 +77,24 @@ def _run_rounds(
     return reports, models[dataset.side].get_pair_metacells(states[dataset.side])
 
 
+def _simulate_atlas(
+    egress: Egress,
+    atlas_dataset: AtlasDataset,
+    dataset: PreparedDataset,
+    sender: DatasetSender,
+    features: tuple[str, ...],
+) -> None:
+    """The audit entries hold only shapes and names, so the scores and the positions may be zeros."""
+    loadings = np.zeros((dataset.metacell_components.shape[1], DIMENSION_COUNT), np.float32)
+    summary = summarize_dataset(dataset, [RunAxes(loadings[:, 0], loadings, np.zeros(1), np.zeros(0, int))], None)
+    egress.authorize_message(PlainSummary(atlas_dataset, ReleaseContent(encode_arrays(summary)), None), _SERVER)
+    request = PopulationRequest("", atlas_dataset.name, features)
+    content = compute_populations(dataset, sender, summary["reference"], atlas_dataset.label_column, features)
+    egress.audit_populations(
+        PlainPopulations(atlas_dataset, content, request, _wrap_statement(request), False), _SERVER
+    )
+
+
 def simulate_run(
     layout: SiteLayout,
     dataset_name: str,
@@ -79,9 +102,12 @@ def simulate_run(
     partner: str,
     releases: Sequence[tuple[ReleaseKind, tuple[str, ...]]],
     report_progress: ReportProgress,
+    *,
+    has_atlas: bool = False,
 ) -> list[AuditEntry]:
     """Return the audit entries of a run that links every allowed feature, followed by those of `releases`.
 
+    `has_atlas` adds the alignment and the populations of an atlas of this one run, with the same labels and genes.
     The dataset also stands in for the partner's. Raises `PolicyError` where the site would refuse.
     """
     site, log = read_identity(layout.directory).name, _MemoryLog()
@@ -120,6 +146,15 @@ def simulate_run(
             )
             content = KINDS[request.kind].compute_release(request, sender, dataset, pair_metacells)
             egress.audit_release(request, content, _SERVER, finished)
+        if has_atlas:
+            names = dict(releases)
+            atlas_dataset = AtlasDataset("dry-run", dataset_name, (run_request,), names.get("labels", ("",))[0])
+            is_cell_column = registry.get_rules(run_request).is_cell_column(atlas_dataset.label_column)
+            sender = DatasetSender(
+                layout, registration, dataset, report_progress, is_dry_run=True, is_cell_column=is_cell_column
+            )
+            features = names.get("genes", ()) if info.side == "rna" else features[:MAX_FEATURE_COUNT]
+            _simulate_atlas(egress, atlas_dataset, dataset, sender, features)
     except RejectionError as error:
         raise PolicyError(f"the site would not take part: {error}") from error
     return log.entries

@@ -20,6 +20,7 @@ from fedmatch.protocol.versions import compute_digest
 from fedmatch.releases.interfaces import REFUSAL_CAUSES
 from fedmatch.releases.kinds import KINDS, validate_content
 from fedmatch.site.daemon.registry import DatasetRegistry
+from fedmatch.site.governance.atlas_releases import PlainPopulations, PlainSummary, check_populations, check_summary
 from fedmatch.site.governance.audit import AuditEntry
 from fedmatch.site.governance.message_rules import PlainRelease, get_message_rule
 
@@ -35,7 +36,10 @@ class Egress:
         self._directory, self._site, self._registry, self._audit_log = directory, site, registry, audit_log
 
     def authorize_message(
-        self, message: messages.SiteToServer | PlainRelease, server: str, record: RunRecord | None = None
+        self,
+        message: messages.SiteToServer | PlainRelease | PlainSummary | PlainPopulations,
+        server: str,
+        record: RunRecord | None = None,
     ) -> messages.SiteToServer:
         """Return `message` for sending to `server`, after the policy has allowed it and the audit log has stored it.
 
@@ -55,6 +59,12 @@ class Egress:
             case "catalog":
                 content = {dataset.name: dataset.digest for dataset in outgoing.datasets}
                 self._append_entry("catalog", msgspec.msgpack.encode(outgoing), content, server, "researchers")
+            case "alignment":
+                check_summary(self._registry, outgoing)
+                self._audit_atlas_release(outgoing, server)
+                outgoing = messages.AtlasSummary(outgoing.content.arrays, outgoing.alignment_digest)
+            case "populations":
+                outgoing = self._encrypt_populations(outgoing, server)
             case None:
                 pass
             case _:
@@ -98,6 +108,34 @@ class Egress:
         return messages.Release(
             signed_release, *encrypt_message(self._directory, plaintext, signed_key, recipient, request.digest)
         )
+
+    def audit_populations(self, release: PlainPopulations, server: str) -> None:
+        check_populations(self._registry, release)
+        self._audit_atlas_release(release, server)
+
+    def _encrypt_populations(self, release: PlainPopulations, server: str) -> messages.Populations:
+        self.audit_populations(release, server)
+        plaintext, recipient = msgspec.msgpack.encode(release.content), release.dataset.requests[0].researcher
+        return messages.Populations(
+            *encrypt_message(
+                self._directory,
+                plaintext,
+                release.signed_key,
+                Identity(recipient, "researcher"),
+                release.request.digest,
+            )
+        )
+
+    def _audit_atlas_release(self, release: PlainSummary | PlainPopulations, server: str) -> None:
+        dataset, content, researcher = release.dataset, release.content, release.dataset.requests[0].researcher
+        kind, recipient, names = "alignment", "shards", tuple[str, ...]()
+        if isinstance(release, PlainPopulations):
+            kind, recipient = "populations", researcher
+            names = (*release.request.features, *filter(None, [dataset.label_column]), *content.label_names)
+        origin = {"atlas": dataset.atlas_name, "dataset": dataset.name}
+        arrays = describe_arrays(decode_arrays(content.arrays))
+        data = msgspec.msgpack.encode(content)
+        self._append_entry(kind, data, origin | arrays, server, recipient, researcher=researcher, names=names)
 
     def _audit_refusal(
         self, message: messages.Rejected | messages.Opened, server: str, record: RunRecord | None

@@ -5,8 +5,9 @@ from typing import Literal, NamedTuple
 from fedmatch.protocol import messages
 from fedmatch.protocol.records import Signed
 from fedmatch.protocol.releases import ReleaseContent
+from fedmatch.site.governance.atlas_releases import PlainPopulations, PlainSummary
 
-AuditKind = Literal["arrays", "release", "refusal", "catalog"]
+AuditKind = Literal["arrays", "release", "refusal", "catalog", "alignment", "populations"]
 """What a message can hold that derives from a dataset. It selects the policy check and the audit entry."""
 
 
@@ -34,6 +35,7 @@ class MessageRule(NamedTuple):
 _PARTY_KEYS = ("datasets", "researchers", "partners")
 _FLOOR_KEYS = ("min_metacell_size", "min_metacell_donors")
 _LABEL_KEYS = ("released_labels", "cell_columns")
+_POPULATION_KEYS = ("atlas_populations", "released_genes", "linkable_features")
 _ARRAYS = MessageRule(True, "arrays", (*_PARTY_KEYS, *_FLOOR_KEYS, "linkable_features"))
 _REFUSAL = MessageRule(True, "refusal")
 _CONTROL = MessageRule(True)
@@ -71,6 +73,14 @@ MESSAGE_RULES: dict[type, MessageRule] = {
     messages.AtlasReport: _CONTROL,
     messages.RelayRelease: _CONTROL,
     messages.ReleaseRelayed: _REQUEST,
+    messages.RequestAlignment: _CONTROL,
+    messages.AlignmentReply: _REQUEST,
+    messages.ComputeAtlasSummary: _DATA_REQUEST,
+    PlainSummary: MessageRule(True, "alignment", (*_PARTY_KEYS, *_FLOOR_KEYS, "atlas_embedding")),
+    messages.AtlasSummary: _REQUEST,
+    messages.ComputePopulations: _DATA_REQUEST,
+    PlainPopulations: MessageRule(True, "populations", (*_PARTY_KEYS, *_FLOOR_KEYS, *_LABEL_KEYS, *_POPULATION_KEYS)),
+    messages.Populations: _REQUEST,
     # Catalog, status, catch-up and membership.
     messages.Catalog: MessageRule(True, "catalog", ("datasets", "researchers", "linkable_features")),
     messages.SiteStatus: _CONTROL,

@@ -47,6 +47,13 @@ cell_columns = []
 # Genes whose pooled means may be released to the partner of a succeeded run.
 released_genes = []
 
+# Whether an atlas may align this site with all its others, also those that are no partners. The mean latent scores of
+# up to 64 populations go to the shards, and every site of the atlas gets 32 averages of all sites' populations.
+atlas_embedding = false
+# Whether an atlas's researcher may get those populations: each one's position and share, its label in a column of
+# released_labels, and its means of released_genes and linkable markers.
+atlas_populations = false
+
 # The fewest cells, and the fewest donors, of a meta-cell that leaves. `site prepare` applies both, so a dataset has to
 # be prepared again after one is raised. A donor floor above 1 needs `site prepare --donor-column`.
 min_metacell_size = 10
@@ -75,6 +82,8 @@ class Rules(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     cell_columns: tuple[str, ...] = ()
     """The columns that describe cells by the steward's declaration, so they are not tested for describing donors."""
     released_genes: tuple[str, ...] = ()
+    atlas_embedding: bool = False
+    atlas_populations: bool = False
     min_metacell_size: Annotated[int, msgspec.Meta(ge=2)] = 10
     min_metacell_donors: Annotated[int, msgspec.Meta(ge=1)] = DEFAULT_MIN_DONOR_COUNT
     accept_inconclusive: bool = False
@@ -111,6 +120,9 @@ class Rules(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     def check_gene(self, gene: str) -> None:
         check_allowed(self.released_genes, gene, "the release of gene")
+
+    def check_marker(self, marker: str) -> None:
+        check_allowed(self.linkable_features, marker, "the release of marker")
 
     def _is_freely_linkable(self, side: Side, feature: str) -> bool:
         """A linked gene leaves as a released one does, so the wildcard covers only the genes that may be released."""

@@ -8,7 +8,7 @@ from typing import Any, NamedTuple
 from fedmatch.datasets.prepared import MANIFEST_NAME
 from fedmatch.datasets.verified import DamagedDatasetError
 from fedmatch.site.migration.checksums import add_new_copies
-from fedmatch.site.storage.atlases import create_atlas_store
+from fedmatch.site.storage.atlases import create_alignment_store, create_atlas_store
 from fedmatch.site.storage.catalog import create_catalog_store, list_all_registrations
 from fedmatch.site.storage.cells import create_cell_store, list_referenced_names
 from fedmatch.site.storage.columns import create_column_store
@@ -47,6 +47,7 @@ def list_stores(layout: SiteLayout, ledger: SiteLedger) -> list[MirroredStore[An
         ledger.store,
         create_audit_store(layout),
         create_atlas_store(layout),
+        create_alignment_store(layout),
         create_release_store(layout),
         RunStorage(layout).result_store,
         RunStorage(layout).selection_store,

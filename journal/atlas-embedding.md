@@ -1,0 +1,38 @@
+# One embedding for all sites of an atlas
+
+## Problem
+
+Every run has its own axes. A prototype aligned them by generalised Procrustes analysis of each site's meta-cell scores, and
+then moved each site by half the mean difference of its pivot pairs in 32 soft clusters. Its clusters came from the pooled
+scores of all sites, which no node has.
+
+## Options
+
+The first plan had five exchanges: moments, centroids, and three rounds of sums. Both sites of a run would have had to sum over
+the same pairs, which needs a further release of each pair's cluster. The moments of 50 runs take 10 MB for each site.
+
+The second plan replaces every meta-cell by the mean of its population, of which a dataset has at most 64. A site then
+sends 9 KB for each run, once, and the shard does everything else. The pairs enter as the population at each end.
+
+| `mibi_dcis`, 4 + 4 sites, no floor; NumPy prototypes | Purity | Modality mixing | Label transfer |
+|---|---|---|---|
+| One run | 0.882 | 0.73 | |
+| Procrustes on meta-cells | 0.903 | 0.50 | 0.921 |
+| The same with shifts | 0.903 | 0.66 | 0.922 |
+| Procrustes on populations | 0.901 | 0.48 | 0.918 |
+| **The same with shifts** | 0.902 | 0.63 | 0.922 |
+| With up to 256 new groups instead | 0.901 | 0.66 | 0.921 |
+| With six shifts instead of three | 0.904 | 0.66 | 0.923 |
+| With six shifts and 64 clusters | 0.902 | 0.68 | 0.922 |
+
+The guess was that 128 points are too few for a rotation in 32 dimensions. They cost 0.002 in purity. Finer groups would be a
+new disclosure that depends on the version. Six shifts lost 0.014 in purity in a blood split, so there are three.
+
+The prototypes started from the leading eigenvectors of a matrix with 32 rows for each run, which is too large for 2,500 runs.
+The product starts from one run and adds those that share a dataset. It reaches 0.907, 0.64 and 0.928.
+
+## Updates
+
+A site sends the positions that its populations had in the last succeeded version, if its dataset is unchanged, and the shard
+adds the rotation that fits them best. The header names that version, so the result does not depend on timing. When one of four
+RNA sites joins, the others' populations move by 0.05 to 0.14, on a sphere of radius 1.

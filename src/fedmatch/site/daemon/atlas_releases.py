@@ -1,0 +1,116 @@
+"""Sends a dataset's summary for the alignment, and its populations to the researcher. The caller polls for both."""
+
+import asyncio
+import logging
+from collections.abc import Callable
+
+import msgspec
+
+from fedmatch.errors import InputError, PolicyError, UnavailableError
+from fedmatch.pki.encryption import verify_recipient_key
+from fedmatch.pki.identity import Identity
+from fedmatch.pki.signatures import SignatureError
+from fedmatch.protocol import messages
+from fedmatch.protocol.atlas import AtlasRecord, PopulationRequest
+from fedmatch.protocol.instructions import RejectionError
+from fedmatch.protocol.releases import ReleaseContent
+from fedmatch.site.daemon.host import SiteHost
+from fedmatch.site.daemon.release_jobs import JobQueues, PopulationJob, QueueKey, SummaryJob
+from fedmatch.site.governance.atlas_releases import (
+    AtlasDataset,
+    PlainPopulations,
+    PlainSummary,
+    authorize_populations,
+    authorize_summary,
+)
+from fedmatch.site.storage.atlases import create_alignment_store, create_atlas_store
+from fedmatch.site.storage.layout import SiteLayout
+
+_LOGGER = logging.getLogger(__name__)
+_Request = messages.ComputeAtlasSummary | messages.ComputePopulations
+
+
+class AtlasSender:
+    def __init__(
+        self,
+        layout: SiteLayout,
+        host: SiteHost,
+        jobs: JobQueues,
+        get_superseded_datasets: Callable[[], frozenset[tuple[str, str]]],
+    ) -> None:
+        self._layout, self._host, self._jobs = layout, host, jobs
+        self._get_superseded_datasets = get_superseded_datasets
+
+    async def handle_message(self, message: _Request, server: str) -> messages.SiteToServer:
+        egress, record = self._host.egress, None
+        try:
+            if isinstance(message, messages.ComputeAtlasSummary):
+                return await asyncio.to_thread(egress.authorize_message, await self._compute_summary(message), server)
+            job, dataset = await asyncio.to_thread(self._authorize_populations, message)
+            record = await asyncio.to_thread(self._host.ledger.read_record, job.run_id)
+            result = await self._jobs.poll_job(job, QueueKey("populations", bool(job.request.features)))
+            reply = result or messages.ReleasePending(0.0)
+            plain = (
+                PlainPopulations(dataset, reply, job.request, message.signed_key, job.is_cell_column)
+                if isinstance(reply, ReleaseContent)
+                else reply
+            )
+            return await asyncio.to_thread(egress.authorize_message, plain, server)
+        except RejectionError as error:
+            rejection = messages.Rejected(error.kind, str(error))
+        except (PolicyError, SignatureError) as error:
+            rejection = messages.Rejected("refused", str(error))
+        except msgspec.DecodeError:
+            rejection = messages.Rejected("failed", "the request is malformed")
+        except UnavailableError as error:
+            rejection = messages.Rejected("unavailable", str(error))
+        except (OSError, InputError) as error:
+            _LOGGER.error("cannot handle a release of an atlas: %s", error)
+            rejection = messages.Rejected("unavailable", "a disk operation failed")
+        # The audit entry of a refused column needs a run's record.
+        return await asyncio.to_thread(egress.authorize_message, rejection, server, record)
+
+    def _find_dataset(self, key: str, name: str) -> tuple[AtlasRecord, AtlasDataset, str]:
+        """Return the site's part, and the dataset `name` in it with its digest."""
+        site = self._host.site
+        if (atlas := create_atlas_store(self._layout).read_file(key)) is None:
+            raise UnavailableError("it has not stored its part of the atlas yet")
+        if atlas.actions:
+            raise RejectionError("failed", "the version of the atlas has been superseded, cancelled or removed")
+        if not atlas.header.settings.has_embedding or not (runs := atlas.group_dataset_runs(site).get(name)):
+            raise RejectionError("failed", f"the atlas has no embedding of dataset {name}")
+        requests, side = tuple(run.request for run in runs), runs[0].request.get_side(site)
+        dataset = AtlasDataset(atlas.header.name, name, requests, atlas.header.settings.get_label_column(site, side))
+        return atlas, dataset, requests[0].spec.get_dataset(side)
+
+    def _authorize_summary(self, key: str, name: str) -> tuple[SummaryJob, AtlasDataset] | None:
+        """Return None while a run of the dataset lacks its result."""
+        atlas, dataset, digest = self._find_dataset(key, name)
+        self._host.verifier.verify_signed(atlas.signed_header, require_current=True)
+        authorize_summary(self._host.registry, dataset)
+        runs = atlas.group_dataset_runs(self._host.site)[name]
+        records = self._host.ledger.read_records([run.run_id for run in runs])
+        is_complete = sum(record.has_result for record in records) == len(runs)
+        return (SummaryJob(name, digest, key), dataset) if is_complete else None
+
+    async def _compute_summary(self, message: messages.ComputeAtlasSummary) -> PlainSummary | messages.ReleasePending:
+        if (plan := await asyncio.to_thread(self._authorize_summary, message.key, message.dataset)) is None:
+            return messages.ReleasePending(0.0)
+        if not isinstance(content := await self._jobs.poll_job(plan[0], QueueKey("summaries")), ReleaseContent):
+            return messages.ReleasePending(0.0)
+        alignment = await asyncio.to_thread(create_alignment_store(self._layout).read_file, message.key)
+        return PlainSummary(plan[1], content, alignment.digest if alignment else None)
+
+    def _authorize_populations(self, message: messages.ComputePopulations) -> tuple[PopulationJob, AtlasDataset]:
+        signer = self._host.verifier.verify_signed(message.signed_request, require_current=True)
+        request = msgspec.msgpack.decode(message.signed_request.body, type=PopulationRequest)
+        atlas, dataset, digest = self._find_dataset(request.key, request.dataset)
+        if signer != Identity(atlas.header.researcher, "researcher"):
+            raise PolicyError(f"only researcher {atlas.header.researcher} can request the populations of this atlas")
+        verify_recipient_key(self._layout.directory, message.signed_key, signer, request.digest)
+        authorize_populations(self._host.registry, dataset, request)
+        if (dataset.name, digest) in self._get_superseded_datasets():  # Its source may have outdated annotations.
+            raise UnavailableError(f"dataset {dataset.name} was superseded after the site's backup")
+        is_cell_column = self._host.registry.get_rules(dataset.requests[0]).is_cell_column(dataset.label_column)
+        run_id = atlas.group_dataset_runs(self._host.site)[dataset.name][0].run_id
+        return PopulationJob(dataset.name, digest, request, run_id, dataset.label_column, is_cell_column), dataset

@@ -1,0 +1,92 @@
+"""What leaves a site for an atlas besides its runs and labels, and the egress function's checks of it."""
+
+from typing import NamedTuple
+
+from fedmatch.arrays import decode_arrays
+from fedmatch.atlas import populations
+from fedmatch.atlas.alignment.schema import is_valid_summary
+from fedmatch.atlas.alignment.site import get_shared_populations
+from fedmatch.datasets.prepared import PreparedDataset
+from fedmatch.errors import PolicyError
+from fedmatch.protocol.atlas import PopulationRequest
+from fedmatch.protocol.instructions import RejectionError
+from fedmatch.protocol.records import RunRequest, Signed
+from fedmatch.protocol.releases import ReleaseContent
+from fedmatch.site.daemon.registry import DatasetRegistry
+
+
+class AtlasDataset(NamedTuple):
+    """One of the site's datasets in a version of an atlas."""
+
+    atlas_name: str
+    name: str
+    requests: tuple[RunRequest, ...]
+    """Those of its runs."""
+    label_column: str
+    """Empty if the site sends no labels."""
+
+
+class PlainSummary(NamedTuple):
+    """Only the egress function makes an `AtlasSummary` of it."""
+
+    dataset: AtlasDataset
+    content: ReleaseContent
+    alignment_digest: str | None
+
+
+class PlainPopulations(NamedTuple):
+    """Only the egress function makes `Populations` of it."""
+
+    dataset: AtlasDataset
+    content: ReleaseContent
+    request: PopulationRequest
+    signed_key: Signed
+    is_cell_column: bool
+
+
+def _authorize_runs(registry: DatasetRegistry, dataset: AtlasDataset) -> PreparedDataset:
+    """Apply the checks of any release to every run: the parties, the floors and the withdrawals."""
+    for request in dataset.requests:
+        prepared = registry.authorize_run(request, is_finished=True)
+    return prepared
+
+
+def authorize_summary(registry: DatasetRegistry, dataset: AtlasDataset) -> PreparedDataset:
+    """Raise `PolicyError` or `RejectionError` unless the policy lets the dataset's summary leave."""
+    if not registry.get_rules(dataset.requests[0]).atlas_embedding:
+        raise PolicyError("the policy lacks atlas_embedding = true")
+    return _authorize_runs(registry, dataset)
+
+
+def authorize_populations(
+    registry: DatasetRegistry, dataset: AtlasDataset, request: PopulationRequest
+) -> PreparedDataset:
+    """Like `authorize_summary`. Labels and means also need what their release to a partner or to the shards needs."""
+    rules = registry.get_rules(dataset.requests[0])
+    if not rules.atlas_populations:
+        raise PolicyError("the policy lacks atlas_populations = true")
+    prepared = _authorize_runs(registry, dataset)
+    if dataset.label_column:
+        rules.check_column(dataset.label_column)
+    for feature in request.features:
+        (rules.check_gene if prepared.side == "rna" else rules.check_marker)(feature)
+    return prepared
+
+
+def _count_populations(dataset: PreparedDataset) -> int:
+    return int(get_shared_populations(dataset).max()) + 1
+
+
+def check_summary(registry: DatasetRegistry, release: PlainSummary) -> None:
+    count = _count_populations(authorize_summary(registry, release.dataset))
+    if not is_valid_summary(decode_arrays(release.content.arrays), len(release.dataset.requests), count):
+        raise RejectionError("failed", "the summary does not fit its schema")
+
+
+def check_populations(registry: DatasetRegistry, release: PlainPopulations) -> None:
+    dataset = release.dataset
+    count = _count_populations(authorize_populations(registry, dataset, release.request))
+    if release.is_cell_column and not registry.get_rules(dataset.requests[0]).is_cell_column(dataset.label_column):
+        raise PolicyError(f"the policy no longer lists column {dataset.label_column} in cell_columns")
+    if not populations.is_valid_content(release.content, len(release.request.features), count):
+        raise RejectionError("failed", "the populations do not fit their schema")
