@@ -7,15 +7,15 @@ without a donor floor, with one seed. The options were compared on these same da
 
 ## The vote
 
-Each partner's label counts with the cell's `match_score` in that run. The sums are integers, so the order of the partners
-cannot change a byte.
+Each partner's label counts with a score of the cell in that run. The sums are integers, so the order of the partners
+cannot change a byte. The mean partner has an accuracy of 0.719, and the best one 0.766.
 
-| | Mean partner | Best partner | Consensus |
-|---|---|---|---|
-| Accuracy | 0.719 | 0.766 | 0.775 |
+| Weight | Accuracy | AUROC of the sum over the number of partners |
+|---|---|---|
+| `match_score` | 0.775 | 0.766 |
+| **`match_label_score`** | 0.777 | 0.794 |
 
-The sum divided by the number of partners ranks correct labels at an AUROC of 0.766, just under the target of 0.77. Under the
-default floor, `mibi_dcis` gains 0.028 instead of the target of 0.05: its partners share their four donors, and hardly differ.
+Under the default floor, `mibi_dcis` gains 0.030 instead of the target of 0.05. Its partners share their four donors.
 
 A site computes the vote at each export instead of storing it. A stored consensus would need its own mirror, erasure and
 repair, and would go stale after a withdrawal.
@@ -33,5 +33,5 @@ of labels in the table `n` of a partner's labels against the consensus of the ot
 | Their product exceeds that of the diagonals | 92.6% | 10 |
 | The same, with a minimum of 10 | 94.0% | 19 |
 
-The chosen rule says that exchanging the labels would raise the agreement. It misses the target of 95%, which none of these
-rules reached.
+The chosen rule says that exchanging the labels would raise the agreement. These figures are with `match_score`; with the chosen
+weight it flags 91.7%. That misses the target of 95%, which none of these rules reached.

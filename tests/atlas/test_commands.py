@@ -49,7 +49,9 @@ def list_run_ids(status, site=""):
 def test_consensus_is_the_weighted_vote_of_the_sites_runs(cluster, status):
     for site in ("protein-1", "rna-2"):
         results = [load_result(get_directory(cluster, site), run_id).obs for run_id in list_run_ids(status, site)]
-        votes = [pd.get_dummies(obs["match_label"].astype(object)).mul(obs["match_score"], axis=0) for obs in results]
+        votes = [
+            pd.get_dummies(obs["match_label"].astype(object)).mul(obs["match_label_score"], axis=0) for obs in results
+        ]
         totals = votes[0].fillna(0).add(votes[1].fillna(0), fill_value=0).astype(float)
         obs, has_vote = load_atlas(get_directory(cluster, site), "immune").obs, totals.max(axis=1) > 0
         assert has_vote.mean() > 0.8

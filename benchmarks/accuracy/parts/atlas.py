@@ -14,14 +14,18 @@ from benchmarks.accuracy.parts.base import Check, Part, Settings, Table, Trial, 
 from benchmarks.accuracy.released_labels import release_labels
 from benchmarks.accuracy.runs import Run, match_datasets
 from benchmarks.accuracy.splits import Split
-from fedmatch.arrays import Array
+from fedmatch.arrays import Array, Arrays
 from fedmatch.atlas.agreement import PartnerLabels, compare_partners
 from fedmatch.atlas.alignment.site import RunAxes, extract_axes
 from fedmatch.atlas.consensus import VoteCounter
+from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.errors import InputError
 from fedmatch.links.resolve import resolve_links
 from fedmatch.protocol.spec import PARTNER_SIDES, SIDES, Parameters, Side, Spec
 from fedmatch.releases.interfaces import ReleaseError
+from fedmatch.releases.label_model import compute_label_probabilities
+from fedmatch.results.receiver import create_receiver_cells
+from fedmatch.results.stored import StoredResult
 
 _DEPTHS = {"protein": (0.9, 0.6, 0.4), "rna": (0.9, 0.7, 0.5, 0.3)}
 _SPLIT_SEEDS = 0, 1
@@ -78,6 +82,13 @@ def _list_trials(settings: Settings) -> Iterator[Trial]:
         yield from (Trial(name, case, Run(*pair)) for pair in product(protein_sites, rna_sites))
 
 
+def _score_labels(dataset: PreparedDataset, result: Arrays, pair_labels: Array) -> Array:
+    """Return the `match_label_score` of each cell, in stored order."""
+    cells = create_receiver_cells(StoredResult(None, dataset, result), np.arange(dataset.cell_count), None)
+    codes = np.append(pd.factorize(pair_labels)[0], -1)[cells.pairs]
+    return np.sqrt(compute_label_probabilities(codes, cells) * cells.scores)
+
+
 def _execute_transfers(run: Run, cache: InputCache) -> dict[str, object]:
     try:
         inputs = {side: cache.load_input(run.get_input(side)) for side in SIDES}
@@ -99,7 +110,7 @@ def _execute_transfers(run: Run, cache: InputCache) -> dict[str, object]:
                 inputs[side].labels,
                 frozenset(sender.labels),
                 labels[result["pair"]],
-                result["score"],
+                _score_labels(inputs[side].dataset, result, labels[:-1]),
                 extract_axes(result, pivot_count),
                 cache,
             )

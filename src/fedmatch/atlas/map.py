@@ -63,7 +63,7 @@ def build_map(
         means.append(np.full((len(frame), len(names)), np.nan, np.float32))
         means[-1][:, (variables["side"] == item.side).to_numpy()] = arrays["means"]
         if absent := [f for f, is_nan in zip(features[item.side], np.isnan(arrays["means"][0]), strict=True) if is_nan]:
-            messages.append(f"{name} lacks {', '.join(absent)}")
+            messages.append(f"{name} lacks {', '.join(absent)}, or its floors withhold that")
         if omitted:
             messages.append(f"the label map omits these labels of {name}: {', '.join(map(repr, omitted))}")
     messages += [f"{run.pair}: {text}" for run in status.runs for text in (run.warning, run.notice) if text]

@@ -27,7 +27,10 @@ def _label_populations(dataset: PreparedDataset, column: LabelledColumn) -> tupl
 
 
 def _read_means(dataset: PreparedDataset, sender: Sender, features: Sequence[str]) -> Array:
-    """Return float32[shared meta-cell, feature] with the pool means. An absent feature is NaN."""
+    """Return float32[shared meta-cell, feature] with the pool means.
+
+    A feature is NaN if it is absent, or if the floors leave so little of it that its means would read as no expression.
+    """
     if dataset.side == "protein":
         is_present = np.isin(features, dataset.linkable_features)
         rows = [dataset.linkable_features.index(name) for name in features if name in dataset.linkable_features]
@@ -38,9 +41,12 @@ def _read_means(dataset: PreparedDataset, sender: Sender, features: Sequence[str
             [name in dataset.feature_names or bool(index.find_genes(name)) for name in features], bool
         )
         genes = [name for name, has_gene in zip(features, is_present, strict=True) if has_gene]
-        values = sender.pool_genes(genes) if genes else np.zeros((0, dataset.shared_metacell_count))
+        values = np.zeros((0, dataset.shared_metacell_count))
+        if genes:
+            pooled = sender.pool_genes(genes)
+            values = np.where(pooled.is_suppressed[:, None], np.nan, pooled.values)
     means = np.full((dataset.shared_metacell_count, len(features)), np.nan, np.float32)
-    means[:, is_present] = values.T
+    means[:, is_present] = np.where((values != values[:, :1]).any(axis=1), values.T, np.nan)
     return means
 
 

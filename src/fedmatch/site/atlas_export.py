@@ -144,7 +144,7 @@ class AtlasFields:
                     "requests those of an atlas's newest version again when it starts"
                 )
             names, self._omitted_labels[partner_dataset] = map_labels(settings.label_map, partner, labels.names)
-            self._votes.add_partner(*(votes := PartnerLabels(names, labels.codes, fields.columns["match_score"])))
+            self._votes.add_partner(*(votes := PartnerLabels(names, labels.codes, labels.scores)))
             self._samples[partner_dataset] = votes.sample_cells()
 
     def _describe_atlas(self, atlas: AtlasRecord) -> dict[str, Any]:
