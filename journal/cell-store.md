@@ -39,6 +39,12 @@ The second figures are under a profiler. Of the time for 500 donors, 3 s are the
 whole `site prepare` of those cells took 32, 42 and 42 s, alternating with 25, 33 and 38 s for release 0.4.0; the import itself
 is 2.5 s of that. A reader's window of nine decoded blocks raised the peak from 1.45 to 1.85 GB, so it now has five.
 
+`fedmatch match` and `fedmatch.match` store only the columns that they were asked for. For 100,000 cells a side, the command took 69 and
+45 s against 62 and 44 s, on a machine whose load varied by more than that.
+
+Thirty million generated cells with 16 features and 500 interleaved donors took 112 CPU seconds and 1.45 GB to write, which includes the
+source's whole array of names. Reading the values took 36 CPU seconds and 0.46 GB, and two columns raised that to 1.04 GB.
+
 ### A container instead of Arrow's file format
 
 Arrow's file format has an index too, but its writer and reader keep a descriptor, or a mapping, for each of hundreds of

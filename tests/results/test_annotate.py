@@ -109,3 +109,17 @@ def test_own_columns_listed_in_uns_are_kept(result_path):
     data = anndata.AnnData(obs=pd.DataFrame({"own": [7]}, index=["b"]), uns={"match": {"columns": ["own"]}})
     fedmatch.annotate(data, result_path)
     assert data.obs.to_dict("list") == {"own": [7], "match_pair": [1]}
+
+
+def test_file_of_an_added_batch_does_not_get_the_results_of_an_earlier_one():
+    def copy_pairs(names):
+        copy_fields(
+            create_result(["a", "b", "c", "batch2_a", "batch2_b"]),
+            data := anndata.AnnData(obs=pd.DataFrame(index=names)),
+        )
+        return data.obs["match_pair"].tolist()
+
+    assert copy_pairs(["a", "b", "c"]) == [0, 1, 2]
+    assert copy_pairs(["batch2_a", "batch2_b"]) == [3, 4]
+    with pytest.raises(InputError, match="after 'batch2_' for an added batch"):
+        copy_pairs(["a", "b"])

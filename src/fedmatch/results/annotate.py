@@ -9,9 +9,11 @@ import pandas as pd
 from anndata.io import read_elem
 
 from fedmatch.arrays import Array
+from fedmatch.datasets.store.manifest import format_name_prefix
 from fedmatch.errors import InputError, convert_read_error
 from fedmatch.storage.hdf5 import open_hdf5_file
 
+_MAX_BATCH_NUMBER = 10_000
 _OPTIONAL_COLUMNS = (
     *("match_label", "match_label_score", "match_population"),
     *("match_lineage", "match_local", "match_reason"),
@@ -88,6 +90,16 @@ def _list_result_columns(data: anndata.AnnData) -> list[str]:
     return columns
 
 
+def _check_batch_prefixes(result_names: pd.Index, cell_names: pd.Index) -> None:
+    """The file of an added batch lacks the prefix of its names, so those can all be names of an earlier batch."""
+    for prefix in map(format_name_prefix, range(1, _MAX_BATCH_NUMBER) if len(cell_names) else ()):
+        if prefix + cell_names[0] in result_names and (result_names.get_indexer(prefix + cell_names) >= 0).all():
+            raise InputError(
+                f"the result has every cell name of data twice: as it is, and after {prefix!r} for an added batch. If "
+                "data is that batch, put the prefix before its obs_names; otherwise concatenate the batches first"
+            )
+
+
 def _find_rows(result_names: pd.Index, cell_names: pd.Index) -> Array | slice:
     """Return the rows of `cell_names` in `result_names`: a slice if they are equal, so that indexing copies nothing."""
     if cell_names.equals(result_names):
@@ -98,6 +110,7 @@ def _find_rows(result_names: pd.Index, cell_names: pd.Index) -> Array | slice:
             f"{len(unknown_names)} of the {len(cell_names)} cells are not in the result, such as {unknown_names[0]!r}; "
             f"the result's names are like {result_names[0]!r}"
         )
+    _check_batch_prefixes(result_names, cell_names)
     return indices
 
 

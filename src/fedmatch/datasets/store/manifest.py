@@ -11,6 +11,10 @@ from fedmatch.protocol.spec import Side
 VALUES_SUFFIX, ANNOTATIONS_SUFFIX = ".values", ".annotations"
 
 
+def format_name_prefix(batch_number: int) -> str:
+    return f"batch{batch_number}_"
+
+
 class Partition(msgspec.Struct, frozen=True, omit_defaults=True):
     """The cells of one donor id in one batch. The digests cover logical content, and name the two files."""
 

@@ -10,7 +10,8 @@ from fedmatch.datasets.prepared import PreparedDataset
 from fedmatch.datasets.store.manifest import Batch, Manifest
 from fedmatch.errors import InputError
 from fedmatch.site.commands.imports import Staging, restore_cells, stage_import
-from fedmatch.site.commands.prepare import Plan, plan_successor, prepare_cells, register_version
+from fedmatch.site.commands.plans import Plan, plan_successor
+from fedmatch.site.commands.prepare import prepare_cells, register_version
 from fedmatch.site.donors.declaration import Declaration
 from fedmatch.site.donors.imports import DonorAdmission
 from fedmatch.site.donors.records import DonorId

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from fedmatch.datasets.options import PrepareOptions
 from fedmatch.datasets.prepared import FORMAT_VERSION, PreparedDataset
-from fedmatch.datasets.store.manifest import Batch, Manifest, Origin, erase_sample_annotations
+from fedmatch.datasets.store.manifest import Batch, Manifest, Origin, erase_sample_annotations, format_name_prefix
 from fedmatch.datasets.verified import DamagedDatasetError
 from fedmatch.errors import InputError
 from fedmatch.site.commands.imports import Staging
@@ -104,7 +104,7 @@ def _select_name_prefix(staging: Staging, name: str, manifest: Manifest, index: 
     batch, others = manifest.batches[index], manifest.batches[:index] + manifest.batches[index + 1 :]
     if not others:
         return batch.name_prefix
-    candidates = [batch.name_prefix, *(f"batch{number}_" for number in range(index + 1, index + len(others) + 3))]
+    candidates = [batch.name_prefix, *map(format_name_prefix, range(index + 1, index + len(others) + 3))]
     for prefix in candidates:
         names = staging.open_cells(
             name, replace(manifest, batches=(replace(batch, name_prefix=prefix),))

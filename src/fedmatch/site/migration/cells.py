@@ -16,7 +16,8 @@ from fedmatch.datasets.store.writer import Donors
 from fedmatch.datasets.verified import DamagedDatasetError
 from fedmatch.errors import InputError
 from fedmatch.site.commands.imports import Staging, detect_changes, materialize_source, stage_import
-from fedmatch.site.commands.prepare import Plan, prepare_cells
+from fedmatch.site.commands.plans import Plan
+from fedmatch.site.commands.prepare import prepare_cells
 from fedmatch.site.donors.registry import list_withdrawals
 from fedmatch.site.migration.donors import read_dataset_donors
 from fedmatch.site.migration.sources import (
