@@ -1,6 +1,7 @@
 """Plants recognisable names and values at both sites, runs a job, and searches everything outside the sites."""
 
 import json
+from pathlib import Path
 from types import SimpleNamespace
 
 import anndata
@@ -16,6 +17,7 @@ from fedmatch.deploy.consortium import describe_sites
 from fedmatch.method.site.slots import compute_slot_order
 from fedmatch.protocol.records import RunRecord
 from fedmatch.site.governance.policy import load_policy, write_policy
+from fedmatch.site.storage.catalog import find_registration
 from fedmatch.site.storage.layout import load_layout
 from fedmatch.site.storage.secret import _Secret, create_secret_store
 from fedmatch.synthetic.writer import write_site
@@ -96,7 +98,7 @@ def runs(cluster):
     for index, plan in enumerate(plans):
         if index == 1 and statuses[0].state == "succeeded":
             write_policy(policy_path, msgspec.structs.replace(load_policy(policy_path), released_genes=("*",)))
-            source = anndata.read_h5ad(load_site_dataset(cluster, "rna-1").source_path)
+            source = anndata.read_h5ad(get_source_path(cluster, "rna-1"))
             client.impute_genes(statuses[0].run_id, source.var_names[:PLANTED_FEATURE_COUNT])
         elif index > 1:
             # The site must read the changed policy only after the submit, which the server would otherwise refuse.
@@ -123,6 +125,10 @@ def coordinator_files(cluster, runs):
     return files
 
 
+def get_source_path(cluster, name):
+    return Path(find_registration(load_layout(cluster.nodes[name].directory), "cells").source)
+
+
 def load_site_dataset(cluster, name):
     return load_dataset(next(cluster.nodes[name].data_directory.glob("datasets/*")))
 
@@ -134,7 +140,7 @@ def find_patterns(patterns, contents):
 def test_planted_names_and_values_are_in_no_message_and_no_coordinator_file(cluster, coordinator_files):
     patterns = list_planted_patterns()
     for name in SITES:
-        source = load_site_dataset(cluster, name).source_path.read_bytes()
+        source = get_source_path(cluster, name).read_bytes()
         assert len(find_patterns(patterns, [source])) > len(PLANTED_VALUES)
     for node in cluster.nodes.values():
         assert len(payloads := read_payloads(node)) > 4

@@ -29,10 +29,9 @@ from tests.site.donors.runs import OPEN_POLICY, count_stored_matches, store_run
 from tests.site.governance.cohorts import Site
 from tests.site.governance.crash_states import run_until_killed
 
-_STEP_COUNT = 24
 _COHORTS, _IDS = ("default", "trial"), tuple("1234567")
-_WEIGHTS = {
-    "import_dataset": 3,
+_STEP_COUNTS = {
+    "import_dataset": 2,
     "add_batch": 2,
     "copy_dataset": 1,
     "link_persons": 2,
@@ -51,7 +50,7 @@ class InapplicableStepError(Exception):
 
 
 class Experiment:
-    """Each method of `_WEIGHTS` changes the site and the model alike."""
+    """Each method of `_STEP_COUNTS` changes the site and the model alike."""
 
     def __init__(self, directory, seed):
         self.site, self.model, self.random = Site(directory), Model(), random.Random(seed)
@@ -60,8 +59,8 @@ class Experiment:
         self.server_keys, self.backup_model = frozenset(), None
 
     def run_command(self, *arguments):
-        """Run it to its end, in a third of the cases after a killed attempt."""
-        if self.model.versions and self.random.random() < 1 / 3:
+        """Run it to its end, in half of the cases after a killed attempt."""
+        if self.model.versions and self.random.random() < 0.5:
             operation_count = round(400 ** self.random.random())
             self.counts["kill"] += run_until_killed(lambda: self.site.run_command(*arguments), operation_count)
             if self.random.random() < 0.5:
@@ -224,8 +223,6 @@ class Experiment:
 
     def restore_site(self):
         """The site loses every directory, and has only its backup and the keys at its servers."""
-        if self.backup_model is None:
-            raise InapplicableStepError
         shutil.rmtree(self.layout.directory)
         restore_backup(self.site.directory / "backup.zip", self.layout.directory)
         repeat_withdrawals(self.layout, self.server_keys)
@@ -273,7 +270,8 @@ class Experiment:
         self.server_keys |= read_withdrawal_keys(self.layout)
 
     def run_steps(self):
-        for step in ["import_dataset", *self.random.choices(list(_WEIGHTS), list(_WEIGHTS.values()), k=_STEP_COUNT)]:
+        steps = self.random.sample(list(_STEP_COUNTS), sum(_STEP_COUNTS.values()), counts=_STEP_COUNTS.values())
+        for step in ["import_dataset", "import_dataset", "back_up_site", *steps]:
             print(step)
             with suppress(InapplicableStepError):
                 getattr(self, step)()
