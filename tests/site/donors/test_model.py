@@ -13,6 +13,7 @@ import pytest
 from fedmatch.deploy.backup import restore_backup, write_backup
 from fedmatch.errors import InputError
 from fedmatch.protocol.instructions import RejectionError
+from fedmatch.site.commands.imports import restore_cells
 from fedmatch.site.daemon.registry import DatasetRegistry
 from fedmatch.site.donors.tokens import read_withdrawal_keys
 from fedmatch.site.export import load_result
@@ -56,7 +57,7 @@ class Experiment:
         self.site, self.model, self.random = Site(directory), Model(), random.Random(seed)
         self.layout, self.numbers, self.counts = self.site.layout, count(), Counter()
         self.layout.policy_path.write_text(OPEN_POLICY)
-        self.server_keys, self.backup_model = frozenset(), None
+        self.server_keys, self.backup_model, self.backup_sources = frozenset(), None, {}
 
     def run_command(self, *arguments):
         """Run it to its end, in half of the cases after a killed attempt."""
@@ -218,7 +219,11 @@ class Experiment:
         assert not any(damage.is_lost for damage in repair_site_files(self.layout))
 
     def back_up_site(self):
-        assert not write_backup(self.layout.directory, self.site.directory / "backup.zip").losses
+        """A backup without the cells needs the sources as they were."""
+        includes_cells, path = self.random.random() < 0.5, self.site.directory / "backup.zip"
+        assert not write_backup(self.layout.directory, path, includes_cells=includes_cells).losses
+        paths = () if includes_cells else self.site.directory.glob("*.h5ad")
+        self.backup_sources = {path: path.read_bytes() for path in paths}
         self.backup_model = copy.deepcopy(self.model)
 
     def restore_site(self):
@@ -228,6 +233,10 @@ class Experiment:
         repeat_withdrawals(self.layout, self.server_keys)
         complete_erasures(self.layout)
         end_restored_state(self.layout)
+        for path, content in self.backup_sources.items():
+            path.write_bytes(content)
+        for version in list_all_registrations(self.layout):
+            restore_cells(self.layout, version, thread_count=1)
         assert read_withdrawal_keys(self.layout) >= self.server_keys
         withdrawn_ids, self.model = self.model.withdrawn_ids, copy.deepcopy(self.backup_model)
         self.counts["repeated withdrawal"] += withdrawn_ids != self.model.withdrawn_ids
