@@ -75,6 +75,17 @@ harmonised labels leave out. Counted as no label, that is a loss of 0.05 in line
 `mibi_breast` is, there is none. The benchmark counts them as T cells. They are not CD4 or CD8 cells, so the accuracy of the RNA
 cells' type stays 0.07 to 0.11 below that without a floor.
 
+## What remains
+
+Over six site secrets, the protein cells of `mibi_breast` lose 0.015 in lineage accuracy with all of the RNA, and 0.013 in coverage
+with a third. The noise moves the mean of three secrets by about 0.007, so a limit of 0.02 is missed by some draws. Mixing the
+protein site's lineages only from 30% or 50% of unmixable cells on was no better over the six draws (0.778 and 0.782 against 0.791). In the third, the
+contributor floor suppresses the genes of one B population, which is then `unknown` and not offered to B cells. Calling it from
+plain means would fix that, but would let a value below the floor decide what leaves.
+
+Preparing 400,000 cells of `carcinoma` takes 87 s of CPU time for the RNA instead of 72 s, of which 82% are now shared instead of 1%, and 43 s
+for the markers as before. The peak memory is unchanged.
+
 ## Stored datasets
 
 The format version stays 3, since datasets without the fault have to stay usable. The field `lineage_floor` marks the new rules.
