@@ -78,7 +78,9 @@ cells' type stays 0.07 to 0.11 below that without a floor.
 ## What remains
 
 Over six site secrets, the protein cells of `mibi_breast` lose 0.015 in lineage accuracy with all of the RNA, and 0.013 in coverage
-with a third. The noise moves the mean of three secrets by about 0.007, so a limit of 0.02 is missed by some draws. Mixing the
+with a third. The noise moves the mean of three secrets by about 0.007, so a limit of 0.02 is often missed: four of six consortia with
+new secrets missed it on one of these two pairs, by up to 0.007. The excess is diffuse; its largest part is one donor's T cells among B cells.
+Centring only the cells that are shared, and not the surplus, gained nothing and failed three runs. Mixing the
 protein site's lineages only from 30% or 50% of unmixable cells on was no better over the six draws (0.778 and 0.782 against 0.791). In the third, the
 contributor floor suppresses the genes of one B population, which is then `unknown` and not offered to B cells. Calling it from
 plain means would fix that, but would let a value below the floor decide what leaves.
