@@ -259,7 +259,8 @@ def annotate(
     Parameters
     ----------
     data : AnnData or SpatialData
-        Any subset of the result's cells, in any order. A SpatialData object gets it in the table with those cells.
+        Any subset of the result's cells, in any order; but exactly its cells if their names are row numbers or
+        numbered repetitions. A SpatialData object gets it in the table with those cells.
     result_path : path
         An exported .h5ad file or, with `run_id` or `atlas`, a site's directory.
     run_id : str, optional
@@ -276,7 +277,7 @@ def annotate(
     Raises
     ------
     InputError
-        If a cell name is repeated or unknown. `data` is then unchanged.
+        If a cell name is repeated or unknown, or such names differ from the result's. `data` is then unchanged.
     UnavailableError
         If the site was restored or copied and has not caught up, or if too few of its servers answer.
     """

@@ -123,3 +123,9 @@ def test_file_of_an_added_batch_does_not_get_the_results_of_an_earlier_one():
     assert copy_pairs(["batch2_a", "batch2_b"]) == [3, 4]
     with pytest.raises(InputError, match="after 'batch2_' for an added batch"):
         copy_pairs(["a", "b"])
+
+
+def test_export_of_an_earlier_release_with_row_numbers_annotates_no_subset():
+    data = anndata.AnnData(obs=pd.DataFrame(index=["0", "1"]))
+    with pytest.raises(InputError, match="not exactly the result's 3"):
+        copy_fields(create_result(["0", "1", "2"]), data)

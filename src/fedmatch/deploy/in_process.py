@@ -33,6 +33,7 @@ from fedmatch.results.encoding import expand_cells
 from fedmatch.results.export import build_anndata
 from fedmatch.results.fields import ResultFields
 from fedmatch.results.stored import StoredResult
+from fedmatch.site.export import has_positional_names
 from fedmatch.site.storage.catalog import list_registrations
 from fedmatch.site.storage.datasets import open_dataset
 from fedmatch.site.storage.layout import SiteLayout
@@ -120,7 +121,13 @@ def _export_results(
         write_release(layouts[PARTNER_SIDES[side]], request, content)
     return {
         side: build_anndata(
-            ResultFields(results[side], read_releases(layouts[side], run_id, version), None), cell_names[side]
+            ResultFields(
+                results[side],
+                read_releases(layouts[side], run_id, version),
+                None,
+                has_positional_names(layouts[side], results[side].dataset.digest),
+            ),
+            cell_names[side],
         )
         for side in SIDES
     }

@@ -6,14 +6,18 @@ from typing import Protocol
 
 import anndata
 import pandas as pd
+import pyarrow as pa
 from anndata.io import read_elem
 
 from fedmatch.arrays import Array
+from fedmatch.datasets.sources.row_numbers import are_row_numbers
 from fedmatch.datasets.store.manifest import format_name_prefix
 from fedmatch.errors import InputError, convert_read_error
 from fedmatch.storage.hdf5 import open_hdf5_file
 
 _MAX_BATCH_NUMBER = 10_000
+POSITIONAL_NAMES_KEY = "has_positional_names"
+"""In the `uns` entry of a result whose cell names would denote other cells after a deletion of rows."""
 _OPTIONAL_COLUMNS = (
     *("match_label", "match_label_score", "match_population"),
     *("match_lineage", "match_local", "match_reason"),
@@ -100,10 +104,18 @@ def _check_batch_prefixes(result_names: pd.Index, cell_names: pd.Index) -> None:
             )
 
 
-def _find_rows(result_names: pd.Index, cell_names: pd.Index) -> Array | slice:
-    """Return the rows of `cell_names` in `result_names`: a slice if they are equal, so that indexing copies nothing."""
+def _find_rows(result: anndata.AnnData, data: anndata.AnnData, prefix: str) -> Array | slice:
+    """Return the rows of `result` for the cells of `data`: a slice for equal names, so that indexing copies nothing."""
+    result_names, cell_names = result.obs_names, data.obs_names.astype(str)
     if cell_names.equals(result_names):
         return slice(None)
+    if result.uns[prefix].get(POSITIONAL_NAMES_KEY) or are_row_numbers(pa.array(result_names, pa.string())):
+        raise InputError(
+            f"the {len(cell_names):,} cell names of data are not exactly the result's {len(result_names):,}, in the "
+            "same order. Those are row numbers or numbered repetitions, which denote other cells once rows are "
+            "deleted or sorted. Annotate the data as it was prepared, without any excluded or withdrawn cells and with "
+            "its original obs_names, and take a subset afterwards; or give the source cell ids and repeat the run"
+        )
     indices: Array = result_names.get_indexer(cell_names)
     if len(unknown_names := cell_names[indices < 0]):
         raise InputError(
@@ -121,7 +133,7 @@ def copy_fields(result: anndata.AnnData, data: anndata.AnnData, missing_label: s
     With `missing_label`, the label columns have that value instead of NaN, and no category without a cell.
     """
     check_target(data)
-    indices = _find_rows(result.obs_names, data.obs_names.astype(str))
+    indices = _find_rows(result, data, "match")
     columns = {name: result.obs[name].array[indices] for name in result.obs if name.startswith("match_")}
     for name, values in columns.items():
         if missing_label is not None and name.startswith("match_label") and isinstance(values, pd.Categorical):
@@ -142,7 +154,7 @@ def copy_fields(result: anndata.AnnData, data: anndata.AnnData, missing_label: s
 def copy_atlas_fields(result: anndata.AnnData, data: anndata.AnnData, missing_label: str | None = None) -> None:
     """Like `copy_fields`, for the fields of an atlas. Those of a run stay."""
     check_target(data, prefix="atlas")
-    indices = _find_rows(result.obs_names, data.obs_names.astype(str))
+    indices = _find_rows(result, data, "atlas")
     columns = {name: result.obs[name].array[indices] for name in ("atlas_label", "atlas_label_score")}
     if missing_label is not None:
         columns["atlas_label"] = _fill_labels(columns["atlas_label"], missing_label)

@@ -11,6 +11,7 @@ import pandas as pd
 
 from fedmatch.arrays import Array
 from fedmatch.datasets.composition import count_lineages, describe_local_cells, get_cell_lineages
+from fedmatch.datasets.sources.row_numbers import are_row_numbers
 from fedmatch.errors import InputError
 from fedmatch.lineages.names import CALL_NAMES
 from fedmatch.lineages.overlap import read_overlap
@@ -19,6 +20,7 @@ from fedmatch.lineages.unmatched import describe_unmatched_populations
 from fedmatch.releases.gene_quality import UNASSESSED, GeneQuality, describe_unusable_genes
 from fedmatch.releases.interfaces import LabelField, ReceivedRelease, Tile
 from fedmatch.releases.kinds import apply_releases
+from fedmatch.results.annotate import POSITIONAL_NAMES_KEY
 from fedmatch.results.encoding import CELL_PREFIX, METACELL_PREFIX
 from fedmatch.results.receiver import MAX_THREAD_COUNT, create_receiver_cells
 from fedmatch.results.stored import STATUS_NAMES, StoredResult
@@ -54,8 +56,14 @@ class ResultFields:
 
     prefix = "match"
 
-    def __init__(self, result: StoredResult, releases: Sequence[ReceivedRelease], label_column: str | None) -> None:
-        """`releases` are ordered newest first."""
+    def __init__(
+        self,
+        result: StoredResult,
+        releases: Sequence[ReceivedRelease],
+        label_column: str | None,
+        has_positional_names: bool = False,
+    ) -> None:
+        """`releases` are ordered newest first. Names that equal their row numbers need no `has_positional_names`."""
         self._result = result
         record, dataset, cells = result.record, result.dataset, result.arrays
         indices = np.empty(dataset.cell_count, np.intp)
@@ -84,6 +92,10 @@ class ResultFields:
             "spec": msgspec.json.encode(msgspec.msgpack.decode(record.signed_request.body)["spec"]).decode(),
             "pair_metacells": result.get_pair_metacells(),
         }
+        if has_positional_names or are_row_numbers(
+            self.cell_names, dataset.cell_order[indices] if len(result.withdrawn_rows) else None
+        ):
+            self.description[POSITIONAL_NAMES_KEY] = True
         self.warning = record.warning
         if self.warning:
             self.description["warning"] = self.warning

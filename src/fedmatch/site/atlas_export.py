@@ -22,6 +22,7 @@ from fedmatch.protocol.releases import decode_release_request
 from fedmatch.protocol.spec import PARTNER_SIDES
 from fedmatch.protocol.text import escape_text
 from fedmatch.releases.interfaces import Tile
+from fedmatch.results.annotate import POSITIONAL_NAMES_KEY
 from fedmatch.results.export import build_anndata
 from fedmatch.site.atlas_embedding import read_alignment, read_embedding
 from fedmatch.site.export import export_fields, open_fields
@@ -132,6 +133,7 @@ class AtlasFields:
             if self._votes is None:
                 self._votes = VoteCounter(len(fields.cell_names))
                 self.cell_names, self.coordinates = fields.cell_names, fields.coordinates
+                self._has_positional_names = POSITIONAL_NAMES_KEY in fields.description
             self._check_cell_count(len(fields.cell_names))
             self._versions[partner_dataset] = fields.description["version"]
             for key, messages in self._messages.items():
@@ -159,6 +161,8 @@ class AtlasFields:
             "unmapped_labels": omitted,
         }
         description: dict[str, Any] = {"name": header.name, "researcher": header.researcher, "version": header.version}
+        if self._has_positional_names:
+            description[POSITIONAL_NAMES_KEY] = True
         description |= {key: msgspec.json.encode(table).decode() for key, table in tables.items()}
         self._messages["label_warning"] = [
             f"the label map omits these labels of {partner}, which keep their names: {', '.join(map(repr, labels))}"

@@ -6,8 +6,9 @@ from pathlib import Path
 
 import anndata
 
-from fedmatch.errors import InputError
+from fedmatch.errors import InputError, UnavailableError
 from fedmatch.protocol.spec import PARTNER_SIDES
+from fedmatch.results.annotate import POSITIONAL_NAMES_KEY
 from fedmatch.results.export import ExportFields, build_anndata, check_output_path, write_result
 from fedmatch.results.fields import SITE_WARNING_KEYS, ResultFields
 from fedmatch.site.governance.staleness import check_result_is_current
@@ -23,6 +24,18 @@ from fedmatch.storage.outputs import check_replaceable, compute_output_digest
 
 WARNING_KEYS = "warning", *SITE_WARNING_KEYS, "label_warning", "notice"
 """The entries of `uns["match"]` or `uns["atlas"]` that a user is shown, because a CSV file has no such metadata."""
+_POSITIONAL_NAMES_WARNING = (
+    "the cell names are row numbers or numbered repetitions, so they denote other cells once rows of the source are "
+    "deleted or sorted; join the export only with the source as it was prepared"
+)
+
+
+def has_positional_names(layout: SiteLayout, digest: str) -> bool:
+    """Return the flag of the dataset's import. A damaged catalog must not prevent an export."""
+    with suppress(InputError, UnavailableError):
+        versions = (version for version in list_all_registrations(layout) if version.info.digest == digest)
+        return any(version.manifest and version.manifest.has_positional_names for version in versions)
+    return False
 
 
 @contextmanager
@@ -48,7 +61,7 @@ def open_fields(
             "`fedmatch site export --accept-lost-releases` exports the rest"
         )
     with explain_dataset_loss(layout, result.dataset.digest):  # Its arrays are read on demand.
-        fields = ResultFields(result, releases, label_column)
+        fields = ResultFields(result, releases, label_column, has_positional_names(layout, result.dataset.digest))
         if loss:
             fields.description["lost_releases"] = loss
         yield fields
@@ -124,4 +137,5 @@ def export_fields(
     ):
         write_result(fields, temporary_path, output_path.suffix)
         _mark_export(layout, temporary_path)
-    return list(filter(None, (*map(fields.description.get, WARNING_KEYS), layout.disk_error)))
+    name_warning = _POSITIONAL_NAMES_WARNING if POSITIONAL_NAMES_KEY in fields.description else None
+    return list(filter(None, (*map(fields.description.get, WARNING_KEYS), name_warning, layout.disk_error)))

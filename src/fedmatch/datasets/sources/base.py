@@ -137,6 +137,8 @@ class CellSource(ABC):
     """Per-cell annotations that `read_column` accepts."""
     has_log_metadata = False
     """Whether every file records that a logarithm was applied to the matrix."""
+    has_positional_names = False
+    """Whether some cell names depend on their rows' positions. It is known once `read_cell_names` has been called."""
 
     def __init__(self) -> None:
         self.resources = ExitStack()

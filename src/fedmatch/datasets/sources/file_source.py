@@ -76,6 +76,7 @@ from fedmatch.datasets.sources.headers import (
 from fedmatch.datasets.sources.markers import Assignment
 from fedmatch.datasets.sources.matrices import Matrix, RowSubset, StackedMatrix, TemporaryArrays, read_blocks
 from fedmatch.datasets.sources.panel import ColumnReport, PanelRequiredError
+from fedmatch.datasets.sources.row_numbers import are_row_numbers
 from fedmatch.datasets.sources.samples import SAMPLE_COLUMN
 from fedmatch.datasets.sources.unmeasured import find_unmeasured_markers, is_batch_name
 from fedmatch.datasets.sources.vocabulary import is_field_name
@@ -470,6 +471,9 @@ class FileSource(CellSource):
         if names is None:
             part.file.details["cell ids"] = "row numbers"
             names = pa.array(part.file.get_row_numbers(row_count)).cast(pa.string())
+            self.has_positional_names = True
+        elif are_row_numbers(names):
+            self.has_positional_names = True
         return pc.binary_join_element_wise(part.sample.name, names, "_") if len(self._parts) > 1 else names
 
     def read_cell_names(self) -> pa.Array:
@@ -488,6 +492,7 @@ class FileSource(CellSource):
                     with suppress(MissingChunkError):  # Nothing else may use the column, and it may be all zero.
                         self._check_object_types([name])
             self._details["duplicate cell names"] = "made unique with the suffixes -1, -2, ..."
+            self.has_positional_names = True
             names = pa.array(make_index_unique(pd.Index(names.to_pandas())), pa.string())
         return names if self._rows is None else names.take(self._rows)
 

@@ -80,6 +80,8 @@ class Batch(msgspec.Struct, frozen=True, omit_defaults=True):
     """The error of each annotation that is not stored, because it could not be read."""
     name_prefix: str = ""
     """Precedes each cell name, if an earlier batch has some of the source's names."""
+    has_positional_names: bool = False
+    """Whether the reader generated cell names or numbered repeated ones, or a file's names equal its row numbers."""
 
 
 class Manifest(msgspec.Struct, frozen=True):
@@ -100,6 +102,10 @@ class Manifest(msgspec.Struct, frozen=True):
     @property
     def cell_count(self) -> int:
         return sum(partition.cell_count for partition in self.partitions)
+
+    @property
+    def has_positional_names(self) -> bool:
+        return any(batch.has_positional_names for batch in self.batches)
 
     def list_file_names(self) -> list[str]:
         return [name for item in self.partitions for name in (item.values_name, item.annotations_name)]

@@ -148,7 +148,7 @@ class StoredCells(CellSource):
     def __init__(self, manifest: Manifest, directories: Sequence[Path]) -> None:
         super().__init__()
         self.manifest, self.side, self.feature_names = manifest, manifest.side, manifest.feature_names
-        self.cell_count = manifest.cell_count
+        self.cell_count, self.has_positional_names = manifest.cell_count, manifest.has_positional_names
         names = [manifest.donor_column or "", *(name for batch in manifest.batches for name in batch.column_names)]
         unusable_names = {""}.union(*(batch.unreadable_columns for batch in manifest.batches))
         self.column_names = tuple(name for name in dict.fromkeys(names) if name not in unusable_names)

@@ -218,7 +218,16 @@ def write_batch(
         Partition(donors.names[index], cell_counts[index], values[0], annotations[0], tuple(sample_paths[index]))
         for index, (values, annotations) in enumerate(finished_files)
     )
-    return Batch(origin, partitions, block_row_counts, written_names, has_coordinates, file_row_counts, errors)
+    return Batch(
+        origin,
+        partitions,
+        block_row_counts,
+        written_names,
+        has_coordinates,
+        file_row_counts,
+        errors,
+        has_positional_names=source.has_positional_names,
+    )
 
 
 def estimate_batch_size(source: CellSource, column_count: int) -> int:
