@@ -7,6 +7,7 @@ from decimal import Decimal
 import numpy as np
 import pandas as pd
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from fedmatch.datasets.sources.base import Exclusion
 from fedmatch.datasets.sources.cell_file import list_names
@@ -27,8 +28,23 @@ class AbsentExclusionError(InputError):
 
 
 def encode_text(values: pa.Array) -> pd.Categorical:
-    series = pa.chunked_array([values]).dictionary_encode().to_pandas()
-    return series.array.reorder_categories(series.cat.categories.sort_values())
+    categories = pc.unique(values).drop_null().sort()
+    codes = pc.index_in(values, value_set=categories).fill_null(-1).to_numpy()
+    return pd.Categorical.from_codes(codes, pd.Index(categories.to_pandas()))
+
+
+def decode_column(column: pd.Categorical) -> pa.Array:
+    """Return each cell's value. Numbers and booleans keep their type, and anything else becomes text."""
+    if (categories := column.categories.to_numpy()).dtype.kind in "iufb":
+        values = pa.array(categories)
+    else:
+        values = pa.array(list(map(str, categories)), pa.string())
+    return values.take(pa.array(column.codes, mask=column.codes < 0))
+
+
+def mask_missing_texts(values: pa.Array) -> pa.Array:
+    """Like `mask_missing_values`, for each cell's text."""
+    return pc.if_else(pc.is_in(values, pa.array(list(_MISSING_TEXTS))), None, values)
 
 
 def mask_missing_values(column: pd.Categorical) -> pd.Categorical:

@@ -169,6 +169,15 @@ class CellSource(ABC):
     def read_column(self, name: str) -> pd.Categorical:
         """Return the per-cell annotation `name`."""
 
+    def prefetch_columns(self, names: Sequence[str]) -> None:  # noqa: B027
+        """Announce that all these annotations will be read, so that a file of rows is not parsed once for each."""
+
+    def read_column_values(self, name: str) -> pa.Array:
+        """Like `read_column`, without categories, which are slow to build for a measurement."""
+        from fedmatch.datasets.sources.annotations import decode_column
+
+        return decode_column(self.read_column(name))
+
     @abstractmethod
     def read_coordinates(self) -> Array | None:
         """Return the float32 x and y of each cell, or None if the file has no coordinates."""

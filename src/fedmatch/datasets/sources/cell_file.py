@@ -137,6 +137,9 @@ class CellFile(ABC):
     def read_text(self, index: int) -> pa.Array:
         """Return the values of any column as strings."""
 
+    def prefetch_text(self, indices: Sequence[int]) -> None:  # noqa: B027
+        """Announce that `read_text` will be called for all these columns."""
+
     def read_row_labels(self, max_count: int) -> pa.Array | None:
         """Return the text that names the first `max_count` rows, before anything is classified."""
         names = self.read_cell_names()

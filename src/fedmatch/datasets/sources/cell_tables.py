@@ -4,7 +4,7 @@ import re
 from abc import abstractmethod
 from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
-from contextlib import closing
+from contextlib import closing, suppress
 from functools import cache
 from itertools import takewhile
 from pathlib import Path
@@ -18,7 +18,7 @@ import pyarrow.parquet
 
 from fedmatch.arrays import Array
 from fedmatch.datasets.sources.cell_file import CellFile, Column, ReadContext
-from fedmatch.datasets.sources.matrices import Matrix, TemporaryDenseMatrix
+from fedmatch.datasets.sources.matrices import Matrix, TemporaryDenseMatrix, TemporaryText
 from fedmatch.datasets.sources.vocabulary import find_id_columns
 from fedmatch.delimited import (
     MISSING_VALUES,
@@ -350,6 +350,20 @@ class TextTable(CellTable):
             list(takewhile(lambda index: not names[index] and sample[index], range(len(names)))), sample
         )
         self.details = {"delimiter": repr(self._delimiter), "header line": str(self._header_line)}
+        self._prefetched: dict[int, TemporaryText] = {}
+
+    def prefetch_text(self, indices: Sequence[int]) -> None:
+        columns = {index: TemporaryText(self.context.temporary_arrays) for index in indices}
+        with suppress(InputError):  # `read_text` reports it for the column that causes it.
+            for batch in self._read_batches(dict.fromkeys(indices, pa.string())) if indices else ():
+                for index, values in batch.items():
+                    columns[index].append_values(values)
+            self._prefetched = columns
+
+    def read_text(self, index: int) -> pa.Array:
+        if index in self._prefetched:
+            return self._prefetched[index].read_values().filter(self._is_cell)
+        return super().read_text(index)
 
     def _align_header(self, layout: Layout) -> list[str]:
         """Return the header, extended if every row has a leading name (R's write.table) or a trailing delimiter."""

@@ -3,7 +3,7 @@
 import re
 import tempfile
 import zlib
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import closing, contextmanager, suppress
 from functools import partial
 from itertools import pairwise
@@ -24,6 +24,7 @@ from fedmatch.datasets.sources.annotations import (
     encode_text,
     find_categories,
     find_excluded_codes,
+    mask_missing_texts,
     mask_missing_values,
 )
 from fedmatch.datasets.sources.base import (
@@ -496,18 +497,39 @@ class FileSource(CellSource):
             names = pa.array(make_index_unique(pd.Index(names.to_pandas())), pa.string())
         return names if self._rows is None else names.take(self._rows)
 
+    def _find_text_column(self, part: _Part, name: str) -> int | None:
+        """Return the index of the column of `part` whose text is the annotation `name`, if nothing overrides it."""
+        is_overridden = name in part.sample.annotations or (self._metadata and name in self._metadata.columns)
+        if is_overridden or name in part.file.annotation_names or name not in part.header.keys:
+            return None
+        return next(iter(np.flatnonzero(part.header_indices == part.header.keys.index(name)).tolist()), None)
+
+    def prefetch_columns(self, names: Sequence[str]) -> None:
+        def prefetch_part(part: _Part, _: int) -> None:
+            indices = (self._find_text_column(part, name) for name in names)
+            part.file.prefetch_text([index for index in indices if index is not None])
+
+        self._read_parts(prefetch_part)
+
+    def read_column_values(self, name: str) -> pa.Array:
+        part, *other_parts = self._parts  # The spellings of several files are unified by their categories.
+        if other_parts or name not in self.column_names or (index := self._find_text_column(part, name)) is None:
+            return super().read_column_values(name)
+        with _report_errors(part.file.path):
+            values = part.file.read_text(index).cast(pa.string())
+        values = mask_missing_texts(values) if part.file.context.has_current_rules else values
+        return values if self._rows is None else values.take(self._rows)
+
     def _read_column_parts(self, name: str) -> list[pd.Categorical]:
         if name not in self.column_names:
             available = ", ".join(map(repr, self.column_names)) or "none"
             raise InputError(f"{self.path} has no annotation column {name!r}; available columns: {available}")
 
         def read_part(part: _Part, row_count: int) -> pd.Categorical:
-            keys = part.header.keys
-            indices = np.flatnonzero(part.header_indices == (keys.index(name) if name in keys else -1))
             if name not in part.sample.annotations and name in part.file.annotation_names:
                 return part.file.read_annotation(name)
-            if name not in part.sample.annotations and len(indices):
-                return encode_text(part.file.read_text(int(indices[0])))
+            if (index := self._find_text_column(part, name)) is not None:
+                return encode_text(part.file.read_text(index))
             value = part.sample.annotations.get(name, part.sample.name if name == SAMPLE_COLUMN else "")
             return pd.Categorical.from_codes(np.full(row_count, 0 if value else -1, np.int8), [value])
 

@@ -2,11 +2,13 @@
 
 import os
 import zlib
+from array import array as compact_array
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import IO, Any, NamedTuple, Protocol
 
 import h5py
 import numpy as np
+import pyarrow as pa
 from scipy.sparse import coo_array, csc_array, csr_array, vstack
 
 from fedmatch.arrays import Array
@@ -104,6 +106,27 @@ class TemporaryArrays:
         if os.preadv(self._file.fileno(), [array.data], position) != array.nbytes:
             raise OSError(f"short read of {array.nbytes} bytes from the temporary file")
         return array
+
+
+class TemporaryText:
+    """A column of strings, stored in a temporary file."""
+
+    def __init__(self, arrays: TemporaryArrays) -> None:
+        self._arrays, self._schema = arrays, pa.schema({"text": pa.string()})
+        self._ranges = compact_array("q")
+        """The position and the length of each part."""
+
+    def append_values(self, values: pa.Array) -> None:
+        data = np.frombuffer(pa.record_batch([values], self._schema).serialize(), np.uint8)
+        self._ranges.extend((self._arrays.append(data).position, len(data)))
+
+    def read_values(self) -> pa.Array:
+        ranges = zip(self._ranges[::2], self._ranges[1::2], strict=True)
+        parts = (
+            self._arrays.read(_StoredArray(position, np.dtype(np.uint8)), 0, length) for position, length in ranges
+        )
+        batches = [pa.ipc.read_record_batch(pa.py_buffer(part), self._schema) for part in parts]
+        return pa.Table.from_batches(batches, self._schema)["text"].combine_chunks()
 
 
 class TemporaryDenseMatrix:

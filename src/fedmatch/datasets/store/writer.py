@@ -100,15 +100,6 @@ def _write_field(
             files[donor].append_array(field, *segment)
 
 
-def _create_column_reader(column: pd.Categorical) -> Callable[[Array], pa.Array]:
-    """A partition holds each cell's value, and so nothing of the other donors' categories."""
-    if (categories := column.categories.to_numpy()).dtype.kind in "iufb":
-        values = pa.array(categories)
-    else:
-        values = pa.array(map(str, categories), pa.string(), size=len(categories))
-    return lambda rows: values.take(pa.array(codes := column.codes[rows], mask=codes < 0))
-
-
 def _read_matrix(source: CellSource, rows: slice, feature_indices: Array | None) -> csr_array:
     offsets, features, values = read_block(source, rows)
     matrix = csr_array((values, features, offsets.astype(np.int32)), (len(offsets) - 1, len(source.feature_names)))
@@ -174,14 +165,15 @@ def _write_annotations(
 ) -> dict[str, str]:
     """Return the error of each unreadable column. One that nobody may ever use must not prevent the import."""
     _write_field(files, ROWS_FIELD, lambda rows: pa.array(rows, pa.int32()), donors, workers)
+    source.prefetch_columns(column_names)
     errors = {}
     for name in column_names:
         try:
-            column = source.read_column(name)
+            column = source.read_column_values(name)
         except InputError as error:
             errors[name] = str(error)
             continue
-        _write_field(files, get_column_field(name), _create_column_reader(column), donors, workers)
+        _write_field(files, get_column_field(name), column.take, donors, workers)
     return errors
 
 
