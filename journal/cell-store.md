@@ -45,6 +45,10 @@ is 2.5 s of that. A reader's window of nine decoded blocks raised the peak from 
 Thirty million generated cells with 16 features and 500 interleaved donors took 112 CPU seconds and 1.45 GB to write, which includes the
 source's whole array of names. Reading the values took 36 CPU seconds and 0.46 GB, and two columns raised that to 1.04 GB.
 
+Storing every annotation was the unexpected cost. A CSV file of 300,000 cells with 40 measurement columns took 86 CPU seconds: each
+column parsed the whole file again, and was sorted into pandas categories of Python strings. One pass for all columns, and plain Arrow
+arrays unless several files need their spellings unified, take 7.
+
 ### A container instead of Arrow's file format
 
 Arrow's file format has an index too, but its writer and reader keep a descriptor, or a mapping, for each of hundreds of

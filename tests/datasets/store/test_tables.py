@@ -23,6 +23,7 @@ def write_table(path, seed):
     table.insert(0, "CellID", range(1, ROW_COUNT + 1))
     table["cell_type"] = generator.choice(["T", "B, naive", "é", "", "NA", "<NA>", "None", "debris"], ROW_COUNT)
     table["cluster"] = generator.integers(0, 5, ROW_COUNT).astype([int, float][seed])
+    table["is_border"] = generator.choice([["TRUE", "FALSE"], ["true", "false"]][seed], ROW_COUNT)
     for index in range(6):
         table[f"Area {index}"] = generator.random(ROW_COUNT)
     lines = table.to_csv(index=False).splitlines()

@@ -73,6 +73,18 @@ def _unify_spellings(files: list[list[str]]) -> list[list[str]]:
     return [list(map(_format_float, file)) if all(map(_FLOAT.fullmatch, file)) else file for file in files]
 
 
+def may_respell(files: Sequence[pa.Array]) -> bool:
+    """Return False if `concatenate_annotations` changes no value of `files`, which hold each cell's text."""
+
+    def match_values(values: pa.Array, pattern: str) -> pa.Array:
+        return pc.match_substring_regex(values, f"^({pattern})$")
+
+    if all(pc.all(match_values(file, "(?i:true|false)"), min_count=0).as_py() for file in files):
+        return True
+    has_integer = any(pc.any(match_values(file, _INTEGER.pattern)).as_py() for file in files)
+    return has_integer and any(pc.all(match_values(file, _FLOAT.pattern)).as_py() for file in files)
+
+
 def check_legacy_spellings(name: str, parts: Sequence[pd.Categorical]) -> None:
     """Raise InputError if release 0.3.0 split a value of the column `name`, because `parts` spell it differently."""
     originals = [list(part.remove_unused_categories().categories.astype(str)) for part in parts]

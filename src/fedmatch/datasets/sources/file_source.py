@@ -26,6 +26,7 @@ from fedmatch.datasets.sources.annotations import (
     find_excluded_codes,
     mask_missing_texts,
     mask_missing_values,
+    may_respell,
 )
 from fedmatch.datasets.sources.base import (
     CellSource,
@@ -512,12 +513,17 @@ class FileSource(CellSource):
         self._read_parts(prefetch_part)
 
     def read_column_values(self, name: str) -> pa.Array:
-        part, *other_parts = self._parts  # The spellings of several files are unified by their categories.
-        if other_parts or name not in self.column_names or (index := self._find_text_column(part, name)) is None:
+        def read_part(part: _Part, _: int) -> pa.Array:
+            values = part.file.read_text(indices[part.file.path]).cast(pa.string())
+            return mask_missing_texts(values) if part.file.context.has_current_rules else values
+
+        candidates = ((part.file.path, self._find_text_column(part, name)) for part in self._parts)
+        indices = {path: index for path, index in candidates if index is not None}
+        if self._is_legacy or name not in self.column_names or len(indices) < len(self._parts):
             return super().read_column_values(name)
-        with _report_errors(part.file.path):
-            values = part.file.read_text(index).cast(pa.string())
-        values = mask_missing_texts(values) if part.file.context.has_current_rules else values
+        if len(parts := self._read_parts(read_part)) > 1 and may_respell(parts):
+            return super().read_column_values(name)
+        values = pa.concat_arrays(parts)
         return values if self._rows is None else values.take(self._rows)
 
     def _read_column_parts(self, name: str) -> list[pd.Categorical]:
