@@ -13,7 +13,7 @@ from fedmatch.site.migration import cells as migrated_cells
 from fedmatch.site.migration.steps import migrate_site
 from fedmatch.site.storage.catalog import find_registration, list_all_registrations
 from fedmatch.site.storage.cells import open_version_cells
-from fedmatch.site.storage.datasets import open_dataset
+from fedmatch.site.storage.datasets import list_stored_directories, open_dataset
 from fedmatch.site.storage.source_check import detach_source, list_reimportable_names
 from fedmatch.site.storage.stores import repair_site_files
 from tests.archives.archive import extract_site
@@ -138,4 +138,18 @@ def test_dataset_that_was_lost_before_the_upgrade_is_prepared_again(tmp_path):
         shutil.rmtree(root / digest)
     migrate_site(layout)
     assert find_registration(layout, "unrelated").info.digest == digest
+    assert_remaining_cells_are_stored(layout)
+
+
+def test_lost_dataset_that_cannot_be_prepared_again_is_imported_when_it_returns(tmp_path):
+    layout = extract_site(tmp_path, "sheets")
+    (tmp_path / "sources" / "file-0.csv").unlink()
+    digest = find_registration(layout, "files").predecessors[0].info.digest
+    moved = {path: path.rename(tmp_path / path.parts[-3]) for path in list_stored_directories(layout)[digest]}
+    for _ in range(2):
+        migrate_site(layout)
+    assert find_registration(layout, "files").predecessors[0].manifest is None
+    for path, moved_path in moved.items():
+        moved_path.rename(path)
+    migrate_site(layout)
     assert_remaining_cells_are_stored(layout)

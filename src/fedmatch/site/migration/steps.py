@@ -4,6 +4,7 @@ The readers take a second to import, so they are imported only if there is an ol
 """
 
 import logging
+import os
 from collections.abc import Collection, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -18,7 +19,7 @@ from fedmatch.site.migration.donors import may_gain_donors
 from fedmatch.site.migration.sheets import remove_samples_from_datasets
 from fedmatch.site.migration.withdrawals import complete_deferred_searches, complete_requests, enter_old_withdrawals
 from fedmatch.site.storage.catalog import Registration, find_version, list_all_registrations
-from fedmatch.site.storage.datasets import lock_withdrawals
+from fedmatch.site.storage.datasets import list_stored_directories, lock_withdrawals
 from fedmatch.site.storage.layout import SiteLayout, load_layout
 from fedmatch.storage.files import create_directory, lock_file, write_file
 from fedmatch.system import count_cores
@@ -37,10 +38,11 @@ def _log_failure(action: str) -> Iterator[None]:
 def _get_failure_path(layout: SiteLayout, version: Registration) -> Path | None:
     """Return the file that records a failed import of the source as it is now. None if it may still be changing."""
     (origin,) = version.list_origins()
-    paths = [sample.path for sample in origin.options.samples] or [""]
-    fingerprint = read_state(
-        [Path(origin.path, path) for path in paths] if origin.path else [], version.key
-    ).fingerprint
+    sample_paths = [sample.path for sample in origin.options.samples] or [""]
+    paths = [Path(origin.path, path) for path in sample_paths] if origin.path else []
+    # Another user may be able to read the source, and only a stored dataset can verify it.
+    context = version.key, os.geteuid(), version.info.digest in list_stored_directories(layout)
+    fingerprint = read_state(paths, context).fingerprint
     return layout.data_directory / "unverified-sources" / fingerprint if fingerprint else None
 
 
