@@ -106,8 +106,8 @@ def test_only_a_dataset_with_the_floors_of_0_3_0_gets_a_successor_at_the_start(a
 
 
 def test_datasets_prepared_again_serve_new_runs_and_leave_the_old_results(archive, client):
-    superseded_sides = SIDES if archive.release < "0.3.0" else ()
-    if not superseded_sides:
+    superseded_sides = () if archive.release == "0.3.0" else SIDES  # Its successors already have the present rules.
+    if archive.release >= "0.3.0":
         status = client.wait_for_run(client.submit_run(*SIDES).run_id, timeout_seconds=TIMEOUT_SECONDS)
         assert status.state == "succeeded", status.reason
     outdated_plan = client.plan_run(*SIDES)

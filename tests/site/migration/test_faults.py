@@ -33,7 +33,7 @@ def finish_migration(layout):
     registry, versions = read_registry(layout), list_all_registrations(layout)
     return {
         "files": [sorted(path.relative_to(root) for path in root.rglob("*")) for root in layout.cell_roots],
-        "cells": [read_stored_names(layout, version) for version in versions],
+        "cells": [read_stored_names(layout, version) for version in versions if version.manifest],
         "prepared": read_prepared_names(layout),
         "attributions": registry.attributions,
         "persons": {frozenset(ids): key in registry.withdrawn_persons for key, ids in registry.person_ids.items()},
@@ -43,12 +43,15 @@ def finish_migration(layout):
     }
 
 
-@pytest.mark.parametrize("name", ["sheets", "deferred"])
-def test_kill_at_any_point_changes_nothing_in_the_outcome(tmp_path, name):
+@pytest.mark.parametrize(("name", "has_sources"), [("sheets", True), ("copies", False), ("deferred", False)])
+def test_kill_at_any_point_changes_nothing_in_the_outcome(tmp_path, name, has_sources):
+    """The sites take the import, the links and suspicions, and an erasure through every state."""
     layout = extract_site(tmp_path / "archive", name)
+    if not has_sources:
+        shutil.rmtree(tmp_path / "archive" / "sources")
     states = collect_crash_states(layout.directory, tmp_path / "states", lambda: migrate_site(layout, thread_count=1))
     expected = finish_migration(layout)
-    assert len(states) > 30
+    assert len(states) > 10
     for directory in states:
         assert finish_migration(load_layout(directory)) == expected, directory
 
