@@ -59,7 +59,10 @@ the memory too, but lost small donors and the test for exactly equal cells.
 ## Evidence
 
 `tests/site/donors/test_model.py` compares a site with a dictionary from persons to cells after each random step.
-`FEDMATCH_MODEL_SEEDS=40` runs more than the 3 seeds of CI.
+`FEDMATCH_MODEL_SEEDS=25` runs more than the 3 seeds of CI. Those 25 have about 100 withdrawals, 150 kills and 50 restores. They found no
+lost or remaining cell, and one question that `--reassign-donors` did not answer, after a swap of two withdrawn persons. The test
+fails if partitions are not deleted, results are not redacted or aliases are ignored. Its runs are stored, not computed, and its
+servers are a set of keys; the fault check covers real ones.
 
 CPU seconds of the commands at a site with two unrelated simulated protein datasets of 5,000 meta-cells. They are single runs on
 three cores of an overloaded machine, where wall times meant little. The preparations of 0.5.0 include the import into the store.

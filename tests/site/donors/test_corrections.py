@@ -225,3 +225,11 @@ def test_few_cells_that_move_to_another_id_are_a_question(site, cohort, is_withd
     assert site.count_cells("blood") == REMAINING_COUNTS
     assert site.count_cells("blood", 0) == [0, 0, 200, 200, 200, 200]
     assert site.read_stored_cells("blood") == site.read_cells("blood")
+
+
+def test_swap_of_two_withdrawn_persons_is_no_question(site, cohort):
+    site.prepare_cells("blood", rename_donors(cohort, SWAPPED_IDS), min_metacell_donors=3)
+    for donor in ("P0", "P1"):
+        site.withdraw_donor("blood", donor)
+    site.prepare_cells("blood", cohort, min_metacell_donors=3)
+    assert site.count_cells("blood") == [0, 0, 200, 200, 200, 200]

@@ -227,6 +227,7 @@ class CopyReview:
             for index, (item, digest) in enumerate(zip(self._ids, self._source.names_digests, strict=True))
             if index not in self._unchanged_indices
             if (persons := owners.get((digest, name))) and persons.isdisjoint(registry.find_persons([item]))
+            if not (registry.has_withdrawn_person([item]) and persons <= registry.withdrawn_persons)
         ]
         if findings:
             options = " ".join(f"--unrelated-to {name}" for name in dict(findings))
