@@ -76,5 +76,5 @@ Servers store nothing. Its groups belong to the dataset and not to the version, 
 | Part | Files | Release and policy key |
 |---|---|---|
 | One module for a kind of release; gene and marker profiles | `releases/`, `protocol/releases.py`, `cli/run.py`. It needs no atlas code | To the partner: `released_gene_profiles`, `released_marker_profiles` |
-| Tables of one site's labels against another's, and the pairs' agreement | A further request beside `PopulationRequest`, in `site/daemon/atlas_releases.py` | To the researcher: `atlas_tables`. They show a partner's labels, so the partner's policy has to consent too, in its label transfer |
+| Tables of labels and agreement by meta-cell. The report has them only by population | A further request beside `PopulationRequest`, in `site/daemon/atlas_releases.py` | To the researcher: `atlas_tables`. They show a partner's labels, so the partner's policy has to consent too, in its label transfer |
 | Meta-cells instead of populations | `atlas/populations.py` | To the researcher: `atlas_metacells` |

@@ -16,8 +16,8 @@ from fedmatch.deploy.ports import PortReservations
 TUTORIAL_PATH = Path(__file__).parents[2] / "docs" / "tutorial.md"
 
 
-def extract_script():
-    blocks = re.findall(r"^```(\w*)\n(.*?)^```$", TUTORIAL_PATH.read_text(), re.DOTALL | re.MULTILINE)
+def extract_script(path=TUTORIAL_PATH):
+    blocks = re.findall(r"^```(\w*)\n(.*?)^```$", path.read_text(), re.DOTALL | re.MULTILINE)
     templates = {"sh": "{}", "python": "python - <<'PYTHON'\n{}PYTHON\n"}
     return "".join(templates[language].format(code) for language, code in blocks)
 

@@ -6,7 +6,7 @@ import warnings
 from collections import Counter
 from datetime import datetime
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
@@ -25,9 +25,13 @@ from fedmatch.cli.options import (
 )
 from fedmatch.cli.run_options import AcceptConflictingLinks, AcceptInconclusive
 from fedmatch.client import Client
-from fedmatch.errors import InputError
+from fedmatch.errors import InputError, UnavailableError
 from fedmatch.protocol.atlas_api import AtlasRunStatus, AtlasStatus
 from fedmatch.protocol.spec import DEFAULT_SAMPLE_SIZE
+from fedmatch.storage.temporary import replace_private_file
+
+if TYPE_CHECKING:
+    import anndata
 
 app = typer.Typer(help="Match all sites with each other, and give their cells one annotation.", no_args_is_help=True)
 
@@ -43,6 +47,8 @@ _SiteColumns = Annotated[
         "--site-label-column", metavar="SITE=COLUMN", help="A site's own column; `SITE=` if it has none. Repeatable."
     ),
 ]
+_Skip = Annotated[list[str] | None, typer.Option(metavar=_CHOICE, help="Leave it out of the map. Repeatable.")]
+_Force = Annotated[bool, typer.Option("--force", help="Replace an existing file.")]
 _LabelMapPath = Annotated[
     Path | None, typer.Option("--label-map", help="CSV with the columns label,atlas_label, and optionally site.")
 ]
@@ -211,6 +217,26 @@ def wait_for_atlas(
         raise typer.Exit(ExitCode.RUN_NOT_SUCCEEDED if status.is_terminal else ExitCode.TIMEOUT)
 
 
+def _check_output_path(path: Path, suffix: str, force: bool) -> None:
+    if path.suffix.lower() != suffix or path.is_dir() or not path.parent.is_dir():
+        raise InputError(f"the output {path} must be an {suffix} file in an existing directory")
+    if path.exists() and not force:
+        raise InputError(f"{path} exists; choose another output, or pass --force")
+
+
+def _split_names(items: list[str] | None) -> list[str]:
+    return list(filter(None, map(str.strip, ",".join(items or ()).split(","))))
+
+
+def _load_map(
+    client: Client, name: str, genes: list[str], markers: list[str], skip: list[str] | None
+) -> "anndata.AnnData":
+    with warnings.catch_warnings(action="ignore"):  # It is printed without a source line instead.
+        data = client.load_atlas_map(name, genes=genes, markers=markers, skip=skip or ())
+    print_warning(data.uns["atlas_map"].get("warning"))
+    return data
+
+
 @app.command(
     "export", epilog="Example: fedmatch atlas export immune --cluster DIR --genes GZMB,FOXP3 --output map.h5ad"
 )
@@ -220,27 +246,35 @@ def export_map(
     output_path: Annotated[Path, typer.Option("--output", help="The .h5ad file to write.")],
     genes: Annotated[list[str] | None, typer.Option(metavar="A,B", help="Genes to average. Repeatable.")] = None,
     markers: Annotated[list[str] | None, typer.Option(metavar="A,B", help="Markers to average. Repeatable.")] = None,
-    skip: Annotated[
-        list[str] | None, typer.Option(metavar=_CHOICE, help="Leave it out of the map. Repeatable.")
-    ] = None,
-    force: Annotated[bool, typer.Option("--force", help="Replace an existing file.")] = False,
+    skip: _Skip = None,
+    force: _Force = False,
 ) -> None:
     """Write every site's populations in the atlas's axes, with their labels. Exits with 6 if a policy forbids it."""
-    from fedmatch.storage.files import replace_file
-
-    if output_path.suffix.lower() != ".h5ad" or output_path.is_dir() or not output_path.parent.is_dir():
-        raise InputError(f"the output {output_path} must be an .h5ad file in an existing directory")
-    if output_path.exists() and not force:
-        raise InputError(f"{output_path} exists; choose another output, or pass --force")
-    gene_names, marker_names = (
-        list(filter(None, map(str.strip, ",".join(item or ()).split(",")))) for item in (genes, markers)
-    )
-    with warnings.catch_warnings(action="ignore"):  # It is printed below, without a source line.
-        data = Client(cluster).load_atlas_map(name, genes=gene_names, markers=marker_names, skip=skip or ())
-    with replace_file(output_path) as temporary_path:
+    _check_output_path(output_path, ".h5ad", force)
+    data = _load_map(Client(cluster), name, _split_names(genes), _split_names(markers), skip)
+    with replace_private_file(output_path) as temporary_path:
         data.write_h5ad(temporary_path)
-    print_warning(data.uns["atlas_map"].get("warning"))
     print(f"Wrote {data.n_obs} populations of {data.obs['dataset'].nunique()} datasets to {output_path}.")
+
+
+@app.command("report", epilog="Example: fedmatch atlas report immune --cluster DIR --output atlas.html")
+def write_report(
+    name: _Name,
+    cluster: ClusterDirectory,
+    output_path: Annotated[Path, typer.Option("--output", help="The .html file to write.")],
+    skip: _Skip = None,
+    force: _Force = False,
+) -> None:
+    """Write the map, each site's composition and the agreement of their labels as one self-contained HTML page."""
+    from fedmatch.report.atlas import render_atlas_report
+
+    _check_output_path(output_path, ".html", force)
+    data = _load_map(client := Client(cluster), name, [], [], skip)
+    if (status := client.get_atlas_status(name)).version != data.uns["atlas_map"]["version"]:
+        raise UnavailableError(f"atlas {name} was updated during the report; repeat it")
+    with replace_private_file(output_path) as temporary_path:
+        temporary_path.write_text(render_atlas_report(status, data), encoding="utf-8")
+    print(f"Wrote {output_path}.")
 
 
 @app.command("cancel", epilog="Example: fedmatch atlas cancel immune --cluster DIR")

@@ -128,7 +128,7 @@ def _assign_colors(names: list[str]) -> list[str]:
     return [_LABEL_COLORS[indices[name]] for name in names]
 
 
-def _color_by_label(labels: pd.Series) -> Coloring:
+def color_by_label(labels: pd.Series) -> Coloring:
     names, indices = index_labels(labels)
     count = min(len(names), len(_LABEL_COLORS))
     return Coloring(
@@ -171,7 +171,7 @@ def draw_maps(cells: SiteCells) -> CellMaps:
     if labels is None:
         coloring, subject = _color_by_status(cells.annotations["match_status"]), "Match status"
     else:
-        coloring = _color_by_label(labels)
+        coloring = color_by_label(labels)
         subject = f"Own label ({labels.name})" if cells.transferred_labels is None else "Transferred label"
     legend, last_axis = _create_legend(coloring), cells.embedding.shape[1] - 1
 

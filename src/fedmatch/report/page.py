@@ -1,4 +1,4 @@
-"""The HTML of both pages. A run report is one file that needs no script and no network."""
+"""The HTML of the pages. A report is one file that needs no script and no network."""
 
 import base64
 from datetime import UTC, datetime
@@ -47,17 +47,22 @@ def render_report(run: RunSummary, cells: "CellSummary | None" = None, maps: "Ce
         for key, label in _CORRELATION_LABELS.items()
     }
     pair_counts = {"Pairs": [report.pair_count for report in reports]}
-    return _ENVIRONMENT.get_template("report.html").render(
+    return render_page(
+        "report.html",
         run=run,
         cells=cells,
         maps=maps,
-        content_security_policy=CONTENT_SECURITY_POLICY,
         mean_correlations=mean_correlations,
         correlations=correlations,
         correlation_chart=charts.draw_rounds("Mean correlation", mean_correlations) if reports else None,
         pair_chart=charts.draw_rounds("Meta-cell pairs", pair_counts) if reports else None,
         canonical_chart=charts.draw_canonical_correlations(correlations) if correlations else None,
     )
+
+
+def render_page(template_name: str, **values: object) -> str:
+    """Return a page that needs no script and no network."""
+    return _ENVIRONMENT.get_template(template_name).render(content_security_policy=CONTENT_SECURITY_POLICY, **values)
 
 
 def render_dashboard(researcher: str, run_count: int) -> str:

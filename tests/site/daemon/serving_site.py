@@ -50,6 +50,11 @@ class ServingSite:
         )
         self.releases = ReleaseHandler(layout, self.host, self.jobs)
 
+    async def stop_idle_workers(self):
+        for idle in list(self.jobs._idle_workers.values()):
+            self.jobs.cancel_jobs({idle.dataset_digest})
+            await idle.process.wait()
+
     def edit_policy(self, **fields):
         write_policy(self.layout.policy_path, msgspec.structs.replace(load_policy(self.layout.policy_path), **fields))
 
@@ -89,6 +94,8 @@ class SitePair:
         async def wait_for_workers():
             """A site can find a filter's masks stored before their worker has exited."""
             await asyncio.gather(*asyncio.all_tasks() - {asyncio.current_task()}, return_exceptions=True)
+            for site in (self.protein, self.rna):
+                await site.stop_idle_workers()
 
         self.call(wait_for_workers())
         self.call(self._loop.shutdown_default_executor())
@@ -106,6 +113,7 @@ class SitePair:
             return ServingSite(self.archive.get_node_directory(name), name)
 
         if previous := getattr(self, name):
+            self.call(previous.stop_idle_workers())
             previous.host.ledger.close()
         setattr(self, name, self.call(create_site()))
 

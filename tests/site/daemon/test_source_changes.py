@@ -156,6 +156,18 @@ def test_stopped_worker_is_killed_and_frees_its_queue(sites, monkeypatch):
     assert sites.deliver_release("labels", "label") is None
 
 
+def test_worker_takes_the_next_job_of_its_dataset_until_that_is_erased(sites, monkeypatch):
+    monkeypatch.setattr(release_jobs, "_IDLE_SECONDS", 3600.0)
+    workers = []
+    for _ in range(2):
+        assert sites.deliver_release("labels", "label") is None
+        workers += sites.rna.jobs._idle_workers.values()
+    assert workers[0].process is workers[1].process and workers[0].process.returncode is None
+    sites.call(sites.rna.stop_idle_workers())
+    assert workers[0].process.returncode < 0
+    assert sites.deliver_release("labels", "label") is None
+
+
 def test_lost_cells_make_a_filter_wait(sites):
     job = release_jobs.FilterJob("cells", find_registration(sites.rna.layout, "cells").info.digest, FILTER)
     for root in sites.rna.layout.cell_roots:

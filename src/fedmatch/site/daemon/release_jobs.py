@@ -24,6 +24,9 @@ _WAIT_SECONDS = 1.0
 _MAX_QUEUE_LENGTH = 16
 _RETENTION_SECONDS = 60.0
 """How long a result waits for the next poll."""
+_IDLE_SECONDS = 10.0
+"""A worker's imports take a second, and an atlas requests the same labels for each of a site's runs."""
+FRAME_HEADER_BYTES = 8
 _NICENESS, _LARGE_NICENESS = 5, 15
 _MIN_STALL_TIMEOUT_SECONDS = 10.0
 """A worker that uses no CPU time for this long, and for the round deadline, is stopped or blocked."""
@@ -87,6 +90,12 @@ class _JobState:
     task: asyncio.Task[JobOutput] = field(init=False)
 
 
+class _IdleWorker(NamedTuple):
+    process: asyncio.subprocess.Process
+    dataset_digest: str
+    expiry: asyncio.TimerHandle
+
+
 class JobQueues:
     """Runs jobs in low-priority processes, outside the queue of the runs."""
 
@@ -94,6 +103,7 @@ class JobQueues:
         self._layout = load_layout(directory)
         self._states: dict[Job, _JobState] = {}
         self._locks: defaultdict[QueueKey, asyncio.Lock] = defaultdict(asyncio.Lock)
+        self._idle_workers: dict[QueueKey, _IdleWorker] = {}
 
     async def poll_job(self, job: Job, queue: QueueKey) -> ReleaseContent | ReleasePending | None:
         """Start `job` unless it has been started, and wait briefly. Raise `RejectionError` if it has failed.
@@ -126,6 +136,8 @@ class JobQueues:
         """Kill the workers of these datasets, and discard their results."""
         for job in [job for job in self._states if job.dataset_digest in dataset_digests]:
             self._states.pop(job).task.cancel()
+        for queue in [queue for queue, idle in self._idle_workers.items() if idle.dataset_digest in dataset_digests]:
+            self._stop_idle_worker(queue)
 
     def _start_job(self, job: Job, queue: QueueKey) -> _JobState:
         if sum(state.queue == queue for state in self._states.values()) >= _MAX_QUEUE_LENGTH:
@@ -144,33 +156,65 @@ class JobQueues:
         async with self._locks[state.queue]:
             return await self._run_worker(job, state)
 
-    async def _run_worker(self, job: Job, state: _JobState) -> JobOutput:
-        arguments = (str(self._layout.directory), str(_LARGE_NICENESS if state.queue.is_large else _NICENESS))
+    async def _take_worker(self, job: Job, queue: QueueKey) -> asyncio.subprocess.Process:
+        """Return the queue's idle worker if its last job had the same dataset, and otherwise a new one."""
+        idle = self._idle_workers.get(queue)
+        if idle and idle.dataset_digest == job.dataset_digest and idle.process.returncode is None:
+            del self._idle_workers[queue]
+            idle.expiry.cancel()
+            return idle.process
+        self._stop_idle_worker(queue)
+        arguments = (str(self._layout.directory), str(_LARGE_NICENESS if queue.is_large else _NICENESS))
         command = (sys.executable, "-P", "-m", "fedmatch.site.daemon.release_worker", *arguments)
         pipe = asyncio.subprocess.PIPE
-        worker = await asyncio.create_subprocess_exec(*command, stdin=pipe, stdout=pipe)
+        return await asyncio.create_subprocess_exec(*command, stdin=pipe, stdout=pipe)
+
+    def _stop_idle_worker(self, queue: QueueKey) -> None:
+        if idle := self._idle_workers.pop(queue, None):
+            idle.expiry.cancel()
+            _kill_worker(idle.process)
+
+    async def _run_worker(self, job: Job, state: _JobState) -> JobOutput:
+        worker, is_reusable = await self._take_worker(job, state.queue), False
         timeout_seconds = max(self._layout.config.round_deadline_seconds, _MIN_STALL_TIMEOUT_SECONDS)
         output = asyncio.create_task(_exchange_messages(worker, job))
         stall = asyncio.create_task(_wait_for_stall(worker.pid, timeout_seconds))
         try:
             await asyncio.wait([output, stall], return_when=asyncio.FIRST_COMPLETED)
-            if output.done():
-                return output.result()
-            return JobOutput(Rejected("unavailable", f"reading the cells has stalled for {timeout_seconds:g} s"))
+            if not output.done():
+                return JobOutput(Rejected("unavailable", f"reading the cells has stalled for {timeout_seconds:g} s"))
+            is_reusable = isinstance(output.result().result, ReleaseContent) and not state.queue.is_large
+            if not is_reusable:
+                _kill_worker(worker)
+                await worker.wait()
+            return output.result()
         finally:
             output.cancel()
             stall.cancel()
-            with suppress(ProcessLookupError):
-                worker.kill()
+            if is_reusable:
+                expiry = asyncio.get_running_loop().call_later(_IDLE_SECONDS, self._stop_idle_worker, state.queue)
+                self._idle_workers[state.queue] = _IdleWorker(worker, job.dataset_digest, expiry)
+            else:
+                _kill_worker(worker)
+
+
+def _kill_worker(worker: asyncio.subprocess.Process) -> None:
+    with suppress(ProcessLookupError):
+        worker.kill()
+
+
+def encode_frame(message: Job | JobOutput) -> bytes:
+    data = msgspec.msgpack.encode(message)
+    return len(data).to_bytes(FRAME_HEADER_BYTES) + data
 
 
 async def _exchange_messages(worker: asyncio.subprocess.Process, job: Job) -> JobOutput:
     assert worker.stdin and worker.stdout
-    worker.stdin.write(msgspec.msgpack.encode(job))
-    worker.stdin.close()
-    data = await worker.stdout.read()
-    if await worker.wait():
-        return JobOutput(Rejected("unavailable", f"the release worker exited with code {worker.returncode}"))
+    worker.stdin.write(encode_frame(job))
+    try:
+        data = await worker.stdout.readexactly(int.from_bytes(await worker.stdout.readexactly(FRAME_HEADER_BYTES)))
+    except asyncio.IncompleteReadError:
+        return JobOutput(Rejected("unavailable", f"the release worker exited with code {await worker.wait()}"))
     return msgspec.msgpack.decode(data, type=JobOutput)
 
 

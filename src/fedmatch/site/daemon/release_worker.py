@@ -1,7 +1,7 @@
-"""Runs one job that reads the cell store, so that it holds neither the serving site's memory nor its GIL.
+"""Runs the jobs that read the cell store, so that they hold neither the serving site's memory nor its GIL.
 
-The arguments are the site's directory and the niceness, and the `Job` is on standard input. Standard output gets
-the `JobOutput`.
+The arguments are the site's directory and the niceness. For each `Job` on standard input, standard output gets a
+`JobOutput`, each after its length.
 """
 
 import os
@@ -16,7 +16,16 @@ from fedmatch.protocol.messages import Rejected
 from fedmatch.protocol.releases import ReleaseContent
 from fedmatch.releases.interfaces import ReleaseError
 from fedmatch.releases.kinds import KINDS
-from fedmatch.site.daemon.release_jobs import FilterJob, Job, JobOutput, JobResult, PopulationJob, SummaryJob
+from fedmatch.site.daemon.release_jobs import (
+    FRAME_HEADER_BYTES,
+    FilterJob,
+    Job,
+    JobOutput,
+    JobResult,
+    PopulationJob,
+    SummaryJob,
+    encode_frame,
+)
 from fedmatch.site.storage.atlases import create_atlas_store
 from fedmatch.site.storage.catalog import Registration, find_version
 from fedmatch.site.storage.datasets import open_dataset
@@ -92,7 +101,7 @@ def compute_output(directory: Path, job: Job) -> JobOutput:
 
 if __name__ == "__main__":
     os.nice(int(sys.argv[2]))
-    output = compute_output(Path(sys.argv[1]), msgspec.msgpack.decode(sys.stdin.buffer.read(), type=Job))
-    sys.stdout.buffer.write(msgspec.msgpack.encode(output))
-    sys.stdout.buffer.flush()
-    os._exit(0)  # Unloading the libraries takes a tenth of a small job's time.
+    while header := sys.stdin.buffer.read(FRAME_HEADER_BYTES):
+        next_job = msgspec.msgpack.decode(sys.stdin.buffer.read(int.from_bytes(header)), type=Job)
+        sys.stdout.buffer.write(encode_frame(compute_output(Path(sys.argv[1]), next_job)))
+        sys.stdout.buffer.flush()
