@@ -1,5 +1,6 @@
 """The parts of an atlas's record, their merge and their verification."""
 
+from contextlib import closing
 from functools import partial, reduce
 
 import msgspec
@@ -12,9 +13,10 @@ from fedmatch.errors import InputError
 from fedmatch.pki.authority import issue_node
 from fedmatch.pki.signatures import SignatureError, sign_message
 from fedmatch.protocol.atlas import AtlasProgress, AtlasRecord, AtlasSettings, RunProgress
-from fedmatch.protocol.messages import DatasetInfo
+from fedmatch.protocol.messages import Cursor, DatasetInfo
 from fedmatch.protocol.records import RunCommand, Signed
 from fedmatch.protocol.versions import compute_digest
+from fedmatch.replication import ledger
 from fedmatch.replication.atlas_verifier import verify_atlas
 from fedmatch.replication.verifier import RecordVerifier
 from fedmatch.server.atlases.status import get_atlas_status
@@ -115,3 +117,16 @@ def test_sites_with_different_alignments_fail_the_atlas(create_version):
 def test_datasets_that_no_runs_connect_cannot_share_axes(create_version):
     with pytest.raises(InputError, match="no chain of runs connects a/x with a/y"):
         create_version({"a/y": DATASETS["b/y"]} | {name: DATASETS[name] for name in ("a/x", "b/x", "b/y")})
+
+
+def test_page_of_a_change_of_servers_ends_after_large_records(create_version, tmp_path, monkeypatch):
+    records = [create_version() for _ in range(3)]
+    monkeypatch.setattr(ledger, "_PAGE_BYTES", len(msgspec.msgpack.encode(records[0])) + 100)
+    with closing(ledger.Ledger(tmp_path)) as database:
+        database.merge_records(records)
+        first = database.read_changes(Cursor(), bool)
+        second = database.read_changes(first.cursor, bool)
+    assert [(page.typed_records, page.is_last) for page in (first, second)] == [
+        (tuple(records[:2]), False),
+        (tuple(records[2:]), True),
+    ]

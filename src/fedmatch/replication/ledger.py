@@ -56,6 +56,8 @@ _SITE_CHANGES = (
 )
 _PAGE_ROW_COUNT = 4000
 """Bounds the time for which a page holds the lock if few of the rows are selected."""
+_PAGE_BYTES = 16 << 20
+"""Of typed records. That of an atlas can take several megabytes."""
 _RETRY_SECONDS = 0.5
 _DATABASE_ERRORS = sqlite3.Error, OSError, UnicodeDecodeError, CorruptionError
 _Result = TypeVar("_Result")
@@ -242,14 +244,17 @@ class Ledger:
     def _read_page(self, query: str, cursor: Cursor, site: str | None, is_selected: Callable[[str], bool]) -> Page:
         with self._open_transaction() as database:
             sequence, runs, others = _resolve_cursor(database, cursor), list[RunRecord](), list[TypedRecord]()
+            byte_count = 0
             with closing(database.execute(query, (sequence, site))) as rows:
                 for sequence, run_id in islice(rows, _PAGE_ROW_COUNT):
                     if run_id is None:
                         (record,) = select_typed_records(database, "sequence = ?", sequence)
-                        others += [record] if is_selected(record.placement_key) else []
+                        if is_selected(record.placement_key):
+                            others.append(record)
+                            byte_count += len(msgspec.msgpack.encode(record))
                     elif is_selected(run_id):
                         runs += _select_records(database, "sequence = ?", sequence)
-                    if len(runs) + len(others) == PAGE_RECORD_COUNT:
+                    if len(runs) + len(others) == PAGE_RECORD_COUNT or byte_count > _PAGE_BYTES:
                         break
                 is_last = rows.fetchone() is None
             return Page(tuple(runs), Cursor(self._epoch, sequence), is_last, typed_records=tuple(others))

@@ -18,7 +18,7 @@ from fedmatch.server.scheduler import Scheduler
 from fedmatch.server.waits import SITE_REPLY_SECONDS, wait_until
 
 _RELEASE_SECONDS = 30.0
-_MAX_UNFINISHED_COUNT = 10_000
+MAX_UNFINISHED_COUNT = 10_000
 """Bounds a server's memory and the duration of a scheduling pass."""
 _RESERVED_UNFINISHED_COUNT = 100
 """What each researcher may have even at a full server."""
@@ -56,7 +56,7 @@ class RunWriter:
         return replace(record, submitted_at=clock_time, logical_time=self._runs.create_logical_time(clock_time))
 
     def _check_capacity(self, researcher: str) -> None:
-        if len(runs := self._runs.active.values()) < _MAX_UNFINISHED_COUNT:
+        if len(runs := self._runs.active.values()) < MAX_UNFINISHED_COUNT:
             return
         own_runs = (run for run in reversed(runs) if run.solve_context.researcher == researcher)
         if any(islice(own_runs, _RESERVED_UNFINISHED_COUNT - 1, None)):

@@ -33,7 +33,7 @@ def test_only_server_with_runs_uses_the_shards_of_the_others():
 
 @pytest.mark.parametrize(("reserved_count", "expected_count"), [(1, 2), (3, 3)])
 def test_full_server_refuses_new_runs_beyond_the_reserve_until_one_ends(monkeypatch, reserved_count, expected_count):
-    monkeypatch.setattr(writes, "_MAX_UNFINISHED_COUNT", 2)
+    monkeypatch.setattr(writes, "MAX_UNFINISHED_COUNT", 2)
     monkeypatch.setattr(writes, "_RESERVED_UNFINISHED_COUNT", reserved_count)
 
     def submit_runs(consortium):

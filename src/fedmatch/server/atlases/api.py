@@ -6,7 +6,7 @@ from functools import reduce
 import msgspec
 from aiohttp import web
 
-from fedmatch.errors import InputError
+from fedmatch.errors import InputError, UnavailableError
 from fedmatch.protocol import atlas_api
 from fedmatch.protocol.atlas import AtlasProgress, AtlasRecord, split_key
 from fedmatch.replication.atlas_verifier import verify_atlas
@@ -19,6 +19,7 @@ from fedmatch.server.responses import create_response
 from fedmatch.server.scheduler import Scheduler
 from fedmatch.server.status import get_run_status
 from fedmatch.server.waits import SITE_REPLY_SECONDS, wait_until
+from fedmatch.server.writes import MAX_UNFINISHED_COUNT
 from fedmatch.transport.endpoints import get_request_identity, read_body
 
 _DECODER = msgspec.msgpack.Decoder(atlas_api.AtlasRequest)
@@ -61,9 +62,18 @@ class AtlasApi:
             if record.header.researcher != researcher:
                 raise InputError(f"the atlas names researcher {record.header.researcher}, but {researcher} sent it")
             await asyncio.to_thread(verify_atlas, self._verifier, record)
+            if record.runs and record.key not in self._table.entries:
+                self._check_capacity()
         await self._table.store_records(records)
         await self.exchanger.exchange_parts(_WRITE_SECONDS)
         return self.exchanger.list_acknowledging_sites(records[-1].key)
+
+    def _check_capacity(self) -> None:
+        """The runs of an atlas arrive from its sites, past the limit on submits."""
+        if (count := len(self._scheduler.runs.active)) >= MAX_UNFINISHED_COUNT:
+            raise UnavailableError(
+                f"server {self._scheduler.name} has {count} unfinished runs; wait for some, or cancel them"
+            )
 
     def _list_run_delays(self, record: AtlasRecord) -> dict[str, str]:
         """Return the cause of each paused run that this server holds."""

@@ -167,7 +167,7 @@ class AtlasRunner:
         host = self._host
         if (record := host.ledger.read_record(run.run_id)) is None:
             host.verifier.verify_record(record := RunRecord(run.signed_request, submitted_at=time.time()), host.site)
-            (record,) = host.store_records([record], is_pushed=True)
+            (record,) = host.store_records([record])
         return record
 
     def _has_labels(self, record: RunRecord, signed_release: Signed) -> bool:
@@ -212,7 +212,7 @@ class AtlasRunner:
             record = replace(record, tombstone=signed_actions["remove"], removed_at=time.time())
         if record != stored:
             host.verifier.verify_record(record, host.site)
-            host.store_records([record], is_pushed=True)
+            host.store_records([record])
         return record.is_settled or "remove" not in signed_actions
 
 
