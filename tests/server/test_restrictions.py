@@ -66,9 +66,11 @@ def test_run_that_a_stopped_site_removed_stays_removed(cluster, layout, tmp_path
     write_backup(layout.directory, tmp_path / "site.zip")
     kill_nodes(cluster, "rna")
     with cluster.network.block_directions([("rna", "server-1")]):
-        output = run_command("site", "remove-run", run_id, "--directory", layout.directory, expected_code=3)
+        output = run_command(
+            "site", "remove-run", run_id, "--directory", layout.directory, "--publish", expected_code=3
+        )
     assert "too few servers" in output.stderr
-    run_command("site", "remove-run", run_id, "--directory", layout.directory)
+    run_command("site", "remove-run", run_id, "--directory", layout.directory, "--publish")
     restore_site(cluster, tmp_path / "site.zip")
     cluster.start_processes()
     with pytest.raises(InputError, match="removed"):

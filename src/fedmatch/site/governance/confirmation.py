@@ -41,7 +41,7 @@ from fedmatch.storage.files import is_locked, is_serving
 from fedmatch.transport.servers import ServerPool
 
 _SERVING_SECONDS = 15.0
-"""How long a command waits for the serving process, which reads the tombstones every second."""
+"""How long a command waits for the serving process, which reads the tombstones several times a second."""
 _POLL_SECONDS = 0.2
 _LOCAL_REMOVAL = "the removal is in effect in this directory, but is not stored at the servers"
 _OTHER_DIRECTORY = (
