@@ -29,7 +29,7 @@ researcher have the same three servers, so a list is one quorum read.
 | Every site holds the whole plan | It shows each site the markers of sites that its policy does not list as partners |
 | The run's request lists its releases | Another label column would repeat every run |
 
-The price is size: about 3 KB for each run, or 8 MB for 2,500.
+The price is size: about 3 KB for each run, or 6.4 MB for 2,500.
 
 A label transfer names the run's final version, which is unknown at the submit. Its request therefore has no version, and
 each site inserts that of its own record. The encryption covers the completed request, so the two must agree.
@@ -70,6 +70,15 @@ so two sites never silently have different axes.
 
 The map is pulled: the client signs a fresh X25519 key, a server relays the request, and each site encrypts to that key.
 Servers store nothing. Its groups belong to the dataset and not to the version, so two versions cannot be subtracted.
+
+## Scale
+
+An atlas of 100 sites of 5,000 cells was stopped at 1,300 of its 2,500 runs, without a failure, after 12 minutes on 11 shared
+cores. Its alignment has therefore not run at that size. It showed two costs:
+
+- The sites pushed 5,000 new records at once, and the server missed its heartbeats for about 4 s. They are now pulled.
+- Release workers took 40% of the CPU time. One takes a second to import its modules, so it now waits 10 s for a further job.
+  That run already had this change, but a site's transfers were mostly further apart.
 
 ## Plan: what remains
 
