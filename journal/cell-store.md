@@ -42,6 +42,9 @@ is 2.5 s of that. A reader's window of nine decoded blocks raised the peak from 
 `fedmatch match` and `fedmatch.match` store only the columns that they were asked for. For 100,000 cells a side, the command took 69 and
 45 s against 62 and 44 s, on a machine whose load varied by more than that.
 
+A synthetic site is imported like any other, so that withdrawals and backups have no special case. Generating and preparing 50,000 RNA cells
+took 21.6, 22.3 and 21.6 CPU seconds against 19.6, 20.6 and 20.8, and both disks together hold 66 MB instead of 25.
+
 Thirty million generated cells with 16 features and 500 interleaved donors took 112 CPU seconds and 1.45 GB to write, which includes the
 source's whole array of names. Reading the values took 36 CPU seconds and 0.46 GB, and two columns raised that to 1.04 GB.
 
