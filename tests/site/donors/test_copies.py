@@ -114,3 +114,14 @@ def test_known_cells_without_a_donor_column_are_refused(site, cohort):
     site.prepare_cells("blood", cohort)
     with pytest.raises(InputError, match=r"(?s)the source has 200 cells that dataset blood has .*--donor-column"):
         site.prepare_cells("copy", rename_cells(cohort), donor_column=None)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only hashes over all features remain")
+def test_withdrawn_cells_with_fewer_features_and_other_names_are_a_question(site, cohort):
+    """Release 0.4.0 refused them."""
+    cohort.X += 1
+    site.prepare_cells("blood", cohort)
+    site.withdraw_donor("blood", "P1")
+    donor_map = {f"S{person}": [f"P{person}"] for person in range(6) if person != 1}
+    with pytest.raises(InputError, match="'P1'"):
+        site.prepare_cells("copy", rename_cells(rename_donors(cohort[:, 1:])), donor_map=donor_map)

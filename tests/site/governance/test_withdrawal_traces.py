@@ -1,0 +1,150 @@
+"""Searches every file of a site and of its backup for the data of a withdrawn person."""
+
+import itertools
+import shutil
+import stat
+import zipfile
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import PurePath
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from fedmatch.deploy.backup import write_backup
+from fedmatch.errors import UnavailableError
+from fedmatch.site.commands import prepare
+from fedmatch.site.donors.registry import list_withdrawals
+from fedmatch.site.export import load_result
+from fedmatch.site.governance.erasure import complete_erasures
+from fedmatch.site.storage.datasets import lock_datasets, lock_withdrawals
+from fedmatch.site.storage.restores import end_restored_state
+from fedmatch.site.storage.secret import create_secret_store, load_site_secret
+from tests.site.donors.runs import store_run
+from tests.site.governance.cohorts import ALL_COUNTS, PERSON_COUNT, REMAINING_COUNTS, create_other_cohort, get_persons
+from tests.system.commands import wait_until
+
+_ARROW_MESSAGE_PREFIX = b"\xff" * 4
+_OTHER_PERSONS = set(range(PERSON_COUNT)) - {1}
+
+
+def get_markers(person):
+    return {
+        "name": f"barcode-of-{person}-",
+        "category": f"diagnosis-of-{person}",
+        "text": f"remark-of-{person}-",
+        "value": np.float32(123.4567 + person),
+        "coordinate": np.float32(7654.321 + person),
+    }
+
+
+def plant_markers(cells):
+    markers = list(map(get_markers, get_persons(cells)))
+    cells.obs_names = np.array([f"{item['name']}{row}" for row, item in enumerate(markers)], object)
+    cells.obs["diagnosis"] = [item["category"] for item in markers]
+    cells.obs["remark"] = [f"{item['text']}{row}" for row, item in enumerate(markers)]
+    cells.X[:, -1] = [item["value"] for item in markers]
+    cells.obsm["spatial"][:, 0] = [item["coordinate"] for item in markers]
+    return cells
+
+
+def decompress_file(name, content):
+    """Append the segments of a partition without compression, including unused entries of their dictionaries."""
+    source, output = pa.BufferReader(content), pa.BufferOutputStream()
+    while PurePath(name).suffix in (".values", ".annotations") and content.startswith(
+        _ARROW_MESSAGE_PREFIX, source.tell()
+    ):
+        table = pa.ipc.open_stream(source).read_all()
+        with pa.ipc.new_stream(output, table.schema) as writer:
+            writer.write_table(table)
+    return content + output.getvalue().to_pybytes()
+
+
+def assert_only_person_1_is_absent(files):
+    """`files` has the content of each file by its name."""
+    contents = {name: decompress_file(name, content) for name, content in files.items()}
+    for person in range(PERSON_COUNT):
+        for kind, marker in get_markers(person).items():
+            pattern = marker.encode() if isinstance(marker, str) else marker.tobytes()
+            names = [name for name, content in contents.items() if pattern in content]
+            assert bool(names) == (person in _OTHER_PERSONS), (person, kind, names)
+
+
+def read_site_files(site):
+    return {path: path.read_bytes() for path in site.list_files()}
+
+
+@pytest.mark.parametrize("history", ["one import", "edited annotations", "edited cells", "assigned donors"])
+def test_no_file_of_the_site_or_of_a_later_backup_has_data_of_the_person(site, cohort, history):
+    plant_markers(cohort)
+    donor_column = None if history == "assigned donors" else "donor"
+    digest = site.prepare_cells("blood", cohort, donor_column=donor_column, value_scale="intensities").info.digest
+    store_run(site.layout, "blood", digest)
+    if history.startswith("edited"):
+        cohort.obs["added"] = cohort.obs["diagnosis"]
+        cohort.X[:12, 0] += history == "edited cells"
+        site.prepare_cells("blood", cohort, value_scale="intensities")
+    site.withdraw_donor("blood", "P1", donor_column="donor")
+    assert_only_person_1_is_absent(read_site_files(site))
+    write_backup(site.layout.directory, path := site.directory / "backup.zip", includes_cells=True)
+    with zipfile.ZipFile(path) as archive:
+        assert_only_person_1_is_absent({name: archive.read(name) for name in archive.namelist()})
+
+
+@pytest.mark.parametrize("restored_names", list(itertools.combinations(["node", "data", "mirror"], 2)))
+def test_old_copies_of_any_two_directories_bring_no_data_of_the_person_back(site, cohort, restored_names):
+    digest = site.prepare_cells("blood", plant_markers(cohort), value_scale="intensities").info.digest
+    run_id, directory = store_run(site.layout, "blood", digest), site.layout.directory
+    old_directory = shutil.copytree(directory, site.directory / "old")
+    site.withdraw_donor("blood", "P1")
+    for root, is_kept in ((directory, False), (old_directory, True)):
+        for path in list(root.iterdir()):
+            if (path.name if path.name in ("data", "mirror") else "node") in restored_names:
+                path.rename(directory / path.name if is_kept else site.directory / f"replaced-{path.name}")
+    end_restored_state(site.layout)
+    assert list_withdrawals(site.layout, digest)
+    complete_erasures(site.layout)
+    assert_only_person_1_is_absent(read_site_files(site))
+    assert load_result(directory, run_id).n_obs == sum(REMAINING_COUNTS)
+
+
+def test_dataset_stops_while_a_backup_delays_the_deletion(site, cohort):
+    run_id = store_run(site.layout, "blood", site.prepare_cells("blood", cohort).info.digest)
+    with ThreadPoolExecutor(1) as executor:
+        with lock_datasets(site.layout):  # A backup holds it throughout.
+            withdrawal = executor.submit(site.withdraw_donor, "blood", "P1")
+            wait_until(lambda: not site.is_usable("blood"))
+            with pytest.raises(UnavailableError, match="site withdraw"):
+                load_result(site.layout.directory, run_id)
+            assert not withdrawal.done()
+        withdrawal.result()
+    assert site.count_cells("blood", 0) == site.count_cells("blood") == REMAINING_COUNTS
+
+
+@pytest.mark.xfail(strict=True, raises=BlockingIOError, reason="the import takes the lock of withdrawals first")
+def test_import_that_waits_for_a_backup_delays_no_tombstone(site, cohort, monkeypatch):
+    def lock_after_backup(layout):
+        with lock_withdrawals(layout, is_blocking=False):  # A withdrawal needs it for its tombstone.
+            return lock_datasets(layout)
+
+    monkeypatch.setattr(prepare, "lock_datasets", lock_after_backup)
+    site.prepare_cells("blood", cohort)
+
+
+def test_loss_of_the_secret_does_not_prevent_the_deletion(site, cohort):
+    site.prepare_cells("blood", cohort)
+    site.prepare_cells("other", create_other_cohort(), cohort="trial")
+    load_site_secret(site.layout)
+    for root in create_secret_store(site.layout).roots:
+        shutil.rmtree(root)
+    site.withdraw_donor("blood", "P1")
+    assert site.count_cells("blood", 0) == REMAINING_COUNTS and site.count_cells("other") == ALL_COUNTS
+    assert site.read_stored_cells("blood") == site.read_cells("blood")
+
+
+def test_files_with_cells_or_donor_ids_are_private(site, cohort):
+    site.prepare_cells("blood", cohort)
+    site.withdraw_donor("blood", "P1")
+    for name in ("cells", "datasets", "catalog", "persons", "withdrawn-persons", "withdrawals"):
+        paths = [path for path in site.list_files() if name in path.relative_to(site.layout.directory).parts]
+        assert {stat.S_IMODE(path.stat().st_mode) for path in paths} == {0o600}, name
