@@ -14,7 +14,9 @@ from tests.faults.history import LEDGER_LOSS, RECOVERY_SECONDS
 _SERVER_STATE_LOSS = re.compile("rebuilt|restored|lost-server")
 """The faults that also replace the withdrawals in a server's node directory."""
 _SITE_LOSS = re.compile("disk-and-mirror|^lost-disks-|^old-backups-|^restore-after-")
-"""The faults and scenarios that replace both disks of a site. A scenario counts for both of its sites."""
+"""The faults and scenarios that replace both disks of a site."""
+_ONE_SITE_SCENARIO = re.compile("^lost-disks-|^restore-after-")
+"""Each has two sites, of which either one loses its disks."""
 
 
 class _Fault(NamedTuple):
@@ -38,12 +40,14 @@ class _Fault(NamedTuple):
 
 def _can_destroy_every_copy(faults, server_count):
     holder_count = min(server_count, COPY_COUNT)
-    lost_sides = {fault.name.partition("-")[0] for fault in faults if fault.is_site_loss}
+    site_losses = [fault for fault in faults if fault.is_site_loss]
+    lost_sides = {fault.name.partition("-")[0] for fault in site_losses}
+    is_one_scenario = len(site_losses) == 2 and all(_ONE_SITE_SCENARIO.search(fault.kind) for fault in site_losses)
     lost_ledgers = {fault.name for fault in faults if fault.is_ledger_loss}
     lost_states = {fault.name for fault in faults if fault.is_server_state_loss}
     # A server without any fault has copied what the sites have confirmed.
     faulty_servers = {fault.name for fault in faults if fault.role == "server"}
-    if len(lost_sides) == 2 and lost_ledgers and len(faulty_servers) >= holder_count:
+    if len(lost_sides) == 2 and not is_one_scenario and lost_ledgers and len(faulty_servers) >= holder_count:
         return True
     return bool(lost_sides) and (len(lost_ledgers) >= holder_count or len(lost_states) > holder_count // 2)
 

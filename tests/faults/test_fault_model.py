@@ -12,6 +12,7 @@ from tests.faults.volume_faults import VOLUME_SCENARIOS
 SERVERS = ("server-1", "server-2", "server-3")
 BOTH_SITES = ("old-backups-after-cancellation", "protein-1", "rna-1", "server-1")
 ONE_SITE = ("empty-disk-and-mirror", "rna-1")
+EITHER_SITE = ("restore-after-withdrawal", "protein-2", "rna-2", "server-1")
 
 
 def create_nodes(*names):
@@ -29,6 +30,8 @@ def create_model(*faults):
     ("earlier_faults", "fault", "is_allowed"),
     [
         ([BOTH_SITES, ("stop", "server-2")], ("empty-disk", "server-3"), False),
+        ([EITHER_SITE, ("stop", "server-2")], ("empty-disk", "server-3"), True),
+        ([EITHER_SITE, ONE_SITE, ("stop", "server-2")], ("empty-disk", "server-3"), False),
         ([BOTH_SITES], ("empty-disk", "server-3"), True),
         ([BOTH_SITES, ("empty-disk", "server-2")], ("kill", "server-3"), True),
         ([ONE_SITE], ("lost-ledgers", "protein-2", "rna-2", *SERVERS), False),
